@@ -30,7 +30,6 @@ Someone who has seen a code can withdraw it, as they could already spoil it.
 ## A `link` that was still waiting
 Another independent model tester saw that a waiting `link` went on waiting after another command in its home had given the code up. If that command made or recovered another account, `link` exited 0 as `linked`.
 The wait asked only whether the device had joined, and not which account. It is now refused once the home has left the account that it asked for. `a_wait_for_approval_ends_when_its_home_turns_to_another_account` failed before.
-By reading, it still waits if the other command withdraws the code and then ends before the home has left its link. Running `link` again gives a new code, whose approval ends both waits.
 
 ## What is left
 An approval that fetched the offer before the withdrawal still adds the device. The longest such window is a proposal that waits for a second signature, since `proposal sign` does not know the code.
@@ -38,3 +37,6 @@ An approval that fetched the offer before the withdrawal still adds the device. 
 
 The same happens if the home is deleted, if a restore or a flood of offers loses the withdrawal but not the offer, or if a replica that is cut off has not heard of the withdrawal or the approval. `device remove` ends all of these.
 A program that passes another cluster's file when it opens the device is not checked, since nothing can be asked at that point.
+
+A waiting `link` still waits if the other command withdraws the code and then fails before the home has left its link, as a `link` to a mistyped name on another cluster does.
+`known_issue_a_wait_for_approval_ends_when_its_home_turns_to_another_cluster` shows it. We did not try to fix that.

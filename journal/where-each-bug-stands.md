@@ -129,7 +129,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 |---|---|---|
 | [News of the account went untold](bug-new-account-news-untold.md) | fixed | A proposal that ends and is made again between two looks is told only once, which a tester took for a bug. |
 | [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md) | partly fixed | A contact who holds a replacement of the shares that another has overtaken can't write to that account: *impossible*. Its other edges have their own rows. |
-| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | An approval that began before the code was given up adds a device that never acts. So does one whose home is deleted or whose withdrawal is lost: *not reached*. |
+| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | An approval that began before the code was given up adds a device that never acts. So does one whose home is deleted or whose withdrawal is lost: *not reached*. A `link` can go on waiting on a withdrawn code: *not reached*. |
 | [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md) | fixed |  |
 | [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md) | fixed |  |
 | [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md) | fixed |  |

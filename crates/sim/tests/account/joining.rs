@@ -408,6 +408,18 @@ fn a_wait_for_approval_ends_when_its_home_turns_to_another_account() {
 }
 
 #[test]
+#[should_panic(expected = "it still waits")]
+fn known_issue_a_wait_for_approval_ends_when_its_home_turns_to_another_cluster() {
+    let (mut world, [ada], _) = ada_with(9);
+    let elsewhere = ClusterFile { ca: "another".into(), ..held(&mut world, ada) };
+    let (new, _) = world.offer("ada");
+    let waiting = world.start(new, Command::Joined);
+    world.call(new, Command::UseCluster(elsewhere)).unwrap();
+    world.run_for(3_000);
+    assert!(world.reply(waiting).is_some(), "it still waits");
+}
+
+#[test]
 fn a_home_that_has_withdrawn_its_code_can_be_linked_with_a_new_one() {
     // The sign-up either fails, or ends before the home has left its link.
     for is_cut_short in [false, true] {
