@@ -14,3 +14,7 @@ The same holds on a device whose account a restored cluster will not take back.
 
 ## The test
 `a_barred_device_is_told_why_it_cannot_change_a_group` fails without the fix.
+
+## Three more commands
+Another independent model tester found that `block`, `safety` and `contact add` still blamed the network, for a name that the device had never looked up. They ask for the name through the account's own commands,
+whose wait knew of a removal but not of a bar. That wait now ends with the bar too. `a_barred_device_is_told_why_it_cannot_look_a_name_up` fails without the fix, and the tester's script now gets exit 3 at once for all three.

@@ -302,6 +302,10 @@ impl Running {
         {
             return Some(Err(lost.clone()));
         }
+        // A device that is shut out can look nothing up.
+        if let (Wait::Name(..), Some(why)) = (&wait, env.cx.shut_out()) {
+            return Some(Err(why));
+        }
         if !expired {
             self.wait = Some(wait);
             return None;

@@ -624,6 +624,20 @@ fn a_barred_device_cannot_open_an_epoch_with_a_removal_of_a_member_either() {
 }
 
 #[test]
+fn a_barred_device_is_told_why_it_cannot_look_a_name_up() {
+    let (mut world, [phone, lost, stolen], _) = ada_with(1);
+    world.sign_up("dan");
+    let targets = [lost, stolen].map(|it| id(&mut world, it)).to_vec();
+    world.crash(lost);
+    assert!(!world.change(&[phone], Command::Remove(targets)).is_confirmed());
+    world.restart(stolen);
+    let began_ms = world.now_ms();
+    let ended = world.call(stolen, Command::Contact { name: "dan".into() });
+    assert!(matches!(ended, Err(Error::Barred { .. })), "it blames the network: {ended:?}");
+    assert!(world.now_ms() - began_ms < world.timeout_ms, "it waits out its timeout");
+}
+
+#[test]
 fn a_barred_device_is_told_why_it_cannot_change_a_group() {
     use lanternpost_client::{ChatCommand, ChatRef, Person};
     let (mut world, [phone, lost, stolen], _) = ada_with(1);
