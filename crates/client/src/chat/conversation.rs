@@ -473,6 +473,7 @@ impl Conversation {
     fn replay_members(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) -> bool {
         let (replay, alarm) = (&mut self.repair.members, &mut self.alarm);
         let is_replaying = self.outbox.as_ref().is_some_and(|outbox| outbox.is_replaying());
+        replay.expect_leaving(|| self.outbox.as_ref().is_some_and(|outbox| outbox.is_leaving()));
         if !replay.is_due(cx, alarm)
             || !around.shared.knows_heads
             || is_replaying

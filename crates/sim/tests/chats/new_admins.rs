@@ -432,9 +432,7 @@ fn a_successor_does_not_bring_back_someone_whose_removal_was_lost_with_the_admin
 }
 
 #[test]
-#[should_panic(expected = "a removed member is back")]
-fn known_issue_a_successor_whose_own_joining_was_kept_does_not_undo_a_removal_that_it_slept_through()
- {
+fn a_successor_whose_own_joining_was_kept_does_not_undo_a_removal_that_it_slept_through() {
     let (mut world, [ada, bob], chat) = club(21);
     let (eve, _) = world.sign_up("eve");
     let backup = world.back_up();
@@ -448,4 +446,202 @@ fn known_issue_a_successor_whose_own_joining_was_kept_does_not_undo_a_removal_th
     world.chat(ada, leave(chat));
     [bob, eve].into_iter().for_each(|who| wake(&mut world, who));
     assert_eq!(members(&mut world, bob, chat), "bob", "a removed member is back");
+}
+
+fn add_all(chat: ChatId, names: &[&str]) -> ChatCommand {
+    let people = names.iter().map(|name| Person::Name((*name).into())).collect();
+    ChatCommand::AddToGroup { chat: ChatRef::Id(chat), people }
+}
+
+fn sync_and_sleep(world: &mut World, devices: &[Who]) {
+    for &who in devices {
+        world.sync(who);
+        world.crash(who);
+    }
+}
+
+#[test]
+fn a_successor_does_not_bring_back_someone_who_joined_before_it_or_with_it() {
+    for records in [&[&["bob", "eve"][..]][..], &[&["eve"], &["bob"]]] {
+        let (mut world, [ada], chat) = club(22);
+        let [bob, eve] = ["bob", "eve"].map(|name| world.sign_up(name).0);
+        let backup = world.back_up();
+        records.iter().for_each(|names| _ = world.chat(ada, add_all(chat, names)));
+        sync_and_sleep(&mut world, &[bob, eve]);
+        world.chat(ada, remove(chat, "eve"));
+        restore(&mut world, &backup, &[]);
+        world.chat(ada, leave(chat));
+        wake(&mut world, bob);
+        assert_eq!(members(&mut world, bob, chat), "bob", "a removed member is back");
+        world.say(bob, "club", "secret");
+        wake(&mut world, eve);
+        assert!(!reads(&mut world, eve, "secret"));
+    }
+}
+
+#[test]
+fn a_successor_does_not_bring_back_an_older_member_who_left_before_its_joining_was_repeated() {
+    for has_admin_left_before in [false, true] {
+        let (mut world, [ada, bob], chat) = club(23);
+        let (eve, _) = world.sign_up("eve");
+        let ([admin, old], name) =
+            if has_admin_left_before { ([bob, ada], "ada") } else { ([ada, bob], "bob") };
+        if has_admin_left_before {
+            world.chat(ada, leave(chat));
+            world.sync(bob);
+            world.chat(bob, add(chat, name));
+        }
+        let backup = world.back_up();
+        world.chat(admin, add(chat, "eve"));
+        world.sync(eve);
+        restore(&mut world, &backup, &[admin, eve]);
+        world.chat(old, leave(chat));
+        world.crash(old);
+        [admin, eve].into_iter().for_each(|who| wake(&mut world, who));
+        world.chat(admin, leave(chat));
+        world.run_for(2_000);
+        assert_eq!(members(&mut world, eve, chat), "eve", "{name} is back");
+    }
+}
+
+#[test]
+fn an_admin_who_leaves_hands_on_the_joining_of_an_account_that_the_restore_lost() {
+    for (is_leaving_lost, is_bob_lost) in [(false, false), (true, false), (false, true)] {
+        let (mut world, [ada], chat) = club(24);
+        let kept = (!is_bob_lost).then(|| world.sign_up("bob").0);
+        let backup = world.back_up();
+        let bob = kept.unwrap_or_else(|| world.sign_up("bob").0);
+        let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
+        world.chat(ada, add_all(chat, &["bob", "dee", "eve"]));
+        sync_and_sleep(&mut world, &[bob, dee, eve]);
+        world.chat(ada, remove(chat, "dee"));
+        if is_leaving_lost {
+            world.chat(ada, leave(chat));
+        }
+        restore(&mut world, &backup, &[]);
+        if is_bob_lost {
+            wake(&mut world, bob);
+            world.run_for(30_000);
+            world.crash(bob);
+        }
+        if !is_leaving_lost {
+            world.chat(ada, leave(chat));
+        }
+        [dee, eve, bob].into_iter().for_each(|who| wake(&mut world, who));
+        assert_eq!(members(&mut world, bob, chat), "bob eve", "{is_leaving_lost} {is_bob_lost}");
+        world.say(bob, "club", "hello");
+        [dee, eve].into_iter().for_each(|who| world.sync(who));
+        assert!(reads(&mut world, eve, "hello") && !reads(&mut world, dee, "hello"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a member is dropped")]
+fn known_issue_a_joining_outlasts_a_restore_although_the_admin_leaves_on_a_device_that_missed_it() {
+    let (mut world, [ada, bob], chat) = club(25);
+    let (laptop, eve) = (world.link(&[ada]), world.sign_up("eve").0);
+    let backup = world.back_up();
+    sync_and_sleep(&mut world, &[laptop]);
+    world.chat(ada, add(chat, "eve"));
+    sync_and_sleep(&mut world, &[ada, bob, eve]);
+    restore(&mut world, &backup, &[]);
+    wake(&mut world, laptop);
+    world.chat(laptop, leave(chat));
+    [ada, bob, eve].into_iter().for_each(|who| wake(&mut world, who));
+    assert_eq!(members(&mut world, bob, chat), "bob eve", "a member is dropped");
+}
+
+#[test]
+fn a_successor_does_not_undo_a_removal_although_another_member_gives_the_admins_leaving_back() {
+    let (mut world, [ada, bob, cyd], chat) = club(26);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, add(chat, "eve"));
+    sync_and_sleep(&mut world, &[bob, eve]);
+    world.chat(ada, remove(chat, "eve"));
+    world.chat(ada, leave(chat));
+    world.sync(cyd);
+    restore(&mut world, &backup, &[ada, cyd]);
+    wake(&mut world, cyd);
+    world.crash(cyd);
+    wake(&mut world, bob);
+    assert_eq!(members(&mut world, bob, chat), "bob cyd", "a removed member is back");
+}
+
+#[test]
+fn a_successor_does_not_undo_a_removal_that_it_slept_through_after_a_rollback() {
+    for is_removed in [true, false] {
+        let (mut world, [ada, bob], chat) = club(27);
+        let (eve, _) = world.sign_up("eve");
+        let disks = world.copy_disks();
+        world.chat(ada, add(chat, "eve"));
+        sync_and_sleep(&mut world, &[bob, eve]);
+        if is_removed {
+            world.chat(ada, remove(chat, "eve"));
+        }
+        world.roll_back(disks);
+        world.sync(ada);
+        world.chat(ada, leave(chat));
+        [bob, eve].into_iter().for_each(|who| wake(&mut world, who));
+        assert_eq!(members(&mut world, bob, chat), if is_removed { "bob" } else { "bob eve" });
+    }
+}
+
+#[test]
+fn a_joining_outlasts_the_leaving_of_an_admin_who_has_the_post_only_by_the_restore() {
+    let (mut world, [ada, bob], chat) = club(28);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    world.sync(bob);
+    world.chat(bob, add(chat, "ada"));
+    sync_and_sleep(&mut world, &[ada]);
+    world.chat(bob, add(chat, "eve"));
+    sync_and_sleep(&mut world, &[bob, eve]);
+    restore(&mut world, &backup, &[]);
+    wake(&mut world, ada);
+    world.chat(ada, leave(chat));
+    [bob, eve].into_iter().for_each(|who| wake(&mut world, who));
+    assert_eq!(members(&mut world, bob, chat), "bob eve");
+    restore(&mut world, &backup, &[bob]);
+    wake(&mut world, bob);
+    assert_eq!(members(&mut world, bob, chat), "bob eve");
+}
+
+#[test]
+fn a_successor_does_not_undo_a_removal_although_the_admins_leaving_overtakes_a_record() {
+    let (mut world, [ada, bob, _], chat, _) = joiners_sleep_through_a_restore(true);
+    world.sign_up("dee");
+    wake(&mut world, bob);
+    world.filter(|_, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Entry(stored)), _)
+            if matches!(stored.entry.body, Body::Key(_)) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.chat(ada, add(chat, "dee"));
+    world.chat(ada, leave(chat));
+    world.run_for(8_000);
+    assert_eq!(members(&mut world, bob, chat), "bob dee", "a removed member is back");
+}
+
+#[test]
+#[should_panic(expected = "a member who left is back")]
+fn known_issue_a_successor_does_not_undo_a_leaving_that_only_a_restored_admin_saw() {
+    let (mut world, [ada, bob], chat) = club(29);
+    let (eve, _) = world.sign_up("eve");
+    let backup = world.back_up();
+    world.chat(ada, leave(chat));
+    world.sync(bob);
+    ["ada", "eve"].into_iter().for_each(|name| _ = world.chat(bob, add(chat, name)));
+    sync_and_sleep(&mut world, &[bob]);
+    world.sync(eve);
+    world.chat(eve, leave(chat));
+    world.sync(ada);
+    restore(&mut world, &backup, &[eve]);
+    world.chat(ada, leave(chat));
+    wake(&mut world, bob);
+    assert_eq!(members(&mut world, bob, chat), "bob", "a member who left is back");
 }

@@ -67,7 +67,7 @@ pub struct Change {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Stamp {
     pub kind: StampKind,
-    /// The seat in the entry's roster that a question or an answer is about.
+    /// The seat in the entry's roster that a question or an answer is about, or the admin's.
     pub seat: u16,
     pub date: u64,
     /// That of the [`Change`] which the entry repeats.
@@ -83,6 +83,8 @@ pub enum StampKind {
     Question = 0xfe,
     /// That seat's account last joined at that date.
     Answer = 0xfd,
+    /// The admin can't repeat a lost joining yet, and is about to leave. The date is a [`short_name`].
+    HandOn = 0xfb,
 }
 
 /// What is known of an entry that changes members.
@@ -154,7 +156,7 @@ impl Stamp {
             let (date, tag) = (seq.min(date & MAX_TAGGED_DATE), u32::from_be_bytes([a, b, c, d]));
             return Some(Self { kind: StampKind::Repeat, seat: 0, date, tag: Some(tag) });
         }
-        let kinds = [StampKind::Repeat, StampKind::Question, StampKind::Answer];
+        let kinds = [StampKind::Repeat, StampKind::Question, StampKind::Answer, StampKind::HandOn];
         let kind = kinds.into_iter().find(|known| *known as u8 == kind)?;
         Some(Self { kind, seat: u16::from_be_bytes([a, b]), date: seq.min(date), tag: None })
     }
@@ -163,6 +165,11 @@ impl Stamp {
 /// Whether this device has verified the change with this hash before.
 pub fn has_counted(db: &Db, chat: ChatId, hash: &Hash) -> bool {
     db.get::<Dated>(&date_key(chat, hash)).is_some_and(|dated| dated.is_counted)
+}
+
+/// As much of an account's id as a stamp has room for.
+pub fn short_name(account: &AccountId) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|at| account.0[at]))
 }
 
 /// The tag of the departures in the entry with this hash.
@@ -354,7 +361,8 @@ impl Ledger {
         change.asked_in == Some(self.reading)
     }
 
-    /// Takes a question or an answer from the id of a verified record, with the date that it claims.
+    /// Takes a question, an answer or a handing on from the id of a verified record, with the date that
+    /// it claims.
     pub fn hear(
         self,
         cx: &mut Ctx,
@@ -365,6 +373,12 @@ impl Ledger {
         let me = cx.me().account;
         let (is_sound, db) = (row.author.status(cx) == AuthorStatus::Member, &mut cx.db);
         let seat = record.roster.get(usize::from(stamp.seat));
+        if stamp.kind == StampKind::HandOn {
+            if is_sound && seat.is_some_and(|it| it.admin && it.account == row.author.account) {
+                self.hand_on(db, stamp.date, row.seq);
+            }
+            return;
+        }
         let Some(change) = seat.and_then(|seat| self.latest(db, &seat.account)) else { return };
         let is_of_admin = seat.is_some_and(|seat| seat.admin);
         let witness = record.roster.iter().find(|seat| seat.admin != is_of_admin);
@@ -437,32 +451,52 @@ impl Ledger {
         }
     }
 
-    /// The admin leaves at `seq`, in an entry that is yet to be counted. It has repeated this account's
-    /// joining, and a leaving waits for all repeats. So whoever else it has not added again has gone
-    /// unseen, and must not be brought back by a successor.
+    /// The admin's leaving is at `seq`, and is yet to be counted. Its author, or whoever has `given` it back,
+    /// knows of no earlier joining that is neither repeated nor handed on. So whoever else is missing may
+    /// have gone unseen, and must not be brought back by a successor.
     pub fn forget_unrepeated(
         self,
         db: &mut Db,
-        (admin, me): (&AccountId, &AccountId),
-        (hash, seq): (&Hash, u64),
+        (author, me): (&AccountId, &AccountId),
+        (hash, given, seq): (Hash, Option<&SignedLeaving>, u64),
         roster: &Roster,
     ) {
-        let left = db.get::<Dated>(&date_key(self.chat, hash)).map_or(seq, |known| known.date);
-        let never_went = |it: Change| !it.is_out && it.departed.is_none();
-        let is_older = |it: &Change| it.date >> ERA_SHIFT < seq >> ERA_SHIFT;
-        let is_repeated = |it: &Change| it.logged.0 == self.reading && it.logged.1 > it.date;
-        let own = self.latest(db, me).filter(|it| !it.is_out && is_older(it) && is_repeated(it));
-        if let Some(own) = own
-            && self.latest(db, admin).is_some_and(never_went)
-        {
-            for change in self.changes(db) {
-                let is_lost = change.logged.0 != self.reading
-                    && is_older(&change)
-                    && !roster.is_member(&change.account);
-                if is_lost && !change.is_out && change.date > own.date && change.date < left {
-                    self.disown(db, change.account);
-                }
+        let hash = given.map_or(hash, |it| it.hash(self.chat));
+        given.into_iter().for_each(|it| self.note_repeat(db, it.id, &hash, seq));
+        let known = db.get::<Dated>(&date_key(self.chat, &hash));
+        let signed_at = given.map_or(seq, |it| it.record_seq.saturating_add(1).min(seq));
+        let is_earlier = |change: &Change, date: u64| match self.may_be_reused(change, seq) {
+            true => known.is_none() && given.is_none(),
+            false => date < known.map_or(signed_at, |known| known.date),
+        };
+        // A later joiner can't date the joinings before its own.
+        let Some(own) = self.latest(db, me).filter(|it| is_earlier(it, it.seniority().0)) else {
+            return;
+        };
+        let is_senior = |it: &Change| !it.is_out && it.seniority().0 <= own.seniority().0;
+        // An admin that only the loss has put before this account need not know of those after it.
+        let admin = self.latest(db, given.map_or(author, |it| &it.account));
+        let is_rightful = admin.is_some_and(|it| is_senior(&it));
+        let seated: BTreeSet<_> = roster.seats.iter().map(|seat| seat.account).collect();
+        for change in self.changes(db) {
+            let is_lost = !seated.contains(&change.account)
+                && !self.is_logged_since(&change, seq >> ERA_SHIFT << ERA_SHIFT);
+            if is_lost && is_earlier(&change, change.date) && (is_rightful || is_senior(&change)) {
+                self.disown(db, change.account);
             }
+        }
+    }
+
+    /// Whether the present log speaks of `change` at `seq` or later.
+    pub fn is_logged_since(self, change: &Change, seq: u64) -> bool {
+        change.logged.0 == self.reading && change.logged.1 >= seq
+    }
+
+    /// The admin stands by a lost joining that it can't repeat, in the record at `seq`.
+    fn hand_on(self, db: &mut Db, name: u64, seq: u64) {
+        let mut changes = self.changes(db).into_iter();
+        if let Some(change) = changes.find(|it| !it.is_out && short_name(&it.account) == name) {
+            self.put(db, Change { logged: (self.reading, seq), ..change });
         }
     }
 

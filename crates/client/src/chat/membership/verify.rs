@@ -3,6 +3,7 @@
 //! This runs apart from the senders' chains, so that a gap in the chain of a record's author holds
 //! back no one else.
 
+use lanternpost_identity::AccountId;
 use lanternpost_wire::{Body, KeyRecord, Members, Origin, Seat, SignedLeaving};
 
 use super::MemberState;
@@ -115,20 +116,18 @@ impl MemberState {
             };
             let signed = self.roster.signed.get(&seq).copied();
             let given = signed.filter(|it| it.account != author.account);
-            if given.is_some() && self.roster.leaves_by.get(&seq) != Some(&self.roster.generation) {
+            if given.is_some() && self.roster.leaves_by.get(&seq) != Some(&self.roster.generation)
+                || self.is_ahead_of_repeats(cx, &author, seq)
+            {
                 // It has come ahead of the record by which it is to be judged.
                 continue;
             }
             if counts && given.map_or(Ok(true), |it| self.may_come_back(cx, &it, &author))? {
                 let (ledger, me) = (self.ledger(), cx.me().account);
                 let db = &mut cx.db;
-                if given.is_none() && self.is_admin_with_all_read(&author, seq) {
-                    ledger.forget_unrepeated(
-                        db,
-                        (&author.account, &me),
-                        (&hash, seq),
-                        &self.roster,
-                    );
+                if self.follows_all_repeats(&author, given.as_ref(), seq) {
+                    let entry = (hash, given.as_ref(), seq);
+                    ledger.forget_unrepeated(db, (&author.account, &me), entry, &self.roster);
                 }
                 match given {
                     Some(given) => ledger.count_given_back(db, &given, seq),
@@ -144,11 +143,29 @@ impl MemberState {
         Ok(())
     }
 
-    /// Whether the leaving at `seq` is the admin's, and every record before it has been verified.
-    fn is_admin_with_all_read(&self, author: &Author, seq: u64) -> bool {
-        let is_admin = |members: Members| members.get(&author.account).is_some_and(|it| it.admin);
-        self.roster.leaves_by.get(&seq) == Some(&self.roster.generation)
-            && self.roster.members(seq).is_some_and(is_admin)
+    /// Whether the leaving at `seq` may be the admin's, and follows a record that is yet to be verified
+    /// and may put back what was lost. The store takes no message without that record either.
+    fn is_ahead_of_repeats(&self, cx: &Ctx, author: &Author, seq: u64) -> bool {
+        let later = self.roster.generation + 1..u64::MAX;
+        self.roster.leaves_by.get(&seq).is_some_and(|by| later.contains(by))
+            && author.account != cx.me().account
+            && self.last_members(&cx.db).is_some()
+            && self.roster.members(seq).is_none_or(|members| is_admin(&members, &author.account))
+    }
+
+    /// Whether the leaving at `seq` is the admin's, and its `author` has nothing to repeat. Only a
+    /// successor gives a leaving back ahead of its repeats.
+    fn follows_all_repeats(
+        &self,
+        author: &Author,
+        given: Option<&SignedLeaving>,
+        seq: u64,
+    ) -> bool {
+        let leaver = given.map_or(author.account, |it| it.account);
+        self.roster.members(seq).is_some_and(|members| {
+            is_admin(&members, &leaver)
+                && members.after_leave(&leaver).is_ok_and(|it| !is_admin(&it, &author.account))
+        })
     }
 
     /// Whether a leaving that `by` gives back is from its account's present stay (D7). It is on no
@@ -237,6 +254,10 @@ impl MemberState {
                 || Members::after_key(roster.members(row.seq).as_ref(), &self.chat, author, record)
                     .is_ok())
     }
+}
+
+fn is_admin(members: &Members, account: &AccountId) -> bool {
+    members.get(account).is_some_and(|it| it.admin)
 }
 
 fn prefetch_facts(cx: &mut Ctx, seats: &[Seat]) {

@@ -12,7 +12,7 @@ use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::log::Log;
 use crate::chat::membership::MemberState;
-use crate::chat::membership::ledger::{Change, Stamp, StampKind, Tag};
+use crate::chat::membership::ledger::{Change, Stamp, StampKind, Tag, short_name};
 use crate::storage::Db;
 use crate::{Ctx, Event, Warning};
 
@@ -43,6 +43,7 @@ pub enum Act {
     GiveBack(Box<SignedLeaving>),
     Ask { seat: u16 },
     Answer { seat: u16 },
+    HandOn { seat: u16 },
 }
 
 /// Brings a group into line with its ledger.
@@ -67,6 +68,8 @@ struct Progress {
     is_examined: bool,
     /// Whether this account's own joining is among the lost changes.
     is_place_lost: bool,
+    /// Whether the user has asked to leave since a step failed.
+    is_leaving: bool,
     reading: Retry,
     tried: Option<ReplayStep>,
     /// The store does not say which newcomer it objects to, so a failed step is halved.
@@ -81,6 +84,7 @@ impl ReplayStep {
         let (kind, seat) = match self.act {
             Act::Ask { seat } => (StampKind::Question, seat),
             Act::Answer { seat } => (StampKind::Answer, seat),
+            Act::HandOn { seat } => (StampKind::HandOn, seat),
             _ => (StampKind::Repeat, 0),
         };
         Stamp { kind, seat, date: self.when.0, tag: self.when.1 }
@@ -123,9 +127,19 @@ impl Replay {
     }
 
     /// A leaving waits for the lost changes that only this account could put back, and for its own
-    /// lost joining, which would undo it.
+    /// lost joining, which would undo it. A joining that can't be put back is handed on first.
     pub fn allows_leaving(&self) -> bool {
-        self.progress.as_ref().is_none_or(|it| it.is_examined && !it.is_place_lost)
+        self.progress.as_ref().is_none_or(|it| {
+            it.is_examined && !it.is_place_lost && (it.failed.is_empty() || it.is_leaving)
+        })
+    }
+
+    /// Has the joinings that have failed handed on, if the user `is_leaving`.
+    pub fn expect_leaving(&mut self, is_leaving: impl FnOnce() -> bool) {
+        if let Some(progress) = self.progress.as_mut().filter(|it| !it.failed.is_empty()) {
+            let was_leaving = std::mem::replace(&mut progress.is_leaving, is_leaving());
+            progress.is_examined &= was_leaving || !progress.is_leaving;
+        }
     }
 
     /// Why no message may be sent, once that is known.
@@ -261,9 +275,18 @@ impl Progress {
         };
         let is_admin = present.get(&me)?.admin;
         let change = of_others(Act::Remove).or(of_others(Act::Add)).filter(|_| is_admin);
+        let handed_on = || {
+            let is_leaving = self.is_leaving || own.is_some();
+            let seat = present.list.iter().position(|it| it.account == me)? as u16;
+            // Every member has to be shown it, and only an entry of this era counts.
+            let since = now.max(members.roster.last_joining.1);
+            let mut due = lost.iter().filter(|it| !it.is_out && !ledger.is_logged_since(it, since));
+            let when = (short_name(&due.next().filter(|_| is_admin && is_leaving)?.account), None);
+            Some(ReplayStep { when, act: Act::HandOn { seat }, accounts: Vec::new() })
+        };
         let given_back = || self.give_back(cx, members, &present, lost);
         let leaving = || alone(Act::Leave).or_else(|| self.succeed(cx, members, &present));
-        change.or_else(given_back).or_else(leaving).or_else(|| {
+        change.or_else(handed_on).or_else(given_back).or_else(leaving).or_else(|| {
             let changes = ledger.changes(&cx.db);
             // The admin answers for the others, and its successor for the admin. The admin answers
             // for itself too, to those whom it has added.

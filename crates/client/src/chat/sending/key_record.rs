@@ -128,7 +128,7 @@ impl Sender<'_> {
             }
             Act::Remove => self.change(cx, Vec::new(), step.accounts, false),
             Act::Add => self.change(cx, step.accounts, Vec::new(), false),
-            Act::Ask { .. } | Act::Answer { .. } => {
+            Act::Ask { .. } | Act::Answer { .. } | Act::HandOn { .. } => {
                 self.check_members(cx)?;
                 self.reseat(cx)
             }

@@ -217,6 +217,10 @@ impl Outbox {
         first.any(|job| matches!(job.task, Task::Replay(_)))
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.jobs.iter().any(|job| job.task == Task::Leave)
+    }
+
     /// Whether a key request or a repair is on its way.
     pub fn is_repairing(&self) -> bool {
         let first = self.jobs.front().map(|job| &job.task);
