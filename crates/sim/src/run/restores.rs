@@ -8,7 +8,7 @@ use lanternpost_client::{
     ChatCommand, ChatInfo, ChatRef, ChatReply, Command, Person, Reply, SendStatus,
 };
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, Body, ChatId, Denial, FromNode, Request};
+use lanternpost_wire::{Answer, Body, ChatId, Denial, ERA_SHIFT, Entry, FromNode, Request};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
@@ -44,6 +44,18 @@ struct Truth {
     vacated: BTreeSet<Seat>,
     /// How many changes devices have repeated.
     repeats: u64,
+    /// The roster of each key record, by its place.
+    rosters: BTreeMap<(ChatId, u64), Vec<lanternpost_wire::Seat>>,
+    /// For each group, the latest leaving of an admin who had never gone before.
+    farewells: BTreeMap<ChatId, Farewell>,
+    /// The first repeat that has seated someone who went before such a leaving.
+    reseated: Option<String>,
+}
+
+struct Farewell {
+    seq: u64,
+    /// Those who were seated then, and so are shown it.
+    seated: Vec<AccountId>,
 }
 
 /// A message, and a going that its sender had seen.
@@ -83,6 +95,7 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
     story.world.run_for(AGREE_MS);
     let repeats = story.truth.borrow().repeats;
     story.check_messages()?;
+    story.truth.borrow().reseated.clone().map_or(Ok(()), Err)?;
     story.check_members()?;
     story.check_agreement()?;
     if story.truth.borrow().repeats != repeats {
@@ -264,7 +277,7 @@ impl Story {
                         ));
                     }
                     // A send that a restore interrupts is saved again, in the new era.
-                    let era = message.seq >> lanternpost_wire::ERA_SHIFT;
+                    let era = message.seq >> ERA_SHIFT;
                     let is_shifted = message.seq >> lanternpost_client::Message::RELAPSE_SHIFT > 0;
                     if *places.entry((message.id, era)).or_insert(message.seq) != message.seq
                         || is_shifted
@@ -383,6 +396,45 @@ impl Truth {
         self.in_doubt.extend(lost.map(|(seat, _)| seat));
     }
 
+    /// No one who was shown an admin's leaving brings back an account that had gone before it. This is
+    /// judged at the repeat, since a leaver who is seated again has left again by the story's end.
+    fn watch_succession(&mut self, entry: &Entry, seq: u64) {
+        let chat = entry.chat;
+        match &entry.body {
+            &Body::LeaveAt { record_seq, .. } => {
+                let Some(roster) = self.rosters.get(&(chat, record_seq)) else { return };
+                let is_admin = roster.iter().any(|it| it.admin && it.account == entry.account);
+                // One who has gone before may have the post only by a restore, and know too little.
+                if is_admin && !self.vacated.contains(&(chat, entry.account)) {
+                    let seated = roster.iter().map(|seat| seat.account).collect();
+                    self.farewells.insert(chat, Farewell { seq, seated });
+                }
+            }
+            Body::Key(record) => {
+                self.rosters.insert((chat, seq), record.roster.clone());
+                let Some(left) = self.farewells.get(&chat).filter(|left| {
+                    is_stamped(entry)
+                        && left.seq < seq
+                        && left.seq >> ERA_SHIFT == seq >> ERA_SHIFT
+                        && left.seated.contains(&entry.account)
+                }) else {
+                    return;
+                };
+                let back = record.added.iter().find(|account| {
+                    let latest = self.latest.get(&(chat, **account));
+                    !left.seated.contains(account)
+                        && latest.is_some_and(|(went, is_in)| !is_in && *went < left.seq)
+                });
+                if let Some(back) = back {
+                    let why =
+                        format!("P6: {back:?} had gone from {chat:?}, and is seated at {seq}");
+                    self.reseated.get_or_insert(why);
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn watch(&mut self, frame: &Frame<'_>) {
         let Frame::Down(FromNode::Answer { result, .. }, Some(Request::Append(append))) = frame
         else {
@@ -396,7 +448,8 @@ impl Truth {
             let latest = self.joinings.entry(entry.chat).or_default();
             *latest = saved.seq.max(*latest);
         }
-        if entry.id.0.starts_with(&[0xff; 3]) {
+        self.watch_succession(entry, saved.seq);
+        if is_stamped(entry) {
             return self.repeats += 1;
         }
         let creator = *self.creators.entry(entry.chat).or_insert(entry.account);
@@ -428,6 +481,10 @@ impl Truth {
             }
         }
     }
+}
+
+fn is_stamped(entry: &Entry) -> bool {
+    entry.id.0.starts_with(&[0xff; 3])
 }
 
 fn lists(group: &ChatInfo, account: AccountId) -> bool {
