@@ -273,6 +273,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md)
 - [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md)
 - [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md)
+- [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md)
 - [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md)
 - [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md)
 - [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md)

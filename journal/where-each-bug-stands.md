@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 91 | 34 | 0 | 0 | 3 | 128 |
+| Found since | 92 | 34 | 0 | 0 | 3 | 129 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -180,6 +180,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
 | [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md) | fixed |  |
 | [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | The fix undid a part of bug 48's. |
+| [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md) | fixed |  |
 | [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | not reached | `watch` still ends, though its error names the restore. A fix was only reasoned. |
 | [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
@@ -239,7 +240,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md) | fixed |  |
 | [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md) | fixed † |  |
 | [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md) | fixed † |  |
-| [After a restore, a successor added a removed member again](bug-new-successor-undoes-a-removal.md) | partly fixed | The successor still adds the removed member if its own joining was not lost, and in three cases that were only read: *not reached*. |
+| [After a restore, a successor added a removed member again](bug-new-successor-undoes-a-removal.md) | partly fixed | The successor still adds someone who had left if the admin before it had the post only by a restore: *tried and failed*. Two more cases were only read: *not reached*. The fix drops a member if the admin leaves on a device that slept through their joining. |
 | [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md) | fixed |  |
 | [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md) | fixed |  |
 | [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md) | partly fixed | If all nodes take each other's addresses, they can still take 10 s to meet: *not reached*. |
