@@ -67,6 +67,8 @@ pub(crate) struct Context<M: Machine> {
 pub(crate) struct Trust {
     pub gone: BTreeSet<NodeId>,
     pub until_ms: u64,
+    /// The date that replicas leap to if they act on it.
+    pub date: u64,
 }
 
 impl<M: Machine> Context<M> {

@@ -57,7 +57,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> 
     }
 }
 
-/// A Raft id: the node, and the index of the entry that added the replica. So none is ever reused.
+/// A Raft id: the node, and the date of the list that added the replica. So none is ever reused.
 pub(crate) type ReplicaId = u64;
 
 pub(crate) fn replica_id(node: NodeId, added_at: u64) -> ReplicaId {
@@ -113,10 +113,12 @@ pub struct Position {
 /// Where every group's log starts.
 pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
 
-/// A group's replicas, as of the entry at `index`.
+/// A group's replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Members {
-    pub index: u64,
+    /// The index of the entry that made the list, until the group leaps. From then on it is past
+    /// every index, and grows by one with each change.
+    pub date: u64,
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
 }
@@ -128,7 +130,7 @@ impl Members {
 
     /// Whether a replica was added by now, and is no member any more.
     pub(crate) fn have_removed(&self, id: ReplicaId) -> bool {
-        self.index >= added_at(id) && !self.all().any(|member| member == id)
+        self.date >= added_at(id) && !self.all().any(|member| member == id)
     }
 
     pub(crate) fn majority(&self) -> usize {

@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType};
 
+use super::leap::leap_of;
 use super::{Group, MAP_KEY};
 use crate::backup::commands;
 use crate::context::Context;
@@ -132,6 +133,12 @@ impl<M: Machine> Group<M> {
         }
         if !is_normal {
             self.change_members(entry);
+        }
+        let has_leapt = self.applied.members.date < leap_of(entry.term);
+        if has_leapt {
+            self.applied.members.date = leap_of(entry.term);
+        }
+        if !is_normal || has_leapt {
             self.record.commit = self.record.commit.max(entry.index);
             self.save_without_promises(cx);
         }

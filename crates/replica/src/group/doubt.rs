@@ -113,7 +113,10 @@ impl<M: Machine> Group<M> {
 
     pub(crate) fn take_answer(&mut self, from: NodeId, answer: Answer) {
         match answer.standing() {
-            Some(standing) => self.removed |= standing.members.have_removed(self.record.id),
+            Some(Standing { members, .. }) => {
+                self.removed |=
+                    members.have_removed(self.record.id) && !self.has_leapt_over(members);
+            }
             None => self
                 .missing
                 .extend(self.applied.members.voters.iter().filter(|id| node_of(**id) == from)),
@@ -159,9 +162,9 @@ impl<M: Machine> Group<M> {
         let newest = self
             .answers()
             .map(|answer| &answer.members)
-            .fold(&self.applied.members, |a, b| if b.index > a.index { b } else { a });
+            .fold(&self.applied.members, |a, b| if b.date > a.date { b } else { a });
         let theirs = self.answers().flat_map(|answer| answer.proposed.iter().cloned());
-        let later = theirs.chain(self.proposed_members()).filter(|list| list.index > newest.index);
+        let later = theirs.chain(self.proposed_members()).filter(|list| list.date > newest.date);
         [newest.clone()].into_iter().chain(later).collect()
     }
 
@@ -171,9 +174,11 @@ impl<M: Machine> Group<M> {
             return self.salvage(cx);
         }
         let lists = self.possible_members();
-        if lists.iter().all(|members| self.has_enough_answers(cx, members))
-            || cx.trust.is_some() && self.has_heard_everyone(cx)
-        {
+        let has_enough = lists.iter().all(|members| self.has_enough_answers(cx, members));
+        if has_enough || cx.trust.is_some() && self.has_heard_everyone(cx) {
+            if !has_enough {
+                self.leap(cx);
+            }
             // A learner couldn't be elected to hand its entries out, and nor could one that does not
             // know of its promotion. No majority has needed such a log: see `must_pause`.
             let voters = lists[0].voters.iter();

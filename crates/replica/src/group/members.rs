@@ -9,7 +9,7 @@ use raft::{Progress, ProgressState};
 use super::Group;
 use crate::context::Context;
 use crate::links::Peer;
-use crate::stored::{Members, ORIGIN, ReplicaId, node_of, replica_id};
+use crate::stored::{Members, ORIGIN, Position, ReplicaId, node_of, replica_id};
 use crate::{Machine, NodeId};
 
 impl<M: Machine> Group<M> {
@@ -109,7 +109,7 @@ impl<M: Machine> Group<M> {
         let mut members = self.applied.members.clone();
         let after = |entry: &Entry| {
             let change = ConfChange::parse_from_bytes(&entry.data).ok()?;
-            members.index = entry.index;
+            members.date = members.next_date(Position { term: entry.term, index: entry.index });
             members.voters.retain(|id| *id != change.node_id);
             members.learners.retain(|id| *id != change.node_id);
             match change.change_type {
@@ -257,7 +257,7 @@ impl<M: Machine> Group<M> {
                 || progress.is_some_and(|progress| {
                     progress.state == ProgressState::Replicate
                         && progress.matched + 64 >= self.applied.at.index
-                        && progress.matched >= members.index
+                        && progress.matched >= self.changed_at
                 })
         };
         if let Some(id) = members.learners.iter().find(|id| keeps_up(id)) {
@@ -277,9 +277,8 @@ impl<M: Machine> Group<M> {
             }
         }
         let mut new = homes.iter().filter(|node| !members.all().any(|id| node_of(id) == **node));
-        let add = |node: &NodeId| {
-            (ConfChangeType::AddLearnerNode, replica_id(*node, self.last().index + 1))
-        };
+        let date = members.next_date(Position { term: self.term(), index: self.last().index + 1 });
+        let add = |node: &NodeId| (ConfChangeType::AddLearnerNode, replica_id(*node, date));
         if let Some(node) = new.clone().find(|node| cx.takes_copies(**node)) {
             return Some(add(node));
         }
@@ -302,12 +301,14 @@ impl<M: Machine> Group<M> {
             return self.kv.mark_lost();
         };
         self.struck_out.retain(|id| *id != change.node_id);
-        self.apply_change(&change, entry.index);
+        self.changed_at = entry.index;
+        let at = Position { term: entry.term, index: entry.index };
+        self.apply_change(&change, self.applied.members.next_date(at));
     }
 
-    pub(super) fn apply_change(&mut self, change: &ConfChange, index: u64) {
+    pub(super) fn apply_change(&mut self, change: &ConfChange, date: u64) {
         let Ok(state) = self.raft.apply_conf_change(change) else { return };
-        self.applied.members = Members { index, voters: state.voters, learners: state.learners };
+        self.applied.members = Members { date, voters: state.voters, learners: state.learners };
         self.applied.members.voters.sort_unstable();
         self.applied.members.learners.sort_unstable();
         self.missing.remove(&change.node_id);

@@ -7,6 +7,7 @@ mod apply;
 mod backup;
 mod doubt;
 mod election;
+mod leap;
 mod log;
 mod members;
 mod requests;
@@ -21,6 +22,7 @@ use raft::{RaftState, RawNode, ReadState, StateRole, Storage};
 use self::apply::Backlog;
 pub(crate) use self::doubt::Doubt;
 use self::election::Election;
+pub(crate) use self::leap::date_of_word;
 use self::log::Log;
 pub(crate) use self::log::OldEntries;
 use self::requests::Requests;
@@ -44,6 +46,8 @@ pub(crate) struct Group<M> {
     pub machine: Option<M>,
     pub kv: Kv,
     pub applied: Checkpoint,
+    /// The index of the last change of members that it has applied, or a later one.
+    changed_at: u64,
     /// What the store holds, and what it will hold once the flush under way ends.
     flushed: Position,
     sealed: Option<Position>,
@@ -177,6 +181,7 @@ impl<M: Machine> Group<M> {
             machine,
             kv,
             flushed: flushed.at,
+            changed_at: flushed.members.date.min(flushed.at.index),
             applied: flushed,
             sealed: None,
             election: Election::default(),
@@ -235,6 +240,11 @@ impl<M: Machine> Group<M> {
         let shared = message.shared;
         let Some(mut message) = message.unpack() else { return };
         if self.doubt.is_waiting() || !self.admits_vote(cx, &message) {
+            return;
+        }
+        if self.is_contradicted_by(&message) {
+            tracing::warn!(shard = self.shard(), "this replica's history was given up");
+            self.removed = true;
             return;
         }
         match message.msg_type {

@@ -83,7 +83,7 @@ impl<M: Machine> Group<M> {
             || !self.has_heard_everyone(cx)
             // A voter with a newer list is the one to go on.
             || self.answers().any(|it| {
-                it.members.index > members.index && it.members.voters.contains(&it.id)
+                it.members.date > members.date && it.members.voters.contains(&it.id)
             })
             || cx.trust.is_none() && !self.was_in_every_majority(cx, &lost)
         {
@@ -91,10 +91,11 @@ impl<M: Machine> Group<M> {
         }
         tracing::warn!(shard = self.shard(), node = cx.me(), "going on without a lost majority");
         self.set_went_alone(cx, cx.trust.is_none() && cx.homes(self.shard()).len() > 1);
+        self.leap(cx);
         for node_id in lost {
             let change_type = ConfChangeType::RemoveNode;
             let change = ConfChange { change_type, node_id, ..ConfChange::default() };
-            self.apply_change(&change, self.applied.members.index);
+            self.apply_change(&change, self.applied.members.date);
             self.struck_out.push(node_id);
         }
     }

@@ -195,7 +195,7 @@ impl<M: Machine> Host<M> {
         }
         let mut voters: Vec<_> = homes.iter().map(|node| replica_id(*node, ORIGIN.index)).collect();
         voters.sort_unstable();
-        let members = Members { index: ORIGIN.index, voters, learners: Vec::new() };
+        let members = Members { date: ORIGIN.index, voters, learners: Vec::new() };
         let (slot, commands) = if self.restored.is_some() && shard != MAP_GROUP {
             let checkpoint = match self.cx.disk.state.checkpoint(restored_slot(shard)) {
                 Err(error @ crate::DiskError::Failed(_)) => return self.fail(error),

@@ -8,6 +8,7 @@ use super::Host;
 use crate::context::Trust;
 use crate::disk::LogOp;
 use crate::frame::{Answer, Item, VERSION};
+use crate::group::date_of_word;
 use crate::incarnation::{Fences, Incarnation};
 use crate::outside::Count;
 use crate::stored::{
@@ -73,7 +74,8 @@ impl<M: Machine> Host<M> {
         for (shard, id) in overruled {
             self.with_group(shard, |group, cx| group.give_up(cx, id));
         }
-        self.cx.trust = Some(Trust { gone, until_ms: self.cx.now_ms + TRUST_MS });
+        let date = date_of_word(unix_ms, self.groups.values().map(|group| group.latest_date()));
+        self.cx.trust = Some(Trust { gone, until_ms: self.cx.now_ms + TRUST_MS, date });
         self.leap_map(unix_ms);
         self.ask_anew();
     }

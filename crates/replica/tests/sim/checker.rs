@@ -10,6 +10,8 @@ pub struct Checker {
     pub outputs: BTreeMap<ShardId, Vec<(u64, u64)>>,
     applied: BTreeSet<u64>,
     never: BTreeSet<u64>,
+    /// Commands that an operator has given up.
+    given_up: BTreeSet<u64>,
     /// Open tokens: a proposal's command, or the least index that a barrier must show.
     pub open: BTreeMap<(NodeId, Token), Open>,
     /// The last command that each node saw applied under its own token, per shard.
@@ -28,6 +30,12 @@ impl Checker {
         self.outputs.get(&shard).map_or(0, |outputs| outputs.len() as u64)
     }
 
+    /// Takes a shard's history back. A node that returns may replay the rest before it hears of that.
+    pub fn give_up(&mut self, shard: ShardId, kept: usize) {
+        let lost = self.outputs.entry(shard).or_default().drain(kept..);
+        self.given_up.extend(lost.map(|(id, _)| id));
+    }
+
     pub fn applied(
         &mut self,
         node: NodeId,
@@ -38,6 +46,9 @@ impl Checker {
     ) {
         let (outputs, id) = (self.outputs.entry(shard).or_default(), output.0);
         assert!(!self.never.contains(&id), "a command that could never commit did");
+        if self.given_up.contains(&id) {
+            return;
+        }
         if let Some(first) = outputs.get(index as usize - 1) {
             assert_eq!(
                 *first, output,

@@ -1,6 +1,7 @@
 //! Twins, old and empty disks and reboots: what each guard is there for.
 
 mod disks;
+mod leaps;
 mod members;
 mod operator;
 mod twins;

@@ -1,0 +1,271 @@
+//! Replicas that still hold a history which an operator's word has given up.
+
+use lanternpost_replica::ShardStatus;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::*;
+
+/// A cluster at rest with one shard, in which no node is replaced by itself.
+fn resting(seed: u64, nodes: NodeId) -> World {
+    let mut world = World::new(seed, nodes, 1, 3);
+    world.config.tuning.replace_after_ms = 600_000;
+    (1..=nodes).for_each(|id| world.start(id));
+    world.settle();
+    rest(&mut world);
+    world
+}
+
+fn rest(world: &mut World) {
+    world.load = 0.0;
+    world.run(1_500);
+}
+
+fn work(world: &mut World, ms: u64) {
+    world.load = 0.2;
+    world.run(ms);
+}
+
+/// Copies of some nodes' disks, and how many commands the shard had by then.
+type Snapshot = (Vec<(NodeId, MemoryDisk)>, usize);
+
+fn snapshot(world: &mut World, nodes: &[NodeId]) -> Snapshot {
+    let disks = nodes.iter().map(|id| (*id, world.node(*id).disk.copy())).collect();
+    (disks, world.checker.length(0) as usize)
+}
+
+/// Ends all nodes, starts those of the snapshot on its disks, and gives the others up.
+fn go_back(world: &mut World, (disks, kept): Snapshot) {
+    world.load = 0.0;
+    world.running().into_iter().for_each(|id| world.kill(id));
+    world.checker.give_up(0, kept);
+    disks.into_iter().for_each(|(id, disk)| restart_on(world, id, disk));
+    trust(world);
+}
+
+fn trust(world: &mut World) {
+    world.run(500);
+    let gone = world.nodes.iter().filter(|(_, node)| node.host.is_none()).map(|(id, _)| *id);
+    world.trust_disks(&Vec::from_iter(gone));
+    world.load = 0.2;
+    assert!(saves(world), "the shard does not go on");
+}
+
+/// Whatever was saved must outlast a restart of each node in turn.
+fn assert_holds(world: &mut World) {
+    world.load = 0.2;
+    world.run(2_000);
+    for id in world.running() {
+        world.reboot(id);
+        world.start(id);
+        world.run(1_500);
+    }
+    world.compare_states();
+}
+
+fn drain(world: &mut World, via: NodeId, id: NodeId) {
+    world.host(via).admin(Admin::Drain(id));
+}
+
+#[test]
+fn a_replica_that_was_rebuilt_in_the_lost_history_does_not_replace_the_present_one() {
+    for seed in 0..4 {
+        let mut world = resting(seed, 3);
+        let old = snapshot(&mut world, &[1, 3]);
+        work(&mut world, 20_000);
+        restart_on(&mut world, 2, MemoryDisk::new());
+        world.run(1_000);
+        world.settle();
+        go_back(&mut world, old);
+        world.start(2);
+        assert_holds(&mut world);
+    }
+}
+
+/// Both histories add the replica of node 2 at about the same index.
+#[test]
+fn no_id_of_the_lost_history_is_given_again() {
+    for (seed, pad) in (0..12).zip((0..4).cycle()) {
+        let mut world = resting(seed, 3);
+        let old = snapshot(&mut world, &[1, 3]);
+        for _ in 0..pad {
+            let leader = world.host(1).leader(0).unwrap();
+            world.propose(leader, 0).unwrap();
+            world.run(50);
+        }
+        restart_on(&mut world, 2, MemoryDisk::new());
+        world.run(1_000);
+        world.settle();
+        work(&mut world, 2_000);
+        world.load = 0.0;
+        (1..=3).for_each(|id| world.kill(id));
+        world.checker.give_up(0, old.1);
+        old.0.into_iter().for_each(|(id, disk)| restart_on(&mut world, id, disk));
+        world.run(500);
+        world.trust_disks(&[2]);
+        world.run(1_500);
+        world.start(2);
+        world.run(2_000);
+        assert_holds(&mut world);
+    }
+}
+
+/// The word changes no member here, since the trusted disks know nothing of node 4's replica.
+#[test]
+fn a_replica_that_only_the_lost_history_knows_puts_no_one_out() {
+    for seed in 0..4 {
+        let mut world = resting(seed, 3);
+        let old = snapshot(&mut world, &[1, 2, 3]);
+        work(&mut world, 20_000);
+        world.start(4);
+        world.run(1_000);
+        drain(&mut world, 1, 3);
+        world.run(3_000);
+        world.settle();
+        go_back(&mut world, old);
+        world.start(4);
+        world.run(3_000);
+        assert_holds(&mut world);
+    }
+}
+
+/// Node 4 is replacing node 3, and has all that is saved, but nodes 1 and 2 die before they promote it.
+/// Node 3 is down, since before it heard of node 4's replica unless it `knows`. Gives that time's snapshot.
+fn leave_a_learner(seed: u64, knows: bool) -> (World, Snapshot) {
+    let mut world = resting(seed, 3);
+    world.start(4);
+    world.run_until(2_000, |world| world.host(1).map().unwrap().nodes.contains_key(&4));
+    drain(&mut world, 1, 4);
+    world.run(3_000);
+    world.settle();
+    world.node(4).drag.delay_ms = 150;
+    world.run(2_000);
+    if !knows {
+        world.kill(3);
+    }
+    world.host(1).admin(Admin::Resume(4));
+    world.run(100);
+    drain(&mut world, 1, 3);
+    // The copy waits for this disk.
+    world.node(4).drag.disk_ms = 400;
+    world.run(if knows { 400 } else { 0 });
+    let old = snapshot(&mut world, &[1, 2, 3]);
+    world.kill(3);
+    work(&mut world, 300);
+    world.load = 0.0;
+    world.run_until(20_000, |world| {
+        let has_all = |it: &ShardStatus| it.applied == world.checker.length(0);
+        world.nodes[&4].host.as_ref().unwrap().status().shards.iter().any(has_all)
+    });
+    [1, 2].into_iter().for_each(|id| world.kill(id));
+    world.node(4).drag = Default::default();
+    world.run(1_000);
+    assert_eq!(voters(&mut world, 4), [1, 2, 3]);
+    assert!(world.checker.length(0) as usize > old.1);
+    (world, old)
+}
+
+fn replace_disks(world: &mut World, nodes: &[NodeId]) {
+    nodes.iter().for_each(|id| restart_on(world, *id, MemoryDisk::new()));
+    world.run(6_000);
+}
+
+#[test]
+fn a_learner_that_holds_a_lost_history_is_rebuilt() {
+    for (seed, knows) in (0..8).zip([false, true].into_iter().cycle()) {
+        let (mut world, (mut disks, kept)) = leave_a_learner(seed, knows);
+        go_back(&mut world, (disks.split_off(2), kept));
+        world.start(4);
+        world.run(3_000);
+        replace_disks(&mut world, &[1, 2]);
+        assert_holds(&mut world);
+    }
+}
+
+#[test]
+fn a_learner_that_has_the_best_log_goes_on_in_place_of_a_lost_majority() {
+    for seed in 0..12 {
+        let (mut world, _) = leave_a_learner(seed, seed % 2 == 0);
+        // With no voter left, it goes on alone.
+        if seed % 3 > 0 {
+            world.start(3);
+        }
+        if seed % 4 < 2 {
+            world.reboot(4);
+            world.start(4);
+        }
+        trust(&mut world);
+        replace_disks(&mut world, &[1, 2]);
+        if seed % 3 == 0 {
+            replace_disks(&mut world, &[3]);
+        }
+        assert_holds(&mut world);
+    }
+}
+
+#[test]
+fn a_learner_that_has_the_best_log_goes_on_beside_voters_on_old_disks() {
+    for seed in 0..12 {
+        let (mut world, (disks, _)) = leave_a_learner(seed, seed % 2 == 0);
+        let back = disks.into_iter().skip(seed as usize % 3 % 2);
+        back.for_each(|(id, disk)| restart_on(&mut world, id, disk));
+        trust(&mut world);
+        if seed % 3 == 1 {
+            replace_disks(&mut world, &[1]);
+        }
+        assert_holds(&mut world);
+    }
+}
+
+/// Rebuilds a replica, moves one, or has a node restart, and gives that some time under load.
+fn stir(world: &mut World) {
+    let running = world.running();
+    let [a, b] = [(); 2].map(|()| *running.choose(&mut world.rng).unwrap());
+    match world.rng.random_range(0..5) {
+        0 => restart_on(world, a, MemoryDisk::new()),
+        1 => drain(world, a, b),
+        2 => _ = world.host(a).admin(Admin::Resume(b)),
+        3 => {
+            world.reboot(a);
+            world.start(a);
+        }
+        _ => {}
+    }
+    let ms = world.rng.random_range(0..2_000);
+    work(world, ms);
+}
+
+/// Some nodes go back to old disks and are trusted, once or twice. The others return one at a time,
+/// with whatever they had. `SEEDS=FIRST..END` runs other seeds.
+#[test]
+fn nothing_saved_after_a_word_is_lost_whichever_nodes_return() {
+    crate::chaos::for_each_seed(|seed| {
+        let nodes = 3 + seed as NodeId % 3;
+        let mut world = resting(seed, nodes);
+        for _ in 0..=seed % 2 {
+            rest(&mut world);
+            // Both the shard and the map need a voter.
+            let map = world.host(1).map().unwrap().clone();
+            let needed =
+                [&map.placement[0], &map.keepers].map(|it| *it.choose(&mut world.rng).unwrap());
+            let (trusted, mut others): (Vec<_>, Vec<_>) =
+                (1..=nodes).partition(|id| needed.contains(id) || world.rng.random_bool(0.4));
+            let old = snapshot(&mut world, &trusted);
+            work(&mut world, 500);
+            for _ in 0..world.rng.random_range(0..6) {
+                world.settle();
+                stir(&mut world);
+            }
+            go_back(&mut world, old);
+            others.shuffle(&mut world.rng);
+            for id in others {
+                world.start(id);
+                let ms = world.rng.random_range(300..3_000);
+                world.run(ms);
+            }
+            (1..=nodes).for_each(|id| _ = world.host(id).admin(Admin::Resume(id)));
+            world.run(1_000);
+            assert_holds(&mut world);
+        }
+    });
+}
