@@ -102,7 +102,9 @@ impl<M: Machine> Group<M> {
     pub(crate) fn ask(&mut self, cx: &mut Context<M>) {
         let is_home = cx.homes(self.shard()).contains(&cx.me());
         // The question also tells its fellows that a damaged replica is back.
-        if self.doubt.is_cleared() && is_home && !self.limping && self.lost_voters(cx).is_empty() {
+        let is_learner = self.applied.members.learners.contains(&self.record.id);
+        let may_go_on = !self.lost_voters(cx).is_empty() || is_learner && cx.trust.is_some();
+        if self.doubt.is_cleared() && is_home && !self.limping && !may_go_on {
             return self.doubt.forget_answers();
         }
         let mut nodes = self.everyone(cx);
@@ -183,7 +185,9 @@ impl<M: Machine> Group<M> {
             // know of its promotion. No majority has needed such a log: see `must_pause`.
             let voters = lists[0].voters.iter();
             let logs = voters.filter_map(|id| self.answer_of(*id)).map(|answer| answer.last);
-            let floor = logs.max().unwrap_or_default();
+            // But where no majority is left, the best of them makes itself a voter.
+            let outsider = self.best_outsider(cx).filter(|_| !has_enough).map(|(_, last)| last);
+            let floor = logs.chain(outsider).max().unwrap_or_default();
             match &mut self.doubt.state {
                 // Any one set of answers is enough, and whoever had the longest log may have lost it.
                 State::CatchingUp(earlier) => *earlier = floor.min(*earlier),

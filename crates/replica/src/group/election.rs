@@ -327,6 +327,7 @@ impl<M: Machine> Group<M> {
         let homes = cx.homes(self.shard());
         if !self.is_serving()
             || !self.is_in_charge()
+            || self.has_struck_out()
             || cx.now_ms < self.election.hand_over_ms
             || homes.first() == Some(&cx.me()) && !cx.should_not_lead()
         {

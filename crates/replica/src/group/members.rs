@@ -249,7 +249,7 @@ impl<M: Machine> Group<M> {
         let is_lost = |id: &&ReplicaId| self.missing.contains(id) && self.can_do_without(cx, **id);
         let lost = members.voters.iter().find(is_lost).or(self.struck_out.first());
         if let Some(id) = lost.or(members.learners.iter().find(|id| !is_home(id))) {
-            return Some((ConfChangeType::RemoveNode, *id));
+            return Some((self.salvaging_change(*id), *id));
         }
         let keeps_up = |id: &ReplicaId| {
             let progress = self.raft.raft.prs().get(*id).filter(|_| self.fellow(cx, *id).is_some());

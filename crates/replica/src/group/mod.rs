@@ -67,7 +67,8 @@ pub(crate) struct Group<M> {
     pub keep_after: u64,
     /// Members whose nodes say that they have no such replica.
     missing: BTreeSet<ReplicaId>,
-    /// Lost voters that are struck out here, and that the log has yet to remove.
+    /// Lost voters that are struck out here, and that the log has yet to remove. A learner that has
+    /// made itself a voter comes first, until the log has promoted it.
     struck_out: Vec<ReplicaId>,
     /// Voters that an operator has given up.
     overruled: BTreeSet<ReplicaId>,
@@ -454,7 +455,7 @@ impl<M: Machine> Group<M> {
         if let Some(machine) = &mut self.machine {
             machine.flush(&mut self.kv);
         }
-        (self.applied.clone(), self.kv.pin())
+        (Checkpoint { members: self.logged_members(), ..self.applied }, self.kv.pin())
     }
 
     pub(crate) fn flush_done(&mut self) {

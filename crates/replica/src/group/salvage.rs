@@ -8,7 +8,7 @@ use super::Group;
 use crate::context::Context;
 use crate::disk::LogOp;
 use crate::frame::{Answer, Item};
-use crate::stored::{self, ReplicaId, WENT_ALONE_KEY, node_of};
+use crate::stored::{self, Members, Position, ReplicaId, WENT_ALONE_KEY, node_of};
 use crate::{Machine, NodeId};
 
 impl<M: Machine> Group<M> {
@@ -48,6 +48,20 @@ impl<M: Machine> Group<M> {
         !self.struck_out.is_empty()
     }
 
+    /// The members as the log has them. A copy carries these, since a receiver that came to lead
+    /// would otherwise never put the rest into the log.
+    pub(super) fn logged_members(&self) -> Members {
+        let mut members = self.applied.members.clone();
+        for &id in &self.struck_out {
+            members.voters.retain(|voter| *voter != id);
+            let list =
+                if id == self.record.id { &mut members.learners } else { &mut members.voters };
+            list.push(id);
+            list.sort_unstable();
+        }
+        members
+    }
+
     /// Whether it has its shard's only copy, and so does nothing but make a second.
     pub(crate) fn awaits_fellow(&self) -> bool {
         self.went_alone && self.applied.members.voters.len() == 1
@@ -71,15 +85,19 @@ impl<M: Machine> Group<M> {
     }
 
     /// Strikes out the lost voters without a majority's consent, if nothing can be lost by that or
-    /// an operator takes the risk.
+    /// an operator takes the risk. On that word, a learner with the best log makes itself a voter.
     pub(super) fn salvage(&mut self, cx: &mut Context<M>) {
         let mut others = cx.homes(self.shard()).iter().filter(|node| **node != cx.me());
         if self.went_alone && cx.trust.is_some() && others.all(|node| cx.is_given_up(*node)) {
             self.set_went_alone(cx, false);
         }
         let (lost, members) = (self.lost_voters(cx), &self.applied.members);
-        if lost.is_empty()
-            || !members.voters.contains(&self.record.id)
+        let (id, best) = (self.record.id, self.best_outsider(cx));
+        let goes_on = match best {
+            Some((best, _)) => best == id && !cx.directory.contains_key(&self.shard()),
+            None => !lost.is_empty() && members.voters.contains(&id),
+        };
+        if !goes_on
             || !self.has_heard_everyone(cx)
             // A voter with a newer list is the one to go on.
             || self.answers().any(|it| {
@@ -92,12 +110,29 @@ impl<M: Machine> Group<M> {
         tracing::warn!(shard = self.shard(), node = cx.me(), "going on without a lost majority");
         self.set_went_alone(cx, cx.trust.is_none() && cx.homes(self.shard()).len() > 1);
         self.leap(cx);
-        for node_id in lost {
-            let change_type = ConfChangeType::RemoveNode;
+        for node_id in best.map(|_| id).into_iter().chain(lost) {
+            let change_type = self.salvaging_change(node_id);
             let change = ConfChange { change_type, node_id, ..ConfChange::default() };
             self.apply_change(&change, self.applied.members.date);
             self.struck_out.push(node_id);
         }
+    }
+
+    /// A replica strikes out others, and promotes only itself.
+    pub(super) fn salvaging_change(&self, id: ReplicaId) -> ConfChangeType {
+        if id == self.record.id { ConfChangeType::AddNode } else { ConfChangeType::RemoveNode }
+    }
+
+    /// On an operator's word: the member that has a better log than any voter that is left, such as
+    /// a learner, and where that log ends. It may be this replica.
+    pub(super) fn best_outsider(&self, cx: &Context<M>) -> Option<(ReplicaId, Position)> {
+        cx.trust.as_ref()?;
+        let members = &self.applied.members;
+        let others = self.answers().filter(|it| !it.members.have_removed(it.id));
+        let logs = others.map(|it| (it.id, it.last)).chain([(self.record.id, self.last())]);
+        logs.filter(|(id, _)| !members.have_removed(*id))
+            .max_by_key(|(id, last)| (*last, members.voters.contains(id), *id))
+            .filter(|(id, _)| !members.voters.contains(id))
     }
 
     /// Of two voters, each has all that was committed. Its fellow's data must be gone for good, and

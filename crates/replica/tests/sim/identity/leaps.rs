@@ -12,6 +12,7 @@ fn resting(seed: u64, nodes: NodeId) -> World {
     world.config.tuning.replace_after_ms = 600_000;
     (1..=nodes).for_each(|id| world.start(id));
     world.settle();
+    world.run(300);
     rest(&mut world);
     world
 }
@@ -195,10 +196,12 @@ fn a_learner_that_has_the_best_log_goes_on_in_place_of_a_lost_majority() {
             world.start(4);
         }
         trust(&mut world);
-        replace_disks(&mut world, &[1, 2]);
         if seed % 3 == 0 {
-            replace_disks(&mut world, &[3]);
+            // It may have no copy of the map yet.
+            world.start(3);
+            trust(&mut world);
         }
+        replace_disks(&mut world, &[1, 2]);
         assert_holds(&mut world);
     }
 }
