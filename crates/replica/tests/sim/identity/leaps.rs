@@ -130,6 +130,43 @@ fn a_replica_that_only_the_lost_history_knows_puts_no_one_out() {
     }
 }
 
+#[test]
+fn no_history_returns_although_the_trusted_disks_missed_an_earlier_word() {
+    assert_no_history_returns(0);
+}
+
+#[test]
+#[should_panic(expected = "the history of an earlier word has returned")]
+fn known_issue_no_history_returns_although_the_clocks_went_back_between_two_words() {
+    assert_no_history_returns(600_000);
+}
+
+/// Node 3 goes on by a word, and rebuilds node 2. Node 1 misses that, and gets a word later, with
+/// its clock `behind_ms`.
+fn assert_no_history_returns(behind_ms: u64) {
+    let mut world = resting(1, 3);
+    let (_, kept) = snapshot(&mut world, &[]);
+    [1, 2].into_iter().for_each(|id| world.kill(id));
+    trust(&mut world);
+    replace_disks(&mut world, &[2]);
+    rest(&mut world);
+    [2, 3].into_iter().for_each(|id| world.kill(id));
+    world.checker.give_up(0, kept);
+    world.start(1);
+    world.run(500);
+    world.trust_disks_at(&[2, 3], world.unix_ms() - behind_ms);
+    world.load = 0.2;
+    assert!(saves(&mut world));
+    rest(&mut world);
+    world.start(2);
+    world.run(5_000);
+    let saved = Some(world.checker.length(0));
+    let has_all = (1..=2).all(|id| world.host(id).applied(0) == saved);
+    assert!(has_all, "the history of an earlier word has returned");
+    world.start(3);
+    assert_holds(&mut world);
+}
+
 /// Node 4 is replacing node 3, and has all that is saved, but nodes 1 and 2 die before they promote it.
 /// Node 3 is down, since before it heard of node 4's replica unless it `knows`. Gives that time's snapshot.
 fn leave_a_learner(seed: u64, knows: bool) -> (World, Snapshot) {
@@ -238,8 +275,8 @@ fn stir(world: &mut World) {
     work(world, ms);
 }
 
-/// Some nodes go back to old disks and are trusted, once or twice. The others return one at a time,
-/// with whatever they had. `SEEDS=FIRST..END` runs other seeds.
+/// Some nodes go back to old disks and are trusted, once or twice. The others return, together or
+/// not, with whatever they had. `SEEDS=FIRST..END` runs other seeds.
 #[test]
 fn nothing_saved_after_a_word_is_lost_whichever_nodes_return() {
     crate::chaos::for_each_seed(|seed| {
@@ -263,7 +300,9 @@ fn nothing_saved_after_a_word_is_lost_whichever_nodes_return() {
             others.shuffle(&mut world.rng);
             for id in others {
                 world.start(id);
-                let ms = world.rng.random_range(300..3_000);
+                let fences = world.host(trusted[0]).fences();
+                world.host(id).hear_fences(&fences);
+                let ms = if seed % 4 < 2 { 0 } else { world.rng.random_range(0..3_000) };
                 world.run(ms);
             }
             (1..=nodes).for_each(|id| _ = world.host(id).admin(Admin::Resume(id)));
