@@ -152,6 +152,8 @@ fn assert_no_history_returns(behind_ms: u64) {
     rest(&mut world);
     [2, 3].into_iter().for_each(|id| world.kill(id));
     world.checker.give_up(0, kept);
+    // Its next incarnation is past the one that the first word fenced off.
+    world.reboot(1);
     world.start(1);
     world.run(500);
     world.trust_disks_at(&[2, 3], world.unix_ms() - behind_ms);
