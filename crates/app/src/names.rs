@@ -51,6 +51,16 @@ impl<'a> Circle<'a> {
         Self { me, settings, written_to }
     }
 
+    /// The names of the user's contacts, and of those whom the user has written to.
+    fn names(&self, all: &'a [ChatInfo]) -> impl Iterator<Item = &str> {
+        let people = self.settings.people.values();
+        let contacts =
+            people.filter(|it| matches!(it.standing, Standing::Contact | Standing::Verified));
+        let members = all.iter().flat_map(|info| &info.members);
+        let written_to = members.filter(|it| self.written_to.contains(&it.account));
+        contacts.map(|it| it.name.as_str()).chain(written_to.map(|it| it.name.as_str()))
+    }
+
     /// A block hides no one else's messages, so a group that has any is a request at the least.
     pub(crate) async fn welcome(&self, index: &Index, info: &ChatInfo) -> Result<Welcome, Error> {
         let welcome = self.welcome_by_host(info);
@@ -105,6 +115,28 @@ impl App {
     /// Where to send.
     pub(crate) async fn destination(&self, typed: &str) -> Result<ChatRef, Error> {
         self.reach(typed, Purpose::Write).await
+    }
+
+    /// Where to send a text. A person's name without its `@` may be a slip, so it does not lead to a
+    /// group that someone else has given that name, until the user has taken the group up.
+    pub(crate) async fn recipient(&self, typed: &str) -> Result<ChatRef, Error> {
+        let chat = self.destination(typed).await?;
+        let (Ok(ChatRef::Title(title)), ChatRef::Id(id)) = (typed.parse(), &chat) else {
+            return Ok(chat);
+        };
+        let (index, all, me) = (self.index().await?, self.chat_infos().await?, self.me().await?);
+        let (circle, folded) = (Circle::new(me.account, index.settings(), &all), fold(&title));
+        let is_chosen =
+            |it: &ChatInfo| it.chat == *id && circle.welcome_by_host(it) == Welcome::Chosen;
+        if all.iter().any(is_chosen) {
+            return Ok(chat);
+        }
+        match circle.names(&all).chain([me.name.as_str()]).find(|name| fold(name) == folded) {
+            Some(name) => Err(Error::Invalid(format!(
+                "{title:?} is both a person and a group that you have not accepted; write @{name} for the person, or use the group's id: {id}"
+            ))),
+            None => Ok(chat),
+        }
     }
 
     /// As [`App::find_chat`], but a group that this device has not heard of is looked for first.

@@ -301,7 +301,7 @@ impl App {
         loop {
             match async {
                 self.me().await?;
-                let chat = self.destination(typed).await?;
+                let chat = self.recipient(typed).await?;
                 let keys = match is_keyed {
                     true => Some(
                         ask_chat!(self.device, ChatCommand::SendKeys(chat.clone()) => SendKeys)

@@ -119,3 +119,29 @@ fn a_muted_group_can_be_left_by_its_id() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_persons_name_without_its_at_sign_does_not_send_to_someone_elses_group() -> Result<()> {
+    let World { stage, alice, bob: _bob, .. } = world()?;
+    let mal = stage.sign_up("mal", "mal")?.0;
+    let is_refused = |name: &str| -> Result<()> {
+        let group = create(&mal, name)?;
+        let sent = alice.run(&["send", name, "door code"])?;
+        assert!(sent.code == 1 && sent.stderr.contains(&group), "{sent:?}");
+        Ok(())
+    };
+    // First it is a stranger's, and her only group. Then she knows its maker.
+    alice.run(&["contact", "add", "bob"])?.done()?;
+    is_refused("Bob")?;
+    alice.send("@mal", "is the bike for sale?")?;
+    is_refused("mal")?;
+    is_refused("alice")?;
+
+    create(&mal, "bikes")?;
+    alice.send("bikes", "no person has this name")?;
+    alice.run(&["accept", "bob"])?.done()?;
+    alice.send("bob", "accepted")?;
+    let got = mal.texts(&["sync"])?;
+    assert_eq!(got, ["is the bike for sale?", "no person has this name", "accepted"]);
+    Ok(())
+}

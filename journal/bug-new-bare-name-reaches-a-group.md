@@ -1,0 +1,20 @@
+# `send bob` gave the text to whoever had made a group named "bob"
+
+## How it showed
+An independent model tester found it with no fault. Alice had verified Bob. Mal made a group named "bob" and added her. She left out the `@`, and `send bob TEXT` said `saved`. Mal read the text, and Bob got nothing.
+It worked if that was her only group, or if she had ever written to Mal. Version 0.2.0 has it too.
+
+## The cause
+[The rule for names](what-a-name-means.md) weighed only mix-ups between groups. But `block`, `safety` and `contact add` all take a bare `bob`, so the slip is an easy one.
+
+## The fix
+`send` refuses a title that is also the name of the user, of a contact or of someone whom the user has written to, unless the user has made that group, accepted it or written in it. The error gives both `@name` and the group's id.
+
+It is kept narrow, so that scripts go on working. Strangers' names don't count, or anyone could stop `send work` by signing up as "work" and writing once. So a slip in a first message to someone who is no contact can still reach a group of that name.
+`group add` can't mean a person, and `reply` needs the id of a message in that chat, so neither is checked.
+
+## The cost
+A script that sends to such a group by name needs `accept NAME` once, or the id. A send by title lists the conversations once more.
+
+## The test
+It is `a_persons_name_without_its_at_sign_does_not_send_to_someone_elses_group`, which failed before the fix. Both of the tester's cases pass.
