@@ -136,10 +136,22 @@ impl App {
         for account in accounts {
             let now = index.settings().standing(&account);
             let standing = self.restand((account, &name), Some(now), change(now)).await?;
+            if standing == Standing::Blocked {
+                self.forget_under_block(account, index.settings()).await.map_err(after_acting)?;
+            }
             let name = name.clone();
             out.emit(Line::Person { name, account, standing, safety_number: None }).await?;
         }
         Ok(Outcome::Done)
+    }
+
+    /// Leaves a stranger under a block that has just been saved again. The setting takes the place
+    /// that the block had `before`, so it follows all that the block covered, and never lifts it.
+    async fn forget_under_block(&self, account: AccountId, before: &Settings) -> Result<(), Error> {
+        let Some(block) = before.people.get(&account) else { return Ok(()) };
+        let (name, standing) = (block.name.clone(), Standing::Stranger);
+        let setting = Setting::Person { account, name, standing };
+        self.note_to_self(Note::Kept(vec![Kept::Setting { seq: place(block.seq), setting }])).await
     }
 
     pub(crate) async fn safety(
@@ -184,7 +196,12 @@ impl App {
     ) -> Result<Outcome, Error> {
         // No sync first: that would mark messages which no one has seen.
         let (index, info) = (self.index().await?, self.chat_info(chat).await?);
-        let seq = info.last_seq.min(seq.unwrap_or(u64::MAX));
+        let mut seq = info.last_seq.min(seq.unwrap_or(u64::MAX));
+        // A mark covers every lower place, so it stops short of a message that is yet to be shown.
+        let awaited = ask_chat!(self.device, ChatCommand::FirstAwaited(info.chat) => Place).await?;
+        if let Some(first) = awaited {
+            seq = place(seq).min(first.saturating_sub(1));
+        }
         if !index.settings().has_read(&info, (seq, u64::MAX)) {
             self.store(Setting::Read { chat: info.chat, seq }).await?;
         }
@@ -290,4 +307,57 @@ pub(crate) fn settings_in(message: &Message) -> Vec<(u64, Setting)> {
 /// `Unreachable` says that nothing was changed, which is untrue once a command has made its change.
 pub(crate) fn after_acting(error: Error) -> Error {
     if error == Error::Unreachable { Error::Unconfirmed } else { error }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::{Arc, Mutex};
+
+    use lanternpost_client::{ChatId, ChatInfo, ChatReply};
+
+    use super::*;
+
+    /// The place that `read` marks in a chat whose last message is at 9.
+    async fn marked(awaited: Option<u64>) -> Option<u64> {
+        let marked = Arc::new(Mutex::new(None));
+        let kept = marked.clone();
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let Ask::Chat(command) = command else { return Err(Error::Unreachable) };
+            Ok(Reply::Chat(match command {
+                ChatCommand::Era => ChatReply::Era(0),
+                ChatCommand::Recorded { .. } => ChatReply::Recorded(Vec::new()),
+                ChatCommand::FirstAwaited(_) => ChatReply::Place(awaited),
+                ChatCommand::Info(_) => ChatReply::Info(ChatInfo {
+                    chat: ChatId([7; 16]),
+                    title: "@bob".into(),
+                    group: false,
+                    creator: None,
+                    added_by: None,
+                    has_quit: false,
+                    members: Vec::new(),
+                    left: false,
+                    answered: false,
+                    last_seq: 9,
+                    last_at_ms: 0,
+                }),
+                ChatCommand::SendNew { content, .. } => {
+                    if let Some(Note::Setting(Setting::Read { seq, .. })) = Note::parse(&content) {
+                        *kept.lock().unwrap() = Some(seq);
+                    }
+                    return Err(Error::Unreachable);
+                }
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        app.mark_read("@bob", None, &Out::channel().0).await.ok();
+        *marked.lock().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_read_mark_stops_short_of_a_message_that_waits() {
+        for (awaited, place) in [(None, 9), (Some(12), 9), (Some(8), 7)] {
+            assert_eq!(marked(awaited).await, Some(place));
+        }
+    }
 }

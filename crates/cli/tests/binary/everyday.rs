@@ -34,6 +34,20 @@ fn unblocking_brings_back_an_accepted_chat_and_its_unread_count() -> Result<()> 
 }
 
 #[test]
+fn a_contact_that_is_removed_while_blocked_stays_blocked_and_does_not_come_back() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    alice.run(&["safety", "bob", "--verify"])?.done()?;
+    alice.run(&["block", "bob"])?.done()?;
+    alice.run(&["contact", "remove", "bob"])?.done()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    for home in [&alice, &laptop] {
+        assert_eq!(home.run(&["contact", "list"])?.done()?.column("standing"), ["blocked"]);
+    }
+    assert_eq!(laptop.run(&["unblock", "bob"])?.done()?.field("standing")?, "stranger");
+    Ok(())
+}
+
+#[test]
 fn search_ignores_unicode_form_and_says_when_there_is_more() -> Result<()> {
     let World { stage: _stage, alice, .. } = world()?;
     send_all(&alice, "@bob", &["cafe\u{301}".into(), "caf\u{e9} in \u{130}stanbul".into()])?;

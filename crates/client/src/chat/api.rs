@@ -153,6 +153,8 @@ pub enum ChatCommand {
     /// Starts to read a muted conversation, as far as it is known to reach. That covers all of it
     /// that is older than this device. The answer says whether any of that was unread.
     ReadMuted(ChatId),
+    /// The store's place of the first new entry that is held back until the store answers.
+    FirstAwaited(ChatId),
 }
 
 /// The answer to a [`ChatCommand`].
@@ -175,6 +177,7 @@ pub enum ChatReply {
     Backlogs(Vec<(ChatId, u64)>),
     Trickle(Option<u64>),
     Unread(bool),
+    Place(Option<u64>),
 }
 
 /// A device's secret for one conversation, from which the id of each caller's key follows.

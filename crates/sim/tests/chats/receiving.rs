@@ -178,6 +178,47 @@ fn one_senders_messages_keep_their_order_across_conversations() {
     assert_eq!(world.shown(cyd), ["first", "aside", "first", "aside"]);
 }
 
+fn first_awaited(world: &mut World, who: Who, chat: ChatId) -> Option<u64> {
+    match world.call(who, Command::Chat(ChatCommand::FirstAwaited(chat))) {
+        Ok(lanternpost_client::Reply::Chat(ChatReply::Place(place))) => place,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_device_tells_the_place_of_a_message_that_waits_for_another_conversation() {
+    let (mut world, [ada, bob], club) = club(6);
+    world.say(ada, "@bob", "hello");
+    world.run_for(100);
+    withhold(&mut world, bob, move |stored| stored.entry.chat == club);
+    world.say(ada, "club", "first");
+    let chat = world.say(ada, "@bob", "second").chat;
+    let place = log(&mut world, ada, chat).pop().expect("it is there").seq;
+    world.run_for(500);
+    assert_eq!(first_awaited(&mut world, bob, chat), Some(place));
+    world.restart(bob);
+    // First before the store has confirmed the log, and then after.
+    for ms in [1, 1_000] {
+        world.run_for(ms);
+        assert_eq!(first_awaited(&mut world, bob, chat), Some(place));
+    }
+    world.release();
+    world.run_for(10_000);
+    assert_eq!(first_awaited(&mut world, bob, chat), None);
+}
+
+#[test]
+#[should_panic(expected = "a read mark would cover it")]
+fn known_issue_a_read_mark_stops_short_of_a_message_behind_a_gap() {
+    let (mut world, [ada, bob, cyd], club) = club(1);
+    withhold(&mut world, cyd, |stored| stored.seq == 2);
+    for (who, text) in [(ada, "a1"), (ada, "a2"), (bob, "b1")] {
+        world.say(who, "club", text);
+    }
+    assert_eq!(world.texts_while_holding(cyd, "club"), ["b1"]);
+    assert!(first_awaited(&mut world, cyd, club).is_some(), "a read mark would cover it");
+}
+
 #[test]
 fn order_across_conversations_survives_a_save_that_was_learned_by_reading() {
     let (mut world, [ada, bob], club) = club(7);

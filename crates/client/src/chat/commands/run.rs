@@ -204,6 +204,10 @@ impl Runner<'_> {
                 }
                 ChatReply::Unread(is_unread)
             }
+            ChatCommand::FirstAwaited(chat) => {
+                let it = self.names.scheduler.get(&cx.db, *chat);
+                ChatReply::Place(it.holds.first_awaited(it.log.checkpoints.are_sure()))
+            }
             ChatCommand::Held => {
                 let active = self.names.scheduler.active();
                 ChatReply::Held(active.flat_map(|(it, _)| it.reported.iter().cloned()).collect())
