@@ -12,6 +12,7 @@ use lanternpost_identity::AccountId;
 use crate::device::{Device, ask_chat};
 use crate::index::{Index, Walk};
 use crate::names::{Circle, Welcome};
+use crate::unsent::is_from_page;
 use crate::{App, Chat, Event, History, Line, Out, Outcome};
 
 /// Counting stops here.
@@ -291,6 +292,7 @@ impl App {
 }
 
 /// Messages are unread from the read mark on, or from this account's own last one if that is later.
+/// One from the page does not count, since the page marks just what it has shown.
 async fn summarise(
     index: &Index,
     me: AccountId,
@@ -313,14 +315,17 @@ async fn summarise(
             if summary.last.is_none() {
                 (summary.last, summary.last_at_ms) = (Some(index.start_of(post)), post.at_ms());
             }
+            let is_mine = post.author().account == me;
             if index.settings().has_read(&info, (post.at().seq, post.at_ms()))
-                || post.author().account == me
+                || is_mine && !is_from_page(post.at().id)
                 || summary.unread == MAX_UNREAD
             {
                 return Ok(summary);
             }
-            summary.unread += 1;
-            summary.first_unread = Some(post.at().seq);
+            if !is_mine {
+                summary.unread += 1;
+                summary.first_unread = Some(post.at().seq);
+            }
         }
     }
     Ok(summary)

@@ -21,6 +21,36 @@ export class NoAnswer extends Error {}
 const UNCONFIRMED = 4;
 
 /**
+ * How many commands of each kind all tabs may have under way. In an outage each holds a connection
+ * until it times out. A browser opens six, `follow` has one, and the device's own answers need one.
+ */
+const LANES = { read: 1, proposals: 1, save: 2 };
+
+/**
+ * Runs `work` once a lane of its kind is free.
+ * @template T
+ * @param {keyof typeof LANES} kind
+ * @param {() => Promise<T>} work
+ * @returns {Promise<T>}
+ */
+export function inLane(kind, work) {
+  const waiting = new AbortController();
+  const { signal } = waiting;
+  return new Promise((resolve, reject) => {
+    const enter = async () => {
+      if (signal.aborted) return;
+      waiting.abort();
+      await work().then(resolve, reject);
+    };
+    for (let lane = 0; lane < LANES[kind]; lane++) {
+      navigator.locks
+        .request(`${kind} ${lane}`, { signal }, enter)
+        .catch((error) => signal.aborted || reject(error));
+    }
+  });
+}
+
+/**
  * @param {string} path
  * @param {RequestInit} [init]
  */
@@ -97,6 +127,11 @@ export async function one(command) {
   return line;
 }
 
+/** @returns {Promise<import("./types").Proposal[]>} */
+export function listProposals() {
+  return inLane("proposals", () => all({ proposal: "list" }));
+}
+
 export const NOT_BACKED_UP = "The cluster’s backup has stopped, so a restore could undo this.";
 
 /**
@@ -106,7 +141,8 @@ export const NOT_BACKED_UP = "The cluster’s backup has stopped, so a restore c
 export async function save(command) {
   /** @type {(import("./types").Sent & {event?: string, message: string})[]} */
   const lines = [];
-  await stream(command, (/** @type {(typeof lines)[0]} */ line) => lines.push(line));
+  const keep = (/** @type {(typeof lines)[0]} */ line) => lines.push(line);
+  await inLane("save", () => stream(command, keep));
   const sent = lines.find((line) => line.event !== "warning");
   if (sent?.status !== "saved")
     throw new Error(sent?.reason ?? "Not confirmed yet. It may still arrive.");

@@ -1,6 +1,6 @@
 // One conversation: its messages, and the box to write in.
 
-import { all, one } from "./api.js";
+import { all, inLane, one } from "./api.js";
 import { composer } from "./composer.js";
 import { details } from "./details.js";
 import { avatar, button, coalesce, fill, h } from "./dom.js";
@@ -60,8 +60,9 @@ function readMarker(chat) {
   let [seen, marked] = [0, 0];
   const mark = coalesce(async () => {
     const seq = seen;
-    if (seq <= marked || model.me.removed) return;
-    marked = await all({ read: { chat, seq } }).then(
+    // A mark stops short of a message that has yet to be shown, so it may need repeating.
+    if ((seq <= marked && !chatNamed(chat)?.unread) || model.me.removed) return;
+    marked = await inLane("read", () => all({ read: { chat, seq } })).then(
       () => seq,
       () => marked,
     );
@@ -79,7 +80,11 @@ function readMarker(chat) {
  * @returns {import("./types").Pane}
  */
 export function chatPane(name, seq) {
-  const write = composer(name, () => timeline.toEnd());
+  const write = composer(
+    name,
+    () => timeline.toEnd(),
+    (id) => timeline.messages.find((it) => it.id === id)?.text,
+  );
   const unsent = outbox(name, write.rewrite);
   const latest = button("Latest ↓", () => timeline.toEnd(), "latest");
   const heading = h("div", "heading");
@@ -90,7 +95,8 @@ export function chatPane(name, seq) {
     latest.hidden = timeline.atEnd;
     const newest = timeline.messages.at(-1);
     const looking = node.isConnected && !document.hidden && timeline.atEnd;
-    if (looking && newest && newest.from !== model.me.name) markRead(newest.seq);
+    const hasNews = newest?.from !== model.me.name || chatNamed(name)?.unread;
+    if (looking && newest && hasNews) markRead(newest.seq);
   };
   /** @type {Timeline} */
   const timeline = new Timeline(

@@ -1,7 +1,7 @@
 // The box to write in. All that it shows is its chat's draft.
 
 import { amend } from "./api.js";
-import { button, failedMeanwhile, fill, h } from "./dom.js";
+import { button, dialog, failedMeanwhile, fill, form, h } from "./dom.js";
 import { drafts, keepDraft, NO_DRAFT, sendDraft } from "./unsent.js";
 
 /** @typedef {import("./types").Draft} Draft */
@@ -15,8 +15,9 @@ function quoteOf({ id, seq, from, text = "" }) {
 /**
  * @param {string} name
  * @param {() => void} onSend
+ * @param {(id: string) => string | undefined} textOf A message's text, if it is in the page.
  */
-export function composer(name, onSend) {
+export function composer(name, onSend, textOf) {
   const box = h("textarea", { rows: 1, placeholder: "Message", ariaLabel: "Message", dir: "auto" });
   const context = h("div", "context");
   const node = h("form", "composer", context, box, h("button", "primary", "Send"));
@@ -43,6 +44,28 @@ export function composer(name, onSend) {
   };
   const cancel = () => change(draft().edit ? { edit: null } : { reply_to: null });
 
+  /** @type {Draft["edit"]} The latest edit that was sent, unless it has failed. */
+  let sent = null;
+  /** Whether the box holds the only copy of an edit. */
+  const hasTypedEdit = () => {
+    const { edit } = draft();
+    if (!edit || (sent?.[0].id === edit[0].id && sent[1] === edit[1])) return false;
+    return edit[1] !== textOf(edit[0].id);
+  };
+  /** @param {Partial<Draft>} changes */
+  const replaceEdit = (changes) => {
+    if (!hasTypedEdit()) return change(changes);
+    const what = h("p", "", "You have changed a message, and have not sent the change.");
+    dialog("Discard your edit?", (close) => {
+      // The box can take the focus only once the dialog is closed.
+      const discard = async () => {
+        close();
+        change(changes);
+      };
+      return [form("Discard", discard, what)];
+    });
+  };
+
   box.oninput = () => {
     const { edit } = draft();
     change(edit ? { edit: [edit[0], box.value] } : { text: box.value });
@@ -64,7 +87,11 @@ export function composer(name, onSend) {
         const now = draft().edit;
         if (now?.[0].id === id && now[1] === text) change({ edit: null });
       };
-      const failed = (/** @type {unknown} */ error) => failedMeanwhile("An edit", error);
+      const failed = (/** @type {unknown} */ error) => {
+        if (sent === edit) sent = null;
+        failedMeanwhile("An edit", error);
+      };
+      sent = edit;
       amend("edit", { chat: name, id }, { text }).then(saved, failed);
       return;
     }
@@ -77,10 +104,15 @@ export function composer(name, onSend) {
     node,
     box,
     draw,
-    reply: (/** @type {Message} */ message) => change({ reply_to: quoteOf(message), edit: null }),
+    reply: (/** @type {Message} */ message) =>
+      replaceEdit({ reply_to: quoteOf(message), edit: null }),
     edit: (/** @type {Message} */ message) =>
-      change({ edit: [quoteOf(message), message.text ?? ""] }),
+      replaceEdit({ edit: [quoteOf(message), message.text ?? ""] }),
     rewrite: (/** @type {import("./types").Unsent} */ { text, reply_to }) =>
-      change({ text: [text, draft().text].filter(Boolean).join("\n"), reply_to, edit: null }),
+      change({
+        text: [text, draft().text].filter(Boolean).join("\n"),
+        reply_to,
+        edit: hasTypedEdit() ? draft().edit : null,
+      }),
   };
 }

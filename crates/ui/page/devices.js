@@ -1,6 +1,6 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
-import { all, one } from "./api.js";
+import { all, listProposals, one } from "./api.js";
 import {
   ask,
   button,
@@ -253,7 +253,7 @@ export function devicesPane() {
     if (!model.me.account_current && !model.me.barred_by) return;
     const pending = latest?.status === "pending" && latest;
     /** @type {import("./types").Proposal[]} */
-    const waiting = await all({ proposal: "list" });
+    const waiting = await listProposals();
     reconcile(proposals, waiting, proposalNode);
     toSign.hidden = waiting.length === 0;
     if (toSign.hidden && pending === latest) fill(progress);

@@ -35,7 +35,7 @@ export function notificationsButton() {
  * @param {Chat[]} before
  */
 export function notify(before) {
-  const newest = new Map(before.map((chat) => [chat.chat, chat.last?.seq ?? 0]));
+  const earlier = new Map(before.map((chat) => [chat.chat, chat]));
   const unread = model.chats.filter((chat) => chat.unread > 0 && !chat.request);
   for (const [chat, { notification, of }] of shown) {
     const last = unread.find((it) => it.chat === chat)?.last;
@@ -47,9 +47,13 @@ export function notify(before) {
     const { last, title, group } = chat;
     const link = linkTo(nameOf(chat));
     const looking = document.hasFocus() && `${location.hash}/`.startsWith(`${link}/`);
-    if (!last || last.seq <= (newest.get(chat.chat) ?? 0) || looking) continue;
+    if (!last || looking) continue;
+    // A message of the user's that had to wait can come after those that are new.
+    const [was, isMine] = [earlier.get(chat.chat), last.from === model.me.name];
+    if (isMine ? chat.unread <= (was?.unread ?? 0) : last.seq <= (was?.last?.seq ?? 0)) continue;
+    const text = group ? `${last.from}: ${last.excerpt}` : last.excerpt;
+    const body = isMine ? `${chat.unread} unread` : text;
     // One tag for the message makes several tabs show it once.
-    const body = group ? `${last.from}: ${last.excerpt}` : last.excerpt;
     const notification = new Notification(title, { body, tag: last.id, icon: "/icon.svg" });
     notification.onclick = () => {
       window.focus();

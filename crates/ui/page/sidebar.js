@@ -1,6 +1,6 @@
 // The list of chats, the search box, and the ways to start a chat.
 
-import { all, one } from "./api.js";
+import { all, listProposals, one } from "./api.js";
 import { ask, avatar, button, coalesce, field, fill, h, input, reconcile, when } from "./dom.js";
 import { chatNamed, linkTo, model, nameOf, names } from "./model.js";
 import { notificationsButton } from "./notify.js";
@@ -142,7 +142,7 @@ export function sidebar() {
 
   const refreshAccount = async () => {
     /** @type {import("./types").Proposal[]} */
-    const proposals = await all({ proposal: "list" }).catch(() => []);
+    const proposals = await listProposals().catch(() => []);
     const waiting = proposals.filter((it) => !it.signed_by.includes(model.me.device));
     fill(toSign, String(waiting.length || ""));
   };

@@ -79,17 +79,19 @@ export class Timeline {
 
   /** Shows the end, or the first unread message if the end would hide it. */
   open() {
-    return this.#inTurn(async () => {
-      this.#opening = true;
-      try {
-        await this.#showEnd(true);
-        const line = this.list.querySelector(".new")?.getBoundingClientRect();
-        const inSight = line && line.top >= this.node.getBoundingClientRect().top;
-        if (this.#firstNew !== null && !inSight) await this.#showAround(this.#firstNew);
-      } finally {
-        this.#opening = false;
-      }
-    });
+    return this.#inTurn(() => this.#showNew());
+  }
+
+  async #showNew() {
+    this.#opening = true;
+    try {
+      await this.#showEnd(true);
+      const line = this.list.querySelector(".new")?.getBoundingClientRect();
+      const inSight = line && line.top >= this.node.getBoundingClientRect().top;
+      if (this.#firstNew !== null && !inSight) await this.#showAround(this.#firstNew);
+    } finally {
+      this.#opening = false;
+    }
   }
 
   drawTail() {
@@ -124,6 +126,8 @@ export class Timeline {
     return this.#inTurn(async () => {
       const first = this.messages[0];
       if (document.hidden) this.#firstNew = chatNamed(this.chat)?.first_unread ?? null;
+      // No one is reading along, so the window must not move past what is unread.
+      if (document.hidden && this.atEnd) return this.#showNew();
       if (this.atEnd || !first) return this.#showEnd(false);
       const most = Math.min(MOST, this.messages.length + STEP);
       const messages = await this.#read({ after: first.seq - 1, first: most });
@@ -191,7 +195,8 @@ export class Timeline {
     const was = anchor?.getBoundingClientRect().bottom ?? 0;
     this.messages = messages;
     const newest = messages.at(-1);
-    if (newest?.from === model.me.name && newest.seq > (this.#firstNew ?? 0)) this.#firstNew = null;
+    const isAnswered = newest?.from === model.me.name && newest.seq > (this.#firstNew ?? 0);
+    if (isAnswered && !chatNamed(this.chat)?.unread) this.#firstNew = null;
     const from = this.#hasOlder ? place(messages[0]) : 0;
     const changes = this.#changes.filter((change) => change.seq > from);
     const last = changes.filter((change) => !this.#hasNewer && change.seq > place(newest));

@@ -6,6 +6,8 @@ import { all, NoAnswer, request, stream, Unreachable } from "./api.js";
 /** @typedef {import("./types").Unsent} Unsent */
 
 const RETRY_MS = 2000;
+/** Tells the account's devices that a message is no read mark. The app has it as `PAGE_TAG`. */
+const ID_TAG = "ffffff";
 
 /** @type {Draft} */
 export const NO_DRAFT = { text: "", reply_to: null, edit: null };
@@ -93,17 +95,24 @@ export function keepDraft(chat, draft) {
 }
 
 addEventListener("pagehide", () => {
-  for (const chat of changed) {
-    const init = { method: "POST", body: JSON.stringify(keepCommand(chat)), keepalive: true };
-    request("/api/run", init).catch(() => {});
+  for (const chat of new Set([...changed, ...handing.map((item) => item.chat)])) {
+    // One request keeps their order. The draft is last, since taking a message drops it.
+    const queued = handing.filter((item) => item.chat === chat).map((queue) => ({ queue }));
+    const body = JSON.stringify([...queued, keepCommand(chat)]);
+    request("/api/leave", { method: "POST", body, keepalive: true }).catch(() => {});
   }
 });
 
-/** The time, then random bits. Rising ids are the cheapest for recipients to index. */
+// That last request can fail, so the browser asks before it leaves a message that only this tab has.
+addEventListener("beforeunload", (event) => {
+  if (handing.length > 0) event.preventDefault();
+});
+
+/** The time, the page's tag, then random bits. Rising ids are the cheapest for recipients to index. */
 function newId() {
-  const random = [...crypto.getRandomValues(new Uint8Array(10))];
+  const random = [...crypto.getRandomValues(new Uint8Array(7))];
   const digits = random.map((byte) => byte.toString(16).padStart(2, "0"));
-  return Date.now().toString(16).padStart(12, "0") + digits.join("");
+  return Date.now().toString(16).padStart(12, "0") + ID_TAG + digits.join("");
 }
 
 /**

@@ -88,6 +88,7 @@ impl Server {
     pub async fn serve(self) -> io::Result<()> {
         let router = Router::new()
             .route("/api/run", post(run))
+            .route("/api/leave", post(leave))
             .route("/api/about", get(async |State(site): State<Arc<Site>>| site.about.clone()))
             .fallback(get(assets::serve))
             .layer(middleware::from_fn_with_state(self.site.clone(), guard))
@@ -133,6 +134,22 @@ async fn guard(
         .headers_mut()
         .extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
     response
+}
+
+/// Runs a closing tab's last commands in order, up to the first that fails. No one reads their lines.
+async fn leave(State(site): State<Arc<Site>>, body: Bytes) -> StatusCode {
+    let Ok(commands) = serde_json::from_slice::<Vec<Command>>(&body) else {
+        return StatusCode::BAD_REQUEST;
+    };
+    let app = site.app.clone().without_sync();
+    tokio::spawn(async move {
+        for command in commands {
+            let (out, _) = Out::channel();
+            app.run(command, out).await?;
+        }
+        Ok::<_, Error>(())
+    });
+    StatusCode::ACCEPTED
 }
 
 /// Streams a command's lines, as JSON or as text, then one JSON line that says how it ended.

@@ -8,6 +8,16 @@ import { amend } from "../page/api.js";
 /** @type {{text: string, end: (status: string) => void}[]} The edits that the device has yet to answer. */
 const open = [];
 
+/** @type {Map<string, Promise<unknown>>} The last to ask for each lock. */
+const locks = new Map();
+/** @type {(name: string, options: unknown, work: () => unknown) => Promise<unknown>} */
+const request = (name, _, work) => {
+  const ended = Promise.resolve(locks.get(name)).then(work);
+  locks.set(name, ended);
+  return ended;
+};
+Object.defineProperty(globalThis, "navigator", { value: { locks: { request } } });
+
 Object.assign(globalThis, {
   localStorage: { getItem() {} },
   /** @type {(path: string, init: {body: string}) => Promise<Response>} */

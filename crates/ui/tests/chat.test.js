@@ -271,3 +271,63 @@ test("a chat that opens at its first unread message does not mark the rest as re
   assert.deepEqual(marks, []);
   await page.unrouteAll({ behavior: "wait" });
 });
+
+test("a message that had to wait does not mark what came meanwhile as read", async () => {
+  const { page, tell } = await pair("wes", "xia");
+  const unread = () => JSON.parse(stage.run("wes", ["chats"])).unread;
+  await until(() => unread() === 0);
+  let isCutOff = true;
+  await page.route("**/api/run", (route) =>
+    isCutOff && route.request().postDataJSON().queue
+      ? route.fulfill({ body: '{"error":"no answer","exit":4}\n' })
+      : route.fallback(),
+  );
+  await type(page, "on my way");
+  await leaveChat(page);
+  await page.getByRole("heading", { name: "People" }).waitFor();
+  tell(numbered("cancelled", 100));
+  isCutOff = false;
+  await until(() => stage.run("wes", ["history", "@xia"]).includes("on my way"));
+  assert.equal(unread(), 100);
+
+  await entry(page, "@xia").getByText("100", { exact: true }).click();
+  await message(page, "cancelled 0").getByText("New messages").waitFor();
+  assert.equal(unread(), 100);
+  await press(page, "Latest ↓");
+  await until(() => unread() === 0);
+});
+
+test("a tab that comes back from the background is at its first unread message", async () => {
+  const { page, tell } = await pair("yan", "zed");
+  await until(() => JSON.parse(stage.run("yan", ["chats"])).unread === 0);
+  /** @param {boolean} value */
+  const hide = (value) =>
+    page.evaluate((value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }, value);
+  await hide(true);
+  tell(numbered("away", 100));
+  await entry(page, "@zed").getByText("100", { exact: true }).waitFor();
+  await page.getByRole("button", { name: "Latest ↓" }).waitFor();
+  await hide(false);
+  await message(page, "away 0").getByText("New messages").waitFor();
+  assert.equal(JSON.parse(stage.run("yan", ["chats"])).unread, 100);
+});
+
+test("Reply and Edit ask before they drop an edit that is being typed", async () => {
+  const { page } = await pair("abe", "bea");
+  for (const text of ["one", "two"]) await say(page, text);
+  await message(page, "two").press("e");
+  await message(page, "one").press("e");
+  await box(page).fill("one, with care");
+  const dialog = page.getByLabel("Discard your edit?");
+  await message(page, "two").press("e");
+  await press(dialog, "Close");
+  await dialog.waitFor({ state: "detached" });
+  assert.equal(await box(page).inputValue(), "one, with care");
+  await message(page, "hello").press("r");
+  await press(dialog, "Discard");
+  await page.getByText("Replying to bea").waitFor();
+  assert.equal(await box(page).inputValue(), "");
+});

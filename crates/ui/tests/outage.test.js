@@ -270,3 +270,56 @@ test("a text that is sent while the device is slow does not come back as a draft
   await message(page, "once").getByLabel("Saved").waitFor();
   assert.equal(await box(page).inputValue(), "");
 });
+
+test("read marks and reactions that wait for the cluster leave the device a connection", async () => {
+  stage.signUp("nia");
+  stage.signUp("ned");
+  stage.run("nia", ["contact", "add", "ned"]);
+  const groups = ["g1", "g2", "g3", "g4", "g5", "g6"];
+  for (const group of groups) {
+    stage.run("ned", ["group", "create", group, "@nia"]);
+    stage.run("ned", ["send", group, `news in ${group}`]);
+  }
+  stage.run("nia", ["sync"]);
+  // No command that waits for the cluster ends during the test.
+  const page = await stage.open("nia", {}, ["--timeout", "600"]);
+  await entry(page, "g6").waitFor();
+  stage.signalNodes("SIGSTOP", 2);
+  try {
+    for (const group of groups) {
+      await entry(page, group).click();
+      const id = JSON.parse(stage.run("nia", ["history", group, "--no-sync"])).id;
+      await message(page, `news in ${group}`).waitFor();
+      const react = `it.amend("react", {chat: location.hash.split("/")[2], id: "${id}"}, {emoji: "+"})`;
+      await page.evaluate(`import("/api.js").then((it) => void ${react}.catch(() => {}))`);
+    }
+    await type(page, "see you at eight");
+    await until(() => stage.run("nia", ["unsent"]).includes("see you at eight"));
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+});
+
+test("a tab asks before it leaves messages that only it has, and hands them over in order", async () => {
+  stage.signUp("oda");
+  const page = await stage.open("oda");
+  await fillDialog(page, "New chat", { "Their name": "oda" });
+  await say(page, "before");
+  // From here on the device hears only what the tab says as it leaves.
+  await page.evaluate(() => {
+    const fetch = window.fetch;
+    window.fetch = (path, init) => (init?.keepalive ? fetch(path, init) : new Promise(() => {}));
+  });
+  for (const text of ["one", "two"]) await type(page, text);
+  await box(page).fill("half a thought");
+  /** @type {string[]} */
+  const asked = [];
+  page.on("dialog", (dialog) => {
+    asked.push(dialog.type());
+    return dialog.accept();
+  });
+  await page.reload();
+  await message(page, "two").getByLabel("Saved").waitFor();
+  await until(async () => (await box(page).inputValue()) === "half a thought");
+  assert.deepEqual([asked, history("oda")], [["beforeunload"], ["before", "one", "two"]]);
+});
