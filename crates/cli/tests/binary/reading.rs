@@ -176,3 +176,42 @@ fn one_to_one_messages_that_were_fetched_during_a_block_are_printed_after_it() -
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "a send marked a message as read")]
+fn known_issue_a_send_from_the_command_line_leaves_an_unseen_message_unread() {
+    let World { stage: _stage, alice, bob, .. } = world().unwrap();
+    bob.send("@alice", "do not come").unwrap();
+    alice.send("@bob", "on my way").unwrap();
+    let chats = alice.run(&["chats"]).unwrap();
+    assert_eq!(chats.last().unwrap()["unread"], 1, "a send marked a message as read");
+}
+
+/// What alice's history has once she is back in a group, where bob has amended a text meanwhile.
+fn history_after_an_absence(verb: &str, rest: &[&str]) -> Result<Vec<String>> {
+    let World { stage, alice, bob, .. } = world()?;
+    let admin = stage.sign_up("carol", "carol")?.0;
+    let made = admin.run(&["group", "create", "team", "@alice", "@bob"])?.done()?;
+    let team = made.field("chat")?;
+    let id = bob.send(team, "the password")?;
+    assert_eq!(alice.texts(&["sync"])?, ["the password"]);
+    alice.run(&["group", "leave", team])?.done()?;
+    bob.run(&[&[verb, team, &id], rest].concat())?.done()?;
+    admin.run(&["group", "add", team, "@alice"])?.done()?;
+    bob.run(&["sync"])?.done()?;
+    alice.texts(&["history", team])
+}
+
+#[test]
+#[should_panic(expected = "she still has the deleted text")]
+fn known_issue_a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time() {
+    let texts = history_after_an_absence("delete", &[]).unwrap();
+    assert!(texts.iter().all(|text| text != "the password"), "she still has the deleted text");
+}
+
+#[test]
+#[should_panic(expected = "she still has the old text")]
+fn known_issue_an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time() {
+    let texts = history_after_an_absence("edit", &["never mind"]).unwrap();
+    assert_eq!(texts, ["never mind"], "she still has the old text");
+}
