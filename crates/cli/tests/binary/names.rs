@@ -145,3 +145,11 @@ fn a_persons_name_without_its_at_sign_does_not_send_to_someone_elses_group() -> 
     assert_eq!(got, ["is the bike for sale?", "no person has this name", "accepted"]);
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "it went to the group")]
+fn known_issue_a_first_message_with_no_at_sign_does_not_reach_a_group_of_that_name() {
+    let World { stage, alice, .. } = world().unwrap();
+    create(&stage.sign_up("mal", "mal").unwrap().0, "bob").unwrap();
+    assert_ne!(alice.run(&["send", "bob", "door code"]).unwrap().code, 0, "it went to the group");
+}
