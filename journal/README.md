@@ -226,6 +226,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md)
 - [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md)
 - [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md)
+- [`send bob` gave the text to whoever had made a group named "bob"](bug-new-bare-name-reaches-a-group.md)
 - [A barred device blames the network when it changes a group](bug-new-barred-device-blames-the-network.md)
 - [A barred device could still write facts](bug-new-barred-device-writes-facts.md)
 - [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md)
@@ -282,6 +283,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md)
 - [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md)
 - [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md)
+- [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md)
 - [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md)
 - [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md)
 - [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md)
@@ -298,6 +300,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md)
 - [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md)
 - [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md)
+- [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md)
 - [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md)
 - [Three of the operator's tasks need a step by hand](bug-new-operator-steps-need-a-hand.md)
 - [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md)
@@ -317,11 +320,13 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A slow disk had a replica rebuilt that could have been repaired](bug-new-probes-cause-a-rebuild.md)
 - [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md)
 - [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md)
+- [A contact that was removed while blocked came back as verified](bug-new-removed-contact-returns.md)
 - [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md)
 - [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md)
 - [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md)
 - [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md)
 - [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md)
+- [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md)
 - [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md)
 - [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md)
 - [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md)
@@ -352,6 +357,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Two shares went to one friend](bug-new-two-shares-to-one-friend.md)
 - [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md)
 - [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md)
+- [Messages that were never shown counted as read](bug-new-unshown-messages-count-as-read.md)
 - [Nodes with no disks at their first start after the upgrade founded an empty cluster](bug-new-upgrade-founds-an-empty-cluster.md)
 - [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md)
 - [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md)

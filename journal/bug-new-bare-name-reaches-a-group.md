@@ -10,7 +10,7 @@ It worked if that was her only group, or if she had ever written to Mal. Version
 ## The fix
 `send` refuses a title that is also the name of the user, of a contact or of someone whom the user has written to, unless the user has made that group, accepted it or written in it. The error gives both `@name` and the group's id.
 
-It is kept narrow, so that scripts go on working. Strangers' names don't count, or anyone could stop `send work` by signing up as "work" and writing once. So a slip in a first message to someone who is no contact can still reach a group of that name.
+It is kept narrow, so that scripts go on working. Strangers' names don't count, or anyone could stop `send work` by signing up as "work" and writing once.
 `group add` can't mean a person, and `reply` needs the id of a message in that chat, so neither is checked.
 
 ## The cost
@@ -18,3 +18,6 @@ A script that sends to such a group by name needs `accept NAME` once, or the id.
 
 ## The test
 It is `a_persons_name_without_its_at_sign_does_not_send_to_someone_elses_group`, which failed before the fix. Both of the tester's cases pass.
+
+## What is left
+A slip in a first message to someone who is no contact can still reach a group of that name. The test is `known_issue_a_first_message_with_no_at_sign_does_not_reach_a_group_of_that_name`.

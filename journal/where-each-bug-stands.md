@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 92 | 34 | 0 | 0 | 3 | 129 |
+| Found since | 95 | 36 | 1 | 0 | 3 | 135 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -133,6 +133,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md) | fixed |  |
 | [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md) | fixed |  |
 | [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md) | fixed |  |
+| [`send bob` gave the text to whoever had made a group named "bob"](bug-new-bare-name-reaches-a-group.md) | partly fixed | A slip in a first message to someone who is no contact can still reach a group of that name, since a stranger's name must not stop a send: *not reached*. |
 | [A barred device blames the network when it changes a group](bug-new-barred-device-blames-the-network.md) | fixed |  |
 | [A barred device could still write facts](bug-new-barred-device-writes-facts.md) | fixed |  |
 | [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md) | fixed |  |
@@ -189,6 +190,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A lost link, or a lost policy with one signer, sticks its holder: *tried and failed*. So does a policy with too few signers, or with one who is out or barred: *not reached*. |
 | [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | partly fixed | Of two lost settings about one person, the earlier can win: *tried and failed*. The crossing remains while the account's own chat is held back: *tried and failed*. It also remains if a restore came just before the rollback. A fix for that passed its test, and was withdrawn as too risky: *not reached*. |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
+| [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | tried and failed | Edits: *tried and failed*. Deletions, for which the attempt worked and was left out: *not reached*. Either, if the author never connects again: *impossible*. |
 | [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md) | fixed |  |
 | [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md) | fixed |  |
 | [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md) | fixed |  |
@@ -205,6 +207,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
 | [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
 | [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md) | fixed |  |
+| [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md) | fixed |  |
 | [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md) | fixed | By reading, a node that dies at that moment can still stop the command halfway. |
 | [Three of the operator's tasks need a step by hand](bug-new-operator-steps-need-a-hand.md) | not reached | A load that was cut short needs an emptied folder, a follower needs a restart after all nodes move, and some programs of 0.2.0 don't say to upgrade. |
 | [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md) | fixed |  |
@@ -224,11 +227,13 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A slow disk had a replica rebuilt that could have been repaired](bug-new-probes-cause-a-rebuild.md) | fixed |  |
 | [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md) | partly fixed | With a wrong clock that no vote corrects, a new message is hidden or an old one is shown again: *tried and failed*. |
 | [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md) | fixed |  |
+| [A contact that was removed while blocked came back as verified](bug-new-removed-contact-returns.md) | fixed |  |
 | [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md) | fixed |  |
 | [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md) | fixed |  |
 | [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md) | fixed |  |
 | [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
+| [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md) | fixed |  |
 | [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until the device that asked connects: *impossible*. A device that is out does not repeat its vote, and one that is barred first bars no one: *not reached*. No one asks again after a rollback, or if the device never heard that its vote had arrived: *tried and failed*. |
 | [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | partly fixed | The admin keeps the post if it writes a key first: *tried and failed*. It does so too if 0.2.0 wrote its leaving or a rollback lost it, and any other member gets their seniority back: *not reached*. |
 | [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | fixed | After a rollback, [a used invitation counts as unused](bug-new-invitation-open-after-a-restore.md), which has its own row. |
@@ -259,6 +264,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [Two shares went to one friend](bug-new-two-shares-to-one-friend.md) | fixed |  |
 | [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md) | fixed |  |
 | [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md) | fixed |  |
+| [Messages that were never shown counted as read](bug-new-unshown-messages-count-as-read.md) | partly fixed | A send from the command line marks all before it, and a mark covers a message that is held for a removal, a key or a gap: *not reached*. |
 | [Nodes with no disks at their first start after the upgrade founded an empty cluster](bug-new-upgrade-founds-an-empty-cluster.md) | fixed |  |
 | [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md) | fixed |  |
 | [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md) | fixed |  |
