@@ -80,7 +80,7 @@ pub(crate) struct Beat {
     pub disk_hung: bool,
     /// The sender is about to stop.
     pub stopping: bool,
-    /// The sender leads a group that is short of a healthy voter.
+    /// The sender leads a group that is short of a healthy voter, or has damaged history.
     pub degraded: bool,
     /// The nodes whose voters are far behind in a group that the sender leads.
     pub behind: BTreeSet<NodeId>,

@@ -19,7 +19,8 @@ pub struct Status {
     pub leaders: Vec<Option<NodeId>>,
     /// How many shards led here have fewer healthy voters than the cluster was founded with.
     pub degraded: usize,
-    /// Whether any node within reach leads such a shard, or a map that is short of a voter.
+    /// Whether any node within reach leads such a shard, or a map that is short of a voter, or has
+    /// damaged history.
     pub any_degraded: bool,
     /// The nodes that should keep the map, as far as this node knows.
     pub map_voters: Vec<NodeId>,
@@ -33,7 +34,8 @@ pub struct Status {
     pub disk_hung: bool,
     /// The nodes that most of their peers find slow.
     pub slow: Vec<Slow>,
-    /// Whether some replica that the map gives this node doesn't vote yet, or is far behind.
+    /// Whether some replica that the map gives this node doesn't vote yet, is far behind, or is
+    /// being repaired.
     pub catching_up: bool,
     /// Why the node is not fully serving, in words for an operator. Empty when all is well.
     pub waiting: Vec<String>,
@@ -49,6 +51,8 @@ pub struct Status {
     pub repairs: u64,
     /// Replicas with such a run that is yet to be replaced.
     pub awaits_repair: usize,
+    /// The shards whose replicas here have such a run, or have yet to be searched for more.
+    pub damaged_histories: Vec<ShardId>,
     /// How its reads have gone since it started.
     pub reads: ReadCounts,
 }

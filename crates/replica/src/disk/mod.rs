@@ -296,6 +296,10 @@ pub(crate) trait StateStore: Send + Sync {
     fn snapshot(&self, slot: Slot) -> Box<dyn Snapshot>;
     /// Replaces the records that [`DiskError::DamagedRecords`] named, if these are all of them.
     fn repair(&self, slot: Slot, log: u64, records: &[(u64, Bytes)]) -> Result<bool, DiskError>;
+    /// Whether the files of a slot's history hold less than was written to them. It reads no record.
+    fn is_cut_short(&self, _: Slot) -> Result<bool, DiskError> {
+        Ok(false)
+    }
     /// Gives the unused slot `to` the keys and history that `from` has at the first step.
     fn duplicate(self: Arc<Self>, from: Slot, to: Slot) -> Steps;
     /// Deletes the data that was set aside as damaged, to make room for the rebuild.

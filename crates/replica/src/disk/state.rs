@@ -1,5 +1,6 @@
 //! Applied state on a real disk: keys and the index of history in one tree, history in segments.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
@@ -269,6 +270,18 @@ impl StateStore for State {
         let mut changes = Changes::new();
         self.append(&flushed, &mut generation.clone(), batch, &mut changes)?;
         self.commit(changes).map(|()| true)
+    }
+
+    fn is_cut_short(&self, slot: Slot) -> Result<bool, DiskError> {
+        let flushed = self.flushed(slot);
+        let mut missing: BTreeMap<_, _> =
+            flushed.layout()?.generations.iter().map(|it| (it.number, it.bytes)).collect();
+        for (generation, _, path) in segments::list(&flushed.dir)? {
+            if let Some(bytes) = missing.get_mut(&generation) {
+                *bytes = bytes.saturating_sub(path.metadata()?.len());
+            }
+        }
+        Ok(missing.values().any(|bytes| *bytes > 0))
     }
 
     fn duplicate(self: Arc<Self>, from: Slot, to: Slot) -> Steps {

@@ -375,7 +375,8 @@ impl<M: Machine> Host<M> {
         }
         self.weigh_reserve();
         self.cx.news |= self.ticks.is_multiple_of(4)
-            && (self.beat.degraded != self.leads_degraded() || self.beat.behind != self.laggards());
+            && (self.beat.degraded != self.knows_of_degraded()
+                || self.beat.behind != self.laggards());
         let is_cut = self.weigh_reach();
         let is_failing = self.cx.stopping || is_limping || self.cx.disk_full || is_stalled;
         let unfit = is_failing || is_cut;

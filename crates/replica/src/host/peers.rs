@@ -186,7 +186,7 @@ impl<M: Machine> Host<M> {
             reserve_spent: self.cx.reserve_spent,
             disk_hung: self.cx.disk_hung,
             stopping: self.cx.stopping,
-            degraded: self.leads_degraded(),
+            degraded: self.knows_of_degraded(),
             behind: self.laggards(),
             unreached: self.unreached(),
             unfit: self.shuns_leadership(),

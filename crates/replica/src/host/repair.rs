@@ -17,6 +17,8 @@ const ASK_EVERY_MS: u64 = 250;
 /// rebuilt instead. A fellow that is behind or can't read the records gives none, and could send no
 /// copy either.
 const MOST_ANSWERS: usize = 40;
+/// After this many questions about one run, the operator is told that it may never be repaired.
+const QUESTIONS_TILL_STUCK: usize = 40;
 /// The most questions from others that wait for the disk. They are asked again.
 const MOST_WAITING: usize = 64;
 
@@ -26,6 +28,12 @@ pub(super) struct Repairs {
     /// Reads for other nodes.
     pub reads: VecDeque<Work>,
     pub count: u64,
+}
+
+impl Repairs {
+    pub(super) fn stuck(&self) -> usize {
+        self.own.values().filter(|repair| repair.questions > QUESTIONS_TILL_STUCK).count()
+    }
 }
 
 struct Repair {
@@ -42,9 +50,11 @@ struct Repair {
 impl<M: Machine> Host<M> {
     pub(super) fn tick_repairs(&mut self) {
         let (cx, mut before) = (&mut self.cx, std::mem::take(&mut self.repairs.own));
+        let mut found = Vec::new();
         for (&shard, group) in &self.groups {
             let Some(damage) = group.kv.damage() else { continue };
             let known = before.remove(&shard).filter(|repair| repair.damage == damage);
+            found.extend(known.is_none().then_some(shard));
             let mut repair = known.unwrap_or(Repair {
                 damage,
                 ask_at_ms: 0,
@@ -78,6 +88,7 @@ impl<M: Machine> Host<M> {
             }
             self.repairs.own.insert(shard, repair);
         }
+        found.into_iter().for_each(|shard| self.suspect(shard));
     }
 
     pub(super) fn take_records_question(&mut self, from: NodeId, shard: ShardId, asked: Damage) {

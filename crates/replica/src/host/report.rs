@@ -23,7 +23,7 @@ impl<M: Machine> Host<M> {
             leaderless: (0..shards).filter(|shard| self.leader(*shard).is_none()).count(),
             leaders: (0..shards).map(|shard| self.leader(shard)).collect(),
             degraded: self.degraded().filter(|shard| *shard != MAP_GROUP).count(),
-            any_degraded: self.leads_degraded()
+            any_degraded: self.knows_of_degraded()
                 || self
                     .peers()
                     .iter()
@@ -42,6 +42,8 @@ impl<M: Machine> Host<M> {
             slow: self.slow_nodes().collect(),
             catching_up: self.lacking().next().is_some()
                 || self.is_called_behind()
+                // A repair that may never end must not keep devices from all that is sound.
+                || self.damaged_histories().next().is_some() && self.repairs.stuck() == 0
                 || self
                     .groups
                     .values()
@@ -53,6 +55,7 @@ impl<M: Machine> Host<M> {
             copied_bytes: self.copies.sent_bytes,
             repairs: self.repairs.count,
             reads: self.cx.reads,
+            damaged_histories: self.damaged_histories().collect(),
             awaits_repair: self.groups.values().filter(|it| it.kv.damage().is_some()).count(),
         }
     }
@@ -67,8 +70,8 @@ impl<M: Machine> Host<M> {
         self.groups.values().map(Box::as_ref).filter(is_short).map(Group::shard)
     }
 
-    pub(super) fn leads_degraded(&self) -> bool {
-        self.degraded().next().is_some()
+    pub(super) fn knows_of_degraded(&self) -> bool {
+        self.degraded().chain(self.damaged_histories()).next().is_some()
     }
 
     pub(super) fn laggards(&self) -> BTreeSet<NodeId> {
@@ -165,6 +168,14 @@ impl<M: Machine> Host<M> {
         let damaged = set_aside + self.groups.values().filter(|group| group.limping).count();
         if damaged > 0 {
             troubles.push(format!("{damaged} replicas are damaged, and wait for a copy"));
+        }
+        let histories = self.damaged_histories().count();
+        if histories > 0 {
+            troubles.push(format!("it has found damaged history, and has {histories} replicas left to check and repair"));
+        }
+        let stuck = self.repairs.stuck();
+        if stuck > 0 {
+            troubles.push(format!("{stuck} replicas lack history that no other replica has made good; if no node that is down has it, put the files back or restore a backup"));
         }
         let lacking = self.lacking().filter(|shard| !self.is_set_aside(*shard)).count();
         if lacking > 0 {

@@ -213,6 +213,7 @@ impl<M: Machine> Host<M> {
             Ok(mut group) => {
                 group.has_failed_a_copy = self.copies.failed.remove(&shard);
                 self.groups.insert(shard, Box::new(group));
+                self.check_files(shard, slot);
                 self.share_memory();
                 self.enqueue(shard);
                 self.must_ask = true;

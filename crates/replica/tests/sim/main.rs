@@ -11,6 +11,7 @@ mod failover;
 mod full;
 mod health;
 mod identity;
+mod lost_history;
 mod real_disk;
 mod slow;
 mod splice;

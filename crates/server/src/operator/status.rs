@@ -104,6 +104,10 @@ impl NodeStatus {
         self.report.as_ref().is_some_and(|report| report.status.catching_up)
     }
 
+    fn damaged_histories(&self) -> &[ShardId] {
+        self.report.as_ref().map_or(&[], |report| &report.status.damaged_histories)
+    }
+
     fn problems(&self) -> Vec<String> {
         let Some(report) = &self.report else { return self.error.iter().cloned().collect() };
         report.unready.iter().chain(&report.status.waiting).cloned().collect()
@@ -228,9 +232,11 @@ impl ClusterStatus {
             let healthy = writing.min(held().count());
             let homes = map.and_then(|map| map.placement.get(usize::from(shard.shard)));
             let possible = homes.map_or(0, Vec::len).max(shard.voters.len());
-            if healthy < possible.max(map.map_or(0, |map| map.replicas.into())) {
+            // A replica with damaged history votes, but is no whole copy.
+            let is_damaged = voters().any(|node| node.damaged_histories().contains(&shard.shard));
+            if is_damaged || healthy < possible.max(map.map_or(0, |map| map.replicas.into())) {
                 status.degraded += 1;
-                status.too_few_nodes += usize::from(healthy == possible);
+                status.too_few_nodes += usize::from(healthy == possible && !is_damaged);
             }
             status.moving += usize::from(!shard.in_place);
             for domain in needed(&Vec::from_iter(held()), healthy, shard.voters.len()) {
@@ -340,12 +346,15 @@ impl ClusterStatus {
             .or_else(|| self.map_shortage().filter(|_| leaving.is_empty()))
     }
 
-    /// The summary, and why each node that should have answered has not.
+    /// The summary, why each node that should have answered has not, and how repairs stand.
     pub(crate) fn progress(&self) -> String {
         let nodes = self.nodes.iter().filter(|node| node.is_in_cluster());
         let silent =
             nodes.filter_map(|node| Some(format!("{}: {}", node.info.name, node.error.as_ref()?)));
-        Vec::from_iter([self.summary()].into_iter().chain(silent)).join("; ")
+        let damaged = self.nodes.iter().filter(|node| !node.damaged_histories().is_empty());
+        let repairs =
+            damaged.map(|node| format!("{}: {}", node.info.name, node.problems().join("; ")));
+        Vec::from_iter([self.summary()].into_iter().chain(silent).chain(repairs)).join("; ")
     }
 
     pub(crate) fn summary(&self) -> String {
@@ -487,6 +496,39 @@ mod tests {
             assert!(["node n1", "node n3"].iter().all(|it| risks.iter().any(|risk| risk == it)));
         }
         assert_eq!(risks(2, &[], 0).len(), 3);
+    }
+
+    #[test]
+    fn a_voter_with_damaged_history_holds_up_a_wait_but_no_removal() {
+        let status = |damaged_histories: Vec<ShardId>| {
+            let (mut report, voters) = (Report::default(), vec![1]);
+            let (shard, role, term, applied, in_place) = (0, Role::Leader, 1, 0, true);
+            let shards = vec![ShardStatus {
+                shard,
+                role,
+                term,
+                applied,
+                voters,
+                healthy_voters: 1,
+                in_place,
+            }];
+            (report.status.node, report.status.shards) = (1, shards);
+            (report.status.map_is_whole, report.status.waiting) = (true, vec!["damage".into()]);
+            report.status.damaged_histories = damaged_histories;
+            let info =
+                NodeInfo { id: 1, name: "a".into(), addr: "a:1".into(), zone: String::new() };
+            let (state, report) = (Some(NodeState::Active), Some(report));
+            ClusterStatus::of(
+                1,
+                None,
+                [(1, NodeStatus { state, report, ..unasked_node(&info) })].into(),
+            )
+        };
+        let (sound, damaged) = (status(Vec::new()), status(vec![0]));
+        assert!(sound.is_healthy() && sound.unsettled(&[]).is_none());
+        assert!(!damaged.is_healthy() && damaged.unavailable == 0);
+        assert!(damaged.unsettled(&[]).unwrap().ends_with("a: damage"));
+        assert_eq!(damaged.unsettled(&[2]), None);
     }
 
     #[test]

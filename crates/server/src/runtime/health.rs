@@ -53,7 +53,7 @@ async fn against_devices(shared: &Shared) -> Result<Vec<String>> {
     // While a shard has no leader, its replicas can't catch up, and the others' devices still need a node.
     if status.catching_up && status.leaderless == 0 && !shared.has_caught_up.load(Relaxed) {
         reasons.push(
-            "it has just started, and some of its replicas don't vote yet, or are far behind"
+            "it has just started, and some of its replicas don't vote yet, are far behind or are being repaired"
                 .into(),
         );
     }
