@@ -9,6 +9,9 @@ use crate::DiskError;
 use crate::incarnation::Incarnation;
 use crate::stored::{self, Mark};
 
+/// How many disks a counter remembers: the one in use, and those that came before it.
+const COUNTED_DISKS: usize = 8;
+
 /// What a node knows before it looks at its disk. The default is a new node on a new machine.
 #[derive(Clone)]
 pub struct Outside {
@@ -73,7 +76,7 @@ impl Counter for Mutex<Vec<u8>> {
     }
 }
 
-/// A counter's value. It is raised after each write to the log, before anyone hears of that write.
+/// A counter's value for one disk. It is raised after each write to the log, before anyone hears of that write.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Count {
     pub incarnation: Incarnation,
@@ -86,15 +89,43 @@ pub(crate) struct Count {
 
 impl Count {
     pub(crate) fn read(counter: &dyn Counter) -> Option<Self> {
-        stored::decode(&counter.read()).ok()
+        Self::read_all(counter).first().copied()
+    }
+
+    /// The last count of each disk, the latest first.
+    fn read_all(counter: &dyn Counter) -> Vec<Self> {
+        stored::decode(&counter.read()).unwrap_or_default()
+    }
+
+    /// Makes a disk's own count the latest again, if it lacks writes that were counted before the node
+    /// ran on another. The incarnations on that other disk stay over.
+    pub(crate) fn recall(
+        counter: &dyn Counter,
+        own: Incarnation,
+        found: Mark,
+    ) -> Result<(), DiskError> {
+        let counts = Self::read_all(counter);
+        let Some((latest, earlier)) = counts.split_first() else { return Ok(()) };
+        match earlier.iter().find(|count| count.mark.disk == found.disk).copied() {
+            Some(mut count)
+                if !count.is_met_by(own, found) && count.incarnation.number >= own.number =>
+            {
+                count.incarnation.number = latest.incarnation.number;
+                count.write(counter)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn write(&self, counter: &dyn Counter) -> Result<(), DiskError> {
         if self.has_fellows {
             counter.note_fellows();
         }
+        let others =
+            Self::read_all(counter).into_iter().filter(|it| it.mark.disk != self.mark.disk);
+        let counts: Vec<_> = [*self].into_iter().chain(others).take(COUNTED_DISKS).collect();
         counter
-            .write(&stored::encode(self))
+            .write(&stored::encode(&counts))
             .map_err(|error| DiskError::Failed(format!("its writes can't be counted: {error}")))
     }
 

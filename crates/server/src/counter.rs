@@ -29,8 +29,8 @@ const FELLOWS_TEXT: &str =
     "It has met other nodes, so a data folder that knows of none is an old one.\n";
 /// Several of the pauses between two dials of a peer.
 const FOUND_AFTER_MS: u64 = 500;
-/// More than any count takes.
-const COUNT_BYTES: usize = 128;
+/// More than the counts of all the disks that a counter remembers take.
+const COUNT_BYTES: usize = 512;
 
 struct SharedMemory {
     /// Locked. Without it, every start is like the first after a reboot.

@@ -31,6 +31,7 @@ pub use self::terms::{Confirmed, Terms};
 use crate::context::Context;
 use crate::frame::{Beat, Restored};
 use crate::group::Group;
+use crate::outside::Count;
 use crate::stored::{
     self, CLUSTER_KEY, INCARNATIONS_KEY, MAP_GROUP, MARK_KEY, Mark, NODE_SLOT, RESTORED_KEY,
 };
@@ -167,6 +168,7 @@ impl<M: Machine> Host<M> {
             cut_since_ms: None,
         };
         host.claim_disk()?;
+        Count::recall(&*host.identity.outside.counter, host.cx.incarnations.own, found)?;
         host.resume()?;
         host.load()?;
         host.groups.values().for_each(|group| _ = group.kv.take_blocking_reads());

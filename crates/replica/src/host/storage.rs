@@ -208,7 +208,14 @@ impl<M: Machine> Host<M> {
         }
         self.close_group(shard);
         self.retired.remove(&shard).into_iter().for_each(|old| self.discard(old.slot));
+        // Only a founding comes before the cluster is known. A disk that is known to be old may have
+        // been through it already, so what it founds is whole in none of its incarnations.
+        let own = self.cx.incarnations.own;
+        if self.cx.cluster.is_none() && self.cx.incarnations.old_before > 0 {
+            self.cx.incarnations.own = Default::default();
+        }
         let opened = Group::open(&mut self.cx, slot, record);
+        self.cx.incarnations.own = own;
         match opened.and_then(|group| group.kv.failure().map_or(Ok(group), Err)) {
             Ok(mut group) => {
                 group.has_failed_a_copy = self.copies.failed.remove(&shard);

@@ -12,6 +12,7 @@ mod full;
 mod health;
 mod identity;
 mod lost_history;
+mod old_disks;
 mod real_disk;
 mod slow;
 mod splice;
