@@ -16,5 +16,7 @@ The counter keeps the last count of each of the node's last eight disks. A disk 
 ## What it cost
 Each write to the log also reads the counter, which is in shared memory. The counter's layout has changed, and no release has had one.
 
-## Its limits
-A disk's count is gone after a reboot, or once the node has been counted on eight other disks. A disk that then returns after a start on an empty folder is taken for one that was mounted late.
+## What is left
+A disk's count is gone after a reboot, or once the node has been counted on eight other disks. A disk that then returns after a start on an empty folder is taken for one that was mounted late,
+even if a peer that is still running saw it write more. `known_issue_two_old_disks_wait_after_a_reboot_and_a_start_on_empty_folders` shows that, and `two_old_disks_wait_after_a_reboot_if_a_peer_saw_more` is its control.
+The peer does still tell what it saw, but the node has dropped its own note of how far that disk had come. Keeping the note has not been tried.

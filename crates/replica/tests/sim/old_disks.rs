@@ -78,3 +78,30 @@ fn starts_on_empty_folders_do_not_hide_that_a_disk_is_old() {
         assert_they_wait(&mut world);
     }
 }
+
+/// Node 3 sees nodes 1 and 2 write past their copies. They reboot, and are given those in the end.
+fn put_back_after_a_reboot(starts_empty: bool) {
+    let mut world = World::serving(1, 3, 4, 3);
+    let old = [1, 2].map(|id| world.node(id).disk.copy());
+    world.run(500);
+    world.load = 0.0;
+    world.run(200);
+    (1..=2).for_each(|id| world.reboot(id));
+    if starts_empty {
+        (1..=2).for_each(|id| start_on(&mut world, id, MemoryDisk::new()));
+        world.run(1_000);
+    }
+    (1..).zip(old).for_each(|(id, disk)| start_on(&mut world, id, disk));
+    assert_they_wait(&mut world);
+}
+
+#[test]
+fn two_old_disks_wait_after_a_reboot_if_a_peer_saw_more() {
+    put_back_after_a_reboot(false);
+}
+
+#[test]
+#[should_panic(expected = "the old disks went on")]
+fn known_issue_two_old_disks_wait_after_a_reboot_and_a_start_on_empty_folders() {
+    put_back_after_a_reboot(true);
+}
