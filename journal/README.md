@@ -335,6 +335,9 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md)
 - [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md)
 - [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md)
+- [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md)
+- [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md)
+- [A node that had lost its history was called whole](bug-new-node-without-history-called-whole.md)
 - [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md)
 - [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md)
 - [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md)
