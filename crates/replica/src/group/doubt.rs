@@ -104,7 +104,8 @@ impl<M: Machine> Group<M> {
         // The question also tells its fellows that a damaged replica is back.
         let is_learner = self.applied.members.learners.contains(&self.record.id);
         let may_go_on = !self.lost_voters(cx).is_empty() || is_learner && cx.trust.is_some();
-        if self.doubt.is_cleared() && is_home && !self.limping && !may_go_on {
+        let may_be_out = !is_home || self.has_missed_leap(cx);
+        if self.doubt.is_cleared() && !may_be_out && !self.limping && !may_go_on {
             return self.doubt.forget_answers();
         }
         let mut nodes = self.everyone(cx);
@@ -115,10 +116,7 @@ impl<M: Machine> Group<M> {
 
     pub(crate) fn take_answer(&mut self, from: NodeId, answer: Answer) {
         match answer.standing() {
-            Some(Standing { members, .. }) => {
-                self.removed |=
-                    members.have_removed(self.record.id) && !self.has_leapt_over(members);
-            }
+            Some(standing) => self.hear_members(&standing.members),
             None => self
                 .missing
                 .extend(self.applied.members.voters.iter().filter(|id| node_of(**id) == from)),

@@ -56,10 +56,22 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// Whether a list is from before a leap that this replica's log has made. It may be of a history
-    /// that was given up.
-    pub(super) fn has_leapt_over(&self, members: &Members) -> bool {
-        members.date < leap_of(self.last().term)
+    /// Its members, if the group has leapt. They tell the replicas of a lost history that they are out.
+    pub(crate) fn members_since_leap(&self) -> Option<&Members> {
+        (leap_of(self.applied.at.term) >= EARLIEST).then_some(&self.applied.members)
+    }
+
+    /// Takes in another replica's list. One from before a leap that this replica's log has made says
+    /// nothing, since it may be of a history that was given up.
+    pub(crate) fn hear_members(&mut self, members: &Members) {
+        self.removed |=
+            members.have_removed(self.record.id) && members.date >= leap_of(self.last().term);
+    }
+
+    /// Whether it has heard of a leap that its log lacks, so that its own history may be given up.
+    pub(super) fn has_missed_leap(&self, cx: &Context<M>) -> bool {
+        let claimed = cx.directory.get(&self.shard()).map_or(0, |(_, claim)| claim.term);
+        leap_of(claimed.max(self.term())) > leap_of(self.last().term)
     }
 
     /// Whether a leader that has leapt has other entries in place of some that are committed here.

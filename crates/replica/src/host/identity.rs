@@ -12,8 +12,8 @@ use crate::group::date_of_word;
 use crate::incarnation::{Fences, Incarnation};
 use crate::outside::Count;
 use crate::stored::{
-    self, ENDS_KEY, INCARNATIONS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner, Position, REPLICA_KEY,
-    ReplicaRecord, node_of,
+    self, ENDS_KEY, INCARNATIONS_KEY, Mark, Members, NODE_SLOT, OWNER_KEY, Owner, Position,
+    REPLICA_KEY, ReplicaRecord, node_of,
 };
 use crate::{Machine, NodeId, OpenError, Outside, ShardId};
 
@@ -80,9 +80,12 @@ impl<M: Machine> Host<M> {
         self.ask_anew();
     }
 
-    /// The latest incarnation that it knows of each other node, for [`Host::hear_fences`].
+    /// The latest incarnation that it knows of each other node, and the members of its groups that
+    /// have leapt, for [`Host::hear_fences`].
     pub fn fences(&self) -> Vec<u8> {
-        let fences = (VERSION, self.cluster_id(), &self.cx.incarnations.others);
+        let lists = self.groups.iter().filter_map(|(at, it)| Some((at, it.members_since_leap()?)));
+        let lists = Vec::from_iter(lists);
+        let fences = (VERSION, self.cluster_id(), &self.cx.incarnations.others, lists);
         postcard::to_extend(&fences, Vec::new()).expect("fences always serialise")
     }
 
@@ -91,11 +94,16 @@ impl<M: Machine> Host<M> {
     /// Nodes that an operator has given up are a majority until they hear of it, so a node that has
     /// been away should be given this by every peer in reach before it acts.
     pub fn hear_fences(&mut self, fences: &[u8]) {
-        if let Ok((VERSION, Some(cluster), fences)) = postcard::from_bytes(fences)
+        if let Ok((VERSION, Some(cluster), fences, lists)) =
+            postcard::from_bytes::<(_, _, _, Vec<(ShardId, Members)>)>(fences)
             && self.cluster_id() == Some(cluster)
             && !self.storage.has_failed()
         {
             self.take_fences(fences);
+            // No fence covers an incarnation that the trusted disks knew nothing of.
+            for (shard, members) in lists {
+                self.with_group(shard, |group, _| group.hear_members(&members));
+            }
         }
     }
 

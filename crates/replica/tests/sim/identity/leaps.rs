@@ -130,6 +130,47 @@ fn a_replica_that_only_the_lost_history_knows_puts_no_one_out() {
     }
 }
 
+/// Nodes 1 and 3 get new disks in the lost history, so no fence of node 2's covers them.
+fn give_up_an_unknown_majority(seed: u64) -> World {
+    let mut world = resting(seed, 3);
+    let old = snapshot(&mut world, &[2]);
+    for id in [1, 3, 1, 3] {
+        replace_disks(&mut world, &[id]);
+    }
+    go_back(&mut world, old);
+    rest(&mut world);
+    [1, 3].into_iter().for_each(|id| world.start(id));
+    world
+}
+
+#[test]
+fn a_majority_that_no_fence_covers_saves_nothing_once_it_has_a_survivors_lists() {
+    for seed in 0..4 {
+        let mut world = give_up_an_unknown_majority(seed);
+        let fences = world.host(2).fences();
+        world.kill(2);
+        [1, 3].into_iter().for_each(|id| world.host(id).hear_fences(&fences));
+        world.load = 0.2;
+        assert!(!saves(&mut world), "nodes that were given up saved a command");
+        world.start(2);
+        assert_holds(&mut world);
+    }
+}
+
+#[test]
+fn a_majority_that_no_fence_covers_stops_once_it_hears_the_present_leader() {
+    for seed in 0..4 {
+        let mut world = give_up_an_unknown_majority(seed);
+        // No copy ends meanwhile.
+        [1, 3].into_iter().for_each(|id| world.node(id).disk.set_free_bytes(Some(15 << 20)));
+        world.run(500);
+        let serve = [1, 3].map(|id| world.host(id).applied(0));
+        assert_eq!(serve, [None, None], "they serve what was given up");
+        [1, 3].into_iter().for_each(|id| world.node(id).disk.set_free_bytes(None));
+        assert_holds(&mut world);
+    }
+}
+
 #[test]
 fn no_history_returns_although_the_trusted_disks_missed_an_earlier_word() {
     assert_no_history_returns(0);
