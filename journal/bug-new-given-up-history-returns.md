@@ -29,7 +29,12 @@ later term, so this needs no new message and no new record. The rest follows fro
 - A replica can be a member in both histories, as a learner that the trusted disk knew of. It gives itself up when a leader that has
   leapt shows it another entry in place of a committed one. Raft would have acknowledged the leader's entries without storing them.
 
-Where no replica has leapt, a date is the entry's index, as it was, and neither of the last two rules applies.
+The random story then found one more form, in 2 of 1,600 seeds. Two nodes that returned together were a majority of the lost
+history, and saved commands although they had heard a survivor. The survivor's fences did not cover them, because its old disk
+knew only their earlier incarnations, or not their replicas. So the answer that a starting node gets from its peers now has the
+members of each group that has leapt. A replica also asks whether it is still a member when it hears of a leap that its log lacks.
+
+Where no replica has leapt, a date is the entry's index, as it was, and none of these rules applies.
 
 ## Options that we weighed on paper
 
@@ -48,6 +53,8 @@ These are in `crates/replica/tests/sim/identity/leaps.rs`.
 - `no_id_of_the_lost_history_is_given_again`
 - `a_replica_that_only_the_lost_history_knows_puts_no_one_out`
 - `a_learner_that_holds_a_lost_history_is_rebuilt`
+- `a_majority_that_no_fence_covers_saves_nothing_once_it_has_a_survivors_lists`
+- `a_majority_that_no_fence_covers_stops_once_it_hears_the_present_leader`
 - `no_history_returns_although_the_trusted_disks_missed_an_earlier_word`
 - `nothing_saved_after_a_word_is_lost_whichever_nodes_return` is a random story. Replicas are rebuilt and moved, some nodes go back to
   old disks and are trusted, and the others return.
@@ -58,7 +65,7 @@ The tester's scripts for all the forms now keep the message and end with a whole
 
 After `trust-disk`, a shard that needed it has a term of 19 digits in the JSON of `cluster status`. That is more than a
 double holds exactly. Its terms and ids take up to 8 bytes more each in frames and in the log. A shard that had a leader, and
-a replica that waited, holds one more election. No format has changed.
+a replica that waited, holds one more election. No stored format has changed. The answer to a starting node grows by some 40 bytes for each shard that has leapt.
 
 ## What is left
 
@@ -67,5 +74,5 @@ node that holds its history is then never rebuilt, and can replace the present h
 with [the map](bug-new-trust-disk-ends-too-soon.md#what-is-left).
 `known_issue_no_history_returns_although_the_clocks_went_back_between_two_words` shows it.
 
-A replica that hears no node of the present history still can't know that it was given up. That is
+A replica that hears no present replica of its shard still can't know that it was given up. That is
 [an issue of its own](bug-new-given-up-majority-serves.md).

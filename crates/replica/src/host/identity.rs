@@ -102,7 +102,12 @@ impl<M: Machine> Host<M> {
             self.take_fences(fences);
             // No fence covers an incarnation that the trusted disks knew nothing of.
             for (shard, members) in lists {
-                self.with_group(shard, |group, _| group.hear_members(&members));
+                self.with_group(shard, |group, cx| {
+                    group.hear_members(&members);
+                    if group.removed {
+                        group.distrust(cx);
+                    }
+                });
             }
         }
     }
