@@ -10,6 +10,9 @@ use super::*;
 fn resting(seed: u64, nodes: NodeId) -> World {
     let mut world = World::new(seed, nodes, 1, 3);
     world.config.tuning.replace_after_ms = 600_000;
+    if seed % 4 >= 2 {
+        world.config.tuning.retain_log_bytes = 1 << 30;
+    }
     (1..=nodes).for_each(|id| world.start(id));
     world.settle();
     world.run(300);
@@ -202,6 +205,9 @@ fn assert_no_history_returns(behind_ms: u64) {
     assert!(saves(&mut world));
     rest(&mut world);
     world.start(2);
+    // Its list does not have node 1.
+    let fences = world.host(2).fences();
+    world.host(1).hear_fences(&fences);
     world.run(5_000);
     let saved = Some(world.checker.length(0));
     let has_all = (1..=2).all(|id| world.host(id).applied(0) == saved);
@@ -221,8 +227,11 @@ fn leave_a_learner(seed: u64, knows: bool) -> (World, Snapshot) {
     world.settle();
     world.node(4).drag.delay_ms = 150;
     world.run(2_000);
+    let early = (!knows).then(|| snapshot(&mut world, &[1, 2, 3]));
     if !knows {
         world.kill(3);
+        work(&mut world, 20_000);
+        world.load = 0.0;
     }
     world.host(1).admin(Admin::Resume(4));
     world.run(100);
@@ -230,9 +239,11 @@ fn leave_a_learner(seed: u64, knows: bool) -> (World, Snapshot) {
     // The copy waits for this disk.
     world.node(4).drag.disk_ms = 400;
     world.run(if knows { 400 } else { 0 });
-    let old = snapshot(&mut world, &[1, 2, 3]);
     world.kill(3);
-    work(&mut world, 300);
+    let old = early.unwrap_or_else(|| snapshot(&mut world, &[1, 2, 3]));
+    world.node(4).disk.set_fault(knows.then_some(DiskError::Full));
+    work(&mut world, if knows { 20_000 } else { 300 });
+    world.node(4).disk.set_fault(None);
     world.load = 0.0;
     world.run_until(20_000, |world| {
         let has_all = |it: &ShardStatus| it.applied == world.checker.length(0);
