@@ -256,6 +256,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md)
 - [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md)
 - [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md)
+- [A node that `trust-disk` gave up could replace the shard's history](bug-new-given-up-history-returns.md)
 - [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md)
 - [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md)
 - [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md)
@@ -352,6 +353,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
 - [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md)
 - [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md)
+- [`trust-disk` passed over a learner that had the saved messages](bug-new-trust-disk-passes-over-a-learner.md)
 - [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md)
 - [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md)
 - [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md)

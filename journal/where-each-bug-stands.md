@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 97 | 37 | 1 | 0 | 3 | 138 |
+| Found since | 98 | 38 | 1 | 0 | 3 | 140 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -163,6 +163,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md) | fixed |  |
 | [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md) | fixed |  |
 | [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md) | fixed |  |
+| [A node that `trust-disk` gave up could replace the shard's history](bug-new-given-up-history-returns.md) | partly fixed | A history returns if the clocks went back between two runs of `trust-disk`, and the disks that are kept missed the first: *impossible*. |
 | [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was given up, and reaches no node that was left, goes on saving: *impossible*. |
 | [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md) | fixed |  |
 | [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md) | fixed |  |
@@ -259,6 +260,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | partly fixed | A compaction that is under way when a flush fails to sync the manifest can still destroy it: *tried and failed*. |
 | [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | partly fixed | An old map returns if the clocks went back between two runs of `trust-disk`, and the disks that are kept missed the first: *impossible*. An invitation that was used under 0.2.0 can be freed: *not reached*. |
 | [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md) | fixed |  |
+| [`trust-disk` passed over a learner that had the saved messages](bug-new-trust-disk-passes-over-a-learner.md) | fixed |  |
 | [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
 | [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md) | fixed |  |
 | [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md) | fixed |  |
