@@ -10,13 +10,12 @@ The counter held one count, and the empty disk's count replaced it. A disk that 
 ## The fix
 The counter keeps the last count of each of the node's last eight disks. A disk that returns is compared with its own, by the same rule as at any start.
 
+That left a second form, which a test showed. After a reboot the disk has no count, and only a peer that saw it write more can tell. But a disk that returned after another dropped its note of how far it had come,
+so the peer's word had nothing to be compared with. It now keeps that note, as it does after a reboot alone.
+
 ## The tests
-`starts_on_empty_folders_do_not_hide_that_a_disk_is_old` fails without the fix. `disks_that_are_mounted_late_need_no_operator` passes as before. In the tester's script, both nodes now log an old disk, the shards wait, and `sync` exits 4.
+`starts_on_empty_folders_do_not_hide_that_a_disk_is_old` fails without the first part, and `two_old_disks_wait_after_a_reboot_and_a_start_on_empty_folders` without the second. `disks_that_are_mounted_late_need_no_operator` passes as before. In the tester's script, both nodes now log an old disk, the shards wait, and `sync` exits 4.
 
 ## What it cost
 Each write to the log also reads the counter, which is in shared memory. The counter's layout has changed, and no release has had one.
-
-## What is left
-A disk's count is gone after a reboot, or once the node has been counted on eight other disks. A disk that then returns after a start on an empty folder is taken for one that was mounted late,
-even if a peer that is still running saw it write more. `known_issue_two_old_disks_wait_after_a_reboot_and_a_start_on_empty_folders` shows that, and `two_old_disks_wait_after_a_reboot_if_a_peer_saw_more` is its control.
-The peer does still tell what it saw, but the node has dropped its own note of how far that disk had come. Keeping the note has not been tried.
+A disk's count is dropped once the node has been counted on eight other disks, and only a peer can then tell that it is old.

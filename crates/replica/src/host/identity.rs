@@ -160,6 +160,9 @@ impl<M: Machine> Host<M> {
             }
             // A disk that is ahead of the counter has been used on another machine.
             Some(count) if count.incarnation.number >= own.number => {
+                // The count may be of another disk, and a peer may yet show this one to be old.
+                self.identity.ends.push((own, self.found.writes));
+                self.save_ends();
                 self.supersede(count.incarnation);
             }
             _ if self.has_forgotten_fellows() => self.supersede(own),

@@ -101,7 +101,6 @@ fn two_old_disks_wait_after_a_reboot_if_a_peer_saw_more() {
 }
 
 #[test]
-#[should_panic(expected = "the old disks went on")]
-fn known_issue_two_old_disks_wait_after_a_reboot_and_a_start_on_empty_folders() {
+fn two_old_disks_wait_after_a_reboot_and_a_start_on_empty_folders() {
     put_back_after_a_reboot(true);
 }
