@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 98 | 38 | 1 | 0 | 3 | 140 |
+| Found since | 99 | 37 | 1 | 0 | 3 | 140 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -244,7 +244,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. So does a removed device's send under a new key: *not reached*. |
 | [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, it serves alone until a peer calls, and what it saves is lost: *impossible*. So does a data folder that was already found to be old while its cluster had one node: *not reached*. |
 | [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md) | fixed |  |
-| [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md) | partly fixed | If the machine has rebooted as well, what a peer saw of the old disk is not weighed: *not reached*. |
+| [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md) | fixed |  |
 | [A node that had lost its history was called whole](bug-new-node-without-history-called-whole.md) | fixed |  |
 | [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md) | fixed |  |
 | [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md) | fixed † |  |
