@@ -306,6 +306,12 @@ impl Follower {
             if cluster.version > self.nodes_version {
                 (self.nodes, self.nodes_version) =
                     (cluster.nodes.into_iter().collect(), cluster.version);
+            } else if !self.leaderless.is_empty() {
+                // The map may have gone back, so that only a lower version names the nodes it lacks.
+                cluster
+                    .nodes
+                    .into_iter()
+                    .for_each(|(id, addr)| _ = self.nodes.entry(id).or_insert(addr));
             }
             self.round.notes.insert(node, note.commits);
         }

@@ -64,6 +64,14 @@ impl Contact {
         }
     }
 
+    /// Where else the cluster may be. The folder may hold a removal that the cluster has lost.
+    fn unasked<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a String> {
+        let members = self.map.iter().flat_map(|map| map.nodes.values());
+        let members = members.filter(|it| it.state.is_in_cluster()).map(|it| &it.info);
+        let addrs = roster.listed().chain(members).map(|node| &node.addr);
+        addrs.filter(|addr| !self.answers.contains_key(*addr))
+    }
+
     fn has_map_from(&self, node: &NodeInfo) -> bool {
         self.report(node).is_ok_and(|report| report.map.is_some())
     }
@@ -112,8 +120,7 @@ impl Operator {
         while let Some(map) = &contact.map {
             let heard = map.nodes.values().filter(|it| contact.has_map_from(&it.info));
             roster.follow(map, &Vec::from_iter(heard.map(|it| it.info.id)));
-            let listed = roster.listed().map(|node| &node.addr);
-            let more = self.ask_all(listed.filter(|addr| !contact.answers.contains_key(*addr)));
+            let more = self.ask_all(contact.unasked(roster));
             if more.is_empty() {
                 break;
             }
@@ -219,6 +226,23 @@ mod tests {
         let restore = operator.ensure_stopped(&operator.roster()?, &[]).unwrap_err().to_string();
         assert!(restore.contains("first stop"), "{restore}");
         Ok(())
+    }
+
+    #[test]
+    fn a_node_that_only_the_folder_calls_removed_is_asked() {
+        let plan = Plan { shards: 1, replicas: 1, invitations: false };
+        let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
+        let info = roster.current().next().unwrap().clone();
+        roster.removed.insert(info.id);
+        for (state, asked) in [(NodeState::Active, 1), (NodeState::Removed, 0)] {
+            let nodes =
+                [(info.id, lanternpost_replica::Member { info: info.clone(), state })].into();
+            let (keepers, placement) = (vec![info.id], vec![Vec::new()]);
+            let map =
+                Some(ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers });
+            let contact = Contact { answers: Answers::new(), map, cluster: None };
+            assert_eq!(contact.unasked(&roster).count(), asked);
+        }
     }
 
     #[test]

@@ -428,7 +428,7 @@ fn to_remove<'a>(
 fn ensure_enough_stay(status: &ClusterStatus, leaving: &[NodeId], replicas: usize) -> Result<()> {
     let active = status.nodes.iter().filter(|node| node.state == Some(NodeState::Active));
     let (go, stay): (Vec<_>, Vec<_>) = active.partition(|node| leaving.contains(&node.info.id));
-    ensure!(go.len() < 2 || stay.len() >= replicas, AdminError::TooFewNodes);
+    ensure!(leaving.len() < 2 || go.is_empty() || stay.len() >= replicas, AdminError::TooFewNodes);
     Ok(())
 }
 
@@ -477,6 +477,7 @@ mod tests {
         assert!(ensure_enough_stay(&status, &[1, 2, 9], 3).is_ok());
         let error = ensure_enough_stay(&status, &[1, 2, 3], 3).unwrap_err();
         assert_eq!(error.to_string(), AdminError::TooFewNodes.to_string());
+        assert!(ensure_enough_stay(&status, &[9, 1], 5).is_err(), "node 9 would be left draining");
     }
 
     #[test]

@@ -45,6 +45,23 @@ fn a_leader_that_may_have_been_replaced_gives_no_cut() {
     assert_eq!(leader(&vec![(1, &leads), (4, &commit(5, false))]), None);
 }
 
+#[test]
+fn a_follower_that_lacks_a_leader_learns_of_nodes_from_a_map_that_went_back() {
+    let mut follower = Follower::new(1, Goal::Follow, catalog(&[1]), BTreeMap::new());
+    let hear = |follower: &mut Follower, version, nodes: &[NodeId]| {
+        let nodes = nodes.iter().map(|node| (*node, String::new())).collect();
+        let cluster = Some(Cluster { era: 7, version, nodes });
+        let round = follower.round.number;
+        follower.take_note(1, Note { node: 1, round, commits: Vec::new(), cluster });
+        Vec::from_iter(follower.nodes.keys().copied())
+    };
+    assert_eq!(hear(&mut follower, 9, &[1, 2]), [1, 2]);
+    assert_eq!(hear(&mut follower, 8, &[1, 3]), [1, 2], "that node may only lag");
+    follower.leaderless = vec![0];
+    assert_eq!(hear(&mut follower, 8, &[1, 3]), [1, 2, 3]);
+    assert_eq!(hear(&mut follower, 10, &[1]), [1]);
+}
+
 /// One round of a backup that has all of its one shard. Returns what it does besides asking.
 fn round(era: u64, kept_note: bool) -> Vec<Action> {
     let nodes = BTreeMap::from([1, 2].map(|node| (node, String::new())));
