@@ -54,3 +54,6 @@ the round trips, a message could still cross the replacement on its way, and a s
 
 Nor was a narrower idea, that a device which has been offline should catch up on a conversation before it sends there. It would delay the first send after every reconnection, and leave both the message that crosses and the keys that no one has renewed.
 A leader that refused stale entries before logging them would keep them off its disk, but not out of its memory, and the promise is against whoever holds the store.
+
+An independent model tester found that a suspended account renews no key, since it may write no key record, and that the command still exits 0. `known_issue_a_replacement_under_a_suspension_renews_the_keys` shows it.
+No fix was built. The device would have to remember the renewal until the suspension ends, and a contact may send before then. Repeating the command afterwards does renew them, as `a_replacement_that_is_repeated_after_a_suspension_renews_the_keys` shows.

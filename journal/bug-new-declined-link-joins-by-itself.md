@@ -39,3 +39,7 @@ By reasoning only, the decliner could repeat its decline after a restore, and a 
 
 A rollback starts no new era. So if one loses another device's decline, which the approver has not seen, the link still completes by itself.
 `known_issue_a_link_that_another_device_declined_does_not_complete_after_a_rollback` shows it.
+
+## Attempts to break it
+Another independent model tester got no declined link to join, and found two faults of the fix. The warning said to sign again, but the page has no button for that on a device that has signed. It now first names approving the code again, which works there.
+And the row of approvals had changed its shape under its old key, so a home from an earlier build of 0.3.0 called its disk damaged. The row has a new key. No release wrote the old one.

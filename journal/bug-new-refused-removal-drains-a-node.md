@@ -9,4 +9,6 @@ The nodes are drained one at a time, and the map refuses only the one that is to
 ## The fix
 The command first counts the nodes that would stay. `a_removal_of_too_many_nodes_is_refused_before_any_is_drained` covers the count, and the tester's case now leaves all four active. It cost nothing.
 
+Another tester found that the count was skipped if only one of the named nodes was active, so a dead one was still left draining. It is now made whenever several are named.
+
 By reading, a node that is given up for dead between the count and the drains can still stop the command halfway. `cluster status` then shows which nodes are draining.

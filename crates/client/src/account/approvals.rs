@@ -65,7 +65,7 @@ pub(super) fn review(
 /// Says why this device leaves `link` waiting, although it needs no other signature.
 pub(super) fn warn_of_doubt(cx: &mut Ctx, link: &Proposal) {
     let why = format!(
-        "proposal {:.8} to add a device may have been declined, so this device does not complete it by itself; decline it, or else sign it again and sync",
+        "proposal {:.8} to add a device may have been declined, so this device does not complete it by itself; decline it, or else approve its code again, or sign it again and sync",
         link.id()
     );
     warn(cx, why);

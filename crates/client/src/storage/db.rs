@@ -76,8 +76,9 @@ pub(crate) enum Table {
     Receipts = 9,
     /// One row or none: the cluster has lost data, and may have facts back without their secrets.
     Refill = 11,
+    // 12 has been used.
     /// The devices that this one has approved, and that still wait for another signature.
-    Approvals = 12,
+    Approvals = 30,
     /// By proposal: a decline that has had no answer.
     Declining = 27,
     /// The account that each name was first seen with. The cluster can't be trusted to give it back.

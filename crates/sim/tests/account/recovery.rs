@@ -12,8 +12,9 @@ use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{
     Change, FullFact, HolderKeys, Journal, Keyring, MAX_NOTE_BYTES, MemoryKv,
 };
+use lanternpost_node::Inquiry;
 use lanternpost_sim::{Frame, Verdict, Who, World, thief};
-use lanternpost_store::SavedEntry;
+use lanternpost_store::{Outcome, Query, Restriction, SavedEntry};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Answer, Append, FromNode, Request, encode};
 
@@ -226,6 +227,38 @@ fn known_issue_replaced_shares_open_a_refused_attempt_of_a_contact_who_was_offli
         world.set_online(bob, false);
         world.call(ada, replace).expect("they are in force");
     });
+}
+
+#[test]
+#[should_panic(expected = "the old shares open a later message")]
+fn known_issue_a_replacement_under_a_suspension_renews_the_keys() {
+    assert_replaced_shares_open_nothing_later(|world, [ada, _], replace| {
+        replace_while_suspended(world, ada, replace);
+    });
+}
+
+#[test]
+fn a_replacement_that_is_repeated_after_a_suspension_renews_the_keys() {
+    assert_replaced_shares_open_nothing_later(|world, [ada, _], replace| {
+        replace_while_suspended(world, ada, replace.clone());
+        world.restart(ada);
+        world.call(ada, replace).expect("a repeat finishes it");
+    });
+}
+
+fn replace_while_suspended(world: &mut World, ada: Who, replace: Command) {
+    let account = world.keys(ada).0;
+    let restrict = |world: &mut World, restriction| {
+        let profile = world.query(&Query::Profile { account });
+        let Some(Ok(Outcome::Profile { quota, .. })) = profile else { panic!("no profile") };
+        let order = Inquiry::Restrict(account, restriction, quota.index);
+        world.operate(1, |node| node.inquire(order, |result| assert!(result.is_ok())));
+        world.run_for(2_000);
+    };
+    restrict(world, Restriction::Suspend);
+    world.call(ada, replace).expect("they are in force");
+    world.stop(ada);
+    restrict(world, Restriction::Resume);
 }
 
 /// The copy has every entry that reached the store, also those that it refused.
