@@ -12,7 +12,7 @@ After all disks were put back to before a `cluster remove`, that node served aga
 The folder's list of removed nodes only grew. It now follows the map in both directions. `a_node_is_asked_again_if_the_cluster_has_lost_its_removal` shows it.
 
 That fix first took the word of any map, and another tester broke it. In an outage in which only a lagging node answered, `cluster token` gave out the number of a removed node, which then could not run.
-A removal is now taken back only if half of the map's keepers answer, and the same test covers that. 
+A removal is now taken back only if half of the map's keepers answer, and the same test covers that.
 
 A third tester broke that in turn. If most keepers had been removed, no one asked them, so half could never answer. The commands now also ask every node that the newest map has in the cluster.
 `a_node_that_only_the_folder_calls_removed_is_asked` shows it. The cost is a question to a removed node's address, while only lagging nodes answer.

@@ -211,3 +211,48 @@ Seeds 20,000 to 39,999 of all ten modes of the simulator gave four failures ther
 At `f05e2f3`, 71,500 further seeds passed.
 
 Most of what the testers found came from reading the code and trying one thing, and not from these runs. Their first hour gave 29 reports. Each later round tried the fixes of the one before, and each found bugs that those had caused.
+
+## The fourth set of runs
+
+### At `cda6ebc`
+
+Model testers ran these at a load average of 175 to 290. Their records were lost before this page was written, so only the verdicts that had been noted are given, and they can't be judged again.
+
+| Seed | Broken | Why |
+|---|---|---|
+| 9403 | None | An author had cut this run short at 330 s. It is slow because the check repeats a rightful refusal for 75 s |
+| 10101 | C4 C6 | C6: 4. The cause of C4 was not noted |
+| 10102 | C4 C6 C8 W1 | C6: 4. The causes of C4 and C8 were not noted. W1 was put down to the check |
+| 10131 | L1 | Put down to the check |
+| 9212 | | Cut short, and not judged |
+| 9501 | C4 C6 | C6: 4. C4: [a lost approval](bug-new-lost-approval-ends-watch.md) |
+| 9502 | O2 | Not traced |
+| 9503 | O5 | The tester's own setting |
+| 9504 | None | |
+
+Of the 112 cases, 110 held. `wipe_during_rebuild` and `removed_node_restarts` failed, and were not traced. At `8e01670`, on a quieter machine, each held in six runs of six.
+Twenty minutes of chaos (seed 10111) and five upgrades passed. Of ten overloaded runs, nine were clean. One had a `diverged` while its nodes were starved, in which no device called itself current. Two more gave no verdict.
+
+### At `8e01670`
+
+A model tester that wrote no product code ran these, at a load average of 19 to 51. The judge was the original one, since the product now repeats the joinings that correction b excused.
+From seed 11104 on, the recorder again did not take "already has 12 devices" for a link. An author read that one line, and found that it excuses nothing.
+
+| Seed | Nodes | Faults | Saved | Shown | Broken |
+|---|---|---|---|---|---|
+| 11101 | 3 | `all` | 37,595 | 285,439 | C6 |
+| 11102 | 5 | `all` | 52,375 | 421,654 | C6 |
+| 11103 | 3 | No `roll_back_all` | 49,001 | 450,606 | None |
+| 11104 | 5 | No `roll_back_all` | 35,080 | 301,771 | None |
+| 11105 | 3 | No `roll_back_all` | 34,812 | 286,958 | None |
+| 11106 | 3 | `all` | 58,828 | 557,345 | C6 |
+| 11107 | 5 | `all` | 33,364 | 288,126 | C6 |
+| 11108 | 5 | Unfinished removals, rewound homes and old disks, for 420 s | 21,599 | 167,041 | None |
+| 11109 | 5, with five replicas | `all` | 50,961 | 506,018 | C6 |
+| 11110 | 3 | `all` | 42,067 | 279,962 | C6 |
+
+C6 was finding 4 each time: 4,500 to 21,000 messages had two `seq`s that were exactly `1 << 40` apart, and without that offset nothing else was wrong. Only seed 11108 exercised P9, which held.
+The judge caught a planted fault for every promise. All 112 cases held, with the two that need it adapted again, and those two still fail on 0.2.0.
+
+The tester named two more things. The recorder drops a removal's targets even if the removal stays pending, so in some runs over half of the later links never completed, and those accounts had less churn.
+And one answer is true but misleads. A device that was linked since a restore, and that signs a removal of itself and another, is answered with a proposal that removes only the other. The first proposal stays listed.
