@@ -252,7 +252,7 @@ From seed 11104 on, the recorder again did not take "already has 12 devices" for
 | 11110 | 3 | `all` | 42,067 | 279,962 | C6 |
 
 C6 was finding 4 each time: 4,500 to 21,000 messages had two `seq`s that were exactly `1 << 40` apart, and without that offset nothing else was wrong. Only seed 11108 exercised P9, which held.
-The judge caught a planted fault for every promise. All 112 cases held, with the two that need it adapted again, and those two still fail on 0.2.0.
+The judge caught a planted fault for every promise. All 110 of the original cases held, with the two that need it adapted again, and those two still fail on 0.2.0. The two later cases had been lost.
 
 The tester named two more things. The recorder drops a removal's targets even if the removal stays pending, so in some runs over half of the later links never completed, and those accounts had less churn.
 And one answer is true but misleads. A device that was linked since a restore, and that signs a removal of itself and another, is answered with a proposal that removes only the other. The first proposal stays listed.
