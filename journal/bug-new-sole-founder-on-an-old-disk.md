@@ -17,6 +17,10 @@ The first version left the map out of that test. It would then have called old e
 `a_sole_founder_that_reboots_on_a_disk_from_before_it_had_fellows_waits` was expected to fail until then. `a_sole_founder_whose_old_disk_was_trusted_needs_no_second_word` shows that the wait ends for good,
 and `a_folder_remembers_across_reboots_that_its_node_has_had_fellows` covers the file. The case was staged again on real processes. It lost three saved messages without the fix, and with it the node saved none while it was alone.
 
+Another independent model tester broke the fix with a snapshot that 0.2.0 had written. Such a disk has no incarnation, so it was taken for another disk, and not for an old one.
+`a_lone_disk_of_the_earlier_format_waits_if_its_node_has_had_fellows` shows that it now waits too. With one replica, that tester also saw an old disk serve alone after the cluster had shrunk to one node and grown again, or had grown and shrunk under 0.2.0.
+Those were not fixed. Only the counter protects a shard with one replica.
+
 ## What it cost
 Each node writes one more small file, once. The counter in shared memory has one more byte.
 

@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 99 | 37 | 1 | 0 | 3 | 140 |
+| Found since | 100 | 37 | 1 | 0 | 3 | 141 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -86,7 +86,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 44 | [A violation of unknown kind under overload](bug-44-violation-under-overload.md) | not reached | The product is unchanged. One `diverged` was reproduced, and traced to a delay under overload. That it was the violation of unknown kind is likely, and not shown. That delay: *not reached*. 0.2.0's `sync` without a saved message did not show again. Tracing it, and the agreement that took 56 s: *not reached*. |
 | 45 | [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md) | fixed |  |
 | 46 | [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md) | fixed |  |
-| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | A contact who was offline first offers a message under the old key, which a node's log keeps: *not reached*. |
+| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | A contact who was offline first offers a message under the old key, which a node's log keeps. So does any contact if the shares were replaced under a suspension: *not reached*. |
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A removed or old node's key can pass a new account off as a lost one: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | The rest of a paste that stalls for 300 ms still reaches the shell: *not reached*. |
@@ -207,6 +207,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
 | [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
+| [After a rollback, a running follower kept its old list of nodes](bug-new-follower-keeps-a-lost-list.md) | fixed | By reading, it keeps the old address of a node that moves before the map has passed its old version. |
 | [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md) | fixed |  |
 | [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md) | fixed |  |
 | [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md) | fixed | By reading, a node that dies at that moment can still stop the command halfway. |

@@ -165,7 +165,8 @@ impl<M: Machine> Host<M> {
                 self.save_ends();
                 self.supersede(count.incarnation);
             }
-            _ if self.has_forgotten_fellows() => self.supersede(own),
+            // A disk of version 0.2.0 has no incarnation yet that names it.
+            _ if self.has_forgotten_fellows() => self.supersede(own.next(self.mark.disk, 0)),
             _ => {
                 self.identity.ends.push((own, self.found.writes));
                 self.save_ends();
