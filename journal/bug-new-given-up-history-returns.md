@@ -33,6 +33,8 @@ The random story then found one more form, in 2 of 1,600 seeds. Two nodes that r
 history, and saved commands although they had heard a survivor. The survivor's fences did not cover them, because its old disk
 knew only their earlier incarnations, or not their replicas. So the answer that a starting node gets from its peers now has the
 members of each group that has leapt. A replica also asks whether it is still a member when it hears of a leap that its log lacks.
+At first those lists also dropped replicas that a fence had caught. A test on real processes showed that their node's status then no longer
+named the old disk, so such replicas go on waiting as they did.
 
 Where no replica has leapt, a date is the entry's index, as it was, and none of these rules applies.
 

@@ -103,7 +103,10 @@ impl<M: Machine> Host<M> {
             // No fence covers an incarnation that the trusted disks knew nothing of.
             for (shard, members) in lists {
                 self.with_group(shard, |group, cx| {
-                    group.hear_members(&members);
+                    // One that a fence has caught waits already, and its status says why.
+                    if !group.is_old(cx) {
+                        group.hear_members(&members);
+                    }
                     if group.removed {
                         group.distrust(cx);
                     }
