@@ -78,3 +78,8 @@ with [the map](bug-new-trust-disk-ends-too-soon.md#what-is-left).
 
 A replica that hears no present replica of its shard still can't know that it was given up. That is
 [an issue of its own](bug-new-given-up-majority-serves.md).
+
+Another independent model tester lost no saved message in about 90 random rounds, and found one wait. If the trusted disk is from before its machine's last reboot, a node that returns knows a later incarnation of it.
+The trusted node then calls its disk old and stops, until a second `trust-disk`, after which nothing was missing. Before this fix, that case lost the message.
+Incarnations would have to leap as terms do. That changes the rule by which twins end each other, and was not built.
+`known_issue_nodes_that_return_do_not_stop_a_trusted_disk_from_before_its_last_reboot` shows it.

@@ -69,6 +69,9 @@ The mode `restores` missed these forms, since it excused every seat whose joinin
 no one who was seated when an admin first left may bring back someone who had gone by then. Of seeds 0 to 2,999, 22 fail that check without the second fix, and none with it.
 Without the fix, seed 2673 also fails an older check, since someone who had gone reads a message. It passes now, but its cause was not traced.
 
+Seed 203005, one of 4,000 more, then failed it. An admin's leaving was pushed to a device that was reading the log again, and had got only as far as the first record, where the leaver was no admin yet.
+So it counted the leaving at once, and forgot nothing. In a conversation that has been rewound, every leaving now waits for the record that it names. `a_leaving_that_is_pushed_while_the_log_is_read_again_waits_for_its_record` plays that seed.
+
 It still can't ask that a lost joining returns, since an admin's sleeping device may rightly lose one, and its stories lose no account.
 
 ## What is left

@@ -163,7 +163,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md) | fixed |  |
 | [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md) | fixed |  |
 | [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md) | fixed |  |
-| [A node that `trust-disk` gave up could replace the shard's history](bug-new-given-up-history-returns.md) | partly fixed | A history returns if the clocks went back between two runs of `trust-disk`, and the disks that are kept missed the first: *impossible*. |
+| [A node that `trust-disk` gave up could replace the shard's history](bug-new-given-up-history-returns.md) | partly fixed | A history returns if the clocks went back between two runs of `trust-disk`, and the disks that are kept missed the first: *impossible*. A returning node stops a trusted disk from before its last reboot, until a second `trust-disk`: *not reached*. |
 | [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was given up, and reaches no node that was left, goes on saving: *impossible*. |
 | [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md) | fixed |  |
 | [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md) | fixed |  |

@@ -231,6 +231,11 @@ fn members_are_compared_with_a_fact_that_is_stored_while_they_are_asked() {
 }
 
 #[test]
+fn a_leaving_that_is_pushed_while_the_log_is_read_again_waits_for_its_record() {
+    run(Mode::Restores, 203_005).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "who has gone")]
 fn known_issue_a_past_admins_removal_of_the_rightful_one_outlasts_a_further_restore() {
     run(Mode::Restores, 7_203_683).unwrap();

@@ -143,14 +143,13 @@ impl MemberState {
         Ok(())
     }
 
-    /// Whether the leaving at `seq` may be the admin's, and follows a record that is yet to be verified
-    /// and may put back what was lost. The store takes no message without that record either.
+    /// Whether the leaving at `seq` follows a record that is yet to be verified, which may put back what
+    /// was lost or make its author the admin. The store takes no message without that record either.
     fn is_ahead_of_repeats(&self, cx: &Ctx, author: &Author, seq: u64) -> bool {
         let later = self.roster.generation + 1..u64::MAX;
         self.roster.leaves_by.get(&seq).is_some_and(|by| later.contains(by))
             && author.account != cx.me().account
             && self.last_members(&cx.db).is_some()
-            && self.roster.members(seq).is_none_or(|members| is_admin(&members, &author.account))
     }
 
     /// Whether the leaving at `seq` is the admin's, and its `author` has nothing to repeat. Only a

@@ -72,6 +72,25 @@ fn drain(world: &mut World, via: NodeId, id: NodeId) {
 }
 
 #[test]
+#[should_panic(expected = "the trusted node has stopped")]
+fn known_issue_nodes_that_return_do_not_stop_a_trusted_disk_from_before_its_last_reboot() {
+    let mut world = resting(1, 3);
+    let old = snapshot(&mut world, &[1]);
+    for _ in 0..2 {
+        world.reboot(1);
+        world.start(1);
+        work(&mut world, 1_500);
+    }
+    rest(&mut world);
+    (1..=3).for_each(|id| world.reboot(id));
+    go_back(&mut world, old);
+    rest(&mut world);
+    [2, 3].into_iter().for_each(|id| world.start(id));
+    world.run(5_000);
+    assert!(!is_waiting(&mut world, 1), "the trusted node has stopped");
+}
+
+#[test]
 fn a_replica_that_was_rebuilt_in_the_lost_history_does_not_replace_the_present_one() {
     for seed in 0..4 {
         let mut world = resting(seed, 3);
