@@ -18,3 +18,5 @@ The same holds on a device whose account a restored cluster will not take back.
 ## Three more commands
 Another independent model tester found that `block`, `safety` and `contact add` still blamed the network, for a name that the device had never looked up. They ask for the name through the account's own commands,
 whose wait knew of a removal but not of a bar. That wait now ends with the bar too. `a_barred_device_is_told_why_it_cannot_look_a_name_up` fails without the fix, and the tester's script now gets exit 3 at once for all three.
+
+A third tester found the same of `unblock`, which, like `contact remove`, gave one error whenever the settings were not current. They now name the bar. The command line's test of a barred device checks `unblock`.

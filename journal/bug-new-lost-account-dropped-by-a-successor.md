@@ -18,8 +18,20 @@ A handing on can only keep a joining that a device already holds, so it gives an
 | The admin hands a joining on as soon as it fails. | Rejected. A later joiner is not shown that record, so each would have to be written again after every joining. |
 | **The admin hands it on just before leaving.** | Chosen. It writes nothing in an ordinary restore. |
 
-**Cost.** There is one more kind of stamp, which 0.2.0 ignores. Such a leaving takes one more key record for each account that is still lost. If that record can't be written, the user's leaving goes ahead and the joining stays lost.
+**Cost.** There is one more kind of stamp, which 0.2.0 ignores. Such a leaving takes up to four more key records, or one for each lost account if a departure was lost too. If no such record can be written, the leaving is refused.
 An admin on 0.2.0 hands nothing on.
 
 ## The test
 `an_admin_who_leaves_hands_on_the_joining_of_an_account_that_the_restore_lost` fails without the fix. It covers a leaving that was lost too, a successor whose own account was lost, and a lost account that had been removed and must stay out. The tester's script passes.
+
+## Attempts to break it
+Another independent model tester found two regressions, on real processes. Both stories went well under 0.2.0.
+
+- If the restore had also lost another member's removal of a device, no key record could be written. The leaving needs none, so it went ahead, and every member forgot the joiner. It is now refused, with its cause, until that member connects or is removed.
+  `an_admin_who_can_write_no_key_does_not_leave_a_lost_joining_behind` shows both ways out. The tester's stories expect the leaving to succeed, so they still fail, but with the admin still in and no one dropped.
+- The store takes eight such records at once, and then one every 2 s. With 20 or more accounts lost, the leaving timed out and blamed the network. One record now hands on everyone, if more than four are due and the admin knows of no lost departure.
+  `an_admin_leaves_in_time_although_the_restore_lost_a_crowd_of_accounts` shows it. Without that last condition, a removed member would come back with the crowd.
+
+## What is left
+If a departure was lost as well, each account still takes its own record, so the leaving is refused until it has been repeated often enough. `known_issue_an_admin_leaves_a_lost_crowd_in_time_although_a_removal_was_lost_too` shows that, and that it ends rightly.
+By reading, an admin's device that slept through both a joining and its removal hands that joining on with the crowd.

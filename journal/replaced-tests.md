@@ -93,3 +93,6 @@ A model that did not write these changes read them, with traces of the two seeds
 | `24c6201`: a recovery may land while the shares are being replaced. | Accepted. The old check was wrong, since an unconfirmed recovery may land and a removed device must be refused (seed 104157). The new one is as strict on every other path. In such a story it does not check the refusal's reason or that a recovery was outstanding, does not try the replacement again, and still counts the shares as replaced. |
 | `fc717bb`: a fact may be stored while devices are compared with the store. | Accepted. The old check was wrong, since it compared devices that had four facts with a reading of three (seed 106255). The new one compares once more, on the same conditions, and only if the store's facts have changed. It would miss another fault that heals in that moment, and does not check that the newest facts contain the earlier ones. |
 | `d7b4bc9`: the mode `restores` checks the lists of groups whose admin has changed. | Accepted as an addition: the old check was weak, and nothing was relaxed. **But it was blind to its own bug's kind.** It excuses a seat whose joining was lost in both directions, and anyone who ever went for being missing. It runs only at the end, loses no account, and does not ask who is the admin. [A further check](bug-new-successor-undoes-a-removal.md#the-simulators-check) now sees a successor who seats someone who had gone. The other gaps remain. |
+
+An independent model tester also read the later condition in the mode `restores` (`087d906`). It is at least as strict as before, though it never asks that a true member stays.
+The replica simulator's checker gained `give_up`, which lets a returning node replay commands that an operator gave up. An author who did not write it read it. Only the new tests of `trust-disk` call it, so no earlier test is weaker.

@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 100 | 37 | 1 | 0 | 3 | 141 |
+| Found since | 99 | 38 | 1 | 0 | 3 | 141 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -182,7 +182,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
 | [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md) | fixed |  |
 | [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | The fix undid a part of bug 48's. |
-| [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md) | fixed |  |
+| [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md) | partly fixed | If a restore lost a crowd of a group's accounts and a departure, the admin's leaving has to be repeated: *tried and failed*. |
 | [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | not reached | `watch` still ends, though its error names the restore. A fix was only reasoned. |
 | [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |

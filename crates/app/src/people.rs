@@ -124,7 +124,9 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         let (index, true) = self.current_settings(out).await? else {
-            return Err(Error::NotCurrent);
+            let status = ask!(self.device, Ask::LocalStatus, Reply::Status(status) => status).await;
+            let by = status.ok().and_then(|status| status.barred_by);
+            return Err(by.map_or(Error::NotCurrent, |by| Error::Barred { by }));
         };
         let name = plain(name);
         let mut accounts: Vec<_> = index.settings().named(&name).collect();

@@ -365,6 +365,7 @@ fn a_second_lone_removal_is_pending_and_bars_its_target_until_the_shares_decide(
     let sent = alice.run(&["send", "@bob", "barred"])?;
     assert_eq!((sent.code, sent.field("code")?), (3, "unavailable"));
     assert!(sent.field("reason")?.contains("has asked to remove this one"));
+    assert_eq!(alice.run(&["unblock", "@bob"])?.code, 3);
     assert_eq!(alice.run(&["sync"])?.code, 3);
     assert_eq!(alice.run(&["status"])?.done()?.field("barred_by")?, stolen.device()?);
 

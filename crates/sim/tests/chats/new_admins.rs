@@ -1,5 +1,6 @@
 //! A restore sets back a group whose admin changes (D7).
 
+use lanternpost_client::Command;
 use lanternpost_sim::Backup;
 
 use super::restores::{leave, members, reads, restore, wake};
@@ -532,6 +533,66 @@ fn an_admin_who_leaves_hands_on_the_joining_of_an_account_that_the_restore_lost(
         world.say(bob, "club", "hello");
         [dee, eve].into_iter().for_each(|who| world.sync(who));
         assert!(reads(&mut world, eve, "hello") && !reads(&mut world, dee, "hello"));
+    }
+}
+
+/// A restore loses a crowd of accounts with their joinings. Returns how often the admin had to leave.
+fn leave_a_lost_crowd(is_one_removed: bool) -> usize {
+    let (mut world, [ada, bob], chat) = club(29);
+    let backup = world.back_up();
+    let mut names = Vec::from_iter((10..40).map(|n| format!("p{n}")));
+    let crowd = Vec::from_iter(names.iter().map(|name| world.sign_up(name).0));
+    world.chat(ada, add_all(chat, &Vec::from_iter(names.iter().map(String::as_str))));
+    sync_and_sleep(&mut world, &[&[bob][..], &crowd].concat());
+    if is_one_removed {
+        world.chat(ada, remove(chat, &names.remove(0)));
+    }
+    restore(&mut world, &backup, &[]);
+    let tries = (1..20).find(|_| {
+        let left = world.call(ada, Command::Chat(leave(chat)));
+        left.inspect_err(|why| assert!(why.to_string().contains("would stay out"), "{why}")).is_ok()
+    });
+    crowd.into_iter().chain([bob]).for_each(|who| wake(&mut world, who));
+    assert_eq!(members(&mut world, bob, chat), format!("bob {}", names.join(" ")));
+    tries.expect("the admin leaves in the end")
+}
+
+#[test]
+fn an_admin_leaves_in_time_although_the_restore_lost_a_crowd_of_accounts() {
+    assert_eq!(leave_a_lost_crowd(false), 1);
+}
+
+#[test]
+#[should_panic(expected = "the leaving had to be repeated")]
+fn known_issue_an_admin_leaves_a_lost_crowd_in_time_although_a_removal_was_lost_too() {
+    assert_eq!(leave_a_lost_crowd(true), 1, "the leaving had to be repeated");
+}
+
+#[test]
+fn an_admin_who_can_write_no_key_does_not_leave_a_lost_joining_behind() {
+    for does_cyd_return in [true, false] {
+        let (mut world, [ada, bob, cyd], chat) = club(30);
+        let (spare, eve) = (world.link(&[cyd]), world.sign_up("eve").0);
+        let backup = world.back_up();
+        world.chat(ada, add(chat, "eve"));
+        let device = world.keys(spare).1.id();
+        world.call(cyd, Command::Remove(vec![device])).unwrap();
+        world.crash(spare);
+        world.say(ada, "club", "hello");
+        sync_and_sleep(&mut world, &[bob, cyd, eve]);
+        restore(&mut world, &backup, &[]);
+        world.run_for(60_000);
+        let refused = world.call(ada, Command::Chat(leave(chat))).unwrap_err().to_string();
+        assert!(refused.contains("would stay out"), "{refused}");
+        if does_cyd_return {
+            wake(&mut world, cyd);
+        } else {
+            world.chat(ada, remove(chat, "cyd"));
+        }
+        world.chat(ada, leave(chat));
+        [bob, eve].into_iter().for_each(|who| wake(&mut world, who));
+        let expected = if does_cyd_return { "bob cyd eve" } else { "bob eve" };
+        assert_eq!(members(&mut world, bob, chat), expected);
     }
 }
 

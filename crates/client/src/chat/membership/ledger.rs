@@ -83,7 +83,8 @@ pub enum StampKind {
     Question = 0xfe,
     /// That seat's account last joined at that date.
     Answer = 0xfd,
-    /// The admin can't repeat a lost joining yet, and is about to leave. The date is a [`short_name`].
+    /// The admin can't repeat a lost joining yet, and is about to leave. The date is a [`short_name`],
+    /// or [`EVERYONE`].
     HandOn = 0xfb,
 }
 
@@ -166,6 +167,9 @@ impl Stamp {
 pub fn has_counted(db: &Db, chat: ChatId, hash: &Hash) -> bool {
     db.get::<Dated>(&date_key(chat, hash)).is_some_and(|dated| dated.is_counted)
 }
+
+/// Hands on every lost joining that the reader knows of.
+pub const EVERYONE: u64 = 0;
 
 /// As much of an account's id as a stamp has room for.
 pub fn short_name(account: &AccountId) -> u64 {
@@ -375,7 +379,7 @@ impl Ledger {
         let seat = record.roster.get(usize::from(stamp.seat));
         if stamp.kind == StampKind::HandOn {
             if is_sound && seat.is_some_and(|it| it.admin && it.account == row.author.account) {
-                self.hand_on(db, stamp.date, row.seq);
+                self.hand_on(db, stamp.date, row.seq, record);
             }
             return;
         }
@@ -493,9 +497,13 @@ impl Ledger {
     }
 
     /// The admin stands by a lost joining that it can't repeat, in the record at `seq`.
-    fn hand_on(self, db: &mut Db, name: u64, seq: u64) {
-        let mut changes = self.changes(db).into_iter();
-        if let Some(change) = changes.find(|it| !it.is_out && short_name(&it.account) == name) {
+    fn hand_on(self, db: &mut Db, name: u64, seq: u64, record: &KeyRecord) {
+        let seated: BTreeSet<_> = record.roster.iter().map(|seat| seat.account).collect();
+        let is_meant = |account| match name {
+            EVERYONE => !seated.contains(&account),
+            _ => short_name(&account) == name,
+        };
+        for change in self.changes(db).into_iter().filter(|it| !it.is_out && is_meant(it.account)) {
             self.put(db, Change { logged: (self.reading, seq), ..change });
         }
     }

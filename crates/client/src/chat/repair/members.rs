@@ -12,7 +12,7 @@ use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::log::Log;
 use crate::chat::membership::MemberState;
-use crate::chat::membership::ledger::{Change, Stamp, StampKind, Tag, short_name};
+use crate::chat::membership::ledger::{Change, EVERYONE, Stamp, StampKind, Tag, short_name};
 use crate::storage::Db;
 use crate::{Ctx, Event, Warning};
 
@@ -22,6 +22,8 @@ const FIRST_REST_MS: u64 = 1_000;
 const MAX_REST_MS: u64 = 10 * 60 * 1000;
 /// The most accounts that a refusal names.
 const MAX_NAMES: usize = 5;
+/// More joinings than this are handed on together. The store takes only a few such records at once.
+const MAX_HANDED_ON: usize = 4;
 /// No admin may be left who knows what was lost, or whom this device believes.
 const LAST_RESORT: &str = "; the group has changed admins, so if that does not help, start another";
 
@@ -70,6 +72,8 @@ struct Progress {
     is_place_lost: bool,
     /// Whether the user has asked to leave since a step failed.
     is_leaving: bool,
+    /// Whether the last try to hand a joining on has failed.
+    is_unhanded: bool,
     reading: Retry,
     tried: Option<ReplayStep>,
     /// The store does not say which newcomer it objects to, so a failed step is halved.
@@ -130,7 +134,18 @@ impl Replay {
     /// lost joining, which would undo it. A joining that can't be put back is handed on first.
     pub fn allows_leaving(&self) -> bool {
         self.progress.as_ref().is_none_or(|it| {
-            it.is_examined && !it.is_place_lost && (it.failed.is_empty() || it.is_leaving)
+            let has_handed_on = it.failed.is_empty() || it.is_leaving && !it.is_unhanded;
+            it.is_examined && !it.is_place_lost && has_handed_on
+        })
+    }
+
+    /// Why a leaving waits, if that is not the [`Replay::obstacle`].
+    pub fn obstacle_to_leaving(&self) -> Option<&'static str> {
+        let is_handing_on = |step: &ReplayStep| matches!(step.act, Act::HandOn { .. });
+        let waits = |it: &&Progress| it.is_unhanded || it.tried.as_ref().is_some_and(is_handing_on);
+        self.progress.as_deref().filter(waits).map(|_| {
+            "a restore of the cluster lost members of this group, and they would stay out if you left now; \
+             that ends once the other members have connected, or you have removed those who don't"
         })
     }
 
@@ -181,7 +196,9 @@ impl Replay {
         }
         let mut step = progress.next_step(cx, members, log, &lost);
         let mut is_stuck = false;
+        progress.is_unhanded &= step.is_some();
         if let Some(failed) = progress.tried.take().filter(|tried| step.as_ref() == Some(tried)) {
+            progress.is_unhanded = matches!(failed.act, Act::HandOn { .. });
             is_stuck = !progress.fail(&failed);
             step = progress.next_step(cx, members, log, &lost).filter(|_| !is_stuck);
         }
@@ -281,7 +298,15 @@ impl Progress {
             // Every member has to be shown it, and only an entry of this era counts.
             let since = now.max(members.roster.last_joining.1);
             let mut due = lost.iter().filter(|it| !it.is_out && !ledger.is_logged_since(it, since));
-            let when = (short_name(&due.next().filter(|_| is_admin && is_leaving)?.account), None);
+            let first = short_name(&due.next().filter(|_| is_admin && is_leaving)?.account);
+            // Whoever missed a lost departure would take "everyone" to include that account.
+            let is_lost_departure = |it: &Change| it.is_out && !ledger.is_logged_since(it, 0);
+            let needs_names = due.count() < MAX_HANDED_ON
+                || ledger
+                    .changes(&cx.db)
+                    .iter()
+                    .any(|it| it.account != me && is_lost_departure(it));
+            let when = (if needs_names { first } else { EVERYONE }, None);
             Some(ReplayStep { when, act: Act::HandOn { seat }, accounts: Vec::new() })
         };
         let given_back = || self.give_back(cx, members, &present, lost);

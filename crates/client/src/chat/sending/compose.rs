@@ -102,7 +102,12 @@ impl Sender<'_> {
             Task::Leave if !job.drafts.is_empty() && !self.members.roster.is_member(&account) => {
                 return Err(Stop::Needless);
             }
-            Task::Leave if !self.repair.members.allows_leaving() => return Err(self.await_replay()),
+            Task::Leave if !self.repair.members.allows_leaving() => {
+                if let Some(why) = self.repair.members.obstacle_to_leaving() {
+                    self.outbox.obstacle = Error::refused(why);
+                }
+                return Err(self.await_replay());
+            }
             Task::Leave => self.leave(cx)?,
             Task::KeyRepair(KeyChore::Ask(channel)) => self.key_request(cx, channel)?,
             Task::KeyRepair(KeyChore::Answer(request, key)) => {
