@@ -300,6 +300,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md)
 - [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md)
 - [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md)
+- [Four stories of the simulator fail, and have not been traced](bug-new-four-seeds-that-fail.md)
 - [After a rollback, a running follower kept its old list of nodes](bug-new-follower-keeps-a-lost-list.md)
 - [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md)
 - [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md)

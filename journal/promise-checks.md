@@ -256,3 +256,24 @@ The judge caught a planted fault for every promise. All 110 of the original case
 
 The tester named two more things. The recorder drops a removal's targets even if the removal stays pending, so in some runs over half of the later links never completed, and those accounts had less churn.
 And one answer is true but misleads. A device that was linked since a restore, and that signs a removal of itself and another, is answered with a proposal that removes only the other. The first proposal stays listed.
+
+### At `8ea8431`, the final code
+
+An author ran the testers' scripts, side by side, at a load average of up to 127.
+
+| Run | Result |
+|---|---|
+| `all`, seed 11401, 3 nodes: 35,598 saved, 255,906 shown | C6 broke, by finding 4 alone. P9 was not exercised. |
+| `all`, seed 11402, 5 nodes: 31,974 saved, 223,199 shown | The same |
+| The 110 cases | 109 held. In `interrupted_signup_loses_shares`, the repeated `signup` ended as unconfirmed. That was not traced. The case then held in 16 runs of 16 on a quieter machine, which does not explain it. |
+| [Seventeen upgrades from 0.2.0](upgrading.md), with kills, one node at a time, old devices and old backups | Nothing was lost. In three, [a program of 0.2.0 was not told to upgrade](bug-new-operator-steps-need-a-hand.md). |
+| Ten runs of the starved churn workload on six nodes, seeds 11311 to 11320 | No violation in 7.3 million shows |
+| Seeds 300,000 to 319,999 of all ten modes of the simulator | [Four stories failed.](bug-new-four-seeds-that-fail.md) |
+
+Twenty minutes of chaos (seed 11211, `--scale 0.3 --zones 3`) passed at `caf344f`, and devices agreed within 11.3 s of every heal. Only the client's groups and `unblock` changed after that commit.
+
+### Who tried the last fixes
+
+Independent model testers tried most of them, and their finds are in the bugs' files. The fixes to the page and to `send NAME` had only two short checks, on a healthy cluster. No tester tried those to read marks and `contact remove`,
+nor `f950b7e`, `8ea8431`, `b09c1b4`, `0a1a1cb` or `3b9362b`, which mend what testers had found in earlier fixes. The tester of the page left two leads, from reading: a closing tab's hand-over stops at the first message that is refused,
+and a browser may refuse a hand-over of more than 64 KiB. Neither has been reproduced.

@@ -240,3 +240,27 @@ fn a_leaving_that_is_pushed_while_the_log_is_read_again_waits_for_its_record() {
 fn known_issue_a_past_admins_removal_of_the_rightful_one_outlasts_a_further_restore() {
     run(Mode::Restores, 7_203_683).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "who has gone")]
+fn known_issue_no_one_who_has_gone_sends_after_many_restores() {
+    run(Mode::Restores, 317_715).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "who has gone")]
+fn known_issue_no_one_who_has_gone_sends_after_four_restores() {
+    run(Mode::Restores, 318_102).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "shown twice")]
+fn known_issue_no_message_is_shown_twice_among_slow_nodes_and_lost_caches() {
+    run(Mode::Slow, 311_204).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the store does not serve")]
+fn known_issue_the_audit_of_a_healed_cluster_gets_current_facts() {
+    run(Mode::Cluster, 312_439).unwrap();
+}
