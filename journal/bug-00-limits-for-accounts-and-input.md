@@ -14,7 +14,7 @@ groups with an account. No limit refuses a removal or a recovery. [The design](l
 a share of the handshakes, and a file is refused by its length. [Bug 55](bug-55-calls-that-no-limit-counts.md) has the calls that these limits missed.
 
 ## Tests
-`crates/server/tests/cluster/limits.rs` and `crates/sim/tests/requests.rs`. Also
+`crates/server/tests/cluster/limits.rs` and `crates/sim/tests/cluster/requests.rs`. Also
 `one_address_that_stalls_its_handshakes_holds_up_only_itself` and `an_endless_token_is_refused_by_its_length`.
 
 ## Attempts to break it

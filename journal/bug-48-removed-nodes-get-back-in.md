@@ -41,7 +41,7 @@ Every node had the key that made invitations, and the same key makes the receipt
 Invitations are now signed by the authority, whose certificate every node has had since 0.2.0, so no key had to be handed out. A code of the old kind works until a node has been removed or the cluster restored.
 After that no one can tell it from a forgery. The store keeps each account's invitation, and puts it in the receipt for its first fact, which only its own devices get. A lost account claims it again as it returns. A new key at each removal was the other option. It would have voided every open invitation and every receipt.
 
-`a_removed_node_can_make_no_invitation` was expected to fail before. `crates/sim/tests/invitations.rs` has the old codes, and a lost account that returns late from a linked device.
+`a_removed_node_can_make_no_invitation` was expected to fail before. `crates/sim/tests/cluster/invitations.rs` has the old codes, and a lost account that returns late from a linked device.
 
 A code now has about 195 characters in place of 48, a sign-up takes one more command and one more signature check, and a receipt is one byte longer.
 

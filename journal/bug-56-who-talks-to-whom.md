@@ -16,7 +16,7 @@ answer. The place is now 0, and the generation is the one at its leaving. A lowe
 for a sign that the store has lost entries. A leaving under 0.2.0 recorded no generation, so the store finds it in the group's history: it reads back from the leaving to the key record before it.
 That costs a few reads for each such refusal, and `someone_who_left_under_0_2_0_is_not_told_how_often_the_key_has_changed` fails without it.
 
-Tests: `a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked` in `crates/sim/tests/guards.rs`, and
+Tests: `a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked` in `crates/sim/tests/cluster/guards.rs`, and
 the two tests named `someone_who_has_left_is_not_told_*` in `crates/store/tests/store/groups.rs`. Four assertions in
 the store's tests expected `NotInChat` for a stranger, which was the leak. They now expect the new answers.
 

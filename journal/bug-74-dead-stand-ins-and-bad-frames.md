@@ -5,14 +5,14 @@ the first, and kept it for as long as it was up, even if that replica had lost t
 devices got no pushes meanwhile. It now moves to the next replica when one ends the stream, or has brought nothing for a
 second. Replicas keep three seconds of changes, so the move loses none. Having the stand-in say that it has no leader
 would be quicker, but would miss one that is stuck for any other reason. Test:
-`a_stand_in_that_has_lost_its_leader_too_gives_way_to_another` in `crates/sim/tests/cut_link.rs`.
+`a_stand_in_that_has_lost_its_leader_too_gives_way_to_another` in `crates/sim/tests/cluster/cut_link.rs`.
 
 A first version took the next replica at every change of source, which moved streams in ordinary hand-overs for nothing.
 
 **The frame.** Gateways' messages were written back to back, so one that did not parse lost the whole frame. Each now has
 its length before it, and only that one is left out. Test: `a_message_that_does_not_parse_takes_no_other_with_it`.
 
-**A node that is cut off** already tells its devices to shun it. `crates/sim/tests/zones.rs` shows that.
+**A node that is cut off** already tells its devices to shun it. `crates/sim/tests/cluster/zones.rs` shows that.
 
 **A link that died under a large upload** was kept for up to 64 s. A device could not see its upload move, so it waited longer
 the longer the frame was. A node now sends a pong twice a second while a frame is partly there, and the device waits as it does for a

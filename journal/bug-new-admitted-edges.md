@@ -1,7 +1,7 @@
 # Edges that the manual admitted, and that no test showed
 
 A model review compared these edges with [the list of promises](../check/promises.md). Most of them break one, so they are open bugs. Each of those now has a test
-that asks for the promise and is expected to fail. All but one are in `crates/sim/tests/edges.rs`. One has since been fixed, and fixes for three more were built and failed. The other ways out below were only
+that asks for the promise and is expected to fail. All but one are in `crates/sim/tests/cluster/edges.rs`. One has since been fixed, and fixes for three more were built and failed. The other ways out below were only
 thought through, unless a link says more.
 
 ## A send that was shown ends as refused after a restore (P2, C2)

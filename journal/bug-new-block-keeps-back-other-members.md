@@ -22,7 +22,7 @@ We also weighed keeping the mute, and announcing only the others' messages. That
 message, and a device that reads up to one fetches the blocked account's earlier messages anyway.
 
 ## The tests
-These are in `crates/sim/tests/requests.rs`, and each failed without the fix.
+These are in `crates/sim/tests/cluster/requests.rs`, and each failed without the fix.
 
 - `another_members_message_ends_the_muting_of_a_group`
 - `a_block_keeps_back_no_message_that_another_member_wrote_before_it`

@@ -11,7 +11,7 @@ standing. But a standing is told when keys change, so it lacks the devices that 
 **Fix.** The shard asks the devices that have written on it, which it lists anyway in order to bar them. Marking the answer
 as each message is saved would have put a read on the path of every send.
 
-**Test.** `having_written_on_a_linked_device_keeps_a_group_from_being_muted` in `crates/sim/tests/requests.rs`. Its first
+**Test.** `having_written_on_a_linked_device_keeps_a_group_from_being_muted` in `crates/sim/tests/cluster/requests.rs`. Its first
 form passed without the fix. It fails once the reader has synced between the block and the message, as the first case did.
 
 **Cost.** A seek for each of the account's devices, when the question is asked. No format changed.

@@ -27,7 +27,7 @@ An operator's order now reports everything at once, and waits for just the repor
 
 ## Tests
 
-They are in `crates/sim/tests/limits.rs`. `a_limit_holds_while_the_accounts_shard_is_slow` was expected to fail before. It and `nodes_share_what_an_account_has_used` now cover the total and the rate, and demand
+They are in `crates/sim/tests/cluster/limits.rs`. `a_limit_holds_while_the_accounts_shard_is_slow` was expected to fail before. It and `nodes_share_what_an_account_has_used` now cover the total and the rate, and demand
 a refusal that names the limit. Three more show that waiting sends keep their order through a failover, that an account whose shard is down goes on, and that the operator's wait misses nothing.
 
 `what_a_thief_used_up_stops_neither_its_removal_nor_the_owner` had been weakened to have the nodes report first. It is now as it was before.

@@ -17,7 +17,7 @@ We undid that rule, since a lost account is worse than a forged one. A receipt i
 | Let the operator give the device a new invitation | The account would no longer return by itself, as 0.2.0 promises. |
 
 ## The tests
-`a_lost_account_of_version_0_2_0_returns_after_a_node_is_removed` and `a_lost_account_of_version_0_2_0_returns_long_after_a_restore`, in `crates/sim/tests/invitations.rs`, both failed before.
+`a_lost_account_of_version_0_2_0_returns_after_a_node_is_removed` and `a_lost_account_of_version_0_2_0_returns_long_after_a_restore`, in `crates/sim/tests/cluster/invitations.rs`, both failed before.
 
 ## What it cost
 A removed node's key can again pass a new account off as a lost one. `a_removed_nodes_receipt_makes_no_account` is now a `known_issue_` test. That key still makes no invitation.

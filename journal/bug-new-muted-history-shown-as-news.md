@@ -14,7 +14,7 @@ takes that as the end of history, and still fetches nothing.
 **Options.** Listing them as ordinary heads would make each new device fetch the flood that the block is meant to stop.
 Judging by the time of each entry would let a node's wrong clock hide new messages.
 
-**Test.** `what_was_muted_at_a_link_or_a_rebuild_is_history_and_is_not_fetched` in `crates/sim/tests/requests.rs`.
+**Test.** `what_was_muted_at_a_link_or_a_rebuild_is_history_and_is_not_fetched` in `crates/sim/tests/cluster/requests.rs`.
 
 **Cost.** The answer `Moved` has one more field, of at most 16,384 entries.
 

@@ -36,7 +36,7 @@ We feared that after `trust-disk` a conversation could hold a turn that the acco
 
 In `crates/app/src/stances/tests.rs`, `a_change_that_is_overtaken_and_then_killed_leaves_the_later_stance` was expected to fail until now, and
 `a_device_whose_own_chat_is_held_tells_no_block_that_may_have_ended` shows the second form. They run the app on a model of the cluster.
-`a_stance_that_arrives_late_gives_way_to_that_of_a_later_turn` in `crates/sim/tests/requests.rs` and `a_conversation_keeps_the_stance_of_the_later_turn` in the store's tests check the real one.
+`a_stance_that_arrives_late_gives_way_to_that_of_a_later_turn` in `crates/sim/tests/cluster/requests.rs` and `a_conversation_keeps_the_stance_of_the_later_turn` in the store's tests check the real one.
 
 ## What it cost
 

@@ -13,7 +13,7 @@ It writes nothing, and tells nothing of the conversation's head, key or members.
 A real fence was rejected, since a removed device could then make rows at will. A removed device can't read its message back, so the note of a send now has the hashes of its copies, which show that a text under a key is the one that was saved.
 
 ## The tests
-`a_removed_device_settles_its_unconfirmed_send` in `crates/sim/tests/edges.rs` was expected to fail until now. `a_removed_device_learns_whether_its_send_under_a_key_was_saved` covers both endings, and what the device is not told.
+`a_removed_device_settles_its_unconfirmed_send` in `crates/sim/tests/cluster/edges.rs` was expected to fail until now. `a_removed_device_learns_whether_its_send_under_a_key_was_saved` covers both endings, and what the device is not told.
 
 ## Two forms that were left at first
 Only the first copy of an attempt was recorded, so a send under a key stayed unconfirmed if the group's key changed while it was on its way. The note now has the hash of every copy:

@@ -14,7 +14,7 @@ The text can't be made to come before the later messages. No one who has the key
 So the text comes late or never, and all that can be mended is that it passed for a message.
 
 ## The test
-`a_repaired_text_is_marked_and_its_message_keeps_its_place_in_its_senders_order` in `crates/sim/tests/edges.rs` replaces the test that was expected to fail, which asked for the text itself to come first.
+`a_repaired_text_is_marked_and_its_message_keeps_its_place_in_its_senders_order` in `crates/sim/tests/cluster/edges.rs` replaces the test that was expected to fail, which asked for the text itself to come first.
 
 ## What it cost
 A new event. A program that wants such texts must read it. Version 0.2.0 never printed them.

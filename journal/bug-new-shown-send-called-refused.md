@@ -19,7 +19,7 @@ with the refusal's code and reason, so that `--keep-trying` still stops when try
 I used the status that exists, and added no `unknown`. Every program already has to handle `unconfirmed`, and no `match` on `SendStatus` breaks.
 
 ## The tests
-In `crates/sim/tests/edges.rs`, the first two were expected to fail until now.
+In `crates/sim/tests/cluster/edges.rs`, the first two were expected to fail until now.
 
 - `a_send_that_was_shown_is_not_refused_after_a_restore`, which also shows that a later send is still refused
 - `a_send_that_was_shown_is_not_refused_after_a_restore_and_its_senders_removal`

@@ -27,4 +27,4 @@ We weighed ending history by the store's time at the recovery. Entries' times co
 
 ## Tests
 
-Both tests in `crates/sim/tests/suspension.rs` fail without the fix. The tester's two scripts pass with it.
+Both tests in `crates/sim/tests/cluster/suspension.rs` fail without the fix. The tester's two scripts pass with it.

@@ -11,7 +11,7 @@ A shard now reports a digest of each standing's members and epoch. If one is ahe
 Doing that for every standing that is ahead would let a device back in whose removal was lost. There the facts come back, and publish a standing themselves.
 
 ## The test
-`a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards`, in `crates/sim/tests/trusted_disks.rs`, failed before.
+`a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards`, in `crates/sim/tests/cluster/trusted_disks.rs`, failed before.
 
 ## What it cost
 Each standing takes 32 more bytes while shards reconcile. The pending removal is lost with its shard's log, and has to be begun again.

@@ -30,7 +30,7 @@ A node that is given the operator's word has every shard *leap*, with a command 
 | Have a shard answer an older standing with its own index | That needs no command from the operator, but a voucher from the lost stretch can be higher than any standing, and a lost registration causes no answer at all. |
 
 ## The tests
-The five in `crates/sim/tests/trusted_disks.rs`. Each fails if the shards are not made to leap.
+The five in `crates/sim/tests/cluster/trusted_disks.rs`. Each fails if the shards are not made to leap.
 
 ## What it cost
 Three commands, two queries, a key in each shard, and a field in two messages between nodes. After `trust-disk`, every connected device syncs, and every standing and account in the cluster is read once

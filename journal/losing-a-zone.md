@@ -37,7 +37,7 @@ VM. Each fault lasted 6 s of a 12 s phase, which caps the old figures. One run o
 
 The calm p99 was 14 to 18 ms. In one further run, six of the 24 nodes were restarted in turn: the calm p99 was 19.6 ms, and that of the worst 10 s 26 ms.
 
-In the simulator (`crates/sim/tests/zones.rs`) every message is shown about 350 ms after the loss at most, also when a second node freezes 5 s later.
+In the simulator (`crates/sim/tests/cluster/zones.rs`) every message is shown about 350 ms after the loss at most, also when a second node freezes 5 s later.
 
 ## On separate machines
 [The manual](../docs/slow-nodes.md#what-it-costs-people) has the final figures. The first run there, on `669f6f8` at 300 connects a second, lost one zone after another, 3 s apart.

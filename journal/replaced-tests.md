@@ -1,7 +1,7 @@
 # Tests that were replaced, and whether each is as strict
 
 A fault test may be replaced only if it was wrong, and only by one as strict. A model that wrote none of the changes read every line that was removed from a test, a checker or the simulator between `38ab242` and `8f38cda`.
-It also ran the old `crates/sim/tests/edges.rs`, unchanged, against the new code. The other verdicts are from reading.
+It also ran the old `crates/sim/tests/cluster/edges.rs`, unchanged, against the new code. The other verdicts are from reading.
 
 ## Made strict again
 

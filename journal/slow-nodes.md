@@ -9,7 +9,7 @@ In 0.2.0 one slow node of 24 held everyone's p99 at 7 to over 30 times the calm 
 - **Go round it** (`742a056`). A leader applies what its followers have committed, and commands no longer queue behind its write.
 - **Hedge sends and pushes over a second path** (`5587e2e`, removed in `ff9e78a`). [It lost](#hedging).
 
-The simulator's sweep (`crates/sim/tests/slow_nodes.rs`) has 12 nodes, 120 devices and 333 sends a second, and each fault lasts 12 s. Each cell is
+The simulator's sweep (`crates/sim/tests/cluster/slow_nodes.rs`) has 12 nodes, 120 devices and 333 sends a second, and each fault lasts 12 s. Each cell is
 the p99 from 2 s after the fault begins, and the slowest message, in ms, from one seed. Calm is 12.
 
 | Fault | Neither | Leaders leave | Go round | Both, and devices leave |

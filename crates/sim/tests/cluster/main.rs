@@ -1,0 +1,19 @@
+//! Nodes, their limits, faults and backups, in virtual time.
+
+mod backups;
+mod busy;
+mod crowd;
+mod cut_link;
+mod cut_link_leaders;
+mod edges;
+mod guards;
+mod guests;
+mod invitations;
+mod limits;
+mod overload;
+mod requests;
+mod round_trips;
+mod slow_nodes;
+mod suspension;
+mod trusted_disks;
+mod zones;
