@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 
 pub use crate::chat::content::Content;
+pub use crate::chat::group_event::{GroupAct, GroupEvent, GroupStanding, Named};
 
 /// A way to name a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -155,6 +156,23 @@ pub enum ChatCommand {
     ReadMuted(ChatId),
     /// The store's place of the first new entry that is held back until the store answers.
     FirstAwaited(ChatId),
+    AppointAdmins {
+        chat: ChatRef,
+        people: Vec<Person>,
+    },
+    DemoteAdmins {
+        chat: ChatRef,
+        people: Vec<Person>,
+    },
+    HandOver {
+        chat: ChatRef,
+        to: Person,
+    },
+    RenameGroup {
+        chat: ChatRef,
+        title: String,
+    },
+    GroupLog(ChatRef),
 }
 
 /// The answer to a [`ChatCommand`].
@@ -178,6 +196,7 @@ pub enum ChatReply {
     Trickle(Option<u64>),
     Unread(bool),
     Place(Option<u64>),
+    GroupLog(Vec<GroupEvent>),
 }
 
 /// A device's secret for one conversation, from which the id of each caller's key follows.

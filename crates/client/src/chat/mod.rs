@@ -8,7 +8,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `content`, `api` | The public types |
+//! | `content`, `group_event`, `api` | The public types |
 //! | `common` | Tables, timers, and questions to account journals |
 //! | `checkpoints` | Whether all that was seen of a log is one log |
 //! | `log` | How far the store's log has been read |
@@ -33,6 +33,7 @@ mod commands;
 mod common;
 mod content;
 mod conversation;
+mod group_event;
 mod history;
 mod keys;
 mod log;

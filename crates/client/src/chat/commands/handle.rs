@@ -1,8 +1,8 @@
 //! The conversation half of [`Client`].
 
 use crate::chat::api::{
-    ChatCommand, ChatId, ChatInfo, ChatRef, ChatReply, Content, Held, MemberChange, Message,
-    MessageId, Person, Sent,
+    ChatCommand, ChatId, ChatInfo, ChatRef, ChatReply, Content, GroupEvent, Held, MemberChange,
+    Message, MessageId, Person, Sent,
 };
 use crate::{Client, Command, Pending, Reply};
 
@@ -118,6 +118,32 @@ impl Client {
     /// Leaves a group. Its history up to here stays readable. It waits as a removal does.
     pub fn leave_group(&self, chat: ChatRef) -> Pending<ChatId> {
         self.change_and_confirm(ChatCommand::LeaveGroup(chat))
+    }
+
+    /// Makes members admins. For admins only. It waits as a removal does.
+    pub fn appoint_admins(&self, chat: ChatRef, people: Vec<Person>) -> Pending<ChatId> {
+        self.change_and_confirm(ChatCommand::AppointAdmins { chat, people })
+    }
+
+    /// Makes admins plain members. An admin may do that to those who were appointed after it, and
+    /// to itself if another admin stays. It waits as a removal does.
+    pub fn demote_admins(&self, chat: ChatRef, people: Vec<Person>) -> Pending<ChatId> {
+        self.change_and_confirm(ChatCommand::DemoteAdmins { chat, people })
+    }
+
+    /// Makes `to` an admin and this account a plain member, in one step. It waits as a removal does.
+    pub fn hand_over_group(&self, chat: ChatRef, to: Person) -> Pending<ChatId> {
+        self.change_and_confirm(ChatCommand::HandOver { chat, to })
+    }
+
+    /// Gives a group another title. For admins only. It waits as a removal does.
+    pub fn rename_group(&self, chat: ChatRef, title: impl Into<String>) -> Pending<ChatId> {
+        self.change_and_confirm(ChatCommand::RenameGroup { chat, title: title.into() })
+    }
+
+    /// Who has done what to a group, oldest first.
+    pub fn group_log(&self, chat: ChatRef) -> Pending<Vec<GroupEvent>> {
+        ask!(self, ChatCommand::GroupLog(chat), ChatReply::GroupLog(list) => list)
     }
 
     fn change_and_confirm(&self, change: ChatCommand) -> Pending<ChatId> {

@@ -101,6 +101,10 @@ fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
         | ChatCommand::SendAgain { chat, .. }
         | ChatCommand::AddToGroup { chat, .. }
         | ChatCommand::RemoveFromGroup { chat, .. }
+        | ChatCommand::AppointAdmins { chat, .. }
+        | ChatCommand::DemoteAdmins { chat, .. }
+        | ChatCommand::HandOver { chat, .. }
+        | ChatCommand::RenameGroup { chat, .. }
         | ChatCommand::LeaveGroup(chat)
         | ChatCommand::SendKeyAgain { chat, .. }
         | ChatCommand::SendKeys(chat)

@@ -136,6 +136,13 @@ impl Runner<'_> {
                 let target = self.names.group(cx, chat, Intent::Leave)?;
                 return self.queue(cx, open, &target, None, Task::Leave);
             }
+            ChatCommand::AppointAdmins { .. }
+            | ChatCommand::DemoteAdmins { .. }
+            | ChatCommand::HandOver { .. }
+            | ChatCommand::RenameGroup { .. }
+            | ChatCommand::GroupLog(_) => {
+                return Err(Error::invalid("this version can't do that to a group").into());
+            }
             ChatCommand::List => {
                 let chats = self.names.scheduler.all(&cx.db).into_iter();
                 let mut all: Vec<_> =

@@ -1,0 +1,118 @@
+//! A group's log of who did what, as an app sees it.
+
+use std::fmt;
+
+use lanternpost_identity::AccountId;
+use serde::{Deserialize, Serialize};
+
+/// One line of a group's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupEvent {
+    /// It comes before the messages from this place on. Zero if this account was not in the group then.
+    pub seq: u64,
+    /// When it was done, by its author's word, in Unix milliseconds. Zero if that is not known.
+    pub at_ms: u64,
+    /// Who did it. `None` for the cluster's operator, and for a succession.
+    pub by: Option<Named>,
+    /// What was done.
+    pub act: GroupAct,
+    /// Whether it holds.
+    pub standing: GroupStanding,
+}
+
+/// An account, with its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Named {
+    /// The account.
+    pub account: AccountId,
+    /// Empty until this device has fetched the account's facts.
+    pub name: String,
+}
+
+/// What a [`GroupEvent`] did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupAct {
+    /// Its author started the group.
+    Created,
+    /// This account became a member.
+    Added(Named),
+    /// This account was put out.
+    Removed(Named),
+    /// Its author left.
+    Left,
+    /// This member became an admin.
+    Appointed(Named),
+    /// This member stopped being an admin.
+    Demoted(Named),
+    /// No admin was left, so this member became one.
+    Succeeded(Named),
+    /// The group got this title. `None` if this device has not been given it.
+    Renamed(Option<String>),
+    /// The operator closed this account, which put it out.
+    Closed(Named),
+}
+
+/// Whether a [`GroupEvent`] holds. Only a cluster that has lost data, or lies, causes the last two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupStanding {
+    /// It holds.
+    Counts,
+    /// It would have given a seat or a post, but its author may have lost the right to by then.
+    Void,
+    /// It has taken a seat or a post away, although its author may have lost the right to by then.
+    ByPastAdmin,
+}
+
+impl GroupEvent {
+    /// What went wrong and how to mend it, unless it simply counts.
+    pub fn remedy(&self) -> Option<String> {
+        let cause = match self.standing {
+            GroupStanding::Counts => return None,
+            GroupStanding::Void => "this does not count, since",
+            GroupStanding::ByPastAdmin => "this counts, although",
+        };
+        let remedy = match &self.act {
+            GroupAct::Added(who) | GroupAct::Removed(who) => format!("add {who} again"),
+            GroupAct::Appointed(who) | GroupAct::Demoted(who) => {
+                format!("make {who} an admin again")
+            }
+            _ => "do it again".to_owned(),
+        };
+        Some(format!(
+            "{cause} {} may no longer have been an admin; an admin can {remedy}",
+            self.by.as_ref()?
+        ))
+    }
+}
+
+impl fmt::Display for Named {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.name.as_str() {
+            "" => write!(f, "account {:.16}", self.account),
+            name => write!(f, "@{name}"),
+        }
+    }
+}
+
+impl fmt::Display for GroupEvent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let by = self.by.as_ref().map_or("the operator".to_owned(), Named::to_string);
+        match &self.act {
+            GroupAct::Created => write!(f, "{by} created the group"),
+            GroupAct::Added(who) => write!(f, "{by} added {who}"),
+            GroupAct::Removed(who) => write!(f, "{by} removed {who}"),
+            GroupAct::Left => write!(f, "{by} left"),
+            GroupAct::Appointed(who) => write!(f, "{by} made {who} an admin"),
+            GroupAct::Demoted(who) if self.by.as_ref() == Some(who) => {
+                write!(f, "{by} stepped down as an admin")
+            }
+            GroupAct::Demoted(who) => write!(f, "{by} removed {who} as an admin"),
+            GroupAct::Succeeded(who) => write!(f, "{who} became the admin"),
+            GroupAct::Renamed(Some(title)) => write!(f, "{by} renamed the group to \"{title}\""),
+            GroupAct::Renamed(None) => write!(f, "{by} renamed the group"),
+            GroupAct::Closed(who) => write!(f, "{by} closed the account of {who}"),
+        }
+    }
+}
