@@ -1,22 +1,31 @@
-# Four stories of the simulator fail, and have not been traced
+# Four stories of the simulator that failed
 
 ## How they showed
-An author played seeds 300,000 to 319,999 of all ten modes at `8ea8431`. Four of the 200,000 stories failed. All four also fail at `caf344f`, and no older commit was tried.
+Seeds 300,000 to 319,999 of all ten modes were played at `8ea8431`, and four of the 200,000 stories failed. They had three causes.
 
-| Story | What fails | What the trace shows |
+| Story | What failed | Cause |
 |---|---|---|
-| `restores` 317715 | A device sends in a group from which its account has gone. | The account went while its only device slept, and restores followed. |
-| `restores` 318102 | The same | The same |
-| `slow` 311204 | A message is shown twice. | Devices lose their caches twice. It may be [the known issue of rebuilds](bug-new-rebuild-in-an-outage-hides-news.md), but that was not shown. |
-| `cluster` 312439 | After the faults have ended, the audit asks a node for an account's facts. | The node answers that they are not current. That is a wait, and no wrong answer was seen. |
+| `restores` 317715 and 318102 | A device sent in a group from which its account had gone. | One restore made a past admin the admin again, who removed a sleeping member. The next lost that removal and made the sleeper the admin, so no witness had the right to repeat it. This belongs to [the departed admin's bug](bug-60-departed-admin-returns.md). |
+| `slow` 311204 | A message was shown twice. | A woken node took its time from old readings. Fixed. |
+| `cluster` 312439 | A shard did not serve after the faults had ended. | A sound replica was doubted. Fixed. |
 
-## Cause and fix
-The causes were not traced, and no fix was tried. Each may be a fault of the product or of its story.
+## Old readings
+A node woke from an 8 s freeze and read four peers' clocks from its socket buffers. Those peers had lost power, so no fresh reading replaced them.
+The node distrusted such readings for 300 ms but kept them for 1,000 ms, and in between they set its time back by 2.9 s. A device that was
+being rebuilt ended its history there. Our first guess was a wrong clock, but no clock was wrong. The readings are now dropped when the 300 ms end.
 
-## The tests
-These play the four seeds, and are expected to fail. A change to the timing of the code can make a seed pass without a fix.
+The test is `readings_that_have_waited_overrule_nothing_although_their_nodes_then_fall_silent`.
 
-- `known_issue_no_one_who_has_gone_sends_after_many_restores`
-- `known_issue_no_one_who_has_gone_sends_after_four_restores`
-- `known_issue_no_message_is_shown_twice_among_slow_nodes_and_lost_caches`
-- `known_issue_the_audit_of_a_healed_cluster_gets_current_facts`
+## A state ahead of its log
+We took this one for a slow node, but the shard had stopped until `trust-disk`. A replica may apply what a majority has before its own log has it.
+So a node whose disk had filled could flush ahead of its log. When it was killed there, its next start took the short log for the sign of an old
+disk, and the replica waited to hear both of its fellows. One of them was in doubt already.
+
+The fix deletes that check. A model that had not written the deletion reviewed it, and found the check needless:
+
+- A replica starts with its vote only if it was last cleared in the node's present incarnation.
+- An incarnation goes on only if the counter outside the disk shows that the log has every write that anyone has heard of. That is settled before any replica is opened.
+- So a log that was put back beside a newer state begins a new incarnation, with or without a reboot, and all of its replicas are doubted anyway.
+- A log that the counter vouches for has forgotten no vote and no acknowledged entry, and the state adds only committed commands to it.
+
+The test is `a_replica_that_flushed_ahead_of_its_full_log_keeps_its_vote_after_a_kill`. With the check, the replica waits for a dead node for good.

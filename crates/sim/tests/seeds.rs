@@ -254,13 +254,11 @@ fn known_issue_no_one_who_has_gone_sends_after_four_restores() {
 }
 
 #[test]
-#[should_panic(expected = "shown twice")]
-fn known_issue_no_message_is_shown_twice_among_slow_nodes_and_lost_caches() {
+fn no_message_is_shown_twice_among_slow_nodes_and_lost_caches() {
     run(Mode::Slow, 311_204).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the store does not serve")]
-fn known_issue_the_audit_of_a_healed_cluster_gets_current_facts() {
+fn the_audit_of_a_healed_cluster_gets_current_facts() {
     run(Mode::Cluster, 312_439).unwrap();
 }

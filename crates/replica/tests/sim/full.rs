@@ -159,3 +159,25 @@ fn known_issue_a_shard_serves_reads_with_one_node_dead_and_one_full_and_far_behi
     world.run(5_000);
     assert!(world.host(3 - leader).leader(0).is_some(), "the shard serves no reads");
 }
+
+#[test]
+fn a_replica_that_flushed_ahead_of_its_full_log_keeps_its_vote_after_a_kill() {
+    for seed in 0..40 {
+        let mut world = World::new(seed, 3, 2, 3);
+        world.config.tuning.flush_every_ms = 1;
+        (1..=3).for_each(|id| world.start(id));
+        world.settle();
+        world.load = 1.0;
+        world.run(200);
+        world.node(3).disk.set_fault(Some(lanternpost_replica::DiskError::Full));
+        world.run(20 + seed * 7);
+        world.node(3).disk.set_fault(None);
+        world.run(5 + seed % 4 * 20);
+        [1, 3].into_iter().for_each(|id| world.kill(id));
+        world.start(3);
+        let before = [0, 1].map(|shard| world.checker.length(shard));
+        world.run_until(10_000, |world| {
+            (0..).zip(before).all(|(shard, length)| world.checker.length(shard) > length + 100)
+        });
+    }
+}

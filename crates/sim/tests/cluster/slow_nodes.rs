@@ -1,6 +1,6 @@
 //! What people wait while a node is slow, in virtual time.
 //!
-//! `cargo test -p lanternpost-sim --test slow_nodes -- --ignored --nocapture` sweeps each fault's size.
+//! `cargo test -p lanternpost-sim --test cluster slow_nodes -- --ignored --nocapture` sweeps each fault's size.
 //! `ONLY=disk,loss` picks kinds of fault, and `NO_VERDICTS=1` demotes no node.
 
 use std::collections::BTreeMap;
