@@ -90,19 +90,26 @@ impl App {
         reader.end(caught_up).await
     }
 
-    /// Only the cluster can say that a link which was left waiting has been approved.
+    /// Only the cluster can say that a link which was left waiting has been approved. It waits for
+    /// that, since an approval that a restore has lost looks like none, and comes back by itself.
     pub(crate) async fn join_and_watch(&self, from: Resume, out: &Out) -> Result<Outcome, Error> {
-        let mut is_told = false;
+        let (mut is_told, mut has_warned) = (false, false);
         while let Err(error) = tokio::select! {
             biased;
             me = self.telling_offline(self.me(), &mut is_told, out) => me,
             () = out.stopped() => return Ok(Outcome::Done),
         } {
-            if error != Error::Unreachable {
-                return Err(error);
+            match error {
+                Error::NotApproved if has_warned => {}
+                Error::NotApproved => {
+                    has_warned = true;
+                    out.emit(Event::Warning { message: error.to_string() }).await?;
+                    out.emit(Event::Offline).await?;
+                }
+                Error::Unreachable => out.emit(Event::Offline).await?,
+                error => return Err(error),
             }
             is_told = true;
-            out.emit(Event::Offline).await?;
             tokio::select! {
                 () = out.stopped() => return Ok(Outcome::Done),
                 () = sleep(RETRY_GAP) => {}
@@ -902,6 +909,30 @@ mod tests {
         let (ended, line) = tokio::join!(app.run(watch, out), lines.recv());
         assert_eq!(serde_json::to_value(line).unwrap()["event"], "offline");
         assert_eq!(ended.err(), Some(Error::NoAccount));
+    }
+
+    #[tokio::test]
+    async fn a_watch_says_once_that_its_device_is_not_approved_and_waits_until_it_is_declined() {
+        let declined = Error::Refused("declined".into());
+        let answers = vec![declined.clone(), Error::NotApproved, Error::NotApproved];
+        let answers = std::sync::Mutex::new(answers);
+        let mut app = crate::model::app(Path::new("unused"), move |command| match command {
+            Ask::Status => Err(answers.lock().unwrap().pop().unwrap()),
+            _ => Err(Error::NoAccount),
+        });
+        app.me = Default::default();
+        let (out, mut lines) = Out::channel();
+        let events = async {
+            let mut events = Vec::new();
+            while let Some(line) = lines.recv().await {
+                events.push(serde_json::to_value(line).unwrap()["event"].clone());
+            }
+            events
+        };
+        let watch = crate::Command::Watch(Resume { after: None });
+        let (ended, events) = tokio::join!(app.run(watch, out), events);
+        assert_eq!(ended.err(), Some(declined));
+        assert_eq!(events, ["warning", "offline"]);
     }
 
     #[tokio::test]

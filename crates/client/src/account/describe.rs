@@ -4,6 +4,7 @@ use lanternpost_identity::{Change, DeviceId, EpochId, Fact, Journal, Proposal};
 
 use super::code::Note;
 use super::flow::Env;
+use super::own::Removals;
 use crate::{ChangeInfo, Ctx, DeviceInfo, Error, Notice, ProposalInfo, Signer, Status};
 
 const MAX_NOTICES: usize = 200;
@@ -27,7 +28,7 @@ pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
         removed: cx.standing.out,
         removed_by: env.own.removed_by(cx),
         barred_by: cx.standing.barred_by,
-        removing: env.own.removing && !cx.standing.out,
+        removing: env.own.removals == Removals::Unconfirmed && !cx.standing.out,
     })
 }
 

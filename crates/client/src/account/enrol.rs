@@ -272,8 +272,8 @@ fn offer(name: String, label: String) -> Flow {
     })
 }
 
-/// A repeat keeps the earlier code if it `may_reuse` it, unless that has been withdrawn, or someone
-/// has taken its offer's place.
+/// A repeat keeps the earlier code if it `may_reuse` it, unless that has another label, has been
+/// withdrawn, or someone has taken its offer's place.
 fn leave_offer(env: &mut Env<'_>, account: AccountId, label: String, may_reuse: bool) -> Flow {
     env.own.profile.check_not_signing_up()?;
     let earlier = match env.own.profile.stage {
@@ -282,7 +282,7 @@ fn leave_offer(env: &mut Env<'_>, account: AccountId, label: String, may_reuse: 
         _ => None,
     };
     let earlier = earlier.zip(env.cx.db.get::<Bytes>(&Table::Offer.key()));
-    let earlier = earlier.filter(|(code, ciphertext)| code.open(ciphertext).is_some());
+    let earlier = earlier.filter(|(code, ciphertext)| code.open(ciphertext).is_some_and(|it| it.label == label));
     let (is_reused, keys) = (earlier.is_some(), &env.own.profile.keys);
     let offer = Offer { account, enrolment: keys.enrol(account), label };
     let (code, ciphertext) = earlier.unwrap_or_else(|| LinkCode::seal(&offer, &mut env.cx.rng));

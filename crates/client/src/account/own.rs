@@ -58,12 +58,21 @@ pub(super) struct Due {
     pub(super) offer: bool,
 }
 
+/// What the device knows of its account's removals.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Removals {
+    Confirmed,
+    /// Only a replica that may be behind has spoken. The device asks again, and reports nothing.
+    Unknown,
+    /// One is stored, and the cluster has not called it confirmed.
+    Unconfirmed,
+}
+
 pub(super) struct Own {
     pub(super) profile: Profile,
     /// While a recovery adds this device, it signs in with this instead of its own keys.
     pub(super) recovery: Option<Acting>,
-    /// Whether a removal may be unconfirmed.
-    pub(super) removing: bool,
+    pub(super) removals: Removals,
     /// Whether a change may be waiting for this device to finish it.
     pub(super) waiting: bool,
     pub(super) due: Due,
@@ -115,7 +124,7 @@ impl Own {
         let mut own = Self {
             profile,
             recovery: None,
-            removing: false,
+            removals: Removals::Confirmed,
             waiting: false,
             due: Due::default(),
             unapproved_round: 0,
@@ -285,7 +294,7 @@ impl Own {
             Purpose::Resubmit | Purpose::ReturnShares => std::mem::take(&mut self.due.resubmit),
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
             Purpose::KeepOffer => std::mem::take(&mut self.due.offer),
-            Purpose::FinishRemoval => self.removing,
+            Purpose::FinishRemoval => self.removals != Removals::Confirmed,
             Purpose::Command(_) | Purpose::Recovery(_) | Purpose::SettleSends => false,
         }
     }
@@ -411,8 +420,12 @@ impl Own {
         // A replica that may be behind can't say that nothing is open, so the device asks.
         let is_stale = !welcome.current;
         let has_removed = |journal: &Journal| !journal.out_devices().is_empty();
-        self.removing |=
-            welcome.removing || is_stale && cx.journal(&account).is_some_and(has_removed);
+        self.removals = self.removals.max(match welcome.removing {
+            true if welcome.current => Removals::Unconfirmed,
+            true => Removals::Unknown,
+            false if is_stale && cx.journal(&account).is_some_and(has_removed) => Removals::Unknown,
+            false => Removals::Confirmed,
+        });
         self.welcomed = welcome.facts;
         let may_wait = welcome.proposals > 0 || is_stale;
         self.due.proposals |=
@@ -477,8 +490,11 @@ impl Own {
         let has_new_removal = page.next > self.welcomed && page.facts.iter().any(removes);
         let taken = cx.take_facts(account, page, None);
         let Some(journal) = cx.journal(&account) else { return self.fail(cx, 0) };
-        self.removing |= has_new_removal
-            || journal.len() as u64 > self.welcomed && journal.out_devices().len() > out_before;
+        if has_new_removal
+            || journal.len() as u64 > self.welcomed && journal.out_devices().len() > out_before
+        {
+            self.removals = Removals::Unconfirmed;
+        }
         self.vouched = current && (taken.whole || journal.needs_upgrade());
         if more && taken.whole {
             self.ask_facts(cx, account);

@@ -6,6 +6,7 @@ use lanternpost_wire::{Answer, Denial, Pending, Request};
 use super::acting::View;
 use super::flow::{Env, Flow, call, sleep, synced, try_call, unexpected};
 use super::give_back::after_resubmitting;
+use super::own::Removals;
 use crate::ctx::Signal;
 use crate::storage::{Key, Table};
 use crate::{ChangeStatus, Error};
@@ -125,9 +126,10 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
         // After a restore, the cluster can have more facts than this device, and yet lack a removal.
         let (held, is_same) = (journal.len() as u64, removal.out == journal.out_digest());
         if removal.is_confirmed() && is_same {
-            env.own.removing = false;
+            env.own.removals = Removals::Confirmed;
             return then(env, removal.backed_up.into());
         }
+        env.own.removals = Removals::Unconfirmed;
         if removal.unsettled || !is_same || removal.facts > held {
             env.own.want_round();
         }

@@ -1,11 +1,12 @@
 //! The two commands that ask whether the device is current.
 
-use lanternpost_wire::{Denial, Limit, Request};
+use lanternpost_wire::{Answer, Denial, Limit, Request};
 
-use super::flow::{Env, Flow, done, sleep, synced, synced_if_possible, when, when_if_soon};
+use super::flow::{Env, Flow, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon};
+use super::own::Removals;
 use super::{describe, give_back, pending, submit, votes};
 use crate::ctx::Signal;
-use crate::{Error, Event, Reply, Warning};
+use crate::{Error, Event, Reply, Status, Warning};
 
 pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     *env.at_deadline = Err(Error::NotCurrent);
@@ -60,8 +61,24 @@ pub(super) fn status(env: &mut Env<'_>) -> Flow {
     synced_if_possible(|_| {
         when_if_soon(
             |env| !env.own.is_current(env.cx) || has_caught_up(env),
-            |env| done(Reply::Status(describe::status(env)?)),
+            report_status,
         )
+    })
+}
+
+/// A device that is current says that no removal is open only if the cluster has said so.
+fn report_status(env: &mut Env<'_>) -> Flow {
+    let status = describe::status(env)?;
+    if env.own.removals != Removals::Unknown || !env.own.is_current(env.cx) {
+        return done(Reply::Status(status));
+    }
+    *env.at_deadline =
+        Ok(Reply::Status(Status { current: false, account_current: false, ..status }));
+    try_call(Request::Removal, |env, answer| {
+        if matches!(answer, Ok(Answer::Removal(removal)) if !removal.is_confirmed()) {
+            env.own.removals = Removals::Unconfirmed;
+        }
+        done(Reply::Status(describe::status(env)?))
     })
 }
 
@@ -93,7 +110,7 @@ fn finish_changes(env: &mut Env<'_>) -> Flow {
     check_admitted(env)?;
     let was_current = env.cx.chats_are_current;
     *env.at_deadline = verdict(env, was_current);
-    pending::finish_all(env, move |env| match env.own.removing {
+    pending::finish_all(env, move |env| match env.own.removals != Removals::Confirmed {
         true => submit::confirm_removals(move |env, _| {
             if was_current {
                 return done(verdict(env, true)?);

@@ -6,6 +6,7 @@ use rand::RngExt;
 use super::approvals;
 use super::change::list_waiting;
 use super::flow::{Env, Flow, done, sleep, synced, try_call};
+use super::own::Removals;
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, pending, votes};
 use crate::ctx::Signal;
@@ -52,9 +53,9 @@ pub(super) fn settle(env: &mut Env<'_>) -> Flow {
 /// S6: sees a removal through, in case the device that made it has gone.
 pub(super) fn finish_removal(env: &mut Env<'_>) -> Flow {
     let pause_ms = env.cx.rng.random_range(HELP_AFTER_MS / 2..=HELP_AFTER_MS);
-    sleep(pause_ms, |env| match env.own.removing {
-        true => confirm_removals(|_, _| done(Reply::Done)),
-        false => done(Reply::Done),
+    sleep(pause_ms, |env| match env.own.removals {
+        Removals::Confirmed => done(Reply::Done),
+        _ => confirm_removals(|_, _| done(Reply::Done)),
     })
 }
 

@@ -256,3 +256,17 @@ fn a_change_that_the_cluster_has_taken_is_not_called_unreachable() {
         assert_eq!(world.call(ada, command).err(), Some(Error::Unconfirmed));
     }
 }
+
+#[test]
+fn a_sign_in_with_no_majority_reports_no_removal_that_was_never_stored() {
+    let (mut world, [ada, old, stolen], _) = ada_with(5);
+    world.remove(&[ada], old);
+    world.run_for(3_000);
+    [2, 3].into_iter().for_each(|node| world.kill_node(node));
+    world.run_for(5_000);
+    world.restart(ada);
+    let remove = removal(&mut world, stolen);
+    assert_eq!(world.call(ada, remove).err(), Some(Error::Unreachable));
+    let status = world.status(ada);
+    assert!(!status.removing && !status.account_current, "{status:?}");
+}

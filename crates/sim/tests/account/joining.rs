@@ -479,11 +479,17 @@ fn a_device_whose_approval_was_lost_names_the_restore_and_joins_once_the_approve
     assert_agree(&mut world, &[ada, phone]);
 }
 
-/// `watch` ends on this error, and waits on those of an outage.
 #[test]
-#[should_panic(expected = "it is taken for a device that was never approved")]
-fn known_issue_a_device_whose_approval_was_lost_waits_for_it() {
-    let (.., synced) = lose_an_approval();
-    let is_denied = matches!(synced, Err(Error::NotApproved));
-    assert!(!is_denied, "it is taken for a device that was never approved");
+fn a_second_link_under_another_label_joins_under_that_one() {
+    let (mut world, [ada], _) = ada_with(32);
+    let new = world.add_device();
+    let [_, code] = ["first", "second"].map(|label| {
+        match world.call(new, Command::Link { name: "ada".into(), label: label.into() }) {
+            Ok(Reply::Linking(linking)) => linking.code,
+            other => panic!("{other:?}"),
+        }
+    });
+    world.change(&[ada], Command::Approve { code });
+    let Ok(Reply::Devices(all)) = world.call(new, Command::Devices) else { panic!() };
+    assert_eq!(all[1].label, "second");
 }
