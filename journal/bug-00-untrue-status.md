@@ -17,3 +17,11 @@ loss would stop shards, and asks the nodes who leads. [The design](true-status.m
 
 ## Cost
 A report or a health check costs an idle node one write. `cluster status` exits 4 for a cluster with fewer nodes than replicas.
+
+## A removal that was only a guess
+
+A model that drove the page found this. With no majority, a sign-in is answered by a replica that may be behind. A device whose account had ever removed one then noted that a removal might be open, so that it would ask later.
+`status` printed that note as `removing`, and the page told the user that a removal was stored, when it had just failed.
+
+The device now keeps three values apart: confirmed, unknown and unconfirmed. Only the last is reported, and a `status` that finds the device current while the value is unknown asks the cluster first.
+`a_sign_in_with_no_majority_reports_no_removal_that_was_never_stored` failed before.

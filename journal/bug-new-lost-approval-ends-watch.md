@@ -9,15 +9,13 @@ An independent model tester found it, on real processes. A link was approved, an
 
 The cluster says only that the device is no member. The home never saw the approval, so it can't tell a lost one from none.
 
-## What was done
+## The fix
 
-The message now names both causes, and says to sync the device that approved. That is no fix: `watch` still ends.
+`watch` now waits in every home that has asked to join and is not approved. It warns once, with both causes, and says `offline`. A decline still ends it.
 
-The fix was only reasoned, and not built. `watch` could wait in every home that is not approved, but a program that relies on its exit there would
-then hang. To wait only after a restore, the home would have to learn the era before it can sign in, and store it with its offer, which changes the
-protocol and a stored format. Nothing is lost, so neither seemed worth its risk.
+At first only the message was changed, for fear of a program that relies on the exit. But no program can act on that exit, since it can't tell the two causes apart either, and `status` gives the same answer.
+Waiting only after a restore would have needed the era before a sign-in, and would have missed a rollback.
 
 ## Tests
 
-`a_device_whose_approval_was_lost_names_the_restore_and_joins_once_the_approver_syncs` checks the message and its advice.
-`known_issue_a_device_whose_approval_was_lost_waits_for_it` shows what stays open.
+`a_watch_says_once_that_its_device_is_not_approved_and_waits_until_it_is_declined` covers the wait. `a_device_whose_approval_was_lost_names_the_restore_and_joins_once_the_approver_syncs` shows that it ends.

@@ -96,3 +96,9 @@ A model that did not write these changes read them, with traces of the two seeds
 
 An independent model tester also read the later condition in the mode `restores` (`087d906`). It is at least as strict as before, though it never asks that a true member stays.
 The replica simulator's checker gained `give_up`, which lets a returning node replay commands that an operator gave up. An author who did not write it read it. Only the new tests of `trust-disk` call it, so no earlier test is weaker.
+
+## Accounts in 0.4.0
+
+| Test | Change, and why |
+|---|---|
+| `known_issue_a_device_whose_approval_was_lost_waits_for_it` | It asked the library to tell a lost approval from none, which look alike. What matters is that `watch` goes on, and `a_watch_says_once_that_its_device_is_not_approved_and_waits_until_it_is_declined` asks that. |

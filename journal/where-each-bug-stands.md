@@ -183,7 +183,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md) | fixed |  |
 | [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | The fix undid a part of bug 48's. |
 | [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md) | partly fixed | If a restore lost a crowd of a group's accounts and a departure, the admin's leaving has to be repeated: *tried and failed*. |
-| [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | not reached | `watch` still ends, though its error names the restore. A fix was only reasoned. |
+| [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | fixed | |
 | [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |

@@ -282,7 +282,8 @@ fn leave_offer(env: &mut Env<'_>, account: AccountId, label: String, may_reuse: 
         _ => None,
     };
     let earlier = earlier.zip(env.cx.db.get::<Bytes>(&Table::Offer.key()));
-    let earlier = earlier.filter(|(code, ciphertext)| code.open(ciphertext).is_some_and(|it| it.label == label));
+    let earlier = earlier
+        .filter(|(code, ciphertext)| code.open(ciphertext).is_some_and(|it| it.label == label));
     let (is_reused, keys) = (earlier.is_some(), &env.own.profile.keys);
     let offer = Offer { account, enrolment: keys.enrol(account), label };
     let (code, ciphertext) = earlier.unwrap_or_else(|| LinkCode::seal(&offer, &mut env.cx.rng));

@@ -2,7 +2,9 @@
 
 use lanternpost_wire::{Answer, Denial, Limit, Request};
 
-use super::flow::{Env, Flow, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon};
+use super::flow::{
+    Env, Flow, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon,
+};
 use super::own::Removals;
 use super::{describe, give_back, pending, submit, votes};
 use crate::ctx::Signal;
@@ -59,10 +61,7 @@ fn warn_of_lost_facts(env: &mut Env<'_>) {
 pub(super) fn status(env: &mut Env<'_>) -> Flow {
     refresh_chats(env);
     synced_if_possible(|_| {
-        when_if_soon(
-            |env| !env.own.is_current(env.cx) || has_caught_up(env),
-            report_status,
-        )
+        when_if_soon(|env| !env.own.is_current(env.cx) || has_caught_up(env), report_status)
     })
 }
 
