@@ -38,6 +38,9 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Each conversation owns its state, and a scheduler gives turns](one-conversation.md)
 - [Where an unsent message waits](unsent-messages.md)
 - [What a group's name means](what-a-name-means.md)
+- [Exit 0 means that the thing was done](exit-0-means-done.md)
+- [What counts as read](read-marks.md)
+- [A version for each setting](versions-of-settings.md)
 
 ## Storage
 - [What a shard stores for a message](conversation-storage.md)

@@ -7,13 +7,15 @@ letter.
 
 **Fix.** If the input starts with the mark of UTF-16 or UTF-32, every line is refused, with that cause. Refusing only once
 would have left a script that counts answers waiting. Refusing any line with a NUL would have changed what UTF-8 input
-may say, so a file with no mark is still taken for the UTF-8 that it also is.
+may say.
 
 **Test.** `every_line_of_a_utf_16_file_is_refused` in `crates/cli/src/input.rs`.
 
 **Cost.** None.
 
-**Left.** `known_issue_a_utf_16_file_with_no_mark_is_refused` shows the file with no mark.
+**With no mark,** each line is judged alone. One of odd length is refused if it starts or ends with a NUL, which is half of a line break.
+One of even length is refused if it ends with a wide carriage return, or if most of its high bytes are below a tab. The test is `a_utf_16_file_with_no_mark_is_refused`.
+A first line of Chinese can have neither sign and be plain ASCII as well, and nothing tells those two apart.
 
 ## Attempts to break it
 

@@ -21,9 +21,12 @@ hands over single bytes meanwhile, since a line with no end is not seen otherwis
 
 ## Cost
 
-A prompt for shares takes 300 ms longer, and drops what is typed ahead in that time. A paste that stalls for longer
-than that, as on a bad remote connection, can still leave its tail to the shell
-(`known_issue_a_paste_that_stalls_is_discarded_to_its_end`, which is told of the pause and does not wait for it).
+A prompt for shares takes 300 ms longer, and drops what is typed ahead in that time.
+
+## A paste that stalls
+
+A longer stall, as on a bad remote connection, left the tail to the shell. The prompt now asks the terminal for bracketed paste, and discards up to the closing mark, however long that takes.
+Ctrl-C still works. The test is `a_paste_that_stalls_is_discarded_to_its_end`. Without marks, a paste that has stalled and one that has ended give the same bytes, so the 300 ms stay for such terminals.
 
 ## Attempts to break it
 

@@ -19,5 +19,8 @@ A script that sends to such a group by name needs `accept NAME` once, or the id.
 ## The test
 It is `a_persons_name_without_its_at_sign_does_not_send_to_someone_elses_group`, which failed before the fix. Both of the tester's cases pass.
 
-## What is left
-A slip in a first message to someone who is no contact can still reach a group of that name. The test is `known_issue_a_first_message_with_no_at_sign_does_not_reach_a_group_of_that_name`.
+## The second fix
+A slip in a first message to someone who was no contact still reached a stranger's group of that name, if it was the user's only group. That exception is gone, so a title never sends to a request.
+The test is `a_first_message_with_no_at_sign_does_not_reach_a_group_of_that_name`. A new member's first send by name now needs `accept` before it.
+
+A group from someone whom the user knows is an ordinary chat in the list, and its title works. Looking that title up as an account's name would catch a slip there too, but would tell the cluster a title that is otherwise encrypted.

@@ -11,12 +11,11 @@ So the app now resolves names, and gives the library ids.
 |---|---|
 | Leave out blocked accounts' groups | A stranger who is not yet blocked gets the same text. |
 | Accepted groups first, and otherwise the one request of that name | Closes the first case. But a stranger can make "wrok", or a look-alike, and wait for a slip. |
-| Accepted groups only | Safe. But the first thing that a new user or a 0.2 script does in a group is to write in it by name, and writing has always been a way to accept. |
-| Accepted groups only, unless a request is the user's only group | Chosen. |
+| Accepted groups only | Chosen in the end. The cost is that the first thing that a new user or a 0.2 script does in a group is to write in it by name, and writing has always been a way to accept. |
+| Accepted groups only, unless a request is the user's only group | Chosen at first. |
 
-The harm is that text meant for one group reaches another, and with a single group there is no other.
-What remains: someone with no group at all, who expects to be added to "work", can be beaten to the name
-by a stranger. As soon as both exist, the name is refused.
+We took the harm to be that text meant for one group reaches another, and with a single group there is no other.
+That was wrong: the text may have been [meant for a person](bug-new-bare-name-reaches-a-group.md).
 
 Two details came out of the test, and neither was in the first guess.
 

@@ -80,7 +80,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and is saved again, was printed under its old `seq`: *impossible*. A reply that quoted the old place shows no excerpt: *not reached*. |
 | 39 | [A free name was called taken, for good](bug-39-free-name-called-taken.md) | fixed |  |
 | 40 | [Text that was edited away or deleted stayed on the screen](bug-40-page-shows-deleted-text.md). [`sync` printed text that had been edited away](bug-40-replaced-edit-printed.md) | fixed |  |
-| 41 | [A UTF-16 file was saved as garbage](bug-41-utf-16-saved-as-garbage.md) | partly fixed | UTF-16 with no mark can be valid UTF-8, and is saved as that: *impossible*. |
+| 41 | [A UTF-16 file was saved as garbage](bug-41-utf-16-saved-as-garbage.md) | fixed | |
 | 42 | [An honest device is blamed for a bad key](bug-42-honest-device-blamed.md) | fixed |  |
 | 43 | [The lab called devices diverged that were only offline](bug-43-lab-calls-offline-devices-diverged.md) | fixed † |  |
 | 44 | [A violation of unknown kind under overload](bug-44-violation-under-overload.md) | not reached | The product is unchanged. One `diverged` was reproduced, and traced to a delay under overload. That it was the violation of unknown kind is likely, and not shown. That delay: *not reached*. 0.2.0's `sync` without a saved message did not show again. Tracing it, and the agreement that took 56 s: *not reached*. |
@@ -89,7 +89,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | A contact who was offline first offers a message under the old key, which a node's log keeps. So does any contact if the shares were replaced under a suspension: *not reached*. |
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A removed or old node's key can pass a new account off as a lost one: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
-| 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | The rest of a paste that stalls for 300 ms still reaches the shell: *not reached*. |
+| 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
 | 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A thief who adds public facts faster than the owner's line brings them holds off its removal: *not reached*. |
 | 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | partly fixed | A program that uses only the library keeps a block that a thief told the cluster of: *not reached*. |
 | 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
@@ -133,7 +133,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md) | fixed |  |
 | [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md) | fixed |  |
 | [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md) | fixed |  |
-| [`send bob` gave the text to whoever had made a group named "bob"](bug-new-bare-name-reaches-a-group.md) | partly fixed | A slip in a first message to someone who is no contact can still reach a group of that name, since a stranger's name must not stop a send: *not reached*. |
+| [`send bob` gave the text to whoever had made a group named "bob"](bug-new-bare-name-reaches-a-group.md) | fixed | |
 | [A barred device blames the network when it changes a group](bug-new-barred-device-blames-the-network.md) | fixed |  |
 | [A barred device could still write facts](bug-new-barred-device-writes-facts.md) | fixed |  |
 | [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md) | fixed |  |

@@ -15,6 +15,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{env, fmt, thread};
 
+use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use lanternpost_client::Error;
 use lanternpost_crypto::{Hash, Secret};
 use serde::{Deserialize, Serialize};
@@ -190,7 +191,7 @@ impl Credentials {
                     ))),
                 }
             }
-            Protection::Passphrase => stretch(&self.ask_passphrase()?, salt),
+            Protection::Passphrase => stretch(&composed(&self.ask_passphrase()?), salt),
         }
     }
 
@@ -229,6 +230,12 @@ impl KeyFile {
             Err(Err(cause)) if cause.kind() == ErrorKind::NotFound => {
                 let problem = match fs::read_link(&path) {
                     Ok(target) => format!("a link to {}, which is missing", target.display()),
+                    Err(_) if has_vault && !Rendezvous::was_ever_claimed(home) => {
+                        return Err(Error::Invalid(format!(
+                            "{} seems to have been made by a program on the client library, which keeps its own key; use that program, or link another home. If a command made it, put back its missing {FILE}",
+                            home.display()
+                        )));
+                    }
                     Err(_) if has_vault => "missing".into(),
                     Err(_) => return Ok(None),
                 };
@@ -256,8 +263,16 @@ impl KeyFile {
     }
 
     fn open(&self, with: &Credentials) -> Result<Secret, Error> {
-        let outer = with.wrapping_key(self.protection, &self.salt)?;
-        outer.open_wrapped(PURPOSE.as_bytes(), &self.wrapped).ok_or_else(|| {
+        let open = |outer: Secret| outer.open_wrapped(PURPOSE.as_bytes(), &self.wrapped);
+        let key = match self.protection {
+            Protection::Passphrase => {
+                let try_form =
+                    |form: &Zeroizing<String>| stretch(form, &self.salt).map(open).transpose();
+                forms(with.ask_passphrase()?).iter().find_map(try_form).transpose()?
+            }
+            other => open(with.wrapping_key(other, &self.salt)?),
+        };
+        key.ok_or_else(|| {
             Error::Invalid(format!("the {} does not open this device; check it", self.protection))
         })
     }
@@ -280,6 +295,19 @@ fn var(name: &str) -> Result<Option<Zeroizing<String>>, Error> {
         }
         value => Ok(value.ok().map(Zeroizing::new)),
     }
+}
+
+/// Systems differ in whether they give an accented letter as one character or as two.
+fn composed(passphrase: &str) -> Zeroizing<String> {
+    ComposingNormalizerBorrowed::new_nfc().normalize(passphrase).into_owned().into()
+}
+
+/// The forms in which a passphrase may have been set. Up to 0.3.0, it was used as it came.
+fn forms(typed: Zeroizing<String>) -> Vec<Zeroizing<String>> {
+    let decomposed = DecomposingNormalizerBorrowed::new_nfd().normalize(&typed).into_owned();
+    let mut forms = vec![composed(&typed), typed, decomposed.into()];
+    forms.dedup();
+    forms
 }
 
 fn stretch(passphrase: &str, salt: &[u8]) -> Result<Secret, Error> {

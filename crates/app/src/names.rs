@@ -275,8 +275,6 @@ fn pick(
     title: &str,
     purpose: Purpose,
 ) -> Result<ChatInfo, Error> {
-    // Text can't be meant for another group while there is no other.
-    let is_only_group = groups.len() == 1;
     let folded = fold(title);
     groups.retain(|(_, info)| fold(&info.title) == folded);
     let rank = |(welcome, info): &(Welcome, ChatInfo)| match purpose {
@@ -294,7 +292,7 @@ fn pick(
         [] => {
             Err(Error::NotFound(format!("no group is named {title:?}; write @name for a person")))
         }
-        [(Welcome::Request, info)] if purpose == Purpose::Write && !is_only_group && !info.left => {
+        [(Welcome::Request, info)] if purpose == Purpose::Write && !info.left => {
             Err(Error::NotFound(format!(
                 "the only group named {title:?} is a stranger's request; see who is in it with `requests`, then accept it or use its id: {}",
                 ids()

@@ -120,10 +120,7 @@ impl Note {
 
 /// What a text or a reply says, for a program that reads messages through the client library.
 pub fn text_of(content: &Content) -> Option<String> {
-    match Note::parse(content) {
-        Some(Note::Reply { text, .. }) => Some(text),
-        _ => content.text().map(str::to_owned),
-    }
+    content.text().map(str::to_owned)
 }
 
 impl From<Note> for Content {

@@ -20,6 +20,7 @@ struct Block<'a>(&'a str);
 /// A conversation's title, which anyone may have chosen. Nothing in it can pass for what follows it.
 struct Quoted<'a>(&'a str);
 
+/// Local time with its offset, since output may be kept, or read in another zone.
 struct Time(u64);
 
 /// The end of a message's id. Its start is mostly the time, which many messages share.
@@ -65,7 +66,7 @@ impl Display for Short {
 impl Display for Time {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let at = self.0.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-        at.unwrap_or_default().to_zoned(TimeZone::system()).strftime("%F %R").fmt(f)
+        at.unwrap_or_default().to_zoned(TimeZone::system()).strftime("%F %R%:z").fmt(f)
     }
 }
 

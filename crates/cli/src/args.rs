@@ -1,10 +1,13 @@
 //! The command line's grammar. A device's commands are defined by the app crate.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use clap::{Args, Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::parser::ValueSource;
+use clap::{Args, CommandFactory, Parser, Subcommand};
 use lanternpost_app::{Command, Protection};
 use lanternpost_server::{ClusterArgs, DevArgs, NodeArgs};
 
@@ -87,6 +90,55 @@ pub(crate) struct Ui {
     pub no_open: bool,
 }
 
+impl Cli {
+    /// Reads the process's arguments, or exits.
+    pub(crate) fn from_arguments() -> Self {
+        Self::from_words(&Vec::from_iter(std::env::args_os())).unwrap_or_else(|end| end.exit())
+    }
+
+    /// Help exits 0, which a script takes for done. So it is wrong usage wherever the word that asks
+    /// for it may have been meant as text, as in `send @bob -honey` or `send @bob -h`.
+    fn from_words(words: &[OsString]) -> Result<Self, clap::Error> {
+        let help = match Self::try_parse_from(words) {
+            Err(help) if !help.use_stderr() => help,
+            parsed => return parsed,
+        };
+        let asks =
+            |at: &usize| Self::try_parse_from(&words[..=*at]).is_err_and(|it| !it.use_stderr());
+        let Some(at) = (1..words.len()).find(asks) else { return Err(help) };
+        let shown = match words[at].to_str() {
+            Some("help") => return Err(help),
+            Some("-h" | "--help" | "-V" | "--version") => {
+                if !has_operand(&[&words[..at], &words[at + 1..]].concat()) {
+                    return Err(help);
+                }
+                format!("\n{help}")
+            }
+            _ => String::new(),
+        };
+        let why = format!(
+            "nothing was done, since {:?} reads as an option; put -- before text that starts with a dash\n{shown}",
+            words[at]
+        );
+        Err(clap::Error::raw(ErrorKind::UnknownArgument, why))
+    }
+}
+
+/// Whether the command that `words` name is given anything besides options.
+fn has_operand(words: &[OsString]) -> bool {
+    let grammar = Cli::command().ignore_errors(true);
+    let Ok(matches) = grammar.clone().try_get_matches_from(words) else { return true };
+    let (mut grammar, mut matches) = (&grammar, &matches);
+    while let Some((name, inner)) = matches.subcommand()
+        && let Some(command) = grammar.find_subcommand(name)
+    {
+        (grammar, matches) = (command, inner);
+    }
+    let mut sources =
+        grammar.get_positionals().map(|it| matches.value_source(it.get_id().as_str()));
+    sources.any(|source| source == Some(ValueSource::CommandLine))
+}
+
 impl Options {
     pub(crate) fn home(&self) -> anyhow::Result<PathBuf> {
         let default = || Some(dirs::data_local_dir()?.join("lanternpost"));
@@ -106,6 +158,33 @@ fn seconds(text: &str) -> Result<Duration, String> {
 
 #[cfg(test)]
 mod tests {
+    fn exit_code(line: &str) -> Option<i32> {
+        let words =
+            Vec::from_iter(["lanternpost"].into_iter().chain(line.split(' ')).map(Into::into));
+        super::Cli::from_words(&words).err().map(|end| end.exit_code())
+    }
+
+    #[test]
+    fn text_that_reads_as_a_call_for_help_is_wrong_usage() {
+        for line in [
+            "send @bob -honey",
+            "send @bob -h",
+            "reply @bob 3fa9c1d2 --help",
+            "edit @bob 3fa9c1d2 -ham",
+            "react @bob 3fa9c1d2 -h-",
+            "group create -h @bob",
+            "device rename -home",
+            "search -hat",
+        ] {
+            assert_eq!(exit_code(line), Some(2), "{line}");
+        }
+        for line in ["-h", "-V", "help send", "--home h send --help", "react -h", "group help add"]
+        {
+            assert_eq!(exit_code(line), Some(0), "{line}");
+        }
+        assert_eq!(["send @bob -- -honey", "send @bob help"].map(exit_code), [None; 2]);
+    }
+
     #[test]
     fn the_grammar_is_consistent() {
         <super::Cli as clap::CommandFactory>::command().debug_assert();

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use lanternpost_app::{
-    App, Command, Credentials, DeviceCommand, Error, Line, Out, Outcome, Protection, Send,
+    App, Command, Credentials, DeviceCommand, Error, Line, Link, Out, Outcome, Protection, Send,
+    SharesCommand,
 };
 use lanternpost_ui::Server;
 use tokio::runtime::Runtime;
@@ -168,6 +169,13 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
             stopper.cancel();
         });
     }
+    // Whoever stops reading a list has what they wanted, but these are of use only when whole.
+    let must_be_read = matches!(
+        command,
+        Command::Export { .. }
+            | Command::Shares(SharesCommand::Reveal { .. })
+            | Command::Link(Link { no_wait: true, .. })
+    );
     let running = runtime.spawn(async move {
         match command {
             Command::Send(send @ Send { lines: true, .. }) => {
@@ -179,7 +187,7 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
     let printed = output::print(lines, json, || stopper.is_cancelled());
     let outcome = runtime.block_on(running)?;
     match printed {
-        Err(cause) if cause.kind() == io::ErrorKind::BrokenPipe => {
+        Err(cause) if cause.kind() == io::ErrorKind::BrokenPipe && !must_be_read => {
             Ok(outcome.unwrap_or(if stopper.is_cancelled() { if_stopped } else { Outcome::Failed }))
         }
         printed => printed.context("cannot write the output").and(outcome.map_err(Into::into)),

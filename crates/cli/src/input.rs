@@ -7,17 +7,14 @@ use anyhow::{Context, Result};
 use lanternpost_app::{Input, SharesWanted};
 use lanternpost_crypto::{RecoverySecret, SHARE_WORDS, ShareError};
 use lanternpost_wire::limits::{MAX_TEXT_BYTES, PIPELINE_WINDOW};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::retry_on_intr;
-use rustix::termios::{LocalModes, OptionalActions, QueueSelector, tcflush, tcgetattr, tcsetattr};
+use rustix::event::{PollFd, PollFlags, poll};
 use tokio::sync::mpsc;
 
 use crate::output::note;
+use crate::paste::{Terminal, without_marks};
 
 /// More than any set of shares takes, so that the parser is the one to refuse.
 const MAX_SHARES_BYTES: u64 = 1 << 20;
-/// A terminal that has brought nothing for this long is taken to be at the end of a paste.
-const PASTE_PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 300_000_000 };
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const WIDE_MARKS: [&[u8]; 3] = [b"\xff\xfe", b"\xfe\xff", b"\0\0\xfe\xff"];
 
@@ -74,13 +71,15 @@ fn next_line(from: &mut impl BufRead, start: &mut Start) -> io::Result<Option<In
     }
     let first = *start == Start::Unread;
     if first {
-        let is_wide = WIDE_MARKS.iter().any(|mark| line.starts_with(mark));
-        *start = if is_wide { Start::Wide } else { Start::Plain };
+        let has_mark = WIDE_MARKS.iter().any(|mark| line.starts_with(mark));
+        *start = if has_mark { Start::Wide } else { Start::Plain };
     }
     let text = line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(&line);
     let text = text.strip_prefix(BYTE_ORDER_MARK).filter(|_| first).unwrap_or(text);
     Ok(Some(match str::from_utf8(text) {
-        _ if *start == Start::Wide => Err("the input is UTF-16 or UTF-32; save it as UTF-8".into()),
+        _ if *start == Start::Wide || is_wide(&line) => {
+            Err("the input is UTF-16 or UTF-32; save it as UTF-8".into())
+        }
         _ if text.len() > MAX_TEXT_BYTES => {
             Err(format!("the line is over {MAX_TEXT_BYTES} bytes; split it"))
         }
@@ -89,45 +88,28 @@ fn next_line(from: &mut impl BufRead, start: &mut Start) -> io::Result<Option<In
     }))
 }
 
+/// Whether a line looks like UTF-16 with no mark. Half of a line break is then left at one of its
+/// ends, or most letters have a high byte that no text has.
+fn is_wide(line: &[u8]) -> bool {
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    let (pairs, []) = line.as_chunks::<2>() else {
+        return line.starts_with(b"\0") || line.ends_with(b"\0");
+    };
+    let is_high = |at: usize| 2 * pairs.iter().filter(|it| it[at] < b'\t').count() > pairs.len();
+    line.ends_with(b"\r\0") || is_high(0) || is_high(1)
+}
+
 /// Reads shares: all of a pipe or file, or as many as are needed from a person.
 pub(crate) fn shares(wanted: SharesWanted, may_prompt: bool) -> Result<String> {
     let stdin = io::stdin();
     if stdin.is_terminal() {
-        let typed = typed_shares(stdin.lock(), wanted, may_prompt);
-        discard_typed(&stdin, || has_input_within(&stdin, &PASTE_PAUSE))
-            .context("cannot clear the terminal's input")?;
+        let mut terminal = Terminal::open(&stdin).context("cannot set up the terminal")?;
+        let typed = typed_shares(BufReader::new(&mut terminal), wanted, may_prompt);
+        terminal.close().context("cannot clear the terminal's input")?;
         return typed;
     }
     let text = io::read_to_string(Patient(stdin).take(MAX_SHARES_BYTES));
     text.context("cannot read the shares; save them as UTF-8 text")
-}
-
-/// Drops the rest of a paste, which the shell would otherwise run and write to its history.
-fn discard_typed(
-    terminal: impl AsFd,
-    mut is_more_coming: impl FnMut() -> io::Result<bool>,
-) -> io::Result<()> {
-    let by_lines = tcgetattr(&terminal)?;
-    // Otherwise nothing is seen of a line until its end, and a slow paste looks like a pause.
-    let mut by_bytes = by_lines.clone();
-    by_bytes.local_modes.remove(LocalModes::ICANON);
-    tcsetattr(&terminal, OptionalActions::Now, &by_bytes)?;
-    let mut discard = || {
-        while is_more_coming()? {
-            tcflush(&terminal, QueueSelector::IFlush)?;
-        }
-        Ok(())
-    };
-    let discarded = discard();
-    tcsetattr(&terminal, OptionalActions::Now, &by_lines)?;
-    discarded
-}
-
-/// A terminal that has hung up has none.
-fn has_input_within(terminal: impl AsFd, pause: &Timespec) -> io::Result<bool> {
-    let mut polled = [PollFd::new(&terminal, PollFlags::IN)];
-    retry_on_intr(|| poll(&mut polled, Some(pause)))?;
-    Ok(polled[0].revents() == PollFlags::IN)
 }
 
 /// A share may run over several lines. A mistake costs only the share that it is in.
@@ -141,7 +123,7 @@ fn typed_shares(typed: impl BufRead, wanted: SharesWanted, may_prompt: bool) -> 
             write!(io::stderr(), "{prompt}: ")?;
         }
         let Some(line) = lines.next().transpose()? else { return Ok(accepted + &current) };
-        current = format!("{current}{line}\n");
+        current = format!("{current}{}\n", without_marks(&line));
         let words =
             current.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()).count();
         let all = format!("{accepted}{current}");
@@ -189,11 +171,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "UTF-16 was taken for text")]
-    fn known_issue_a_utf_16_file_with_no_mark_is_refused() {
-        let bytes: Vec<_> = "hello\r\nthere".encode_utf16().flat_map(u16::to_le_bytes).collect();
-        let read = all_lines(&bytes);
-        assert!(read.iter().all(Result::is_err), "UTF-16 was taken for text: {read:?}");
+    fn a_utf_16_file_with_no_mark_is_refused() {
+        for text in ["hello\r\nthere", "it’s\nme\n\n", "привет\nмир", "你好\r\n你好\r\n"]
+        {
+            for order in [u16::to_le_bytes, u16::to_be_bytes] {
+                let read = all_lines(&Vec::from_iter(text.encode_utf16().flat_map(order)));
+                assert!(read.iter().all(Result::is_err), "UTF-16 was taken for text: {read:?}");
+            }
+        }
+        assert_eq!(all_lines(b"h\0i\0\na\0b\nhi")[1..], [Ok("a\0b".into()), Ok("hi".into())]);
     }
 
     #[test]
@@ -225,50 +211,6 @@ mod tests {
         let (reader, writer) = UnixStream::pair().unwrap();
         reader.set_nonblocking(true).unwrap();
         assert_eq!(io::read_to_string(Patient(Late(reader, Some(writer)))).unwrap(), "late");
-    }
-
-    #[test]
-    #[should_panic(expected = "the rest went to the shell")]
-    fn known_issue_a_paste_that_stalls_is_discarded_to_its_end() {
-        use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
-        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-        let keyboard = openpt(flags).unwrap();
-        unlockpt(&keyboard).unwrap();
-        let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
-        // Nothing comes in the second wait.
-        let mut parts = [Some("one share\n"), None, Some("and another\n")].into_iter();
-        let type_one = || match parts.next().flatten() {
-            Some(part) => {
-                rustix::io::write(&keyboard, part.as_bytes())?;
-                has_input_within(&terminal, &Timespec { tv_sec: 20, tv_nsec: 0 })
-            }
-            None => Ok(false),
-        };
-        discard_typed(&terminal, type_one).unwrap();
-        assert_eq!(parts.len(), 0, "the rest went to the shell");
-    }
-
-    #[test]
-    fn a_paste_that_comes_a_letter_at_a_time_is_discarded_to_its_end() {
-        use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
-        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-        let keyboard = openpt(flags).unwrap();
-        unlockpt(&keyboard).unwrap();
-        let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
-        let mut letters = b"one share\nand another".chunks(1);
-        let type_one = || match letters.next() {
-            Some(letter) => {
-                rustix::io::write(&keyboard, letter)?;
-                has_input_within(&terminal, &Timespec { tv_sec: 20, tv_nsec: 0 })
-            }
-            None => Ok(false),
-        };
-        discard_typed(&terminal, type_one).unwrap();
-        assert_eq!(letters.len(), 0, "the rest went to the shell");
-        rustix::io::write(&keyboard, b"lx\x7fs\n").unwrap();
-        let mut line = [0; 64];
-        let length = rustix::io::read(&terminal, &mut line).unwrap();
-        assert_eq!(&line[..length], b"ls\n", "lines are edited as before");
     }
 
     #[test]

@@ -5,20 +5,21 @@ mod demo;
 mod device;
 mod input;
 mod output;
+mod paste;
 pub mod stage;
 mod suspend;
 
 use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser};
+use clap::CommandFactory;
 use lanternpost_app::{Error, Outcome};
 
 use crate::args::{Action, Cli};
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> ExitCode {
-    let Cli { options, action } = Cli::parse();
+    let Cli { options, action } = Cli::from_arguments();
     let ended = match action {
         Action::Device(command) => device::run(&options, *command).map(exit_code),
         Action::Ui(ui) => device::serve_page(&options, ui).map(exit_code),

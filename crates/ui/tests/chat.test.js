@@ -138,6 +138,7 @@ test("removing and leaving are asked about and shown, and one who is out is offe
   const { page } = await pair("ivy", "jon");
   stage.signUp("kim");
   stage.run("ivy", ["group", "create", "club", "jon"]);
+  stage.run("jon", ["accept", "club"]);
   stage.run("jon", ["send", "club", "glad to be here"]);
   stage.run("ivy", ["group", "add", "club", "kim"]);
   stage.run("kim", ["group", "leave", "club"]);

@@ -4,6 +4,7 @@
 //! because a socket would break tools that copy the home. Systems clean such folders away, so the
 //! owner keeps looking whether it can still be found.
 
+use std::env;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -30,6 +31,11 @@ impl Rendezvous {
         Ok(try_lock(&home.join(LOCK_FILE))?.map(|lock| Self { folder: None, lock }))
     }
 
+    /// False for a home that only the client library has opened.
+    pub(crate) fn was_ever_claimed(home: &Path) -> bool {
+        home.join(LOCK_FILE).exists()
+    }
+
     /// Whether the lock file still leads to this owner's socket.
     pub(super) fn can_be_found(&self, home: &Path) -> bool {
         let own = self.folder.as_ref().map(TempDir::path);
@@ -45,16 +51,35 @@ impl Rendezvous {
         if let Some(abandoned) = advertised(home) {
             fs::remove_file(abandoned.join(SOCKET)).and_then(|()| fs::remove_dir(abandoned)).ok();
         }
-        let folder = tempfile::Builder::new()
-            .prefix(&prefix(home)?)
-            .permissions(Permissions::from_mode(0o700))
-            .tempdir_in("/tmp")?;
-        let listener = UnixListener::bind(folder.path().join(SOCKET))?;
+        let (folder, listener) = bind(&prefix(home)?, parents(home))?;
         self.lock.set_len(0)?;
         self.lock.write_all(folder.path().as_os_str().as_encoded_bytes())?;
         self.folder = Some(folder);
         Ok(listener)
     }
+}
+
+/// Where a socket's folder may go. The first is the one that other processes are likeliest to see.
+fn parents(home: &Path) -> impl Iterator<Item = PathBuf> {
+    let named =
+        ["XDG_RUNTIME_DIR", "TMPDIR"].into_iter().filter_map(env::var_os).map(PathBuf::from);
+    ["/tmp".into()].into_iter().chain(named).chain(["/dev/shm".into(), home.to_owned()])
+}
+
+/// Listens in a new private folder, under the first of `parents` that allows it.
+fn bind(
+    prefix: &str,
+    mut parents: impl Iterator<Item = PathBuf>,
+) -> io::Result<(TempDir, UnixListener)> {
+    let bind_in = |parent| -> io::Result<_> {
+        let folder = tempfile::Builder::new()
+            .prefix(prefix)
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir_in(parent)?;
+        UnixListener::bind(folder.path().join(SOCKET)).map(|listener| (folder, listener))
+    };
+    let bound = parents.find_map(|parent| bind_in(parent).ok());
+    bound.ok_or_else(|| io::Error::other("no folder takes a socket"))
 }
 
 /// Connects to the home's owner, if one is listening.
@@ -74,4 +99,19 @@ fn advertised(home: &Path) -> Option<PathBuf> {
 fn prefix(home: &Path) -> io::Result<String> {
     let lock = fs::metadata(home.join(LOCK_FILE))?;
     Ok(format!("lanternpost-{:x}-{:x}-", lock.dev(), lock.ino()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn folders_that_take_no_socket_are_passed_over() {
+        let good = tempfile::tempdir_in("/tmp").unwrap();
+        let [missing, long] = ["missing", &"x".repeat(120)].map(|it| good.path().join(it));
+        fs::create_dir(&long).unwrap();
+        let (folder, _listener) =
+            bind("a", [missing, long, good.path().into()].into_iter()).unwrap();
+        assert_eq!(folder.path().parent(), Some(good.path()));
+    }
 }

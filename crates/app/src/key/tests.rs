@@ -158,3 +158,26 @@ fn a_short_key_makes_no_home() {
     assert!(short.unlock(home.path()).is_err());
     assert_eq!(Protection::of(home.path()), Ok(None));
 }
+
+#[test]
+fn a_passphrase_opens_its_home_in_any_unicode_form_however_a_release_has_set_it() {
+    let [whole, parted, mixed] = ["c\u{f4}t\u{e9}", "co\u{302}te\u{301}", "c\u{f4}te\u{301}"];
+    let key = Secret::from_bytes([7; 32]);
+    let mut file = KeyFile::wrap(&key, Protection::Passphrase, &passphrase(mixed)).unwrap();
+    assert_eq!(file.open(&passphrase(parted)).unwrap(), key);
+    assert!(file.open(&passphrase("cote")).is_err());
+    for (set, typed) in [(parted, whole), (mixed, mixed)] {
+        let as_it_came = stretch(set, &file.salt).unwrap();
+        file.wrapped = as_it_came.wrap(PURPOSE.as_bytes(), &key, &mut rand::rng());
+        assert_eq!(file.open(&passphrase(typed)).unwrap(), key);
+    }
+}
+
+#[test]
+fn a_home_that_the_library_made_is_called_that() {
+    let home = tempfile::tempdir().unwrap();
+    HomeStorage::open(home.path(), &Secret::from_bytes([7; 32])).unwrap();
+    assert!(Protection::of(home.path()).unwrap_err().to_string().contains("library"));
+    Rendezvous::claim(home.path()).unwrap();
+    assert!(!Protection::of(home.path()).unwrap_err().to_string().contains("library"));
+}

@@ -17,7 +17,7 @@ fn members_read_from_their_joining_to_their_leaving() -> Result<()> {
     let (carol, _) = stage.sign_up("carol", "carol")?;
     let id =
         alice.run(&["group", "create", "book club", "@bob"])?.done()?.field("chat")?.to_owned();
-    bob.send("book club", "one")?;
+    bob.send(&id, "one")?;
     assert_eq!(alice.run(&["group", "add", &id, "@carol"])?.done()?.field("chat")?, id);
     carol.send(&id, "two")?;
     assert_ne!(bob.run(&["group", "remove", &id, "@carol"])?.code, 0);

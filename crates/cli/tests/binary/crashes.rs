@@ -91,6 +91,7 @@ fn a_deleted_cache_comes_back_as_history_and_not_as_news() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
     alice.run(&["group", "create", "club", "@bob"])?.done()?;
     alice.send("club", "mine")?;
+    bob.run(&["accept", "club"])?.done()?;
     bob.send("club", "theirs")?;
     alice.run(&["rotate"])?.done()?;
     let before = alice.run(&["status"])?.done()?.lines;

@@ -17,7 +17,7 @@ fn a_name_never_sends_text_to_a_stranger_or_a_blocked_account_in_place_of_a_grou
     create(&pest, "work")?;
     assert!(alice.run(&["send", "work", "secret"])?.stderr.contains("no group is named"));
     let work = create(&bob, "work")?;
-    alice.send("work", "to my only group")?;
+    alice.send(&work, "to my only group")?;
 
     let (twin, _) = (create(&carol, "Work")?, create(&carol, "wrok")?);
     alice.run(&["sync"])?.done()?;
@@ -100,6 +100,7 @@ fn a_block_of_whoever_added_the_user_hides_no_group_in_which_others_have_written
     let World { stage, alice, bob, .. } = world()?;
     let carol = stage.sign_up("carol", "carol")?.0;
     bob.run(&["group", "create", "club", "@alice", "@carol"])?.done()?;
+    carol.run(&["accept", "club"])?.done()?;
     carol.send("club", "from carol")?;
     bob.send("club", "from bob")?;
     alice.run(&["block", "bob"])?.done()?;
@@ -147,8 +148,7 @@ fn a_persons_name_without_its_at_sign_does_not_send_to_someone_elses_group() -> 
 }
 
 #[test]
-#[should_panic(expected = "it went to the group")]
-fn known_issue_a_first_message_with_no_at_sign_does_not_reach_a_group_of_that_name() {
+fn a_first_message_with_no_at_sign_does_not_reach_a_group_of_that_name() {
     let World { stage, alice, .. } = world().unwrap();
     create(&stage.sign_up("mal", "mal").unwrap().0, "bob").unwrap();
     assert_ne!(alice.run(&["send", "bob", "door code"]).unwrap().code, 0, "it went to the group");

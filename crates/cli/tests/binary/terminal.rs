@@ -78,6 +78,11 @@ fn a_person_recovers_at_a_prompt_and_sets_a_passphrase() -> Result<()> {
 
 #[test]
 fn pasted_shares_are_not_left_for_the_shell() -> Result<()> {
+    paste_shares_between("", "")?;
+    paste_shares_between("\x1b[200~", "\x1b[201~")
+}
+
+fn paste_shares_between(start: &str, end: &str) -> Result<()> {
     let World { stage, shares, .. } = world()?;
     let (recover, mut shell) = (stage.home("new").command(), std::process::Command::new("sh"));
     shell.args(["-c", r#""$@"; echo ended; read next; echo "next: $next.""#, "sh"]);
@@ -87,11 +92,27 @@ fn pasted_shares_are_not_left_for_the_shell() -> Result<()> {
     let mut session = spawn_command(shell, PATIENCE_MS)?;
     session.exp_string("Share 1: ")?;
     // The last line has no end, as when a selection stops at the last word.
-    session.send(&[&shares[..], &shares[..1]].concat().join("\n"))?;
+    session.send(&[start, &[&shares[..], &shares[..1]].concat().join("\n"), end].concat())?;
     session.flush()?;
     assert!(session.exp_string("ended")?.contains("Recovered @alice"));
     session.send_line("ls")?;
     let printed = session.exp_eof()?;
     assert!(printed.contains("next: ls."), "{printed}");
+    Ok(())
+}
+
+#[test]
+fn an_export_names_its_time_zone_and_fails_if_no_one_reads_it() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    alice.send("@bob", "hello")?;
+    let printed = alice.command().env("TZ", "IST-5:30").arg("export").output()?.stdout;
+    assert!(String::from_utf8(printed)?.contains("+05:30"));
+    let unread = |args: &[&str]| -> Result<_> {
+        let closed = std::io::pipe()?.1;
+        // A process that another test is starting holds the other end for a moment.
+        while rustix::io::write(&closed, b"\n").is_ok() {}
+        Ok(alice.command().args(args).stdout(closed).status()?.code())
+    };
+    assert_eq!([unread(&["export"])?, unread(&["send", "@bob", "saved"])?], [Some(1), Some(0)]);
     Ok(())
 }

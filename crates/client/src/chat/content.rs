@@ -2,11 +2,14 @@
 
 use std::fmt;
 
+use lanternpost_wire::MessageId;
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 1;
 const TEXT: u8 = 0;
 const BYTES: u8 = 1;
+/// Begins a reply, within the first kind of the app.
+const REPLY: u8 = 0;
 
 /// What a message says.
 ///
@@ -37,10 +40,16 @@ impl Content {
     /// The bytes that the envelope adds.
     pub(crate) const OVERHEAD_BYTES: usize = 2;
 
-    /// The text, if that is what this is.
+    /// What a plain text says, or a reply from the command line or the page.
     pub fn text(&self) -> Option<&str> {
         match self {
             Self::Text(text) => Some(text),
+            Self::App { kind: Self::FIRST_APP_KIND, bytes } => {
+                match postcard::take_from_bytes::<(u8, (u64, MessageId), &str)>(bytes) {
+                    Ok(((REPLY, _quoted, text), [])) => Some(text),
+                    _ => None,
+                }
+            }
             _ => None,
         }
     }
