@@ -115,14 +115,16 @@ impl Invitation {
         self.expires_at_s != 0 && now_ms >= u64::from(self.expires_at_s) * 1000
     }
 
-    /// Why it can begin no sign-up. A restore may have lost its use or its revocation, and a retired
+    /// Why it can begin no sign-up. A new era may have lost its use or its revocation, and a retired
     /// node can make as many of the old kind as it likes.
-    pub(crate) fn lapse(&self, now_ms: u64, retired: &Retired) -> Option<Denial> {
+    pub(crate) fn lapse(&self, now_ms: u64, present: u64, retired: &Retired) -> Option<Denial> {
         let why = match self.era {
             _ if self.has_expired(now_ms) => "has expired",
-            Some(era) if era != retired.era => "is from before the cluster was restored",
-            None if has_retired_any(retired) => {
-                "is from version 0.2, and those end once a node is removed or the cluster is restored"
+            Some(era) if era != present => {
+                "is from before the cluster was restored or its disks were trusted"
+            }
+            None if present != 0 || !retired.nodes.is_empty() => {
+                "is from version 0.2, and those end once a node is removed, the cluster is restored or its disks are trusted"
             }
             _ => return None,
         };
@@ -132,11 +134,6 @@ impl Invitation {
     pub(crate) fn is_for(&self, key: &Secret, name: &str) -> bool {
         self.name == [0; 4] || self.name == name_digest(key, &self.nonce, name)
     }
-}
-
-/// Whether the shared key may be on a disk that is no longer the cluster's.
-fn has_retired_any(retired: &Retired) -> bool {
-    retired.era != 0 || !retired.nodes.is_empty()
 }
 
 /// It leaves the signature out, since anyone can turn one signature of some kinds into another.

@@ -207,6 +207,7 @@ impl Node {
         if self.sweep_at_ms == 0 {
             self.resume_backups();
         }
+        self.follow_era();
         self.take_inputs();
         if now.steady_ms >= self.sweep_at_ms {
             self.sweep();
@@ -364,6 +365,7 @@ impl Node {
     fn hear(&mut self, from: NodeId, message: PeerMessage) {
         match message {
             PeerMessage::Ask { ticket, shard, work } => {
+                self.leap_first(shard);
                 let asker = self.links.asker(from, ticket, &work);
                 let (server, mut means) = self.serving();
                 server.ask(asker, shard, work, &mut means);
@@ -424,7 +426,7 @@ impl Node {
                 self.outbox.may_owe(shard);
                 leader.into_iter().for_each(|leader| self.note_leader(leader));
                 if leader == Some(self.config.me) {
-                    self.leap_first(shard);
+                    self.check_era_of(shard);
                 }
             }
             Event::Reset { shard } => self.feed.reset(shard, &mut self.links),

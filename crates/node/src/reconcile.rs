@@ -1,4 +1,5 @@
-//! What follows an operator's word that the disks will do: every shard leaps, and then its leader has
+//! What follows an operator's word that the disks will do: devices sign in again, to hear of the new
+//! era. Every shard leaps into that era, and then its leader has
 //! the standings that it holds, and its accounts' claims, checked, and waits for the other shards to do
 //! the same. See [`lanternpost_store::Leap`]. A leader also tells its shard the time, if that asks.
 
@@ -12,16 +13,16 @@ use lanternpost_wire::{Answer, Failure, NodeId};
 
 use crate::calls::Owner;
 use crate::plan::{Plan, Planned, Step, StepResult, all, each, unexpected};
-use crate::{Invitation, Node};
+use crate::{Invitation, Node, Output};
 
 /// How long after an attempt at a shard the next may begin.
 const PAUSE_MS: u64 = 500;
 
 #[derive(Debug, Default)]
 pub(crate) struct Reconciling {
-    /// The shards that this node has yet to make leap.
+    /// The shards that this node may have yet to make leap, if it leads them.
     to_leap: BTreeSet<ShardId>,
-    /// As in [`Command::Leap`].
+    /// As in [`Command::Leap`], for the latest era that the node has acted on.
     word: u64,
     /// When the next attempt may begin, which is never while one is under way.
     due_ms: BTreeMap<Errand, u64>,
@@ -29,57 +30,77 @@ pub(crate) struct Reconciling {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Errand {
-    Leap(ShardId),
     Check(ShardId),
     Assure(ShardId),
     Tick(ShardId),
 }
 
 impl Reconciling {
-    pub fn ended(&mut self, errand: Errand, is_done: bool, now_ms: u64) {
+    pub fn ended(&mut self, errand: Errand, now_ms: u64) {
         self.due_ms.insert(errand, now_ms + PAUSE_MS);
-        if let Errand::Leap(shard) = errand
-            && is_done
-        {
-            self.to_leap.remove(&shard);
-        }
     }
 }
 
 impl Node {
     /// As [`Host::trust_disk`](lanternpost_replica::Host::trust_disk), and mends what that can break.
-    pub fn trust_disk(&mut self, gone: &[NodeId]) {
-        self.host.trust_disk(gone, self.clocks.unix_ms(self.now));
-        self.reconciling.word = self.running_time.begin_generation(self.now.unix_ms);
-        self.reconciling.to_leap.extend(0..self.shard_count());
+    pub fn trust_disk(&mut self, gone: &[NodeId], era: u64) {
+        self.host.trust_disk(gone, era);
+        self.follow_era();
     }
 
-    /// As [`Host::is_acting_on_trust`](lanternpost_replica::Host::is_acting_on_trust), or a shard has yet to leap.
-    pub fn is_acting_on_trust(&self) -> bool {
-        self.host.is_acting_on_trust() || !self.reconciling.to_leap.is_empty()
+    /// As [`Host::is_acting_on_trust`](lanternpost_replica::Host::is_acting_on_trust), or a shard
+    /// that this node leads has yet to leap.
+    pub fn is_acting_on_trust(&mut self) -> bool {
+        self.host.is_acting_on_trust() || (0..self.shard_count()).any(|it| self.must_leap(it))
+    }
+
+    /// Acts on an era that an operator has begun, at this node or another.
+    pub(crate) fn follow_era(&mut self) {
+        let (era, word) = (self.host.era(), Leap::word_of(self.host.era()));
+        if self.reconciling.word == word || self.host.map().is_none_or(|map| map.era == era) {
+            return;
+        }
+        self.reconciling.word = word;
+        self.reconciling.to_leap.extend(0..self.shard_count());
+        self.running_time.begin_generation(word);
+        for conn in self.sessions.matching(|session| session.user.is_some()) {
+            self.outputs.push_back(Output::Close(conn));
+            self.disconnected(conn);
+        }
     }
 
     fn shard_count(&self) -> u16 {
         self.host.map().map_or(0, |map| map.placement.len() as u16)
     }
 
-    /// A shard that this node has just come to lead leaps before it takes any device's command.
+    /// This node has just come to lead `shard`.
+    pub(crate) fn check_era_of(&mut self, shard: ShardId) {
+        self.reconciling.to_leap.insert(shard);
+        self.leap_first(shard);
+    }
+
+    /// A shard that this node leads leaps before it takes any other command.
     pub(crate) fn leap_first(&mut self, shard: ShardId) {
-        if self.reconciling.to_leap.contains(&shard) {
-            // If it is refused or lost, the errand makes up for it.
-            let word = self.reconciling.word;
-            self.host.propose(shard, Command::Leap { shard, word }.encode()).ok();
+        if self.reconciling.to_leap.remove(&shard) && self.must_leap(shard) {
+            let leap = Command::Leap { shard, word: self.reconciling.word };
+            // It can be lost only with the leadership, and the next leader looks again.
+            if self.host.propose(shard, leap.encode()).is_err() {
+                self.reconciling.to_leap.insert(shard);
+            }
         }
+    }
+
+    fn must_leap(&mut self, shard: ShardId) -> bool {
+        let word = self.reconciling.word;
+        self.host.leader(shard) == Some(self.config.me)
+            && self.host.read(shard, |machine, _| machine.leap().word).unwrap_or(0) < word
     }
 
     pub(crate) fn sweep_reconciling(&mut self) {
         let (shards, times) = (self.shard_count(), self.times().ok());
         for shard in 0..shards {
             let leader = self.host.leader(shard);
-            if leader.is_some() && self.reconciling.to_leap.contains(&shard) {
-                let leap = Command::Leap { shard, word: self.reconciling.word };
-                self.run_errand(Errand::Leap(shard), || Step::Do(leap).last());
-            }
+            self.leap_first(shard);
             let state = self.host.read(shard, |machine, _| (machine.leap(), machine.watch()));
             let Some((leap, watch)) = state else { continue };
             // Reconciling can leave a debt without any change to tell of it.

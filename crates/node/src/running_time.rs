@@ -1,7 +1,7 @@
 //! The time by which an account's waits are measured: how long the cluster has served since it was
 //! founded or restored. It runs on steady clocks, so no wall clock can shorten a wait.
 
-use lanternpost_store::Times;
+use lanternpost_store::{Leap, Times};
 use lanternpost_wire::{Failure, NodeId, Outage};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,8 @@ const SAVE_EVERY_MS: u64 = 60_000;
 /// One node's count.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Count {
-    /// It rises at each `trust-disk`, whose nodes may be behind those that return later. A count of
-    /// a later generation replaces any other, so that theirs shortens no wait.
+    /// The word of the `trust-disk` since which it counts, or 0. A count of a later generation
+    /// replaces any other, so that those of nodes which return shorten no wait.
     generation: u64,
     ms: u64,
     /// Whether it has caught up since the node's start or last outage. Only then does it run, or
@@ -76,11 +76,12 @@ impl RunningTime {
         self.count.is_current |= heard.is_current && self.is_awake();
     }
 
-    /// The wall clock keeps two nodes that are trusted apart from drawing the same number.
-    pub fn begin_generation(&mut self, unix_ms: u64) -> u64 {
-        self.count.generation = unix_ms.max(self.count.generation + 1);
-        self.tell_at_ms = 0;
-        self.count.generation
+    /// Counts from zero in a new era, unless a peer's count of that era has come first.
+    pub fn begin_generation(&mut self, word: u64) {
+        if word > self.count.generation {
+            (self.count.generation, self.count.ms, self.tell_at_ms) = (word, 0, 0);
+            self.count.is_current = false;
+        }
     }
 }
 
@@ -120,11 +121,12 @@ impl Node {
         }
     }
 
-    /// A restored cluster counts on from a time that tells its era from every other.
+    /// Each era counts on from a time that tells it from every other.
     pub(crate) fn times(&self) -> Result<Times, Failure> {
-        let Count { ms, is_current, .. } = self.running_time.count;
+        let Count { generation, ms, is_current } = self.running_time.count;
         let map = self.host.map().filter(|_| is_current).ok_or(unavailable(Outage::NoMajority))?;
-        let restored_ms = lanternpost_wire::restored_ms(map.era);
+        let restored_ms =
+            lanternpost_wire::restored_ms(Leap::era_of(generation).unwrap_or(map.era));
         Ok(Times { now_ms: restored_ms + ms, restored_ms })
     }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Context<M: Machine> {
     /// Names the present round of questions to fellow replicas.
     pub round: u32,
     pub trust: Option<Trust>,
+    /// The era of the latest such word that any node is known to have had, or 0.
+    pub era: u64,
     /// A map that the map group has just applied.
     pub applied_map: Option<ClusterMap>,
     /// The newest claim to each shard among the nodes that are up.
@@ -67,8 +69,6 @@ pub(crate) struct Context<M: Machine> {
 pub(crate) struct Trust {
     pub gone: BTreeSet<NodeId>,
     pub until_ms: u64,
-    /// The date that replicas leap to if they act on it.
-    pub date: u64,
 }
 
 impl<M: Machine> Context<M> {

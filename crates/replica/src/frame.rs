@@ -69,6 +69,8 @@ pub(crate) struct Beat {
     /// How many writes the sender saw the receiver's earlier runs reach.
     pub saw: Vec<(Incarnation, u64)>,
     pub map_version: u64,
+    /// The era of the latest operator's word that the sender knows of, or 0.
+    pub era: u64,
     /// The sender has never been in a cluster, so it may found one.
     pub is_new: bool,
     /// Before founding: the backup that the disk was restored from.

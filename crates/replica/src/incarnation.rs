@@ -28,6 +28,11 @@ impl Incarnation {
         Self { number: self.number + 1, disk, tag: random % ENDED }
     }
 
+    /// Itself, with a number of at least `least`.
+    pub(crate) fn raised_to(self, least: u64) -> Self {
+        Self { number: self.number.max(least), ..self }
+    }
+
     pub(crate) fn ended(self) -> Self {
         Self { tag: ENDED, ..self }
     }

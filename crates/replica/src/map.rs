@@ -8,9 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::stored::MAP_GROUP;
 use crate::{NodeId, ShardId, placement};
 
-/// More changes than a map can have lost. Leaps add up, so one must stand for only a moment of time.
-const LEAP: u64 = 1 << 16;
-
 /// How to reach a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
@@ -60,7 +57,7 @@ pub struct Member {
 pub struct ClusterMap {
     /// Grows with every change.
     pub version: u64,
-    /// Grows with every restore from a backup.
+    /// The era in which the cluster was founded. It grows with every restore from a backup.
     pub era: u64,
     /// How many replicas each shard should have.
     pub replicas: u8,
@@ -118,10 +115,6 @@ impl ClusterMap {
                     Ordering::Greater if next.is_none() => Ok(None),
                     _ => Err(AdminError::Overtaken),
                 };
-            }
-            Admin::Leap { seen } => {
-                let version = seen.saturating_add(LEAP);
-                return Ok((self.version < version).then(|| self.at(version)));
             }
             Admin::Drain(id) => (id, NodeState::Draining),
             Admin::Resume(id) => (id, NodeState::Active),
@@ -202,11 +195,6 @@ pub enum Admin {
         /// What it is to be.
         state: NodeState,
         /// The map's version.
-        seen: u64,
-    },
-    /// Takes the version past any that nodes which were given up may bring back.
-    Leap {
-        /// The version when they were given up, or a higher one that stands for that time.
         seen: u64,
     },
 }

@@ -25,8 +25,8 @@ pub struct Outside {
     pub has_had_fellows: bool,
     /// Its cluster is a restored one, so it founds only from a backup.
     pub needs_backup: bool,
-    /// How long it waits before founding, so that a cluster that it already has can find it.
-    pub found_after_ms: u64,
+    /// It founds a cluster only by [`Host::found`](crate::Host::found), and not as soon as it can.
+    pub awaits_order: bool,
 }
 
 impl Outside {
@@ -47,7 +47,7 @@ impl Default for Outside {
             has_joined: false,
             has_had_fellows: false,
             needs_backup: false,
-            found_after_ms: 0,
+            awaits_order: false,
         }
     }
 }

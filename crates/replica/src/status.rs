@@ -75,7 +75,7 @@ pub struct ShardStatus {
     pub shard: ShardId,
     /// What the replica does.
     pub role: Role,
-    /// Its Raft term.
+    /// Its Raft term, shortened after a `trust-disk`.
     pub term: u64,
     /// How many commands it has applied.
     pub applied: u64,

@@ -22,6 +22,7 @@ pub(crate) const OWNER_KEY: u8 = b'o';
 pub(crate) const INCARNATIONS_KEY: u8 = b'i';
 /// How far the disk had come in the incarnations that ended with a start.
 pub(crate) const ENDS_KEY: u8 = b'e';
+pub(crate) const ERA_KEY: u8 = b'E';
 pub(crate) const FOLLOWED_KEY: u8 = b'B';
 pub(crate) const RUNNING_TIME_KEY: u8 = b't';
 pub(crate) const SCRUB_KEY: u8 = b's';

@@ -14,8 +14,10 @@ pub(crate) const MAX_LINE_BYTES: u64 = 8 << 20;
 pub(crate) enum Order {
     Report,
     Change(Admin),
-    /// The disks within reach will do, and these nodes are gone for good.
-    TrustDisk(Vec<NodeId>),
+    /// Found the cluster, on this [`Report::founding_disk`].
+    Found(u32),
+    /// The disks within reach will do, these nodes are gone for good, and this era begins.
+    TrustDisk(Vec<NodeId>, u64),
     /// The answer follows the reply, as one chunk.
     Backup(Ask),
     /// Pins a shard. Its chunks follow the reply.
@@ -68,6 +70,10 @@ pub struct Report {
     pub status: Status,
     /// The number that was drawn when its cluster was founded.
     pub cluster: Option<u32>,
+    /// The present era, which each restore and each `trust-disk` begins.
+    pub era: u64,
+    /// Its disk's number, if all founders have met and it only waits for the order to found.
+    pub founding_disk: Option<u32>,
     /// The newest map that it has heard of.
     pub map: Option<ClusterMap>,
 }

@@ -27,8 +27,6 @@ const JOINED_TEXT: &str =
     "This node has been in a cluster, so it founds no other, even with an empty data folder.\n";
 const FELLOWS_TEXT: &str =
     "It has met other nodes, so a data folder that knows of none is an old one.\n";
-/// Several of the pauses between two dials of a peer.
-const FOUND_AFTER_MS: u64 = 500;
 /// More than the counts of all the disks that a counter remembers take.
 const COUNT_BYTES: usize = 512;
 
@@ -105,7 +103,7 @@ pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Resul
         has_joined: joined.exists() || may_have_joined,
         has_had_fellows: tells_of_fellows(&joined),
         needs_backup,
-        found_after_ms: FOUND_AFTER_MS,
+        awaits_order: true,
         counter: Arc::new(SharedMemory {
             file: file.ok(),
             joined,

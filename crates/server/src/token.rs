@@ -34,9 +34,6 @@ pub struct Token {
     pub(crate) credentials: Credentials,
     pub(crate) invitation_key: InvitationKey,
     pub(crate) restore: Option<Restore>,
-    /// When it was made, in Unix seconds. It follows the rest, and is 0 in a token from 0.2.0.
-    #[serde(skip)]
-    pub(crate) made_s: u64,
 }
 
 /// What the founders of a restored cluster start from.
@@ -48,18 +45,8 @@ pub(crate) struct Restore {
 }
 
 impl Token {
-    /// Whether its node would found a cluster, on meeting the other founders with empty disks.
-    pub(crate) fn founds(&self) -> bool {
-        self.seeds.iter().map(|seed| seed.id).min() == Some(self.node.id)
-    }
-
-    /// Where it is kept in the operator's folder.
-    pub(crate) fn path(operator_dir: &Path, node: &NodeInfo) -> PathBuf {
-        operator_dir.join(format!("{}.token", node.name))
-    }
-
     pub(crate) fn save(&self, operator_dir: &Path) -> Result<PathBuf> {
-        let path = Self::path(operator_dir, &self.node);
+        let path = operator_dir.join(format!("{}.token", self.node.name));
         files::write(&path, &format!("{self}\n")).map(|()| path)
     }
 
@@ -102,7 +89,7 @@ fn check(body: &[u8]) -> [u8; CHECK_BYTES] {
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = lanternpost_wire::to_bytes(&(self, self.made_s));
+        let mut bytes = lanternpost_wire::to_bytes(self);
         bytes.extend(check(&bytes));
         write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -123,8 +110,7 @@ impl FromStr for Token {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok().context(DAMAGED)?;
         let (body, sum) = bytes.split_last_chunk::<CHECK_BYTES>().context(DAMAGED)?;
         ensure!(check(body) == *sum, DAMAGED);
-        let (token, made_s) = postcard::take_from_bytes(body).context(DAMAGED)?;
-        Ok(Self { made_s: postcard::from_bytes(made_s).unwrap_or(0), ..token })
+        postcard::from_bytes(body).context(DAMAGED)
     }
 }
 

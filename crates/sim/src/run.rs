@@ -95,8 +95,8 @@ pub fn run(mode: Mode, seed: u64) -> Result<Passed, String> {
 
 struct Run {
     mode: Mode,
-    /// Whether it begins with a restore that loses nothing, and leaves a gap in every log.
-    is_restored: bool,
+    /// It may begin with a restore and end with `trust-disk`. Each loses nothing, and leaves a gap in every log.
+    new_eras: u64,
     world: World,
     people: Vec<Person>,
     actors: BTreeMap<Who, Actor>,
@@ -146,7 +146,7 @@ impl Run {
         }
         Self {
             mode,
-            is_restored: seed % 8 == 7,
+            new_eras: (seed % 8 == 7).into(),
             world: World::with(rng.random(), setup),
             people: Vec::new(),
             actors: BTreeMap::new(),
@@ -166,7 +166,7 @@ impl Run {
         self.watch_wire();
         self.world.check_current(true);
         self.introduce_people();
-        if self.is_restored {
+        if self.new_eras > 0 {
             self.mark("the story was played on a restored cluster");
             let backup = self.world.back_up();
             self.world.restore(&backup);

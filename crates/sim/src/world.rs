@@ -107,6 +107,8 @@ pub struct World {
     pub rng: ChaCha8Rng,
     setup: Setup,
     era: u64,
+    /// The latest era that the operator has begun, by a restore or by trusting disks.
+    present_era: u64,
     /// How far all wall clocks have been moved on.
     skipped_ms: u64,
     now_ms: u64,
@@ -140,6 +142,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             setup,
             era: 0,
+            present_era: 0,
             skipped_ms: 0,
             now_ms: 0,
             due: BTreeMap::new(),

@@ -1,7 +1,8 @@
 //! Makes shards agree again after some may have lost the ends of their logs.
 //!
 //! An account's changes are told apart by their shard's index, which such a loss takes back. So the
-//! shard *leaps*: from then on it adds a large number to the index that it gives accounts. Then it
+//! shard *leaps* into the era that the operator has begun: from then on the index that it gives
+//! accounts, and the places that it gives entries, are of that era, as after a restore. Then it
 //! has each standing that it holds checked at the account's shard, since either may have lost a
 //! registration or a change that the other has. Until every shard has done so, this one is *in
 //! doubt*: it may lack a claim or a registration, and says nothing that rests on having them all.
@@ -10,16 +11,19 @@ use bytes::Bytes;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
+use lanternpost_wire::{ERA_SHIFT, restored_ms};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::find;
 use crate::keys::{Space, Suffix, decode};
-use crate::{Claim, Standing};
+use crate::{Claim, Standing, Times};
 
 /// More commands than a shard can have lost.
 const LEAP: u64 = 1 << 32;
 /// Leaps stop here, so that an index never reaches the next restore's.
 const MOST: u64 = 1 << (INDEX_ERA_SHIFT - 1);
+/// Marks a word that names an era. Those of version 0.3.0 are times, and name none.
+const NAMES_ERA: u64 = 1 << 63;
 const PAGE: usize = 1024;
 
 /// How far a shard has leapt.
@@ -38,6 +42,34 @@ pub struct Leap {
 impl Leap {
     pub(crate) fn load(kv: &Kv) -> Self {
         Space::Leap.key().get(kv).unwrap_or_default()
+    }
+
+    /// The word that begins `era`. Later eras have higher words.
+    pub fn word_of(era: u64) -> u64 {
+        NAMES_ERA | u64::from(era as u32) << u8::BITS | era >> ERA_SHIFT
+    }
+
+    /// The era that `word` begins, if it begins one.
+    pub fn era_of(word: u64) -> Option<u64> {
+        let (count, time_s) = (word as u8, (word >> u8::BITS) as u32);
+        (word >= NAMES_ERA).then_some(u64::from(count) << ERA_SHIFT | u64::from(time_s))
+    }
+
+    /// The era that it has leapt into, unless the shard's `index` shows a restore since.
+    fn era(&self, index: u64) -> Option<u64> {
+        Self::era_of(self.word).filter(|era| era >> ERA_SHIFT > index >> INDEX_ERA_SHIFT)
+    }
+
+    /// The shard's `index` as accounts know it. Its high bits count the eras.
+    pub(crate) fn raise(&self, index: u64) -> u64 {
+        let counted = index >> INDEX_ERA_SHIFT;
+        let eras = self.era(index).map_or(0, |era| (era >> ERA_SHIFT) - counted);
+        index + (eras << INDEX_ERA_SHIFT) + self.by
+    }
+
+    /// Whether `times` were read before its era began. A wait that began at them would end at once.
+    pub(crate) fn outdates(&self, times: Times, index: u64) -> bool {
+        self.era(index).is_some_and(|era| times.restored_ms < restored_ms(era))
     }
 
     /// Leaps, unless it has just done so for the same `word`.

@@ -158,7 +158,7 @@ impl Shard {
 
     /// The index as accounts know it.
     fn account_index(&self) -> u64 {
-        self.applied + self.leap.by
+        self.leap.raise(self.applied)
     }
 
     /// The last entry of any conversation, which names this replica's history. The default is none.
@@ -187,9 +187,19 @@ impl Shard {
         let account_index = self.account_index();
         let (index, accounts, chats) = (self.applied, &mut self.accounts, &mut self.chats);
         let done = |()| (Answer::Done, None);
+        let restores = account_index >> INDEX_ERA_SHIFT;
         let (answer, change) = match command {
-            Command::Append { append, hash, voucher, at_ms } => chats
-                .append(Proposed { bytes, append, hash, voucher, at_ms, index, version }, kv)?,
+            Command::Admit { times, .. }
+            | Command::Vote { times, .. }
+            | Command::Tick { times, .. }
+                if self.leap.outdates(times, index) =>
+            {
+                return Ok((Work::Ready(Ok(Outcome::InDoubt)), None));
+            }
+            Command::Append { append, hash, voucher, at_ms } => chats.append(
+                Proposed { bytes, append, hash, voucher, at_ms, index, restores, version },
+                kv,
+            )?,
             Command::Fence { chat, caller, voucher, attempt } => {
                 chats.bars.check(
                     &caller.account,
@@ -272,11 +282,11 @@ impl Shard {
                 (Answer::Done, None)
             }
             Command::Reconcile { account, at, held } => {
-                // The shard has lost a leap too.
+                // The shard has lost a leap of version 0.3.0, which began no era.
                 if held.index > account_index {
-                    self.leap.further(held.index - index, kv);
+                    self.leap.further(held.index - account_index + self.leap.by, kv);
                 }
-                (Answer::Done, accounts.reconcile(&account, (at, held), index + self.leap.by, kv))
+                (Answer::Done, accounts.reconcile(&account, (at, held), self.leap.raise(index), kv))
             }
             Command::Reconciled { by, .. } => {
                 self.leap.reconciled(by, kv);

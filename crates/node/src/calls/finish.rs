@@ -129,7 +129,7 @@ impl Node {
             Owner::Call(caller) => self.answer(caller, result),
             Owner::Nobody => {}
             Owner::Reconciling(errand) => {
-                self.reconciling.ended(errand, result.is_ok(), self.now.steady_ms);
+                self.reconciling.ended(errand, self.now.steady_ms);
             }
             Owner::Outbox(debt) => self.outbox.ended(debt, result.is_ok()),
         }

@@ -113,7 +113,7 @@ impl Node {
             current,
             node: self.config.me,
             home: self.host.leader(account.shard(map.placement.len() as u16)),
-            era: map.era,
+            era: self.host.era(),
             nodes_version: *version,
             nodes: if *version == nodes_version { Default::default() } else { nodes.clone() },
             facts: session.facts,

@@ -106,7 +106,7 @@ impl Node {
                 Start::Plan(plan::sign_up(
                     *sign_up,
                     &self.config,
-                    retired,
+                    (self.host.era(), retired),
                     self.clocks.unix_ms(self.now),
                 ))
             }

@@ -17,7 +17,12 @@ const MAX_CUTS: usize = 16_384;
 
 /// Takes the invitation, the name and the recovery key, then creates the account. Every step is
 /// safe to repeat, so a device that is interrupted starts again with the same first fact.
-pub(crate) fn sign_up(sign_up: SignUp, config: &Config, retired: &Retired, now_ms: u64) -> Planned {
+pub(crate) fn sign_up(
+    sign_up: SignUp,
+    config: &Config,
+    (era, retired): (u64, &Retired),
+    now_ms: u64,
+) -> Planned {
     let SignUp { fact, secrets, invitation } = sign_up;
     let account = fact.account();
     let name = fact.name().ok_or_else(|| Denial::Fact("it does not create an account".into()))?;
@@ -27,7 +32,7 @@ pub(crate) fn sign_up(sign_up: SignUp, config: &Config, retired: &Retired, now_m
         None => Err(Denial::Invitation),
     };
     let invitation = config.invitation_key.as_ref().map(invited).transpose()?;
-    let lapse = |it: &Invitation| Some((Claim::Invitation(it.id), it.lapse(now_ms, retired)?));
+    let lapse = |it: &Invitation| Some((Claim::Invitation(it.id), it.lapse(now_ms, era, retired)?));
     let lapsed = invitation.as_ref().and_then(lapse);
     let code = invitation.as_ref().map(|it| it.code.clone());
     let receipt = receipt::issue(&config.receipt_key, fact.id(), code.unwrap_or_default());

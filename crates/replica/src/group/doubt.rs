@@ -111,7 +111,15 @@ impl<M: Machine> Group<M> {
         let mut nodes = self.everyone(cx);
         nodes.extend(cx.directory.get(&self.shard()).map(|(leader, _)| *leader));
         let question = Item::Ask(self.shard(), cx.round, self.applied.at);
-        nodes.into_iter().for_each(|node| cx.links.send(node, &question));
+        for node in nodes {
+            // Whoever answers has then heard which voters an operator has given up.
+            for id in &self.overruled {
+                if cx.is_given_up(node_of(*id)) {
+                    cx.links.send(node, &Item::Missing(self.shard(), *id));
+                }
+            }
+            cx.links.send(node, &question);
+        }
     }
 
     pub(crate) fn take_answer(&mut self, from: NodeId, answer: Answer) {
@@ -170,15 +178,13 @@ impl<M: Machine> Group<M> {
 
     /// Moves on as far as the answers allow.
     pub(crate) fn weigh_doubt(&mut self, cx: &mut Context<M>) {
+        self.leap(cx);
         if self.doubt.is_cleared() {
             return self.salvage(cx);
         }
         let lists = self.possible_members();
         let has_enough = lists.iter().all(|members| self.has_enough_answers(cx, members));
         if has_enough || cx.trust.is_some() && self.has_heard_everyone(cx) {
-            if !has_enough {
-                self.leap(cx);
-            }
             // A learner couldn't be elected to hand its entries out, and nor could one that does not
             // know of its promotion. No majority has needed such a log: see `must_pause`.
             let voters = lists[0].voters.iter();
@@ -233,6 +239,14 @@ impl<M: Machine> Group<M> {
     pub(crate) fn inherit(&mut self, cx: &mut Context<M>, doubt: Doubt) {
         self.doubt = doubt;
         self.save_doubt(cx);
+    }
+
+    /// Goes on into an incarnation that follows the last with nothing forgotten.
+    pub(crate) fn carry_over(&mut self, cx: &mut Context<M>) {
+        if self.doubt.is_cleared() {
+            self.doubt.whole_in = cx.incarnations.own;
+            self.save_doubt(cx);
+        }
     }
 
     pub(super) fn save_doubt(&mut self, cx: &mut Context<M>) {

@@ -1,9 +1,9 @@
 //! Telling the history that an operator has given up from the one that goes on.
 //!
 //! Such a word takes a log back, so its indexes would be used twice, while other disks may still hold
-//! the first use. A replica that acts on the word therefore *leaps* to a term that stands for the time.
-//! Raft then prefers the new log to any old one. The same term dates the list of members, and with it
-//! the ids of new replicas, so those are later than any old ones too.
+//! the first use. The word therefore begins an era, and every replica that is given it *leaps* to that
+//! era's first term. Raft then prefers the new log to any old one. The same term dates the list of
+//! members, the ids of new replicas and the map's version, so those are later than any old ones too.
 
 use raft::eraftpb::{Message, MessageType};
 
@@ -14,23 +14,21 @@ use crate::stored::{Members, Position};
 
 /// The low bits of a term count elections, and the others are the date of the last leap.
 const ELECTION_BITS: u32 = 16;
-/// More than a log can grow in that time.
-const DATES_PER_MS: u64 = 16;
-/// The dates that a clock can give. They are past every index, and fit into a replica's id.
+/// The dates of leaps are past every index. Version 0.3.0 took them from a clock, from here on.
 const EARLIEST: u64 = 1 << 40;
-const LATEST: u64 = (1 << 47) - 1;
-/// More changes of members than can have been lost, in case the clock has gone back.
-const LEAST_LEAP: u64 = 1 << 10;
+/// Those of eras are past these, and still fit into a replica's id.
+const FIRST_OF_ERAS: u64 = 1 << 47;
+/// The low bits of a date count the changes of members since its era began.
+const CHANGE_BITS: u32 = 14;
 
 /// The date of the leap that a term follows, or 0.
 pub(super) fn leap_of(term: u64) -> u64 {
     term >> ELECTION_BITS
 }
 
-/// The date of a word at `unix_ms`, on a node whose replicas have come as far as `dates`.
-pub(crate) fn date_of_word(unix_ms: u64, dates: impl Iterator<Item = u64>) -> u64 {
-    let by_time = unix_ms.saturating_mul(DATES_PER_MS).clamp(EARLIEST, LATEST);
-    dates.map(|date| date + LEAST_LEAP).fold(by_time, u64::max)
+/// An era's first date. The low half of an era is its time, which differs between any two words.
+pub(crate) fn date_of_word(era: u64) -> u64 {
+    FIRST_OF_ERAS | u64::from(era as u32) << CHANGE_BITS
 }
 
 impl Members {
@@ -41,14 +39,21 @@ impl Members {
 }
 
 impl<M: Machine> Group<M> {
-    pub(crate) fn latest_date(&self) -> u64 {
-        self.applied.members.date.max(leap_of(self.term()))
+    /// The least version that the map can have in this term of its group. A double holds it exactly.
+    pub(crate) fn least_map_version(&self) -> u64 {
+        leap_of(self.term()) << 5
     }
 
-    /// Moves on to the term of the operator's word, if there is one. Raft allows any later term.
+    /// A number that sorts as its term does, and that a double holds exactly.
+    pub(crate) fn short_term(&self) -> u64 {
+        let (date, elections) = (leap_of(self.term()), self.term() % (1 << ELECTION_BITS));
+        if date < EARLIEST { self.term() } else { date >> CHANGE_BITS << ELECTION_BITS | elections }
+    }
+
+    /// Moves on to the era's first term, if an operator has just given the word. Raft allows any later term.
     pub(super) fn leap(&mut self, cx: &mut Context<M>) {
-        let Some(term) = cx.trust.as_ref().map(|trust| trust.date << ELECTION_BITS) else { return };
-        if term > self.term() {
+        let term = date_of_word(cx.era) << ELECTION_BITS;
+        if cx.trust.is_some() && term > self.term() {
             self.raft.raft.become_follower(term, raft::INVALID_ID);
             self.election.note_term(term);
             self.abandon(cx);

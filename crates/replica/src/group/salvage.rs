@@ -7,7 +7,7 @@ use raft::eraftpb::{ConfChange, ConfChangeType};
 use super::Group;
 use crate::context::Context;
 use crate::disk::LogOp;
-use crate::frame::{Answer, Item};
+use crate::frame::Answer;
 use crate::stored::{self, Members, Position, ReplicaId, WENT_ALONE_KEY, node_of};
 use crate::{Machine, NodeId};
 
@@ -31,13 +31,6 @@ impl<M: Machine> Group<M> {
     }
 
     /// Has whichever replica comes to lead remove a voter, as if its disk were empty.
-    pub(crate) fn give_up(&mut self, cx: &mut Context<M>, id: ReplicaId) {
-        self.note_overruled(id);
-        for node in self.everyone(cx).into_iter().filter(|node| *node != node_of(id)) {
-            cx.links.send(node, &Item::Missing(self.shard(), id));
-        }
-    }
-
     pub(crate) fn note_overruled(&mut self, id: ReplicaId) {
         self.overruled.insert(id);
         self.note_missing(id);
@@ -109,7 +102,6 @@ impl<M: Machine> Group<M> {
         }
         tracing::warn!(shard = self.shard(), node = cx.me(), "going on without a lost majority");
         self.set_went_alone(cx, cx.trust.is_none() && cx.homes(self.shard()).len() > 1);
-        self.leap(cx);
         for node_id in best.map(|_| id).into_iter().chain(lost) {
             let change_type = self.salvaging_change(node_id);
             let change = ConfChange { change_type, node_id, ..ConfChange::default() };

@@ -21,9 +21,6 @@ const ADMIN_TIMEOUT_MS: u64 = 10_000;
 /// How long a node that was given up for dead must stay up before it takes shards again.
 const PROBATION_MS: u64 = 5_000;
 
-/// Far more changes than a map can have in that time.
-const VERSIONS_PER_MS: u64 = 1 << 10;
-
 /// How many maps are remembered, so that a node that returns gets back the shards that it still has.
 const EARLIER_MAPS: usize = 64;
 
@@ -59,29 +56,6 @@ impl<M: Machine> Host<M> {
         let token = self.token();
         self.wishes.insert(token.0, (request, self.cx.now_ms + ADMIN_TIMEOUT_MS));
         token
-    }
-
-    /// Has the map leap, however long it takes to find a leader.
-    ///
-    /// This disk may have missed an earlier leap. The time takes the version past that one too.
-    pub(super) fn leap_map(&mut self, unix_ms: u64) {
-        let by_time = unix_ms.saturating_mul(VERSIONS_PER_MS).min(u64::MAX / 2);
-        if let Some(seen) = self.cx.map().map(|map| map.version.max(by_time)) {
-            let token = self.token();
-            self.wishes.retain(|_, (request, _)| !matches!(request, Admin::Leap { .. }));
-            self.wishes.insert(token.0, (Admin::Leap { seen }, u64::MAX));
-        }
-    }
-
-    /// Whether a restart could still undo some of what [`Host::trust_disk`] has begun. After that,
-    /// the rest is in the next write to the log.
-    pub fn is_acting_on_trust(&self) -> bool {
-        let map = self.groups.get(&MAP_GROUP);
-        let is_leap = |(request, _): &(Admin, u64)| matches!(request, Admin::Leap { .. });
-        // A map that has no voter left never leaps.
-        map.is_some_and(|it| it.applied.members.voters.contains(&it.record.id))
-            && self.wishes.values().any(is_leap)
-            || self.groups.values().any(|group| group.has_struck_out())
     }
 
     /// The number that was drawn when its cluster was founded.
@@ -122,7 +96,12 @@ impl<M: Machine> Host<M> {
     }
 
     pub(super) fn tick_cluster(&mut self) {
-        let Some(map) = self.cx.map() else { return self.try_founding() };
+        let Some(map) = self.cx.map() else {
+            if !self.identity.outside.awaits_order {
+                self.found(self.mark.disk);
+            }
+            return;
+        };
         if !self.ticks.is_multiple_of(2) {
             return;
         }
@@ -144,15 +123,20 @@ impl<M: Machine> Host<M> {
         self.watch_nodes();
     }
 
-    /// The first founder founds the cluster, once all founders are there and none knows of one.
-    fn try_founding(&mut self) {
+    /// Its disk's number, if it is the first founder and could [found](Host::found) a cluster now.
+    pub fn founding_disk(&self) -> Option<u32> {
+        self.founders_disks().map(|_| self.mark.disk)
+    }
+
+    /// On the first founder, once all founders are there and none knows of a cluster.
+    fn founders_disks(&self) -> Option<BTreeMap<NodeId, u32>> {
         let (config, outside) = (&self.cx.config, &self.identity.outside);
-        if !self.beat.is_new
+        if self.has_past()
+            || !self.beat.is_new
             || outside.needs_backup && self.restored.is_none()
-            || self.cx.now_ms < outside.found_after_ms
             || config.founders.iter().map(|node| node.id).min() != Some(config.me.id)
         {
-            return;
+            return None;
         }
         let disk_of = |node: NodeId| {
             let is_blank = |peer: &&crate::links::Peer| {
@@ -165,9 +149,13 @@ impl<M: Machine> Host<M> {
             };
             Some((node, mark.disk))
         };
-        let Some(disks) = config.founders.iter().map(|node| disk_of(node.id)).collect() else {
-            return;
-        };
+        config.founders.iter().map(|node| disk_of(node.id)).collect()
+    }
+
+    /// Founds the cluster, if `disk` is its [`Host::founding_disk`].
+    pub fn found(&mut self, disk: u32) {
+        let Some(disks) = self.founders_disks().filter(|_| disk == self.mark.disk) else { return };
+        let config = &self.cx.config;
         let (shards, era) =
             self.restored.map_or((config.shards, 0), |restored| (restored.shards, restored.era));
         let map = ClusterMap::found(&config.founders, shards, config.replicas, era);
@@ -261,19 +249,27 @@ impl<M: Machine> Host<M> {
     }
 
     pub(super) fn end_wish(&mut self, token: u64, result: Result<(), AdminError>) {
-        if self.wishes.remove(&token).is_some_and(|it| !matches!(it.0, Admin::Leap { .. })) {
+        if self.wishes.remove(&token).is_some() {
             self.cx.events.push_back(Event::AdminDone { token: Token(token), result });
         }
     }
 
     fn propose_map(&mut self, map: &ClusterMap) {
+        let map = ClusterMap { version: map.version.max(self.least_map_version()), ..map.clone() };
         // If it is refused or lost, whatever asked for it will ask again.
-        self.propose(MAP_GROUP, stored::encode(map).into()).ok();
+        self.propose(MAP_GROUP, stored::encode(&map).into()).ok();
+    }
+
+    fn least_map_version(&self) -> u64 {
+        self.groups.get(&MAP_GROUP).map_or(0, |group| group.least_map_version())
     }
 
     /// Gives up nodes that stay out of reach or whose disks stay hung, and takes back those that return.
     fn watch_nodes(&mut self) {
         let Some(map) = self.map_to_change() else { return };
+        if map.version < self.least_map_version() {
+            return self.propose_map(&map.clone());
+        }
         let next = map.nodes.values().find_map(|member| {
             let id = member.info.id;
             let since_ms =

@@ -1,14 +1,12 @@
 //! Whose data the disk holds, whether it is current, and which process speaks for each node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rand::RngExt;
 
 use super::Host;
-use crate::context::Trust;
 use crate::disk::LogOp;
 use crate::frame::{Answer, Item, VERSION};
-use crate::group::date_of_word;
 use crate::incarnation::{Fences, Incarnation};
 use crate::outside::Count;
 use crate::stored::{
@@ -16,9 +14,6 @@ use crate::stored::{
     REPLICA_KEY, ReplicaRecord, node_of,
 };
 use crate::{Machine, NodeId, OpenError, Outside, ShardId};
-
-/// How long an operator's word waits for the answers of the nodes that are there.
-const TRUST_MS: u64 = 5_000;
 
 pub(super) struct Identity {
     pub outside: Outside,
@@ -51,41 +46,12 @@ impl Identity {
 }
 
 impl<M: Machine> Host<M> {
-    /// An operator's word that the disks within reach have all that matters, and that the nodes
-    /// `gone` won't be back with theirs. If that is wrong, saved commands are lost.
-    ///
-    /// Replicas that wait go on from the best log among those that are left, and shards that have
-    /// lost their majority go on without it. Both kinds drop their voters on the nodes that are gone.
-    /// Give every node the same word.
-    pub fn trust_disk(&mut self, gone: &[NodeId], unix_ms: u64) {
-        let gone: BTreeSet<_> = gone.iter().copied().filter(|node| !self.cx.is_up(*node)).collect();
-        let overruled: Vec<_> = (self.groups.iter())
-            .flat_map(|(shard, group)| {
-                group.overruled_with(&gone).into_iter().map(|id| (*shard, id))
-            })
-            .collect();
-        // Should they come back after all, they must neither serve nor be a majority of their own.
-        let lost = self.groups.values().flat_map(|group| group.lost_with(&gone));
-        let struck: BTreeSet<_> = lost.chain(overruled.iter().map(|it| node_of(it.1))).collect();
-        for node in struck.intersection(&gone) {
-            let known = self.cx.incarnations.others.get(node).copied().unwrap_or_default();
-            self.learn(*node, known.ended());
-        }
-        for (shard, id) in overruled {
-            self.with_group(shard, |group, cx| group.give_up(cx, id));
-        }
-        let date = date_of_word(unix_ms, self.groups.values().map(|group| group.latest_date()));
-        self.cx.trust = Some(Trust { gone, until_ms: self.cx.now_ms + TRUST_MS, date });
-        self.leap_map(unix_ms);
-        self.ask_anew();
-    }
-
-    /// The latest incarnation that it knows of each other node, and the members of its groups that
-    /// have leapt, for [`Host::hear_fences`].
+    /// The latest incarnation that it knows of each other node, the members of its groups that
+    /// have leapt, and the era, for [`Host::hear_fences`].
     pub fn fences(&self) -> Vec<u8> {
         let lists = self.groups.iter().filter_map(|(at, it)| Some((at, it.members_since_leap()?)));
         let lists = Vec::from_iter(lists);
-        let fences = (VERSION, self.cluster_id(), &self.cx.incarnations.others, lists);
+        let fences = (VERSION, self.cluster_id(), &self.cx.incarnations.others, lists, self.cx.era);
         postcard::to_extend(&fences, Vec::new()).expect("fences always serialise")
     }
 
@@ -94,11 +60,12 @@ impl<M: Machine> Host<M> {
     /// Nodes that an operator has given up are a majority until they hear of it, so a node that has
     /// been away should be given this by every peer in reach before it acts.
     pub fn hear_fences(&mut self, fences: &[u8]) {
-        if let Ok((VERSION, Some(cluster), fences, lists)) =
-            postcard::from_bytes::<(_, _, _, Vec<(ShardId, Members)>)>(fences)
+        if let Ok((VERSION, Some(cluster), fences, lists, era)) =
+            postcard::from_bytes::<(_, _, _, Vec<(ShardId, Members)>, _)>(fences)
             && self.cluster_id() == Some(cluster)
             && !self.storage.has_failed()
         {
+            self.learn_era(era);
             self.take_fences(fences);
             // No fence covers an incarnation that the trusted disks knew nothing of.
             for (shard, members) in lists {
@@ -208,6 +175,16 @@ impl<M: Machine> Host<M> {
         self.cx.incarnations.own = after.next(self.mark.disk, self.cx.rng.random());
         self.storage.speak_after_write = self.cx.next_write;
         self.save_incarnations();
+    }
+
+    /// Takes an operator's word for this disk. Whatever is later heard of incarnations up to `date`
+    /// can't call it old, since all that they did and the disk lacks has been given up.
+    pub(super) fn vouch_for_disk(&mut self, date: u64) {
+        self.identity.found = None;
+        self.identity.ends.clear();
+        self.save_ends();
+        self.begin_incarnation(self.cx.incarnations.own.raised_to(date));
+        self.groups.values_mut().for_each(|group| group.carry_over(&mut self.cx));
     }
 
     /// Starts over, since `other` has done things under this node's name that the disk doesn't show.

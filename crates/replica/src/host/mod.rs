@@ -3,6 +3,7 @@
 mod backup;
 mod cluster;
 mod copies;
+mod era;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 mod identity;
@@ -122,6 +123,7 @@ impl<M: Machine> Host<M> {
                 incarnations,
                 round,
                 trust: None,
+                era: 0,
                 applied_map: None,
                 directory: BTreeMap::new(),
                 ops: Vec::new(),
@@ -168,6 +170,7 @@ impl<M: Machine> Host<M> {
             cut_since_ms: None,
         };
         host.claim_disk()?;
+        host.load_era()?;
         Count::recall(&*host.identity.outside.counter, host.cx.incarnations.own, found)?;
         host.resume()?;
         host.load()?;

@@ -127,6 +127,7 @@ impl<M: Machine> Host<M> {
     }
 
     fn take_beat(&mut self, from: NodeId, beat: Beat) {
+        self.learn_era(beat.era);
         if let Some(cluster) =
             self.cx.cluster.as_ref().filter(|(_, map)| map.version > beat.map_version)
         {
@@ -180,6 +181,7 @@ impl<M: Machine> Host<M> {
             hears: None,
             saw: Vec::new(),
             map_version: self.cx.map().map_or(0, |map| map.version),
+            era: self.cx.era,
             is_new: !self.has_past(),
             restored: self.restored.filter(|_| self.cx.cluster.is_none()),
             disk_full: self.cx.disk_full,

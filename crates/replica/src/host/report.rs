@@ -101,7 +101,7 @@ impl<M: Machine> Host<M> {
         ShardStatus {
             shard: group.shard(),
             role: self.role(group),
-            term: group.term(),
+            term: group.short_term(),
             applied: group.applied.commands,
             voters: voters.iter().map(|id| node_of(*id)).collect(),
             healthy_voters: group.healthy_voters(&self.cx),
@@ -128,6 +128,8 @@ impl<M: Machine> Host<M> {
             );
         } else if self.cx.cluster.is_none() && self.has_past() {
             troubles.push("its data folder is empty, though it has been in a cluster; it waits for a node that has data. If every folder is like this, mount the disks and restart, or restore a backup".into());
+        } else if self.founding_disk().is_some() {
+            troubles.push("the founders have met, and wait for `cluster wait` to found their cluster. An operator's folder does that only once, so if the cluster has run before, start its other nodes or restore a backup".into());
         } else if self.cx.cluster.is_none() {
             troubles.push("it has not met its cluster yet; a new cluster needs all its founders up at once, with empty disks or the same backup".into());
         }

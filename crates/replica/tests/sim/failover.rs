@@ -129,8 +129,8 @@ fn two_stale_replicas_are_no_majority() {
 fn trusting_an_old_disk_loses_commands() {
     let mut world = roll_back(false);
     world.run(1_000);
-    let unix_ms = world.unix_ms();
-    world.host(2).trust_disk(&[1], unix_ms);
+    let era = world.begin_era();
+    world.host(2).trust_disk(&[1], era);
     world.run(3_000);
 }
 
@@ -266,8 +266,8 @@ fn a_lost_majority_waits_for_an_operator() {
     world.run(3_000);
     assert_eq!(world.host(3).status().leaderless, 6);
     assert!(world.host(3).status().waiting[0].contains("7 shards have lost most of their disks"));
-    let unix_ms = world.unix_ms();
-    world.host(3).trust_disk(&[], unix_ms);
+    let era = world.begin_era();
+    world.host(3).trust_disk(&[], era);
     world.settle();
 }
 

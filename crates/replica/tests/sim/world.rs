@@ -46,6 +46,7 @@ pub struct World {
     /// A count of this thread's reads of files, and how many of those were made by hosts themselves.
     pub file_reads: Option<(fn() -> u64, u64)>,
     last_command: u64,
+    era: u64,
 }
 
 #[derive(Default)]
@@ -114,6 +115,7 @@ impl World {
             largest_frame_bytes: 0,
             file_reads: None,
             last_command: 0,
+            era: 0,
         }
     }
 
@@ -191,19 +193,16 @@ impl World {
 
     /// Gives every running node an operator's word.
     pub fn trust_disks(&mut self, gone: &[NodeId]) {
-        self.trust_disks_at(gone, self.unix_ms());
-    }
-
-    /// The same, when their clocks say `unix_ms`.
-    pub fn trust_disks_at(&mut self, gone: &[NodeId], unix_ms: u64) {
+        let era = self.begin_era();
         for id in self.running() {
-            self.input(id, |host| host.trust_disk(gone, unix_ms));
+            self.input(id, |host| host.trust_disk(gone, era));
         }
     }
 
-    /// What a wall clock says.
-    pub fn unix_ms(&self) -> u64 {
-        1_800_000_000_000 + self.now_ms
+    /// The era that the operator's folder gives next, if its clock is of no help.
+    pub fn begin_era(&mut self) -> u64 {
+        self.era += 1 << 32 | 1;
+        self.era
     }
 
     /// Ends a node at once. Each of its writes that is under way is either kept or lost.

@@ -12,7 +12,7 @@ use serde_json::{json, to_value};
 use super::say;
 use crate::{AccountInfo, InvitationStatus, Issued, Operator};
 
-const ENDED: &str = "has expired with a restore. If it was used since the backup, that account can still return; suspend it then.";
+const ENDED: &str = "has expired with a restore or `trust-disk`. If that has lost its use, that account can still return; suspend it then.";
 
 #[derive(Subcommand, Debug)]
 pub(super) enum Command {

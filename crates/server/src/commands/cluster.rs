@@ -14,6 +14,7 @@ use crate::{ClusterStatus, Operator, Plan, Restoring, Site, Token};
 
 /// The exit code of `status` when a shard is unavailable or short of a replica.
 const UNHEALTHY: u8 = 4;
+const FOUND: &str = "Once they all run, found the cluster from here with: lanternpost cluster wait";
 
 /// Found, inspect, grow and shrink a cluster
 #[derive(Args, Debug)]
@@ -103,7 +104,7 @@ enum Command {
         #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
         nodes: Vec<Site>,
     },
-    /// Let shards that wait go on from the disks that are left. What only others had is lost
+    /// Let shards that wait go on from the disks that are left. What only others had is lost, and open invitations end
     TrustDisk {
         /// Only this node's replicas [default: the whole cluster]
         node: Option<String>,
@@ -146,7 +147,7 @@ impl ClusterArgs {
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 let file = operator.cluster_file();
                 let text = format!(
-                    "Devices need {}. Keep the rest of that folder secret, and back it up.",
+                    "{FOUND}\nDevices need {}. Keep the rest of that folder secret, and back it up.",
                     file.display()
                 );
                 say(json, json!({"cluster_file": file.to_string_lossy()}), text)?;
@@ -160,8 +161,7 @@ impl ClusterArgs {
                 {
                     remark(
                         "This token joins a cluster, and founds none. If the founders have never \
-                         met, use this node's first token, which is kept in the file `first-token` \
-                         until then, or run `cluster init` in a new folder.",
+                         met, use a copy of this node's first token, or run `cluster init` in a new folder.",
                     );
                 }
             }
@@ -200,6 +200,7 @@ impl ClusterArgs {
             Command::Restore { backup, nodes } => {
                 let Restoring { tokens, unheard, is_noted } = open()?.restore(backup, nodes)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
+                remark(FOUND);
                 if !is_noted {
                     remark(format!(
                         "This restore could not be noted in {}. Use no older copy of the operator's \

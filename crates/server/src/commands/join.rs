@@ -9,16 +9,12 @@ use super::remark;
 use crate::pki::{Credentials, ensure_no_keys};
 use crate::{Settings, Token, counter, runtime};
 
-/// How long the first founder's token is taken to be unused.
-const FRESH_S: u64 = 24 * 60 * 60;
-
 /// The options of `node join`.
 #[derive(Default)]
 pub(super) struct Joining {
     pub data: Option<PathBuf>,
     pub memory_mib: Option<u64>,
     pub backup: Option<PathBuf>,
-    pub found: bool,
 }
 
 pub(super) fn join(dir: &Path, token: &Token, options: &Joining) -> Result<()> {
@@ -39,17 +35,6 @@ pub(super) fn join(dir: &Path, token: &Token, options: &Joining) -> Result<()> {
 fn begin(dir: &Path, token: &Token, options: &Joining, is_free: bool) -> Result<()> {
     ensure!(is_free, "another command is using {}; choose another folder", dir.display());
     ensure_no_keys(dir, Some(&token.credentials))?;
-    // A new machine can't tell whether the cluster exists, unless one of its nodes can reach it.
-    let age_s = std::time::UNIX_EPOCH.elapsed()?.as_secs().abs_diff(token.made_s);
-    let cluster = if token.restore.is_some() { "the restored cluster" } else { "the cluster" };
-    ensure!(
-        !token.founds() || age_s <= FRESH_S || options.found,
-        "this token founds a cluster, and may have done so before: it is over a day old, or from \
-         0.2.0, or this machine's clock is a day off. If {cluster} has run, make the token again with \
-         `lanternpost cluster token {}={}`. If it never has, add --found",
-        token.node.name,
-        token.node.addr
-    );
     let mut settings = token.settings(options.data.clone().unwrap_or("data".into()));
     settings.limits.memory_mib = options.memory_mib.unwrap_or(settings.limits.memory_mib);
     load_backup(dir, token, &settings, options)?;
@@ -82,12 +67,6 @@ fn repeat(dir: &Path, token: &Token, options: &Joining, is_stopped: bool) -> Res
         "this node is set up with {memory_mib} MiB; to change that, set `memory_mib` in its node.toml"
     );
     // A machine may repeat its command at each start, so a folder that has run is left alone.
-    ensure!(
-        !options.found || settings.joined_at.is_some() || counter::has_joined(dir),
-        "version 0.2.0 set up {}, so it founds no cluster. If its cluster has never run, join each \
-         node again in a new folder. If it has, leave out --found",
-        dir.display()
-    );
     if counter::has_joined(dir) {
         if options.backup.is_some() {
             remark("This node has already been in its cluster, so the backup is not loaded again.");

@@ -38,11 +38,8 @@ enum Command {
         /// The backup to load, with a token from `cluster restore`
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
-        // It saves making a new cluster when the first start is late, which has no figure. It is
-        // off because an old token on a new disk would found a second, empty cluster. Turn it on
-        // only if the cluster has never run. See journal/bug-07-second-founding.md.
-        /// Use the first founder's token although it is over a day old. Only if its cluster has never run
-        #[arg(long)]
+        /// Has no effect, since no token founds a cluster
+        #[arg(long, hide = true)]
         found: bool,
         /// Only write the node's folder
         #[arg(long)]
@@ -64,10 +61,10 @@ impl NodeArgs {
         let dir = std::path::absolute(&self.dir)?;
         match self.command {
             Command::Run => runtime::run(&dir)?,
-            Command::Join { token, data, memory_mib, backup, found, no_run } => {
+            Command::Join { token, data, memory_mib, backup, no_run, .. } => {
                 let token = read_token(&token)?;
                 let data = data.map(std::path::absolute).transpose()?;
-                join(&dir, &token, &Joining { data, memory_mib, backup, found })?;
+                join(&dir, &token, &Joining { data, memory_mib, backup })?;
                 let name = &token.node.name;
                 say(
                     json,

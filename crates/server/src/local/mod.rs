@@ -317,7 +317,10 @@ impl LocalCluster {
                     Ok(report) if report.unready.is_empty() && report.status.leaderless == 0 => {
                         break;
                     }
-                    Ok(Report { unready, status, .. }) => {
+                    Ok(Report { unready, status, founding_disk, .. }) => {
+                        if founding_disk.is_some() {
+                            self.operator.status().ok();
+                        }
                         let reasons = [unready, status.waiting].concat().join("; ");
                         format!("{} shards have no leader; {reasons}", status.leaderless)
                     }

@@ -10,13 +10,8 @@ use lanternpost_wire::era_rank;
 
 use super::line::OtherVersion;
 use super::status::unasked_node;
-use super::{ClusterStatus, Operator, Roster, Site};
-use crate::control::Report;
-use crate::files;
-use crate::token::Token;
-
-/// The file in which the founding token is set aside.
-const FIRST_TOKEN: &str = "first-token";
+use super::{ClusterStatus, ORDER_TIMEOUT, Operator, Roster, Site, lock};
+use crate::control::{Order, Report};
 
 /// What was heard at each address.
 type Answers = BTreeMap<String, Result<Report>>;
@@ -72,6 +67,13 @@ impl Contact {
         addrs.filter(|addr| !self.answers.contains_key(*addr))
     }
 
+    /// The latest era that any node of the cluster is in.
+    pub fn era(&self) -> Option<u64> {
+        let members = self.map.as_ref()?.nodes.values();
+        let reports = members.filter_map(|it| self.report(&it.info).ok());
+        reports.map(|it| it.era).max_by_key(|era| era_rank(*era))
+    }
+
     fn has_map_from(&self, node: &NodeInfo) -> bool {
         self.report(node).is_ok_and(|report| report.map.is_some())
     }
@@ -98,7 +100,34 @@ impl Contact {
 
 impl Operator {
     /// Asks every node about itself, all at once. Fails only if none answers.
+    ///
+    /// Founders that wait for this folder's order are given it.
     pub fn status(&self) -> Result<ClusterStatus> {
+        let (mut contact, mut roster) = self.survey()?;
+        if self.order_founding(&contact, &roster)? {
+            (contact, roster) = self.survey()?;
+        }
+        Ok(contact.status(&roster))
+    }
+
+    /// No new machine can tell whether its token has been used before. The folder can, since it
+    /// notes the first founder's disk before it gives the order.
+    fn order_founding(&self, contact: &Contact, seen: &Roster) -> Result<bool> {
+        let Some(first) = seen.first_founder() else { return Ok(false) };
+        let report = contact.answers.get(&first.addr).and_then(|answer| answer.as_ref().ok());
+        let report = report.filter(|report| report.status.node == first.id);
+        let Some(disk) = report.and_then(|report| report.founding_disk) else { return Ok(false) };
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        if roster.first_founder() != Some(first) || !roster.allow_founding(disk) {
+            return Ok(false);
+        }
+        self.save(&roster)?;
+        self.call(&first.addr, ORDER_TIMEOUT)?.ask(&Order::Found(disk)).map(|_| true)
+    }
+
+    /// Asks the nodes, and brings the folder up to date.
+    fn survey(&self) -> Result<(Contact, Roster)> {
         let before = self.roster()?;
         let mut roster = before.clone();
         let contact = self.contact(&mut roster)?;
@@ -110,7 +139,7 @@ impl Operator {
         {
             self.save(&roster).ok();
         }
-        Ok(contact.status(&roster))
+        Ok((contact, roster))
     }
 
     /// Asks the nodes of `roster`, brings it up to date, and asks those that were news to it.
@@ -126,6 +155,7 @@ impl Operator {
             }
             contact = Contact::of(contact.answers.into_iter().chain(more).collect(), roster);
         }
+        contact.era().into_iter().for_each(|era| roster.see_era(era));
         let expected = contact.expected(roster);
         let errors: Vec<_> = (expected.iter())
             .filter_map(|node| Some(format!("{}: {}", node.addr, contact.report(node).err()?)))
@@ -134,28 +164,6 @@ impl Operator {
             bail!("no node answers ({})", errors.join("; "));
         }
         Ok(contact)
-    }
-
-    /// Rewrites the token that founded the cluster, if the folder still has it, so that it can't again.
-    pub(super) fn spend_founding_token(&self, roster: &Roster) -> Result<()> {
-        let Some(first) = roster.current().next() else { return Ok(()) };
-        let aside = self.dir.join(FIRST_TOKEN);
-        if aside.exists() {
-            std::fs::remove_file(aside)?;
-        }
-        let Some(token) = self.founding_token(first) else { return Ok(()) };
-        Token { seeds: roster.others(first.id), ..token }.save(&self.dir).map(drop)
-    }
-
-    /// A new token takes the founding one's file, but until the founders meet, only that can found.
-    pub(super) fn set_founding_token_aside(&self, node: &NodeInfo) -> Result<()> {
-        let keep = |token| files::write(&self.dir.join(FIRST_TOKEN), &format!("{token}\n"));
-        self.founding_token(node).map_or(Ok(()), keep)
-    }
-
-    fn founding_token(&self, node: &NodeInfo) -> Option<Token> {
-        let token: Token = files::read_text(&Token::path(&self.dir, node)).ok()?.parse().ok()?;
-        (token.node.id == node.id && token.founds()).then_some(token)
     }
 
     /// Fails if any node of this authority answers at an old or new address. Returns the names of
@@ -256,27 +264,5 @@ mod tests {
         let error = operator.trust_disk(&status, "a").unwrap_err().to_string();
         assert!(error.contains("a runs another version"), "{error}");
         Ok(())
-    }
-
-    #[test]
-    fn a_token_that_is_made_again_leaves_the_first_in_the_folder_until_the_founders_have_met() {
-        let (dir, mut ports) = (tempfile::tempdir().unwrap(), crate::Ports::default());
-        let site = format!("a={}", ports.take().unwrap()).parse().unwrap();
-        let (dir, plan) = (dir.path(), Plan { shards: 2, replicas: 1, invitations: false });
-        let (operator, tokens) = Operator::init(dir, plan, std::slice::from_ref(&site)).unwrap();
-        let founding = || {
-            let texts =
-                dir.read_dir().unwrap().flat_map(|it| files::read_text(&it.unwrap().path()));
-            texts.filter(|text| text.parse().is_ok_and(|token: Token| token.founds())).count()
-        };
-        tokens[0].save(dir).unwrap();
-        for _ in 0..2 {
-            operator.token(&site).unwrap().save(dir).unwrap();
-            assert_eq!(founding(), 1);
-        }
-        let mut roster = operator.roster().unwrap();
-        roster.is_met = true;
-        operator.save(&roster).unwrap();
-        assert_eq!(founding(), 0);
     }
 }

@@ -45,7 +45,7 @@ pub enum InvitationStatus {
         /// That account's name.
         used_by: String,
     },
-    /// Its time has passed, or the cluster has been restored since it was made.
+    /// Its time has passed, or a new era has begun since it was made.
     Expired,
     /// An operator has revoked it.
     Revoked,
@@ -123,8 +123,8 @@ impl Operator {
     pub fn revoke_invitation(&self, code: &str) -> Result<InvitationStatus> {
         let Invitation { id, era, .. } = parse(&self.invitation_keys()?, code)?;
         // The cluster's era counts, since the folder may have seen a restore that was given up.
-        let map = self.contact(&mut self.roster()?)?.map;
-        let is_old = map.is_some_and(|map| era_rank(era.unwrap_or(0)) < era_rank(map.era));
+        let present = self.contact(&mut self.roster()?)?.era();
+        let is_old = present.is_some_and(|it| era_rank(era.unwrap_or(0)) < era_rank(it));
         let has_ended = is_old && era.is_some();
         let mut desk = self.desk()?;
         // Only whoever holds its claim can still use it. A free claim is left for a lost account.
@@ -139,13 +139,17 @@ impl Operator {
 
     /// The cluster's era, by its own word if any node answers.
     fn era(&self) -> Result<u64> {
+        // The founders may be waiting for their order.
+        if self.roster()?.first_founder().is_some() {
+            self.status().ok();
+        }
         let mut roster = self.roster()?;
         let has_map = self.contact(&mut roster).is_ok_and(|contact| contact.map.is_some());
         ensure!(
             has_map || roster.restore.is_none(),
             "a restore is waiting for its nodes, and ends all invitations; make new ones once they serve"
         );
-        Ok(roster.era)
+        Ok(roster.present_era())
     }
 
     fn invitation_keys(&self) -> Result<InvitationKeys> {

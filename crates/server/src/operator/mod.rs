@@ -178,9 +178,6 @@ impl Operator {
 
     /// Needs the folder's [`lock`].
     fn save(&self, roster: &Roster) -> Result<()> {
-        if roster.is_met {
-            self.spend_founding_token(roster)?;
-        }
         roster.save(&self.dir)?;
         let address = |node: &NodeInfo| NodeAddress { id: node.id, addr: node.addr.clone() };
         let nodes = roster.listed().map(address).collect();
@@ -228,9 +225,6 @@ impl Operator {
             }
         }
         let node = roster.at(site)?.context("the node has been removed")?;
-        if !roster.is_met {
-            self.set_founding_token_aside(node)?;
-        }
         self.issue(&roster, node, roster.era, roster.others(node.id))
     }
 
@@ -290,7 +284,6 @@ impl Operator {
             credentials: Authority::load(&self.dir)?.issue_node(certified)?,
             invitation_key: InvitationKey::load(&self.dir)?,
             restore: None,
-            made_s: std::time::UNIX_EPOCH.elapsed()?.as_secs(),
         })
     }
 

@@ -14,14 +14,23 @@ use crate::files;
 pub(super) const ROSTER: &str = "roster.json";
 const VERSION: u32 = 1;
 /// Read marks hold the count in one byte.
-const MAX_RESTORES: u64 = 255;
+const MAX_ERAS: u64 = 255;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
     version: u32,
     pub plan: Plan,
-    /// Raised by each restore.
+    /// The era in which the cluster was founded. Raised by each restore.
     pub era: u64,
+    /// The era that its nodes were last seen in, which `trust-disk` raises too.
+    #[serde(default)]
+    seen_era: u64,
+    /// The highest count and the latest time of any era that this folder has begun or seen.
+    #[serde(default)]
+    spent_era: u64,
+    /// Whether the latest `init` or `restore` may still found its cluster.
+    #[serde(default)]
+    founding: Founding,
     /// Whether a node has ever shown the map of that era.
     #[serde(default)]
     pub is_met: bool,
@@ -38,11 +47,31 @@ pub(super) struct PendingRestore {
     pub founders: Vec<NodeInfo>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Founding {
+    Due,
+    /// Only on this disk of the first founder. The order may have been carried out, or lost.
+    Ordered(u32),
+    #[default]
+    Done,
+}
+
 impl Roster {
     pub fn new(plan: Plan, sites: &[Site]) -> Result<Self> {
         let (nodes, removed) = Default::default();
-        let mut roster =
-            Self { version: VERSION, plan, era: 0, is_met: false, nodes, removed, restore: None };
+        let mut roster = Self {
+            version: VERSION,
+            plan,
+            era: 0,
+            seen_era: 0,
+            spent_era: 0,
+            founding: Founding::Due,
+            is_met: false,
+            nodes,
+            removed,
+            restore: None,
+        };
         roster.nodes = roster.founders(sites)?;
         Ok(roster)
     }
@@ -128,16 +157,58 @@ impl Roster {
             self.nodes.extend(earlier.founders);
             earlier.era
         });
-        let restores = (self.era.max(backup_era).max(spent) >> ERA_SHIFT) + 1;
-        ensure!(
-            restores <= MAX_RESTORES,
-            "this cluster has been restored {MAX_RESTORES} times, which is the most that devices can count"
-        );
-        // The time makes it the latest even if this folder has come from a backup too.
-        let known_s = [self.era, backup_era, spent].map(|era| era % (1 << ERA_SHIFT));
-        let era = restores << ERA_SHIFT | known_s.into_iter().fold(now_s, u64::max);
+        [spent, backup_era].into_iter().for_each(|era| self.spend(era));
+        let era = self.next_era(now_s)?;
         self.restore = Some(PendingRestore { era, founders: founders.clone() });
+        self.founding = Founding::Due;
         Ok((era, founders))
+    }
+
+    /// Takes an era for `trust-disk`. Nodes order those by their times, so no two share one.
+    pub fn begin_era(&mut self, now_s: u64) -> Result<u64> {
+        self.seen_era = self.next_era(now_s.max(halves(self.spent_era).1 + 1))?;
+        Ok(self.seen_era)
+    }
+
+    /// Its time makes it the latest even if this folder is an old copy.
+    fn next_era(&mut self, now_s: u64) -> Result<u64> {
+        self.spend(self.era);
+        let (count, time_s) = halves(self.spent_era);
+        ensure!(
+            count < MAX_ERAS,
+            "this cluster has been restored or trusted {MAX_ERAS} times, which is the most that devices can count"
+        );
+        self.spent_era = (count + 1) << ERA_SHIFT | now_s.max(time_s);
+        Ok(self.spent_era)
+    }
+
+    fn spend(&mut self, era: u64) {
+        let (old, new) = (halves(self.spent_era), halves(era));
+        self.spent_era = old.0.max(new.0) << ERA_SHIFT | old.1.max(new.1);
+    }
+
+    /// The era that the cluster was last seen in.
+    pub fn present_era(&self) -> u64 {
+        std::cmp::max_by_key(self.era, self.seen_era, |era| era_rank(*era))
+    }
+
+    /// Takes the cluster's word for the era that it is in.
+    pub fn see_era(&mut self, era: u64) {
+        self.seen_era = era;
+        self.spend(era);
+    }
+
+    /// The node that is to found the cluster, unless that has been seen done.
+    pub fn first_founder(&self) -> Option<&NodeInfo> {
+        self.awaited().chain(self.current()).next().filter(|_| self.founding != Founding::Done)
+    }
+
+    /// Says whether the cluster may be founded on this disk. It then may on no other.
+    pub fn allow_founding(&mut self, disk: u32) -> bool {
+        if self.founding == Founding::Due {
+            self.founding = Founding::Ordered(disk);
+        }
+        self.founding == Founding::Ordered(disk)
     }
 
     /// Whether a cluster of this era is known to have been replaced.
@@ -153,6 +224,10 @@ impl Roster {
             self.removed.retain(|id| !map.nodes.contains_key(id));
         }
         self.restore.take_if(|restore| era_rank(restore.era) <= era_rank(map.era));
+        if self.restore.is_none() {
+            self.founding = Founding::Done;
+        }
+        self.spend(self.era);
         (self.era, self.is_met) = (map.era, true);
         self.plan.shards = map.placement.len() as u16;
         self.nodes.retain(|node| !map.nodes.contains_key(&node.id));
@@ -165,6 +240,11 @@ impl Roster {
             self.removed.retain(|id| map.nodes.get(id).is_none_or(|it| !it.state.is_in_cluster()));
         }
     }
+}
+
+/// An era's count and time.
+fn halves(era: u64) -> (u64, u64) {
+    (era >> ERA_SHIFT, era % (1 << ERA_SHIFT))
 }
 
 /// Gives a site the number after `last`, unless one of `others` has its name or address.
@@ -227,5 +307,18 @@ mod tests {
         (roster.era, roster.is_met) = (second, true);
         assert!([0, backup, first].into_iter().all(|era| roster.has_replaced(era)));
         assert!(!roster.has_replaced(1 << ERA_SHIFT | 901));
+    }
+
+    #[test]
+    fn no_era_is_given_out_again_although_disks_and_clocks_go_back() {
+        let sites = ["a=127.0.0.1:1".parse().unwrap()];
+        let plan = Plan { shards: 2, replicas: 1, invitations: false };
+        let mut roster = Roster::new(plan, &sites).unwrap();
+        let first = roster.begin_era(900).unwrap();
+        roster.see_era(0);
+        assert_eq!(roster.present_era(), 0);
+        let second = roster.begin_era(100).unwrap();
+        let restored = roster.begin_restore(&sites, 0, 100).unwrap().0;
+        assert_eq!([first, second, restored].map(halves), [(1, 900), (2, 901), (3, 901)]);
     }
 }

@@ -1,11 +1,11 @@
-//! An operator's word that the disks which are left will do.
+//! An operator's word that the disks which are left will do. It begins an era.
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use lanternpost_replica::Liveness;
 
-use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator};
+use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator, lock};
 use crate::control::Order;
 
 /// How long the shards then have to elect their leaders.
@@ -20,6 +20,11 @@ impl ClusterStatus {
         };
         let silent = self.nodes.iter().filter(|it| it.report.is_none() && !it.is_other_version);
         silent.filter(move |node| !is_heard(node.info.id))
+    }
+
+    fn present_era(&self) -> u64 {
+        let eras = self.nodes.iter().flat_map(|node| &node.report).map(|report| report.era);
+        eras.max_by_key(|era| lanternpost_wire::era_rank(*era)).unwrap_or(0)
     }
 
     /// What an operator should know before trusting the disks, a line at a time.
@@ -39,8 +44,7 @@ impl Operator {
     /// Has every shard that waits go on from the best replica that answered in `status`, and waits
     /// until all serve, and would after a restart. Whatever only other disks had is lost.
     pub fn trust_disks(&self, status: &ClusterStatus) -> Result<()> {
-        let mut answering = status.nodes.iter().filter(|node| node.report.is_some());
-        answering.try_for_each(|node| self.trust_disk(status, &node.info.name))?;
+        self.begin_era(status, status.nodes.iter().filter(|node| node.report.is_some()))?;
         self.wait(ELECTIONS, |status| {
             let hint = "Shards with no replica left need a restore";
             if status.unavailable > 0 {
@@ -56,6 +60,15 @@ impl Operator {
 
     /// The same for one node's replicas alone, without the wait.
     pub fn trust_disk(&self, status: &ClusterStatus, name: &str) -> Result<()> {
+        self.begin_era(status, [status.node(name)?])
+    }
+
+    /// The folder spends the era first, so that no loss of disks can have it given out again.
+    fn begin_era<'a>(
+        &self,
+        status: &ClusterStatus,
+        nodes: impl IntoIterator<Item = &'a NodeStatus>,
+    ) -> Result<()> {
         if let Some(node) = status.nodes.iter().find(|node| node.is_other_version) {
             bail!(
                 "{} runs another version, and may be saving messages, so nothing was changed. \
@@ -63,7 +76,16 @@ impl Operator {
                 node.info.name
             );
         }
-        let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect());
-        self.call(&status.node(name)?.info.addr, ORDER_TIMEOUT)?.ask(&order).map(drop)
+        let is_founded = status.nodes.iter().any(NodeStatus::is_in_cluster);
+        ensure!(is_founded, "no node that answers has any data, so there is no disk to trust");
+        let lines = nodes.into_iter().map(|node| self.call(&node.info.addr, ORDER_TIMEOUT));
+        let lines: Vec<_> = lines.collect::<Result<_>>()?;
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        roster.see_era(status.present_era());
+        let era = roster.begin_era(std::time::UNIX_EPOCH.elapsed()?.as_secs())?;
+        self.save(&roster)?;
+        let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect(), era);
+        lines.into_iter().try_for_each(|mut line| line.ask(&order).map(drop))
     }
 }

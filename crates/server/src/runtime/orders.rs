@@ -77,11 +77,15 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
         Order::Export(shard, reader, cut) => {
             return Ok(Reply::Pinned(backup.pin(shared, shard, reader, cut).await?));
         }
-        Order::TrustDisk(gone) => {
+        Order::Found(disk) => {
+            visit(shared, move |node| node.host_mut().found(disk)).await?;
+            probe_disk(shared).await?;
+        }
+        Order::TrustDisk(gone, era) => {
             tracing::warn!(?gone, "an operator vouches for this node's disk");
             let own = shared.clone();
             let trust = move |node: &mut Node| {
-                node.trust_disk(&gone);
+                node.trust_disk(&gone, era);
                 // One of them may start, and look, as soon as the operator has the reply.
                 own.standing.note_fences(node);
             };
@@ -169,6 +173,8 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         backup: visit(shared, |node| node.backup_lag()).await?,
         status,
         cluster: visit(shared, |node| node.host().cluster_id()).await?,
+        era: visit(shared, |node| node.host().era()).await?,
+        founding_disk: visit(shared, |node| node.host().founding_disk()).await?,
         map,
     })
 }

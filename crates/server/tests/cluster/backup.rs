@@ -237,6 +237,7 @@ fn restore_fixture(format: u8, refusal: &str) {
     settings.faults = Some("machine.json".into());
     settings.save(&shell.path("n1")).unwrap();
     let _node = shell.start_without_http("n1");
+    shell.run("cluster wait --within 60");
     let shares = fs::read_to_string(shell.path("shares.txt")).unwrap();
     let history = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let options = Options::memory(read_cluster_file(&shell.path("operator/cluster.json")));

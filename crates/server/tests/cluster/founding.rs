@@ -65,8 +65,12 @@ fn log(shell: &Shell, dir: &str) -> String {
 
 /// A copy of the operator's folder as it is now.
 fn copy_operator(cluster: &Cluster, to: &Path) -> Operator {
+    copy_folder(&cluster.dir().join("operator"), to)
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Operator {
     fs::create_dir(to).unwrap();
-    for file in cluster.dir().join("operator").read_dir().unwrap().map(Result::unwrap) {
+    for file in from.read_dir().unwrap().map(Result::unwrap) {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();
     }
     Operator::open(to).unwrap()
@@ -164,15 +168,18 @@ fn known_issue_old_nodes_that_reach_no_restored_node_save_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the token founded a second cluster")]
-fn known_issue_a_first_token_that_is_used_twice_in_its_first_day_founds_once() {
+fn a_first_token_that_is_used_twice_founds_once() {
     let (shell, addr) = (Shell::new(), free_addr());
     shell.run(&format!("cluster init --shards 2 --replicas 1 a={addr}"));
     let first = fs::read_to_string(shell.path("operator/a.token")).unwrap().parse().unwrap();
     let operator = Operator::open(&shell.path("operator")).unwrap();
     let found = |dir: &str, machine: u32| {
         let _node = join_on_machine(&shell, &first, dir, machine);
-        operator.wait_settled(PATIENCE).is_ok()
+        wait_until("it could found", || {
+            operator.report(&addr).is_ok_and(|it| it.founding_disk.or(it.cluster).is_some())
+        });
+        operator.status().unwrap();
+        operator.report(&addr).unwrap().cluster.is_some()
     };
     assert!(found("a", 1));
     assert!(!found("a2", 2), "the token founded a second cluster");
@@ -293,6 +300,7 @@ fn a_founder_on_a_new_machine_never_keeps_a_cluster_of_its_own() {
         || fs::read_to_string(shell.path("operator/a.token")).unwrap().parse().unwrap();
     let (operator, first): (_, Token) =
         (Operator::open(&shell.path("operator")).unwrap(), read_token());
+    let unused = copy_folder(&shell.path("operator"), &shell.path("unused"));
     let founder = join(&shell, &first, "a", "");
     operator.wait_settled(PATIENCE).unwrap();
     let second = join(&shell, &operator.token(&b).unwrap(), "b", "");
@@ -302,18 +310,19 @@ fn a_founder_on_a_new_machine_never_keeps_a_cluster_of_its_own() {
     let cluster = cluster_of(&b);
     drop(founder);
 
-    // While no one can tell it better, the token from the operator's folder waits.
+    // While no one can tell it better, the first token waits.
     kill_process(Pid::from_child(&second.0), Signal::STOP).unwrap();
     let waiting = join_on_machine(&shell, &read_token(), "a2", 1);
     wait_until("it has had the time to found", || {
         operator.report(&a.addr).is_ok_and(|report| report.uptime_s >= 2)
     });
+    operator.status().unwrap();
     assert_eq!(cluster_of(&a), None);
     drop(waiting);
 
-    // A copy of the first token does found, and stops once the real cluster calls.
+    // A copy of the folder from before the founding has it found. It stops once the real cluster calls.
     let mut founding = join_on_machine(&shell, &first, "a3", 2);
-    wait_until("it has founded", || cluster_of(&a).is_some());
+    wait_until("it has founded", || unused.status().is_ok() && cluster_of(&a).is_some());
     assert_ne!(cluster_of(&a), cluster);
     kill_process(Pid::from_child(&second.0), Signal::CONT).unwrap();
     assert_eq!(founding.exit_code(), Some(1));

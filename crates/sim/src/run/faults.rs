@@ -251,7 +251,8 @@ impl Run {
         let lost_power = self.marks.keys().any(|mark| mark.ends_with("node lost power"));
         if lost_power && self.fragile.is_none() {
             // One disk forgot, and only an operator knows that those which lost power did not.
-            self.world.after(3_000, World::trust_disks);
+            self.world.after(3_000, |world| world.trust_disks(&[]));
+            self.new_eras += 1;
         }
         self.actors.values_mut().for_each(|actor| actor.tour = 0);
         for id in self.world.node_ids() {

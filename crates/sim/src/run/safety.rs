@@ -19,10 +19,11 @@ pub(super) fn send_number(message: &Message) -> Option<usize> {
 
 /// Entries that are written while a group has no members, such as cuts, are given to no reader.
 /// Only those may be missing.
-fn first_after_a_gap(log: &BTreeMap<u64, Stored>, restored_at: u64) -> Option<u64> {
+fn first_after_a_gap(log: &BTreeMap<u64, Stored>, new_eras: u64) -> Option<u64> {
     let (mut last, mut members) = (0, BTreeSet::new());
     for (&seq, stored) in log {
-        let follows = seq == last + 1 || (last <= restored_at && seq - 1 == restored_at);
+        let begins = |era: u64| seq - 1 == era << lanternpost_wire::ERA_SHIFT;
+        let follows = seq == last + 1 || (1..=new_eras).any(begins);
         if !follows && (last == 0 || !members.is_empty()) {
             return Some(seq);
         }
@@ -97,9 +98,7 @@ impl Run {
     pub(super) fn check_answers(&self, truth: &Truth) -> Checked {
         let mut saved = BTreeSet::new();
         for (chat, log) in &truth.logs {
-            let restored_at =
-                if self.is_restored { 1 << lanternpost_wire::ERA_SHIFT } else { u64::MAX };
-            if let Some(seq) = first_after_a_gap(log, restored_at) {
+            if let Some(seq) = first_after_a_gap(log, self.new_eras) {
                 return Err(format!("P1: a log has a gap: {chat:?}, before {seq}"));
             }
             let messages =
@@ -260,10 +259,10 @@ mod tests {
         let (account, keys) = world.keys(ada);
         let log = logs_of(&mut world, account, &keys).unwrap().remove(&chat).unwrap();
         let mut log: BTreeMap<_, _> = log.into_iter().map(|stored| (stored.seq, stored)).collect();
-        assert_eq!(first_after_a_gap(&log, u64::MAX), None);
+        assert_eq!(first_after_a_gap(&log, 0), None);
 
         let last = *log.keys().last().unwrap();
         log.remove(&(last - 1));
-        assert_eq!(first_after_a_gap(&log, u64::MAX), Some(last));
+        assert_eq!(first_after_a_gap(&log, 0), Some(last));
     }
 }

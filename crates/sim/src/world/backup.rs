@@ -158,14 +158,15 @@ impl World {
 
     /// As [`restore`](Self::restore), with an operator's folder that is as old as the backup.
     pub fn restore_from_old_copies(&mut self, backup: &Backup) {
-        self.era = backup.catalog.era;
+        self.present_era = backup.catalog.era;
         self.restore(backup);
     }
 
     /// Loses every node, and founds the cluster from `backup` in a new era. No time passes.
     pub fn restore(&mut self, backup: &Backup) {
-        let restores = (self.era >> lanternpost_wire::ERA_SHIFT) + 1;
+        let restores = (self.present_era >> lanternpost_wire::ERA_SHIFT) + 1;
         self.era = restores << lanternpost_wire::ERA_SHIFT | (self.unix_ms() / 1000);
+        self.present_era = self.era;
         self.note(format_args!("the cluster is restored"));
         self.currency.forget_store();
         self.stop_following();

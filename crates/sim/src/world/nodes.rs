@@ -77,7 +77,7 @@ impl World {
     pub fn invite(&mut self) -> String {
         let sign = |digest: &Hash| Ok::<_, Infallible>(operator().sign("", &digest.0).0.to_vec());
         let Ok(code) =
-            Invitation::mint((&cluster_key(), self.era), None, None, &mut self.rng, sign);
+            Invitation::mint((&cluster_key(), self.present_era), None, None, &mut self.rng, sign);
         code
     }
 
@@ -191,11 +191,15 @@ impl World {
         *self.disk(id) = own;
     }
 
-    /// Gives every node an operator's word that the disks will do.
-    pub fn trust_disks(&mut self) {
+    /// Gives every node an operator's word that the disks will do, and that these nodes are `gone`.
+    pub fn trust_disks(&mut self, gone: &[NodeId]) {
+        let next = self.present_era + (1 << lanternpost_wire::ERA_SHIFT | 1);
+        let era = next + (self.unix_ms() / 1000).saturating_sub((next as u32).into());
+        self.present_era = era;
         self.note(format_args!("an operator trusts the disks"));
         for id in self.node_ids() {
-            self.operate(id, |node| node.trust_disk(&[]));
+            let gone = gone.to_vec();
+            self.operate(id, move |node| node.trust_disk(&gone, era));
         }
     }
 

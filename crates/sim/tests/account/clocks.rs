@@ -200,7 +200,7 @@ fn a_node_that_returns_after_trust_disk_shortens_no_wait() {
     [2, 3].into_iter().for_each(|node| world.kill_node(node));
     world.start_node(1);
     world.run_for(3_000);
-    world.operate(1, |node| node.trust_disk(&[2, 3]));
+    world.trust_disks(&[2, 3]);
     world.run_for(20_000);
     bar_the_others(&mut world, devices);
     world.kill_node(1);

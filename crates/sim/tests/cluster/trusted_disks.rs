@@ -71,10 +71,7 @@ fn go_back<T>(world: &mut World, shard: ShardId, meanwhile: impl FnOnce(&mut Wor
 
 fn give_word(world: &mut World) {
     let gone = Vec::from_iter(world.node_ids().into_iter().filter(|id| world.node(*id).is_none()));
-    for id in world.node_ids() {
-        let gone = gone.clone();
-        world.operate(id, move |node| node.trust_disk(&gone));
-    }
+    world.trust_disks(&gone);
 }
 
 fn fill(world: &mut World, who: Who, chat: &str) {
@@ -96,6 +93,27 @@ fn new_messages_of_a_shard_that_went_back_are_pushed() {
         for who in &people[1..] {
             assert!(world.shown(*who).contains(&"afterwards".into()), "seed {seed}: no push");
         }
+    }
+}
+
+#[test]
+fn a_message_has_one_seq_on_devices_that_saw_the_lost_ones_and_on_those_that_did_not() {
+    for seed in 0..3 {
+        let mut world = cluster(seed);
+        let [ada, bob, cyd] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+        let club = group(&mut world, ada, &["bob", "cyd"], |_, shard| shard == 3);
+        world.say(ada, &club, "before");
+        world.sync(cyd);
+        world.set_online(cyd, false);
+        lose_end(&mut world, 3, |world| fill(world, ada, &club));
+        world.set_online(cyd, true);
+        world.say(cyd, &club, "afterwards");
+        let seqs = [ada, bob, cyd].map(|who| {
+            world.sync(who);
+            world.history(who, &club).pop().unwrap().seq
+        });
+        assert_eq!(seqs, [seqs[2]; 3], "seed {seed}");
+        assert_eq!(seqs[2] >> lanternpost_wire::ERA_SHIFT, 1);
     }
 }
 
@@ -128,6 +146,8 @@ fn a_removal_after_its_accounts_shard_went_back_holds_on_other_shards() {
             fill(world, ada, &padding);
             assert_eq!(world.change(&[bob], Command::Rotate), ChangeStatus::Done);
         });
+        // In an era's first three days, one device alone only bars another.
+        world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
         [ada, bob, phone].into_iter().for_each(|who| world.sync(who));
         world.remove(&[bob], phone);
         for who in [ada, bob] {
@@ -224,10 +244,15 @@ fn a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards() {
         let remove = Command::Remove(vec![world.keys(phone).1.id()]);
         lose_end(&mut world, lost, |world| {
             assert!(matches!(world.change(&[bob], remove), ChangeStatus::Pending(_)));
+            world.crash(bob);
         });
         world.restart(phone);
         world.run_for(5_000);
         assert_eq!(world.send(phone, &club, "afterwards").status, SendStatus::Saved, "seed {seed}");
+        // The device that asked hears of the new era, and asks again.
+        world.restart(bob);
+        world.run_for(5_000);
+        assert!(matches!(world.send(phone, &club, "barred").status, SendStatus::Refused(_)));
     }
 }
 
@@ -262,8 +287,7 @@ fn an_invitation_of_version_0_2_0_whose_claim_was_lost_makes_no_second_account()
 }
 
 #[test]
-#[should_panic(expected = "a used invitation made an account")]
-fn known_issue_an_invitation_that_was_used_under_0_2_0_stays_used_although_its_claim_was_lost() {
+fn an_invitation_that_was_used_under_0_2_0_stays_used_although_its_claim_was_lost() {
     // That version kept no record of an account's invitation, and an empty one reads the same.
     let forget = |world: &mut World, who| {
         let (account, shard) = (world.keys(who).0, shard_of(world, who));
@@ -312,7 +336,7 @@ fn assert_used_codes_stay_used(
     for (number, code) in used.iter().enumerate() {
         let outcome = sign_up(&mut world, format!("bob{number}"), code);
         let error = outcome.expect_err("a used invitation made an account").to_string();
-        assert!(error.contains("has been used"), "{error}");
+        assert!(error.contains("its disks"), "{error}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
+use lanternpost_replica::Kv;
 use lanternpost_wire::{
     Answer, Append, Body, ChatId, Denial, ERA_SHIFT, Entry, LogHash, Members, Origin, Saved, Stale,
     StaleReason, Tip,
@@ -42,6 +42,8 @@ pub(crate) struct Proposed {
     pub voucher: u64,
     pub at_ms: u64,
     pub index: u64,
+    /// How many eras have followed the first.
+    pub restores: u64,
     /// The command's version.
     pub version: u8,
     /// Its size.
@@ -87,8 +89,7 @@ impl Chats {
             let author = Asker { device: leaving.device, voucher: 0 };
             let is_barred = self.bars.check(&leaving.account, author, proposed.index).is_err();
             // A rollback uses a `seq` again, so only a restore shows a leaving to be later than a return.
-            let is_restored =
-                before.last_by_admin().1 >> ERA_SHIFT < proposed.index >> INDEX_ERA_SHIFT;
+            let is_restored = before.last_by_admin().1 >> ERA_SHIFT < proposed.restores;
             let access = Access::key(&leaving.account, &chat).get::<Access>(kv);
             if is_barred || !is_restored && access.is_none_or(|it| it.left_at().is_some()) {
                 return Err(Denial::NotAdmin);
@@ -133,7 +134,7 @@ impl Chats {
             circle.check_unanswered(&entry, proposed.at_ms)?;
             members.as_ref().map_or(Ok(()), |after| {
                 let reader = Reader::new(kv, &self.authors, chat, before.shelf, who.account);
-                circle.check_returns(&entry, after, proposed.index >> INDEX_ERA_SHIFT, reader, kv)
+                circle.check_returns(&entry, after, proposed.restores, reader, kv)
             })?;
         }
         let mut is_screened = circle.is_some_and(Circle::is_screened);
@@ -147,6 +148,7 @@ impl Chats {
             index,
             version,
             bytes,
+            ..
         } = proposed;
         match log {
             Some(log) => *log.edit() = after,
@@ -268,7 +270,7 @@ fn grown(log: Log, proposed: &Proposed) -> Log {
     let entry = &proposed.append.entry;
     let shelf = if log.seq == 0 { Shelf(index) } else { log.shelf };
     // Devices may hold entries that a restore lost, so their places are skipped.
-    let seq = log.seq.max(index >> INDEX_ERA_SHIFT << ERA_SHIFT) + 1;
+    let seq = log.seq.max(proposed.restores << ERA_SHIFT) + 1;
     let (hash, key_record) = match version {
         1 => Default::default(),
         _ => {

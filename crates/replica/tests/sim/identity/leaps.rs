@@ -72,8 +72,7 @@ fn drain(world: &mut World, via: NodeId, id: NodeId) {
 }
 
 #[test]
-#[should_panic(expected = "the trusted node has stopped")]
-fn known_issue_nodes_that_return_do_not_stop_a_trusted_disk_from_before_its_last_reboot() {
+fn nodes_that_return_do_not_stop_a_trusted_disk_from_before_its_last_reboot() {
     let mut world = resting(1, 3);
     let old = snapshot(&mut world, &[1]);
     for _ in 0..2 {
@@ -88,6 +87,7 @@ fn known_issue_nodes_that_return_do_not_stop_a_trusted_disk_from_before_its_last
     [2, 3].into_iter().for_each(|id| world.start(id));
     world.run(5_000);
     assert!(!is_waiting(&mut world, 1), "the trusted node has stopped");
+    assert_holds(&mut world);
 }
 
 #[test]
@@ -193,20 +193,10 @@ fn a_majority_that_no_fence_covers_stops_once_it_hears_the_present_leader() {
     }
 }
 
+/// Node 3 goes on by a word, and rebuilds node 2. Node 1 misses that, and gets a word later. No clock
+/// says which came first.
 #[test]
 fn no_history_returns_although_the_trusted_disks_missed_an_earlier_word() {
-    assert_no_history_returns(0);
-}
-
-#[test]
-#[should_panic(expected = "the history of an earlier word has returned")]
-fn known_issue_no_history_returns_although_the_clocks_went_back_between_two_words() {
-    assert_no_history_returns(600_000);
-}
-
-/// Node 3 goes on by a word, and rebuilds node 2. Node 1 misses that, and gets a word later, with
-/// its clock `behind_ms`.
-fn assert_no_history_returns(behind_ms: u64) {
     let mut world = resting(1, 3);
     let (_, kept) = snapshot(&mut world, &[]);
     [1, 2].into_iter().for_each(|id| world.kill(id));
@@ -219,7 +209,7 @@ fn assert_no_history_returns(behind_ms: u64) {
     world.reboot(1);
     world.start(1);
     world.run(500);
-    world.trust_disks_at(&[2, 3], world.unix_ms() - behind_ms);
+    world.trust_disks(&[2, 3]);
     world.load = 0.2;
     assert!(saves(&mut world));
     rest(&mut world);

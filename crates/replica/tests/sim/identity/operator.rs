@@ -122,8 +122,8 @@ fn an_operators_word_picks_the_best_disk_that_is_left() {
     world.start(2);
     restart_on(&mut world, 1, old);
     assert!(!saves(&mut world));
-    let unix_ms = world.unix_ms();
-    world.host(1).trust_disk(&[3], unix_ms);
+    let era = world.begin_era();
+    world.host(1).trust_disk(&[3], era);
     world.run(500);
     assert!(is_waiting(&mut world, 1), "it must first catch up from node 2");
     world.trust_disks(&[3]);
@@ -345,22 +345,16 @@ fn resuming_a_node_that_is_down_ends_its_drain_and_then_leaves_the_map_alone() {
 
 #[test]
 fn no_old_map_returns_although_the_trusted_disk_missed_an_earlier_word() {
-    assert_no_old_map_returns(1, 0);
+    assert_no_old_map_returns(1);
 }
 
 #[test]
 fn no_old_map_returns_although_the_word_that_was_missed_had_been_repeated() {
-    assert_no_old_map_returns(3, 0);
+    assert_no_old_map_returns(3);
 }
 
-#[test]
-#[should_panic(expected = "an old map has undone a later change")]
-fn known_issue_no_old_map_returns_although_the_clocks_went_back_between_two_words() {
-    assert_no_old_map_returns(1, 60_000);
-}
-
-/// Node 3 misses some `words`, and is then given one, with its clock `behind_ms`.
-fn assert_no_old_map_returns(words: usize, behind_ms: u64) {
+/// Node 3 misses some `words`, and is then given one. No clock says which came later.
+fn assert_no_old_map_returns(words: usize) {
     let mut world = World::serving(1, 3, 2, 3);
     world.load = 0.0;
     world.settle();
@@ -375,7 +369,7 @@ fn assert_no_old_map_returns(words: usize, behind_ms: u64) {
     world.kill(1);
     world.start(3);
     world.run(500);
-    world.trust_disks_at(&[1, 2], world.unix_ms() - behind_ms);
+    world.trust_disks(&[1, 2]);
     world.run(1_000);
     world.host(3).admin(Admin::Reserve(info(4)));
     world.run_until(1_000, |world| world.host(3).map().unwrap().nodes.contains_key(&4));

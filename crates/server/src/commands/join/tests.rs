@@ -107,22 +107,9 @@ fn a_repeat_with_other_options_is_refused() {
 fn a_token_that_is_made_again_founds_nothing() {
     let (_root, operator, first) = init();
     let again = operator.token(&site()).unwrap();
-    assert!(first.founds() && !again.founds() && again.node == first.node);
-}
-
-#[test]
-fn a_first_token_that_was_kept_founds_only_on_the_operators_word() {
-    let (root, operator, first) = init();
-    let aged = |token: &Token| -> Token {
-        Token { made_s: token.made_s - FRESH_S - 1, ..token.clone() }.to_string().parse().unwrap()
-    };
-    let [new, other, late] = ["new", "other", "late"].map(|name| root.path().join(name));
-    assert_fails(join(&new, &aged(&first), &Joining::default()), "cluster token a=127.0.0.1:");
-    assert!(files_in(&new).is_empty());
-    join(&other, &aged(&operator.token(&site()).unwrap()), &Joining::default()).unwrap();
-    join(&late, &aged(&first), &Joining { found: true, ..Default::default() }).unwrap();
-    // A machine that repeats its command at each start goes on working.
-    join(&late, &aged(&first), &Joining::default()).unwrap();
+    assert!(
+        first.seeds.contains(&first.node) && again.seeds.is_empty() && again.node == first.node
+    );
 }
 
 #[test]
@@ -142,7 +129,6 @@ fn a_folder_from_0_2_0_founds_nothing_although_its_data_folder_is_empty() {
 
     old.save(&node).unwrap();
     join(&node, &token, &Joining::default()).unwrap();
-    assert_fails(join(&node, &token, &Joining { found: true, ..Default::default() }), "new folder");
 }
 
 #[test]
