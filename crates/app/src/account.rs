@@ -171,7 +171,10 @@ impl App {
     }
 
     pub(crate) async fn change(&self, change: Ask, out: &Out) -> Result<Outcome, Error> {
-        let status = ask!(self.device, change, Reply::Change(status) => status).await?;
+        let reply = self.device.change(change).await?;
+        let Reply::Change(status) = reply.value else { unreachable!("it is a change") };
+        // A removal's status speaks of the backup itself.
+        let is_unsaid = matches!(status, ChangeStatus::Done | ChangeStatus::Pending(_));
         let (status, proposal, outcome) = progress(status);
         let mut line = Line::Change { status, proposal };
         if let Some(proposal) = proposal {
@@ -181,8 +184,18 @@ impl App {
                 line = Line::Waiting { status, proposal, waiting: info.into() };
             }
         }
-        out.emit(line).await?;
+        out.emit(line.backed_up(reply.backed_up || !is_unsaid)).await?;
         Ok(outcome)
+    }
+
+    /// Waits until a following backup has the account's settings, and what the cluster was told of
+    /// them. False if it may lack either.
+    pub(crate) async fn back_up_settings(&self) -> Result<bool, Error> {
+        let me = self.me().await?.account;
+        let wait = |chat| ask!(self.device, Ask::AwaitBackup(chat), Reply::Change(it) => it);
+        let own = lanternpost_client::ChatId::direct(&me, &me);
+        let (settings, stances) = tokio::try_join!(wait(Some(own)), wait(None))?;
+        Ok([settings, stances] == [ChangeStatus::Confirmed; 2])
     }
 
     /// Points the device at the cluster, and returns the device's label.

@@ -109,6 +109,24 @@ pub enum Line {
         edit: Option<(Quote, String)>,
     },
     Event(Event),
+    /// The line of a change that the backup may lack.
+    WithoutBackup {
+        #[serde(flatten, serialize_with = "as_value")]
+        line: Box<Self>,
+        backed_up: bool,
+    },
+}
+
+impl Line {
+    /// The line of a change, which says so if a restore could undo that change.
+    pub(crate) fn backed_up(self, backed_up: bool) -> Self {
+        if backed_up { self } else { Self::WithoutBackup { line: self.into(), backed_up } }
+    }
+}
+
+/// A line that was flattened straight into a line would need serialisers of ever deeper types.
+fn as_value<S: serde::Serializer>(line: &Line, to: S) -> Result<S::Ok, S::Error> {
+    serde_json::to_value(line).map_err(serde::ser::Error::custom)?.serialize(to)
 }
 
 /// A line that is not a text message.

@@ -50,9 +50,13 @@ impl App {
                 ChatCommand::LeaveGroup(self.reach(&chat, Purpose::Read).await?)
             }
         };
-        let chat = ask_chat!(self.device, command => Chat).await?;
+        let reply = self.device.change(Ask::Chat(command)).await?;
+        let Reply::Chat(lanternpost_client::ChatReply::Chat(chat)) = reply.value else {
+            unreachable!("a change of members is answered with its group")
+        };
         if !takes_away {
-            return out.finish([Line::Group { chat, status: None }]).await;
+            let line = Line::Group { chat, status: None };
+            return out.finish([line.backed_up(reply.backed_up)]).await;
         }
         let status = ask!(self.device, Ask::ConfirmGroup(chat), Reply::Change(status) => status);
         let (status, _, outcome) = crate::account::progress(status.await?);
@@ -107,7 +111,8 @@ impl App {
             false => return Err(Error::NotCurrent),
         };
         let standing = self.restand((account, &name), now, wanted).await?;
-        out.finish([Line::Person { name, account, standing, safety_number: None }]).await
+        let line = Line::Person { name, account, standing, safety_number: None };
+        out.finish([line.backed_up(self.back_up_settings().await?)]).await
     }
 
     pub(crate) async fn unblock(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
@@ -142,7 +147,8 @@ impl App {
                 self.forget_under_block(account, index.settings()).await.map_err(after_acting)?;
             }
             let name = name.clone();
-            out.emit(Line::Person { name, account, standing, safety_number: None }).await?;
+            let line = Line::Person { name, account, standing, safety_number: None };
+            out.emit(line.backed_up(self.back_up_settings().await?)).await?;
         }
         Ok(Outcome::Done)
     }
@@ -176,7 +182,8 @@ impl App {
             now => self.restand((account, &name), Some(now), Standing::Verified).await?,
         };
         let safety_number = Some(safety_number);
-        out.finish([Line::Person { name, account, standing, safety_number }]).await
+        let line = Line::Person { name, account, standing, safety_number };
+        out.finish([line.backed_up(!verify || self.back_up_settings().await?)]).await
     }
 
     pub(crate) async fn accept(&self, chat: &str, out: &Out) -> Result<Outcome, Error> {

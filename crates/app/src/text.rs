@@ -96,6 +96,10 @@ impl Display for Line {
                 write!(f, "Recovered @{} on device {device:.8}. {status}", Safe(name))
             }
             Self::Status(status) => status.fmt(f),
+            Self::WithoutBackup { line, .. } => write!(
+                f,
+                "{line}\nThe cluster's backup has not confirmed this, so a restore could undo it. Tell the operator."
+            ),
             Self::Change { status, proposal: None } => status.fmt(f),
             Self::Change { status, proposal: Some(id) } => {
                 // In full, since a short id is looked up in the list, and this one may not be there.

@@ -44,6 +44,9 @@ pub enum Command {
     /// A change to a group, and then `ConfirmGroup`. It is answered as the change is, or fails with
     /// `Unconfirmed` if only the change is through.
     Confirmed(crate::ChatCommand),
+    /// Waits until a following backup holds all that is saved in a conversation, or with `None` in
+    /// the account. Answered `Change`. Commands that change an account or a group do this themselves.
+    AwaitBackup(Option<ChatId>),
     Remove(Vec<DeviceId>),
     Rotate,
     SetPolicy {
@@ -125,6 +128,8 @@ pub enum Reply {
     SharesInfo(SharesInfo),
     Count(u64),
     Accounts(Vec<AccountId>),
+    /// The reply to a change that the backup may lack. A [`Client`](crate::Client) unwraps it.
+    WithoutBackup(Box<Self>),
 }
 
 /// A key in the application's own table, with its value or `None` for no value.

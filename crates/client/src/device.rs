@@ -258,12 +258,12 @@ impl Device {
     fn start(&mut self, id: CommandId, deadline_ms: u64, command: Command) {
         let cx = &mut self.cx;
         cx.chats_are_current = self.chats.is_current();
+        cx.confirmations.begin(id, deadline_ms, &command);
         match command {
             Command::Chat(command) if cx.member().is_some() => {
                 self.chats.on_command(cx, id, deadline_ms, command);
             }
             Command::Confirmed(change) => {
-                cx.confirmations.begin(id, deadline_ms);
                 return self.start(id, deadline_ms, Command::Chat(change));
             }
             Command::AppRead { from, to, backward, limit } => {

@@ -28,6 +28,7 @@ pub use api::*;
 pub use chat::api::*;
 pub use chat::cipher;
 pub use config::{Config, Failover};
+pub use confirm::WithBackup;
 pub(crate) use ctx::Ctx;
 #[cfg(feature = "testing")]
 pub use device::Secrets;

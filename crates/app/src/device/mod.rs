@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
-use lanternpost_client::{Command, Error, MessageId, Reply};
+use lanternpost_client::{Command, Error, MessageId, Reply, WithBackup};
 use lanternpost_crypto::Secret;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
@@ -105,7 +105,17 @@ impl Device {
         &self,
         command: Command,
     ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
-        self.submit(command, None)
+        let reply = self.change(command);
+        async { Ok(reply.await?.value) }
+    }
+
+    /// As [`Device::call`], with whether the backup has the change that `command` made.
+    pub(crate) fn change(
+        &self,
+        command: Command,
+    ) -> impl Future<Output = Result<WithBackup<Reply>, Error>> + Send + use<> {
+        let reply = self.submit(command, None);
+        async { Ok(reply.await?.into()) }
     }
 
     /// As [`Device::call`], for a command that sends the message `id`. If it fails as unconfirmed,

@@ -233,8 +233,9 @@ fn submit(
         _ => deadline,
     };
     let may_begin = matches!(command, Command::Chat(_)) || now < deadline;
-    let reply = OptionFuture::from(may_begin.then(|| client.with_deadline(deadline).call(command)));
-    async move { reply.await.unwrap_or(Err(Error::Unreachable)) }
+    let call = || client.with_deadline(deadline).call(command).with_backup();
+    let reply = OptionFuture::from(may_begin.then(call));
+    async move { reply.await.unwrap_or(Err(Error::Unreachable)).map(Reply::from) }
 }
 
 /// Submits a follower's request at once. Gives `None` if it is left to the next owner.

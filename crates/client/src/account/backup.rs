@@ -19,18 +19,31 @@ impl From<BackedUp> for ChangeStatus {
 pub(super) fn confirm_chat(env: &mut Env<'_>, chat: ChatId) -> Flow {
     *env.at_deadline = Ok(Reply::Change(ChangeStatus::Removing));
     env.cx.awaited_groups.entry(chat).or_default();
-    when(move |env| !env.cx.awaited_groups.contains_key(&chat), move |env| ask(env, chat))
+    let confirm = move |env: &mut Env<'_>, status| {
+        env.cx.db.delete(Table::Leaving.key().bytes(&chat.0));
+        done(Reply::Change(status))
+    };
+    when(move |env| !env.cx.awaited_groups.contains_key(&chat), move |env| ask(env, chat, confirm))
 }
 
-fn ask(env: &mut Env<'_>, chat: ChatId) -> Flow {
+pub(super) fn await_backup(env: &mut Env<'_>, chat: Option<ChatId>) -> Flow {
+    *env.at_deadline = Ok(Reply::Change(ChangeStatus::ConfirmedWithoutBackup));
+    let account = env.cx.me().account;
+    // Ids are placed by their first bytes, so this one stands for the account's shard.
+    let chat = chat.unwrap_or(ChatId(std::array::from_fn(|at| account.0[at])));
+    ask(env, chat, |_, status| done(Reply::Change(status)))
+}
+
+fn ask(
+    env: &mut Env<'_>,
+    chat: ChatId,
+    then: impl FnOnce(&mut Env<'_>, ChangeStatus) -> Flow + Send + 'static,
+) -> Flow {
     let era = env.cx.standing.cluster_era;
     call(Request::BackedUp(chat), move |env, answer| match answer {
         // A restore has come in between, and may have lost the change.
         Answer::BackedUp(_) if env.cx.standing.cluster_era != era => Err(Error::Unconfirmed),
-        Answer::BackedUp(backed_up) => {
-            env.cx.db.delete(Table::Leaving.key().bytes(&chat.0));
-            done(Reply::Change(backed_up.into()))
-        }
+        Answer::BackedUp(backed_up) => then(env, backed_up.into()),
         _ => Err(unexpected()),
     })
 }

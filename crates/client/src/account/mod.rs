@@ -386,6 +386,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Proposals => change::list_proposals(),
         Command::Sign(proposal) => change::sign(proposal),
         Command::Decline(proposal) => change::decline(proposal),
+        Command::AwaitBackup(chat) => backup::await_backup(env, chat),
         Command::Sync if env.cx.removed() => syncing::sync_when_out(env),
         _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
         Command::Joined => {

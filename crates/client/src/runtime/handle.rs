@@ -14,7 +14,7 @@ use super::driver::{self, Control, TimeLimit};
 use crate::{
     AppRow, ChangeStatus, Command, Contact, DeviceInfo, Error, Event, Linking, Membership, Notice,
     Options, ProposalInfo, Quorum, Recovered, RemovalPreview, Reply, SharesInfo, SignUp, SignedUp,
-    Status,
+    Status, WithBackup,
 };
 #[cfg(feature = "testing")]
 use crate::{Filter, Secrets, Shaping};
@@ -38,15 +38,28 @@ pub struct Pending<T> {
     pick: fn(Reply) -> Option<T>,
 }
 
+impl<T> Pending<T> {
+    /// The same result, and whether the backup has the change that the command made. Every change to
+    /// an account or to a group's members, but for a rotation, waits for a backup that follows.
+    pub async fn with_backup(mut self) -> Result<WithBackup<T>, Error> {
+        std::future::poll_fn(|context| self.poll_reply(context)).await
+    }
+
+    fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<WithBackup<T>, Error>> {
+        let pick = self.pick;
+        Pin::new(&mut self.reply).poll(context).map(|reply| {
+            let WithBackup { value, backed_up } = reply.unwrap_or(Err(Error::Closed))?.into();
+            let value = pick(value).expect("each command has one kind of reply");
+            Ok(WithBackup { value, backed_up })
+        })
+    }
+}
+
 impl<T> Future for Pending<T> {
     type Output = Result<T, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let pick = self.pick;
-        Pin::new(&mut self.reply).poll(context).map(|reply| {
-            let reply = reply.unwrap_or(Err(Error::Closed))?;
-            Ok(pick(reply).expect("each command has one kind of reply"))
-        })
+        self.poll_reply(context).map_ok(|reply| reply.value)
     }
 }
 

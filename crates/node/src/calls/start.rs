@@ -189,6 +189,8 @@ impl Node {
             Request::Fence { chat, .. } if user.role == Some(Role::Out) => {
                 return Ok(Start::Plan(plan::last_entries(chat, who)));
             }
+            // A device that is barred or out may have voted, or removed itself.
+            Request::BackedUp(chat) => return Ok(Start::Plan(plan::backed_up(chat.shard(shards)))),
             _ if !member => return Err(not_allowed(user.role)),
 
             Request::Append(append)
@@ -250,7 +252,6 @@ impl Node {
             }
             Request::EndRuns { before } => return Ok(Start::Plan(plan::end_runs(who, before))),
             Request::Read(read) => return Ok(Start::Page(account, read)),
-            Request::BackedUp(chat) => return Ok(Start::Plan(plan::backed_up(chat.shard(shards)))),
             Request::Removal => return Ok(Start::Plan(plan::removal(who, shards))),
             Request::Register { chat, accounts } => {
                 let adder = Adder { account, chat, at_ms };

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_client::{
     Command, CommandId, Config, Device, Error, Event, Input, MemoryStorage, Output, Reply,
+    WithBackup,
 };
 use lanternpost_wire::{CLUSTER_FILE_VERSION, ClusterFile, NodeAddress};
 use rand::RngExt;
@@ -178,15 +179,28 @@ impl World {
 
     /// Takes a command's reply, if it has come.
     pub fn reply(&mut self, ticket: Ticket) -> Option<Result<Reply, Error>> {
-        self.devices.replies.remove(&ticket)
+        Some(self.reply_with_backup(ticket)?.map(|reply| reply.value))
+    }
+
+    /// As [`reply`](Self::reply), with whether the backup has the change that the command made.
+    pub fn reply_with_backup(
+        &mut self,
+        ticket: Ticket,
+    ) -> Option<Result<WithBackup<Reply>, Error>> {
+        Some(self.devices.replies.remove(&ticket)?.map(WithBackup::from))
     }
 
     /// Runs until a command ends.
     pub fn finish(&mut self, ticket: Ticket) -> Result<Reply, Error> {
+        self.finish_with_backup(ticket).map(|reply| reply.value)
+    }
+
+    /// As [`finish`](Self::finish), with whether the backup has the change that the command made.
+    pub fn finish_with_backup(&mut self, ticket: Ticket) -> Result<WithBackup<Reply>, Error> {
         self.run_until(self.timeout_ms + 1_000, |world| {
             world.devices.replies.contains_key(&ticket)
         });
-        self.reply(ticket).expect("a command ends within its time limit")
+        self.reply_with_backup(ticket).expect("a command ends within its time limit")
     }
 
     /// Starts a command and runs until it ends.

@@ -1,5 +1,6 @@
 //! Nodes, their limits, faults and backups, in virtual time.
 
+mod backed_up;
 mod backups;
 mod busy;
 mod crowd;
