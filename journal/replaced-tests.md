@@ -102,3 +102,13 @@ The replica simulator's checker gained `give_up`, which lets a returning node re
 | Test | Change, and why |
 |---|---|
 | `known_issue_a_device_whose_approval_was_lost_waits_for_it` | It asked the library to tell a lost approval from none, which look alike. What matters is that `watch` goes on, and `a_watch_says_once_that_its_device_is_not_approved_and_waits_until_it_is_declined` asks that. |
+
+## When every change began to wait for the backup
+
+That wait is one more call, which moved the simulator's dice. No assertion was changed.
+
+| Test | What was wrong with its staging | Now |
+|---|---|---|
+| `a_gateway_that_has_not_heard_of_a_bar_saves_no_send_and_pushes_nothing`, `a_sign_in_at_a_stale_replica_lets_a_barred_device_read_nothing` | The thief's node was out of reach for 15 s while the owner was placed. If the thief pinged then, it left that node, and the scene could not begin. | The owner is placed first, and is offline while the thief is. |
+| `a_return_asks_only_the_shards_that_have_news` | A shard whose last news is a registration is asked until it has another entry. With 100 groups that depended on the dice. | 400 groups |
+| `a_change_to_a_group_is_not_confirmed_by_a_cluster_that_was_restored_meanwhile` | It made the group after the follower had stopped, which now uses the 8 s up. | The follower stops after that. The backup that is restored still lacks the group. |

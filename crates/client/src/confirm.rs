@@ -67,7 +67,10 @@ impl Wait {
             | Command::SetStance { turn: u64::MAX, .. }
             | Command::Chat(
                 ChatCommand::AddToGroup { .. }
+                | ChatCommand::AppointAdmins { .. }
                 | ChatCommand::CreateGroup { .. }
+                | ChatCommand::DemoteAdmins { .. }
+                | ChatCommand::HandOver { .. }
                 | ChatCommand::LeaveGroup(_)
                 | ChatCommand::RemoveFromGroup { .. },
             ) => Some(Self::Backup),

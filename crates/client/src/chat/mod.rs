@@ -114,7 +114,9 @@ impl Chats {
 
     /// Whether all that the store had has been read, and then either shown or reported as held.
     pub(crate) fn is_caught_up(&self) -> bool {
-        self.heads.are_known() && self.scheduler.load().unfinished == 0
+        self.heads.are_known()
+            && self.heads.awaited_rungs == 0
+            && self.scheduler.load().unfinished == 0
     }
 
     /// Whether it is known where history ends and new messages begin.
@@ -280,6 +282,9 @@ impl Chats {
                 self.own_chat.on_answer(cx, &mut self.scheduler, (purpose, rewinds), answer)
             }
             Tag::Conversation { chat, rewinds, purpose } => {
+                if matches!(purpose, Purpose::Rungs(_)) {
+                    self.heads.awaited_rungs = self.heads.awaited_rungs.saturating_sub(1);
+                }
                 let is_answered =
                     matches!(answer, Ok(Answer::Chat(_))) || calls::denial(&answer).is_some();
                 if matches!(purpose, Purpose::Open { for_outbox: false, .. }) && !is_answered {

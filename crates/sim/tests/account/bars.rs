@@ -84,8 +84,13 @@ impl Scene {
             _ => Verdict::Pass,
         });
         world.config(stolen).failover = Failover::Background;
-        connect(world, stolen, gateway);
         connect(world, self.owner, self.replicas[0]);
+        // A ping that met the next fault would move it.
+        world.set_online(self.owner, false);
+        connect(world, stolen, gateway);
+        world.set_online(self.owner, true);
+        world.sync(self.owner);
+        assert!(world.nodes_of(self.owner).contains(&self.replicas[0]));
         world.say(stolen, &self.chat.to_string(), "connected");
         for &node in &self.replicas[..2] {
             world.set_blocked(node, gateway, true);

@@ -343,8 +343,9 @@ fn a_change_to_a_group_is_not_confirmed_by_a_cluster_that_was_restored_meanwhile
     let mut world = world(8, 3);
     let [ada, _] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     world.follow();
-    let backup = world.stop_following().unwrap();
+    let backup = world.backup_so_far();
     let chat = world.create_group(ada, "club", &["bob"]);
+    world.stop_following();
     let ticket = world.start(ada, Command::ConfirmGroup(chat));
     world.run_for(100);
     world.restore(&backup);

@@ -42,7 +42,8 @@ fn a_short_backlog_is_shown_within_four_round_trips_of_dialling() {
 fn a_return_asks_only_the_shards_that_have_news() {
     let mut world = World::with(1, Setup { nodes: 6, shards: 32, ..Setup::default() });
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
-    for n in 0..100 {
+    // So many that each shard has an entry after the last registration, which only an entry can date.
+    for n in 0..400 {
         world.create_group(ada, &format!("club {n}"), &[]);
     }
     world.say(bob, "@ada", "hello");

@@ -145,20 +145,22 @@ impl FirstHeads {
         }
     }
 
-    /// From here on, whatever else is found is new.
-    pub fn close_history(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
+    /// From here on, whatever else is found is new. Returns how many calls for rungs it has made.
+    pub fn close_history(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) -> usize {
         for chat in scheduler.all(&cx.db) {
             self.bound(cx, scheduler, chat, 0);
         }
-        for head in rungs::pick(std::mem::take(self).unread) {
+        let heads = rungs::pick(std::mem::take(self).unread);
+        for head in &heads {
             let log = &scheduler.get(&cx.db, head.chat).log;
             calls::call(
                 cx,
                 log,
                 Purpose::Rungs(head.end()),
-                rungs::request(&head, rungs::RUNG_ENTRIES),
+                rungs::request(head, rungs::RUNG_ENTRIES),
             );
         }
         scheduler.baseline().boundary = Some(0);
+        heads.len()
     }
 }

@@ -52,6 +52,9 @@ pub struct Heads {
     has_warned: bool,
     #[serde(skip)]
     first_heads: FirstHeads,
+    /// The calls for rungs that are open. A device that stopped before their answers would have none.
+    #[serde(skip)]
+    pub awaited_rungs: usize,
     #[serde(skip)]
     round: Round,
     #[serde(skip)]
@@ -285,7 +288,7 @@ impl Heads {
     }
 
     fn close_history(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
-        self.first_heads.close_history(cx, scheduler);
+        self.awaited_rungs = self.first_heads.close_history(cx, scheduler);
         self.knows_boundary = true;
         self.save(&mut cx.db);
     }
