@@ -11,7 +11,7 @@ use clap::{Args, Subcommand};
 use lanternpost_client::{MessageId, Quorum};
 use serde::Deserialize;
 
-use crate::{Draft, Target};
+use crate::{Draft, Queued};
 
 #[derive(Clone, Subcommand, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -150,7 +150,10 @@ pub enum Command {
     /// Keeps a message until [`App::send_unsent`](crate::App::send_unsent) has it saved. The id
     /// makes it safe to repeat.
     #[command(skip)]
-    Queue { id: MessageId, chat: String, text: String, reply_to: Option<Target> },
+    Queue(Queued),
+    /// Stops trying a message that no try has saved, and keeps it.
+    #[command(skip)]
+    Withdraw { id: MessageId },
     /// Drops a message that is kept.
     #[command(skip)]
     Discard {
@@ -319,16 +322,45 @@ pub enum GroupCommand {
     Add(Members),
     /// Remove people
     Remove(Members),
-    /// List who has come and gone
+    /// Appoint or dismiss admins
+    #[command(subcommand)]
+    Admin(AdminCommand),
+    /// Make a member an admin, and stop being one
+    HandOver {
+        /// The group's name or id
+        chat: String,
+        #[arg(value_name = "@NAME")]
+        name: String,
+    },
+    /// Give the group a new name
+    Rename {
+        /// The group's name or id
+        chat: String,
+        /// The new name
+        name: String,
+    },
+    /// List the changes of members, admins and name
     Log {
         /// The group's name or id
         chat: String,
+        /// Only changes whose seq is above this
+        #[arg(long, value_name = "SEQ")]
+        after: Option<u64>,
     },
     /// Leave. You keep the history up to here
     Leave {
         /// The group's name or id
         chat: String,
     },
+}
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdminCommand {
+    /// Make members admins
+    Add(Members),
+    /// Step down, or dismiss admins who were appointed after you
+    Remove(Members),
 }
 
 #[derive(Clone, Args, Deserialize)]

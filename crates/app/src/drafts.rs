@@ -29,8 +29,25 @@ impl App {
         {
             typed.take_if(|typed| Some(&*typed) == own.as_ref());
         }
+        self.change_draft(chat, |kept| kept.clone_from(&draft)).await
+    }
+
+    /// Empties the part of a draft that has been sent.
+    pub(crate) async fn clear_draft(&self, chat: &str, is_edit: bool) -> Result<Outcome, Error> {
+        self.change_draft(chat, |draft| match is_edit {
+            true => draft.edit = None,
+            false => *draft = Draft::default(),
+        })
+        .await
+    }
+
+    async fn change_draft(
+        &self,
+        chat: &str,
+        change: impl Fn(&mut Draft),
+    ) -> Result<Outcome, Error> {
         let keep = |drafts: &mut Drafts| {
-            drafts.insert(chat.to_owned(), draft.clone());
+            change(drafts.entry(chat.to_owned()).or_default());
             drafts.retain(|_, draft| *draft != Draft::default());
             Ok(Outcome::Done)
         };
@@ -60,7 +77,7 @@ impl App {
     }
 
     /// A message's text as it now stands. `None` if it has been deleted.
-    async fn text_of(&self, chat: &str, at: Target) -> Result<Option<String>, Error> {
+    pub(crate) async fn text_of(&self, chat: &str, at: Target) -> Result<Option<String>, Error> {
         let page = self.index().await?.page(self.chat_info(chat).await?.chat, at.seq).await?;
         Ok(page.post(at).ok_or(Error::NotCurrent)?.text().ok().map(str::to_owned))
     }

@@ -26,11 +26,13 @@ mod command;
 mod device;
 mod drafts;
 mod entrusting;
+mod groups;
 mod held;
 mod index;
 mod key;
 mod labels;
 mod line;
+mod migrate;
 #[cfg(test)]
 mod model;
 mod names;
@@ -79,6 +81,7 @@ pub use crate::note::{Target, text_of};
 pub use crate::out::{Lines, Out};
 pub use crate::sending::Input;
 use crate::short_id::by_part;
+pub use crate::unsent::Queued;
 
 /// An open home. Clones share it.
 #[derive(Clone)]
@@ -170,9 +173,8 @@ impl App {
             Command::Delete { to } => self.amend(to, sending::Amend::Delete, out).await,
             Command::Unsettled => self.unsettled(out).await,
             Command::Unsent => self.list_unsent(out).await,
-            Command::Queue { id, chat, text, reply_to } => {
-                self.queue(id, chat, text, reply_to).await
-            }
+            Command::Queue(message) => self.queue(message).await,
+            Command::Withdraw { id } => self.withdraw(id).await,
             Command::Discard { id, unless_in_doubt } => {
                 self.discard(id, unless_in_doubt, out).await
             }

@@ -298,6 +298,7 @@ pub struct Unsent {
     pub chat: String,
     pub text: String,
     pub reply_to: Option<Quote>,
+    pub edit: Option<Quote>,
     pub status: UnsentStatus,
     pub reason: Option<String>,
 }

@@ -1,6 +1,6 @@
-//! Groups, contacts, blocks and read marks.
+//! Contacts, blocks and read marks.
 
-use lanternpost_client::{ChatCommand, Command as Ask, Contact, Error, Message, Person, Reply};
+use lanternpost_client::{ChatCommand, Command as Ask, Contact, Error, Message, Reply};
 use lanternpost_identity::AccountId;
 
 use crate::account::bare;
@@ -8,62 +8,11 @@ use crate::device::{ask, ask_chat};
 use crate::index::{Index, Settings};
 use crate::names::{Purpose, not_the_saved_one, plain};
 use crate::note::{Kept, Note, Setting, place};
-use crate::{
-    App, ContactCommand, GroupCommand, Line, Members, Out, Outcome, Progress, SendStatus, Standing,
-};
+use crate::{App, ContactCommand, Line, Out, Outcome, Progress, SendStatus, Standing};
 
 const BATCH: usize = 1024;
 
 impl App {
-    pub(crate) async fn manage_group(
-        &self,
-        command: GroupCommand,
-        out: &Out,
-    ) -> Result<Outcome, Error> {
-        let people = |names: &[String]| names.iter().map(|name| Person::Name(bare(name))).collect();
-        let takes_away = matches!(command, GroupCommand::Remove(_) | GroupCommand::Leave { .. });
-        if let GroupCommand::Create { people, .. } | GroupCommand::Add(Members { people, .. }) =
-            &command
-        {
-            self.await_settings(self.deadline()).await?;
-            self.check_names(people).await?;
-        }
-        let command = match command {
-            GroupCommand::Create { name, people: names } => {
-                ChatCommand::CreateGroup { title: name, people: people(&names) }
-            }
-            GroupCommand::Add(it) => {
-                let chat = self.destination(&it.chat).await?;
-                ChatCommand::AddToGroup { chat, people: people(&it.people) }
-            }
-            GroupCommand::Remove(it) => {
-                let chat = self.destination(&it.chat).await?;
-                ChatCommand::RemoveFromGroup { chat, people: people(&it.people) }
-            }
-            GroupCommand::Log { chat } => {
-                self.current_index(out).await?;
-                let read = ChatCommand::MemberChanges(self.chat_info(&chat).await?.chat.into());
-                let changes = ask_chat!(self.device, read => MemberChanges).await?;
-                return out.finish(changes.into_iter().map(Line::MemberChange)).await;
-            }
-            GroupCommand::Leave { chat } => {
-                ChatCommand::LeaveGroup(self.reach(&chat, Purpose::Read).await?)
-            }
-        };
-        let reply = self.device.change(Ask::Chat(command)).await?;
-        let Reply::Chat(lanternpost_client::ChatReply::Chat(chat)) = reply.value else {
-            unreachable!("a change of members is answered with its group")
-        };
-        if !takes_away {
-            let line = Line::Group { chat, status: None };
-            return out.finish([line.backed_up(reply.backed_up)]).await;
-        }
-        let status = ask!(self.device, Ask::ConfirmGroup(chat), Reply::Change(status) => status);
-        let (status, _, outcome) = crate::account::progress(status.await?);
-        out.emit(Line::Group { chat, status: Some(status) }).await?;
-        Ok(outcome)
-    }
-
     pub(crate) async fn manage_contacts(
         &self,
         command: ContactCommand,

@@ -157,7 +157,8 @@ impl Display for Line {
                 write!(f, "@{} was given {which} on {}; {}", Safe(&it.to), Time(it.at_ms), it.state)
             }
             Self::Unsent(it) => {
-                write!(f, "[{}] {}: {}", Safe(&it.chat), it.status, Block(&it.text))
+                let kind = if it.edit.is_some() { " (an edit)" } else { "" };
+                write!(f, "[{}] {}{kind}: {}", Safe(&it.chat), it.status, Block(&it.text))
             }
             Self::Draft { chat, text, .. } => write!(f, "[{}] draft: {}", Safe(chat), Block(text)),
             Self::Event(event) => event.fmt(f),

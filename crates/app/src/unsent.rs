@@ -14,13 +14,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::index::Row;
-use crate::note::Note;
+use crate::migrate;
+use crate::note::{MarkKind, Note};
 use crate::sending::RETRY_PAUSE;
 use crate::{
-    App, Draft, Event, Line, Out, Outcome, SendStatus, Sent, Target, Unsent, UnsentStatus, invalid,
+    App, Event, Line, Out, Outcome, SendStatus, Sent, Target, Unsent, UnsentStatus, invalid,
 };
 
-const ROW: &[u8] = b"vault/unsent1";
+pub(crate) const ROW: &[u8] = b"vault/unsent2";
 const LOCK_FILE: &str = "unsent.lock";
 const MAX_UNSENT: usize = 1000;
 /// A device that is not current may still be able to send, so it tries this often.
@@ -34,23 +35,37 @@ pub(crate) fn is_from_page(id: MessageId) -> bool {
     id.0[6..].starts_with(&PAGE_TAG)
 }
 
+/// A text that the user has sent from the page.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Item {
-    id: MessageId,
-    chat: String,
-    text: String,
-    reply_to: Option<Target>,
+pub struct Queued {
+    pub(crate) id: MessageId,
+    pub(crate) chat: String,
+    pub(crate) text: String,
+    pub(crate) reply_to: Option<Target>,
+    /// The message whose text it replaces.
+    pub(crate) edit: Option<Target>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Item {
+    pub(crate) message: Queued,
+    pub(crate) tries: Tries,
+}
+
+/// What the tries of a message have come to.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tries {
     /// Why the last try failed.
     reason: Option<String>,
     /// A try is under way, or was when its process died.
     flying: bool,
     /// Some try may have saved it.
     in_doubt: bool,
-    /// Waiting will not help.
+    /// It is not tried again.
     stopped: bool,
 }
 
-impl Item {
+impl Tries {
     /// Notes a try that has not saved it.
     fn note(&mut self, sent: &Sent) {
         let is_final = !sent.is_worth_repeating();
@@ -64,71 +79,93 @@ impl Item {
 
 impl App {
     /// Takes a message in place of its chat's draft.
-    pub(crate) async fn queue(
-        &self,
-        id: MessageId,
-        chat: String,
-        text: String,
-        reply_to: Option<Target>,
-    ) -> Result<Outcome, Error> {
-        let (reason, flying, in_doubt, stopped) = Default::default();
-        let item = Item { id, chat, text, reply_to, reason, flying, in_doubt, stopped };
+    pub(crate) async fn queue(&self, message: Queued) -> Result<Outcome, Error> {
         self.change_unsent(|all| match all.len() {
-            _ if all.iter().any(|kept| kept.id == id) => Ok(()),
+            _ if all.iter().any(|kept| kept.message.id == message.id) => Ok(()),
             MAX_UNSENT.. => {
                 Err(invalid(format!("{MAX_UNSENT} messages already wait; discard some")))
             }
             _ => {
-                all.push(item.clone());
+                all.push(Item { message: message.clone(), tries: Tries::default() });
                 Ok(())
             }
         })
         .await?;
-        self.keep_draft(&item.chat, Draft::default()).await
+        self.clear_draft(&message.chat, message.edit.is_some()).await
     }
 
     pub(crate) async fn list_unsent(&self, out: &Out) -> Result<Outcome, Error> {
-        if self.unsent().await?.iter().any(|item| item.flying) {
+        if self.unsent().await?.iter().any(|item| item.tries.flying) {
             self.in_turn(LOCK_FILE, self.take_over_unsent()).await?;
         }
         let (mut index, mut stalled) = (self.index().await?, BTreeSet::new());
-        for item in self.unsent().await? {
-            if !item.stopped && (item.in_doubt || item.reason.is_some()) {
-                stalled.insert(item.chat.clone());
+        for Item { message, tries } in self.unsent().await? {
+            let Queued { id, chat, text, mut reply_to, mut edit } = message;
+            if !tries.stopped && (tries.in_doubt || tries.reason.is_some()) {
+                stalled.insert(chat.clone());
             }
-            let status = match item {
-                Item { in_doubt: true, .. } => UnsentStatus::Unconfirmed,
-                Item { stopped: true, .. } => UnsentStatus::Refused,
-                _ if stalled.contains(&item.chat) => UnsentStatus::Waiting,
+            let status = match tries {
+                Tries { in_doubt: true, .. } => UnsentStatus::Unconfirmed,
+                Tries { stopped: true, .. } => UnsentStatus::Refused,
+                _ if stalled.contains(&chat) => UnsentStatus::Waiting,
                 _ => UnsentStatus::Sending,
             };
-            let reply_to = self.quote(&mut index, &item.chat, item.reply_to).await;
-            let Item { id, chat, text, reason, .. } = item;
-            out.emit(Line::Unsent(Unsent { id, chat, text, reply_to, status, reason })).await?;
+            // It would be refused again if it were sent about the same deleted message.
+            if let Some(about) = edit.or(reply_to).filter(|_| tries.stopped)
+                && self.text_of(&chat, about).await == Ok(None)
+            {
+                (reply_to, edit) = (None, None);
+            }
+            let reply_to = self.quote(&mut index, &chat, reply_to).await;
+            let edit = self.quote(&mut index, &chat, edit).await;
+            let reason = tries.reason;
+            out.emit(Line::Unsent(Unsent { id, chat, text, reply_to, edit, status, reason }))
+                .await?;
         }
         Ok(Outcome::Done)
     }
 
-    /// Waits for a try that is under way, since the user must hear if that one saves it.
     pub(crate) async fn discard(
         &self,
         id: MessageId,
         unless_in_doubt: bool,
         out: &Out,
     ) -> Result<Outcome, Error> {
+        let item = self.between_tries(id, unless_in_doubt, Vec::remove).await?;
+        let message = "it will not be sent again, but may already have been saved".into();
+        out.finish(item.tries.in_doubt.then(|| Event::Warning { message }.into())).await
+    }
+
+    /// It stays listed, so its text is safe until the page has put that in a draft.
+    pub(crate) async fn withdraw(&self, id: MessageId) -> Result<Outcome, Error> {
+        self.between_tries(id, true, |all, at| {
+            let tries = &mut all[at].tries;
+            if !std::mem::replace(&mut tries.stopped, true) {
+                tries.reason = Some("you took it back to edit it".into());
+            }
+            Outcome::Done
+        })
+        .await
+    }
+
+    /// Waits for a try that is under way, since the user must hear if that one saves it.
+    async fn between_tries<T>(
+        &self,
+        id: MessageId,
+        unless_in_doubt: bool,
+        change: impl Fn(&mut Vec<Item>, usize) -> T,
+    ) -> Result<T, Error> {
         let mut pulse = self.device.pulse();
+        let change = |all: &mut Vec<Item>| match all.iter().position(|it| it.message.id == id) {
+            Some(at) if unless_in_doubt && all[at].tries.in_doubt => Err(Error::Refused(
+                "a try got no answer meanwhile, so it may have been saved; it has been kept".into(),
+            )),
+            Some(at) => Ok((!all[at].tries.flying).then(|| change(all, at))),
+            None => Err(Error::NotFound("it has been saved or discarded meanwhile".into())),
+        };
         loop {
-            let take = |all: &mut Vec<Item>| match all.iter().position(|item| item.id == id) {
-                Some(at) if unless_in_doubt && all[at].in_doubt => Err(Error::Refused(
-                    "a try got no answer meanwhile, so it may have been saved; it has been kept"
-                        .into(),
-                )),
-                Some(at) => Ok((!all[at].flying).then(|| all.remove(at))),
-                None => Err(Error::NotFound("it has been saved or discarded meanwhile".into())),
-            };
-            if let Some(item) = self.change_unsent(take).await? {
-                let message = "it will not be sent again, but may already have been saved".into();
-                return out.finish(item.in_doubt.then(|| Event::Warning { message }.into())).await;
+            if let Some(changed) = self.change_unsent(change).await? {
+                return Ok(changed);
             }
             pulse.changed().await.map_err(|_| Error::Closed)?;
         }
@@ -146,8 +183,10 @@ impl App {
     /// For whoever has the turn: a try that is still noted has died with its process. Gives all ids.
     async fn take_over_unsent(&self) -> Result<BTreeSet<MessageId>, Error> {
         self.change_unsent(|all| {
-            all.iter_mut().for_each(|item| item.in_doubt |= std::mem::take(&mut item.flying));
-            Ok(all.iter().map(|item| item.id).collect())
+            for Item { tries, .. } in all.iter_mut() {
+                tries.in_doubt |= std::mem::take(&mut tries.flying);
+            }
+            Ok(all.iter().map(|item| item.message.id).collect())
         })
         .await
     }
@@ -159,8 +198,9 @@ impl App {
         let (mut busy, mut tries) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             let seen = pulse.borrow_and_update().vault;
-            for Item { id, chat, stopped, .. } in self.unsent().await? {
-                if !stopped && busy.insert(chat.clone()) {
+            for item in self.unsent().await? {
+                let Queued { id, chat, .. } = item.message;
+                if !item.tries.stopped && busy.insert(chat.clone()) {
                     let is_inherited = inherited.contains(&id);
                     tries.push(
                         async move { self.try_unsent(id, is_inherited).await.map(|()| chat) },
@@ -180,10 +220,9 @@ impl App {
 
     /// Ends when the chat is ready for another try.
     async fn try_unsent(&self, id: MessageId, is_inherited: bool) -> Result<(), Error> {
-        let Some(item) = self.change_item(id, |item| item.flying = true).await? else {
-            return Ok(());
-        };
-        let is_new = !is_inherited && !item.in_doubt && item.reason.is_none();
+        let item = self.change_item(id, |tries| tries.flying = !tries.stopped).await?;
+        let Some(item) = item.filter(|item| item.tries.flying) else { return Ok(()) };
+        let is_new = !is_inherited && !item.tries.in_doubt && item.tries.reason.is_none();
         let sending = async {
             let (chat, content) = self.compose(&item).await?;
             self.submit_with_id(chat, id, content, is_new).await
@@ -192,13 +231,13 @@ impl App {
         if sent.status == SendStatus::Saved {
             return self
                 .change_unsent(|all| {
-                    all.retain(|item| item.id != id);
+                    all.retain(|item| item.message.id != id);
                     Ok(())
                 })
                 .await;
         }
-        let item = self.change_item(id, |item| item.note(&sent)).await?;
-        if item.is_some_and(|item| !item.stopped) {
+        let item = self.change_item(id, |tries| tries.note(&sent)).await?;
+        if item.is_some_and(|item| !item.tries.stopped) {
             sleep(RETRY_PAUSE).await;
             let mut pulse = self.device.pulse();
             timeout(OFFLINE_RETRY, pulse.wait_for(|now| now.has_synced)).await.ok();
@@ -206,30 +245,35 @@ impl App {
         Ok(())
     }
 
-    async fn compose(&self, item: &Item) -> Result<(ChatRef, Content), Error> {
-        let (chat, text) = (self.destination(&item.chat).await?, item.text.clone());
+    async fn compose(&self, Item { message, tries }: &Item) -> Result<(ChatRef, Content), Error> {
+        let (chat, text) = (self.destination(&message.chat).await?, message.text.clone());
         let mut index = self.index().await?;
         if let ChatRef::Name(name) = &chat
-            && !item.in_doubt
+            && !tries.in_doubt
             && index.settings().blocks_name(name)
         {
             return Err(Error::Refused(format!("you have blocked @{name}; unblock them first")));
         }
-        let Some(to) = item.reply_to else { return Ok((chat, text.into())) };
-        let page = index.page(self.chat_info(&item.chat).await?.chat, to.seq).await?;
-        if !item.in_doubt && page.post(to).is_some_and(|post| post.text().is_err()) {
-            return Err(invalid("the message that it replies to has been deleted"));
+        let (to, verb, note) = match (message.edit, message.reply_to) {
+            (Some(on), _) => (on, "edits", Note::Mark { on, kind: MarkKind::Edit, value: text }),
+            (None, Some(to)) => (to, "replies to", Note::Reply { to, text }),
+            (None, None) => return Ok((chat, text.into())),
+        };
+        let page = index.page(self.chat_info(&message.chat).await?.chat, to.seq).await?;
+        if !tries.in_doubt && page.post(to).is_some_and(|post| post.text().is_err()) {
+            return Err(invalid(format!("the message that it {verb} has been deleted")));
         }
-        Ok((chat, Note::Reply { to, text }.into()))
+        Ok((chat, note.into()))
     }
 
     /// The messages that the page will try again.
     pub(crate) async fn unsent_ids(&self) -> Result<Vec<MessageId>, Error> {
         let all = self.unsent().await?.into_iter();
-        Ok(all.filter(|item| !item.stopped).map(|item| item.id).collect())
+        Ok(all.filter(|item| !item.tries.stopped).map(|item| item.message.id).collect())
     }
 
     async fn unsent(&self) -> Result<Vec<Item>, Error> {
+        migrate::unsent(&self.device).await?;
         Ok(Row::read(&self.device, ROW).await?.1)
     }
 
@@ -237,6 +281,7 @@ impl App {
         &self,
         change: impl Fn(&mut Vec<Item>) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        migrate::unsent(&self.device).await?;
         Row::update(&self.device, ROW, change).await
     }
 
@@ -244,11 +289,11 @@ impl App {
     async fn change_item(
         &self,
         id: MessageId,
-        change: impl Fn(&mut Item),
+        change: impl Fn(&mut Tries),
     ) -> Result<Option<Item>, Error> {
         self.change_unsent(|all| {
-            Ok(all.iter_mut().find(|item| item.id == id).map(|item| {
-                change(item);
+            Ok(all.iter_mut().find(|item| item.message.id == id).map(|item| {
+                change(&mut item.tries);
                 item.clone()
             }))
         })
@@ -271,7 +316,8 @@ mod tests {
             }
             _ => Err(Error::Unreachable),
         });
-        app.queue(id, "g".into(), "pay 100".into(), None).await.unwrap();
+        let (chat, text) = ("g".into(), "pay 100".into());
+        app.queue(Queued { id, chat, text, reply_to: None, edit: None }).await.unwrap();
         let refused = Sent::refused(id, &Error::Unreachable);
         app.change_item(id, |item| item.note(&refused)).await.unwrap();
         app.change_item(id, |item| item.flying = true).await.unwrap();
@@ -302,12 +348,23 @@ mod tests {
         assert_eq!(serde_json::to_value(line.unwrap()).unwrap()["status"], "unconfirmed");
     }
 
+    #[tokio::test]
+    async fn a_withdrawn_message_is_kept_and_is_not_tried_by_a_sender_that_had_chosen_it() {
+        let (home, id) = (tempfile::tempdir().unwrap(), MessageId([1; 16]));
+        let app = with_a_retry(home.path(), id).await;
+        app.change_item(id, |tries| tries.flying = false).await.unwrap();
+        app.withdraw(id).await.unwrap();
+        let withdrawn = app.unsent().await.unwrap();
+        app.try_unsent(id, false).await.unwrap();
+        assert!(app.unsent().await.unwrap() == withdrawn);
+        assert_eq!(withdrawn[0].message.text, "pay 100");
+        assert_eq!(app.unsent_ids().await, Ok(Vec::new()));
+    }
+
     #[test]
     fn only_the_conversations_own_final_refusal_ends_a_doubt() {
         let (id, chat) = (MessageId([1; 16]), Some(ChatId([2; 16])));
-        let (reason, flying, in_doubt, stopped, reply_to) = Default::default();
-        let (name, text) = ("g".into(), "hi".into());
-        let mut item = Item { id, chat: name, text, reply_to, reason, flying, in_doubt, stopped };
+        let mut item = Tries::default();
         let denied = Sent::refused(id, &Error::Refused("not a member".into()));
         let tries = [
             (Sent { chat, status: SendStatus::Unconfirmed, code: None, ..denied.clone() }, true),
