@@ -87,6 +87,7 @@ impl Model {
         match command {
             Command::Chat(command) => Reply::Chat(self.answer_chat(command)),
             Command::Sync => Reply::Done,
+            Command::AwaitBackup(_) => Reply::Change(lanternpost_client::ChangeStatus::Confirmed),
             Command::CountRemoved => Reply::Count(self.removed),
             Command::Contact { name } => Reply::Contact(Contact {
                 name,
