@@ -14,7 +14,7 @@ fn hex(bytes: impl AsRef<[u8]>) -> String {
     lanternpost_crypto::id::to_hex(bytes.as_ref())
 }
 
-fn vectors() -> Value {
+fn vectors(version: u8) -> Value {
     let rng = &mut rand_chacha::ChaCha20Rng::from_seed([0; 32]);
     let [epoch_secret, signing_seed, reader_seed, previous_key] =
         [1, 2, 3, 4].map(|byte| Secret::from_bytes([byte; 32]));
@@ -51,7 +51,8 @@ fn vectors() -> Value {
     let (id, body, signature) =
         (MessageId([10; 16]), Body::Key(Box::new(record)), Signature::default());
     let mut first = Entry {
-        version: 1,
+        version,
+        original: None,
         chat,
         account,
         device,
@@ -113,9 +114,18 @@ fn vectors() -> Value {
     })
 }
 
+fn assert_published(version: u8, published: &str) {
+    let published: Value = serde_json::from_str(published).expect("it is JSON");
+    let computed = vectors(version);
+    assert!(published == computed, "the vectors are now:\n{computed:#}");
+}
+
 #[test]
 fn the_published_vectors_hold() {
-    let published: Value = serde_json::from_str(include_str!("vectors.json")).expect("it is JSON");
-    let computed = vectors();
-    assert!(published == computed, "the vectors are now:\n{computed:#}");
+    assert_published(lanternpost_wire::ENTRY_VERSION, include_str!("vectors.json"));
+}
+
+#[test]
+fn the_vectors_of_entries_from_earlier_releases_hold() {
+    assert_published(1, include_str!("vectors-1.json"));
 }

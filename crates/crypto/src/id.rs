@@ -1,5 +1,6 @@
 //! Fixed-size public byte strings: raw in binary formats, hex everywhere else.
 
+pub use minicbor;
 pub use serde;
 use serde::{Deserialize, Deserializer, Serializer, de, ser::SerializeTuple};
 
@@ -55,6 +56,25 @@ macro_rules! id_type {
             type Err = $crate::ParseIdError;
             fn from_str(text: &str) -> ::std::result::Result<Self, Self::Err> {
                 $crate::id::from_hex(text).map(Self)
+            }
+        }
+
+        impl<C> $crate::id::minicbor::Encode<C> for $name {
+            fn encode<W: $crate::id::minicbor::encode::Write>(
+                &self,
+                to: &mut $crate::id::minicbor::Encoder<W>,
+                _: &mut C,
+            ) -> ::std::result::Result<(), $crate::id::minicbor::encode::Error<W::Error>> {
+                to.bytes(&self.0)?.ok()
+            }
+        }
+
+        impl<C> $crate::id::minicbor::Decode<'_, C> for $name {
+            fn decode(
+                from: &mut $crate::id::minicbor::Decoder<'_>,
+                cx: &mut C,
+            ) -> ::std::result::Result<Self, $crate::id::minicbor::decode::Error> {
+                $crate::id::minicbor::bytes::decode(from, cx).map(Self)
             }
         }
 
@@ -119,11 +139,28 @@ pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
     from.deserialize_tuple(N, Array)
 }
 
-/// Serde for long public arrays, which are shared rather than copied and carry a length.
+/// Encodings of long public arrays, which are shared rather than copied and carry a length.
 pub(crate) mod long {
     use std::sync::Arc;
 
+    use minicbor::decode::{self, Decoder};
+    use minicbor::encode::{self, Encoder};
     use serde::{Deserializer, Serializer};
+
+    pub fn encode<C, W: encode::Write, const N: usize>(
+        bytes: &Arc<[u8; N]>,
+        to: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        to.bytes(&bytes[..])?.ok()
+    }
+
+    pub fn decode<C, const N: usize>(
+        from: &mut Decoder<'_>,
+        cx: &mut C,
+    ) -> Result<Arc<[u8; N]>, decode::Error> {
+        minicbor::bytes::decode(from, cx).map(Arc::new)
+    }
 
     pub fn serialize<S: Serializer, const N: usize>(
         bytes: &Arc<[u8; N]>,

@@ -7,6 +7,7 @@ use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::KdfShake256;
 use hpke::kem::XWing;
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use minicbor::{Decode, Encode};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -17,12 +18,22 @@ const ENCAPSULATION_BYTES: usize = 1120;
 const SEAL_BYTES: usize = ENCAPSULATION_BYTES + 32 + 16;
 
 /// A public key that secrets can be sealed to. Clones share their bytes.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KemPublic(#[serde(with = "crate::id::long")] Arc<[u8; PUBLIC_BYTES]>);
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct KemPublic(
+    #[cbor(n(0), with = "crate::id::long")]
+    #[serde(with = "crate::id::long")]
+    Arc<[u8; PUBLIC_BYTES]>,
+);
 
 /// A [`Secret`] that only one [`KemSecret`] opens. Clones share their bytes.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal(#[serde(with = "crate::id::long")] Arc<[u8; SEAL_BYTES]>);
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Seal(
+    #[cbor(n(0), with = "crate::id::long")]
+    #[serde(with = "crate::id::long")]
+    Arc<[u8; SEAL_BYTES]>,
+);
 
 /// The private key that opens seals.
 #[derive(Clone)]

@@ -1,5 +1,6 @@
 //! Symmetric keys.
 
+use minicbor::{Decode, Encode};
 use rand::CryptoRng;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
@@ -11,8 +12,13 @@ use crate::{Hash, hash};
 const NONCE_BYTES: usize = 24;
 
 /// A 256-bit secret. It is wiped on drop, compared in constant time and never printed.
-#[derive(Clone, Serialize, Deserialize, ZeroizeOnDrop)]
-pub struct Secret(#[serde(with = "crate::id")] [u8; 32]);
+#[derive(Clone, Serialize, Deserialize, Encode, Decode, ZeroizeOnDrop)]
+#[cbor(transparent)]
+pub struct Secret(
+    #[cbor(n(0), with = "minicbor::bytes")]
+    #[serde(with = "crate::id")]
+    [u8; 32],
+);
 
 impl Secret {
     /// How much longer a ciphertext is than its plaintext.

@@ -95,6 +95,7 @@ fn fixture() -> Fixture {
 
 pub(crate) fn welcome() -> Answer {
     Answer::Welcome(Welcome {
+        active: lanternpost_wire::VERSION,
         role: Role::Member,
         current: true,
         node: 1,

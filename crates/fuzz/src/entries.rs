@@ -158,7 +158,8 @@ pub(crate) fn script() -> Vec<Append> {
             attempt: 0,
             key_record: Default::default(),
             entry: Arc::new(Entry {
-                version: 1,
+                version: lanternpost_wire::ENTRY_VERSION,
+                original: None,
                 chat: chat(),
                 account,
                 device: DeviceId(account.0),

@@ -1,5 +1,7 @@
 //! What a fact can say.
 
+use lanternpost_cbor as cbor;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, DeviceId, Enrolment, Invalid};
@@ -20,11 +22,13 @@ pub fn is_valid_name(name: &str) -> bool {
 
 /// How many members must sign a change. Each number is capped at one less than the number of
 /// members, so that one lost device never blocks the account (J1).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Policy {
     /// To add a device or change the policy.
+    #[n(0)]
     pub grant: u8,
     /// To remove devices.
+    #[n(1)]
     pub revoke: u8,
 }
 
@@ -44,31 +48,42 @@ impl Policy {
 }
 
 /// One change to an account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Change {
     /// The first fact. The account has no id yet, so both consents name the first device instead.
+    #[n(0)]
     Created {
         /// The account's name.
+        #[n(0)]
         name: String,
         /// The first device.
+        #[n(1)]
         device: Enrolment,
         /// The first policy.
+        #[n(2)]
         policy: Policy,
         /// The first recovery key.
+        #[n(3)]
         recovery: Enrolment,
     },
     /// A device joins.
-    DeviceAdded(Enrolment),
+    #[n(1)]
+    DeviceAdded(#[n(0)] Enrolment),
     /// Devices are out for good. In ascending order: see [`Change::remove`].
-    DevicesRemoved(Vec<DeviceId>),
+    #[n(2)]
+    DevicesRemoved(#[n(0)] Vec<DeviceId>),
     /// A new policy, and perhaps a new recovery key.
+    #[n(3)]
     PolicyChanged {
         /// The new thresholds.
+        #[n(0)]
         policy: Policy,
         /// Replaces the recovery key, which must then be the author.
+        #[cbor(n(1), with = "cbor::option")]
         recovery: Option<Enrolment>,
     },
     /// Nothing but a new epoch.
+    #[n(4)]
     EpochRotated,
 }
 

@@ -2,7 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
+use lanternpost_cbor as cbor;
 use lanternpost_crypto::{BatchVerifier, CryptoRng, Hash, KemPublic, Signature};
+use minicbor::bytes::ByteSlice;
+use minicbor::{Decode, Decoder, Encode, Encoder};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -223,6 +226,23 @@ impl<'de> Deserialize<'de> for Fact {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (bytes, signature) = <(ByteBuf, Signature)>::deserialize(deserializer)?;
         Self::parse(bytes.into_vec(), signature).map_err(serde::de::Error::custom)
+    }
+}
+
+impl<C> Encode<C> for Fact {
+    fn encode<W: minicbor::encode::Write>(
+        &self,
+        to: &mut Encoder<W>,
+        _: &mut C,
+    ) -> cbor::Written<W> {
+        to.array(2)?.bytes(&self.0.bytes)?.encode(self.0.signature)?.ok()
+    }
+}
+
+impl<C> Decode<'_, C> for Fact {
+    fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, cbor::Error> {
+        let (bytes, signature): (&ByteSlice, _) = from.decode()?;
+        Self::parse(bytes.to_vec(), signature).map_err(cbor::Error::message)
     }
 }
 

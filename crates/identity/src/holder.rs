@@ -3,6 +3,7 @@
 use lanternpost_crypto::{
     CryptoRng, KemPublic, KemSecret, PublicKey, RecoverySecret, Secret, Signature, SigningKey,
 };
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Invalid};
@@ -87,13 +88,16 @@ impl PartialEq for HolderKeys {
 impl Eq for HolderKeys {}
 
 /// A holder's public keys and its signed consent to join one account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Enrolment {
     /// The signing key.
+    #[n(0)]
     pub id: DeviceId,
     /// The key that epoch secrets are sealed to.
+    #[n(1)]
     pub kem: KemPublic,
     /// The holder's signature over the account and `kem`.
+    #[n(2)]
     pub consent: Signature,
 }
 

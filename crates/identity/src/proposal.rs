@@ -1,6 +1,8 @@
 //! A change that is still gathering signatures.
 
+use lanternpost_cbor as cbor;
 use lanternpost_crypto::{Hash, Signature};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Change, DeviceId, FactId, HolderKeys, Invalid, MAX_NOTE_BYTES};
@@ -15,28 +17,35 @@ lanternpost_crypto::id_type! {
 }
 
 /// One member's signature on a [`ProposalId`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Attestation {
     /// Who signed.
+    #[n(0)]
     pub signer: DeviceId,
     /// The signature.
+    #[n(1)]
     pub signature: Signature,
 }
 
 /// A change on given parents, with the attestations gathered so far. It holds no epoch secret.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Proposal {
     /// The account to change.
+    #[n(0)]
     pub account: AccountId,
     /// The heads that the proposer held, in ascending order.
+    #[n(1)]
     pub parents: Vec<FactId>,
     /// The change.
+    #[n(2)]
     pub change: Change,
     /// In ascending order of signer.
+    #[n(3)]
     pub attestations: Vec<Attestation>,
     /// The proposer's encrypted note for the other signers: see
     /// [`Keyring::proposal_note`](crate::Keyring::proposal_note).
     #[serde(with = "serde_bytes")]
+    #[cbor(n(4), with = "cbor::bytes")]
     pub note: Vec<u8>,
 }
 

@@ -1,6 +1,8 @@
 //! The part of a fact that only holders can use. The fact covers it by hash, and it travels apart.
 
+use lanternpost_cbor as cbor;
 use lanternpost_crypto::{Hash, Seal};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{DeviceId, EpochId, Fact};
@@ -11,49 +13,61 @@ pub const MAX_NOTE_BYTES: usize = 256 * 1024;
 pub const MAX_LINKS: usize = 4096;
 
 /// An older epoch's secret, encrypted under a newer one (K1).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Link {
     /// The older epoch.
+    #[n(0)]
     pub epoch: EpochId,
     /// Its secret.
     #[serde(with = "serde_bytes")]
+    #[cbor(n(1), with = "cbor::bytes")]
     pub wrapped: Vec<u8>,
 }
 
 /// A fact's seals, links and note.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct FactSecrets {
     /// The epoch secret for each holder after the change, in ascending order of holder.
+    #[n(0)]
     pub seals: Vec<(DeviceId, Seal)>,
     /// The way to older epochs.
+    #[n(1)]
     pub links: Vec<Link>,
     /// Bytes for the account's own devices, encrypted under the epoch secret; or empty.
     #[serde(with = "serde_bytes")]
+    #[cbor(n(2), with = "cbor::bytes")]
     pub note: Vec<u8>,
 }
 
 /// One holder's share of a [`FactSecrets`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct OwnSecrets {
     /// Its seal, if it was a holder then.
+    #[n(0)]
     pub seal: Option<Seal>,
     /// The hash of all the seals, with which the rest can be checked against the fact.
+    #[n(1)]
     pub seals_hash: Hash,
     /// As [`FactSecrets::links`].
+    #[n(2)]
     pub links: Vec<Link>,
     /// As [`FactSecrets::note`].
     #[serde(with = "serde_bytes")]
+    #[cbor(n(3), with = "cbor::bytes")]
     pub note: Vec<u8>,
     /// The other holders' seals, with which this one could submit the fact again; or empty.
+    #[n(4)]
     pub other_seals: Vec<(DeviceId, Seal)>,
 }
 
 /// Both parts of a fact, as its author submits them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct FullFact {
     /// The public part.
+    #[n(0)]
     pub fact: Fact,
     /// The rest.
+    #[n(1)]
     pub secrets: FactSecrets,
 }
 

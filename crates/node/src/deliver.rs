@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountChange, Bar, Placed, SavedEntry, Standing};
-use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, encode, to_bytes};
+use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, cbor, encode};
 
 use crate::{
     ConnId, Node, Output,
@@ -38,11 +38,12 @@ struct Pushes {
 
 impl Pushes {
     fn frame(&mut self, stored: Stored) -> Bytes {
-        let own = to_bytes(&(&stored.hints, &stored.seal));
+        let pair = cbor::to_vec(&(&stored.hints, &stored.seal));
+        let own = &pair[1..];
         let whole = || encode(&FromNode::Notice(Notice::Entry(stored.clone())));
         let frame = match self.last.take() {
-            Some(last) if last[self.shared_bytes..] == own => last,
-            Some(last) => [&last[..self.shared_bytes], &own].concat().into(),
+            Some(last) if last[self.shared_bytes..] == *own => last,
+            Some(last) => [&last[..self.shared_bytes], own].concat().into(),
             None => whole(),
         };
         debug_assert_eq!(frame, whole());

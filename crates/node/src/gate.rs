@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lanternpost_crypto::{Hash, Signature, Verifier};
 use lanternpost_identity::{Fact, MAX_MEMBERS};
 use lanternpost_wire::{
-    Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request, Vote,
-    decode, limits::*,
+    Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request, VERSION,
+    Version, Vote, decode, limits::*, next,
 };
 
 use crate::{
@@ -19,6 +19,8 @@ use crate::{
 #[derive(Debug)]
 pub struct Gate {
     binding: Binding,
+    /// The cluster's active version.
+    active: Version,
     ids: IdWindow,
     signatures: Bucket,
     /// The author of the last entry, and nearly always of the next.
@@ -47,7 +49,18 @@ pub struct Checked {
 impl Gate {
     /// For the connection with this binding.
     pub fn new(binding: Binding) -> Self {
-        Self { binding, ids: IdWindow::default(), signatures: Bucket::default(), author: None }
+        Self {
+            binding,
+            active: VERSION,
+            ids: IdWindow::default(),
+            signatures: Bucket::default(),
+            author: None,
+        }
+    }
+
+    /// Lets through the calls and entries of versions up to the cluster's `active` one.
+    pub fn set_active(&mut self, active: Version) {
+        self.active = active;
     }
 
     /// [`Gate::parse`], then the signatures, for one call.
@@ -132,9 +145,21 @@ impl Gate {
             Request::Register { accounts, .. } if accounts.len() > MAX_GROUP_ACCOUNTS => {
                 Err(Denial::GroupFull)
             }
-            Request::Append(append) => append_within_limits(append),
+            Request::Append(append) => {
+                self.supports(append.entry.since())?;
+                append_within_limits(append)
+            }
+            Request::Unknown(request) => {
+                self.supports(next::answer(request).map(|_| next::VERSION))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// An entry is stored as it came, so a field that nothing has defined yet is refused as an invented
+    /// kind is. Otherwise it would gain a meaning, or fail to parse, in the release that defines it.
+    fn supports(&self, since: Option<Version>) -> Result<(), Denial> {
+        since.filter(|&since| since <= self.active).map(drop).ok_or(Denial::Unsupported)
     }
 }
 
@@ -201,7 +226,7 @@ fn well_signed(fact: &Fact) -> Result<(), Denial> {
 
 fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(), Denial> {
     if entry.version != ENTRY_VERSION {
-        return Err(Denial::Version(entry.version));
+        return Err(Denial::Malformed("the entry is in the format of an earlier release".into()));
     }
     Denial::check_limit("the number of hints", hints.len(), MAX_HINTS)?;
     let named = hints.iter().map(|hint| match &hint.audience {
@@ -223,6 +248,14 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
             let bytes = record.info.len().max(link_bytes);
             Denial::check_limit("a conversation's description", bytes, MAX_INFO_BYTES)?;
             record.roster.len()
+        }
+        Body::Unknown { payload, .. } => {
+            Denial::check_limit(
+                "an entry's bytes",
+                payload.encoding().len(),
+                MAX_CIPHERTEXT_BYTES,
+            )?;
+            0
         }
         Body::KeyRepair { .. } | Body::GroupKeyRepair { .. } => 1,
         Body::Leave

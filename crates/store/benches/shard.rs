@@ -136,6 +136,7 @@ impl Bench {
         let seals = Vec::from_iter(matches!(body, Body::Key(_)).then(seal));
         let entry = Arc::new(Entry {
             version: ENTRY_VERSION,
+            original: None,
             chat: chat.id,
             account,
             device: device(&account, writer % 2),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::Read;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
@@ -13,7 +14,8 @@ pub const TLS_SERVER_NAME: &str = "node.lanternpost.invalid";
 /// The path of the devices' WebSocket.
 pub const SOCKET_PATH: &str = "/device";
 /// A device that offers this in TLS (ALPN) sends WebSocket frames at once, with no upgrade by HTTP.
-pub const DEVICE_PROTOCOL: &[u8] = b"lanternpost-device/2";
+/// It names the envelope, and stays when the protocol gains a version.
+pub const DEVICE_PROTOCOL: &[u8] = b"lanternpost-device/3";
 /// The version of [`ClusterFile`] that this build reads and writes.
 pub const CLUSTER_FILE_VERSION: u32 = 1;
 
@@ -29,22 +31,27 @@ pub struct ClusterFile {
 }
 
 /// Where devices reach a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeAddress {
     /// The node.
+    #[n(0)]
     pub id: NodeId,
     /// `host:port`.
+    #[n(1)]
     pub addr: String,
 }
 
 /// The nodes of a cluster, as it tells devices.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeList {
     /// Every node.
+    #[n(0)]
     pub addresses: Vec<NodeAddress>,
     /// The nodes of each zone. Those with no zone count as one.
+    #[n(1)]
     pub zones: Vec<Vec<NodeId>>,
     /// The nodes that devices must no longer accept.
+    #[n(2)]
     pub retired: Retired,
 }
 
@@ -90,13 +97,16 @@ impl Certified {
 }
 
 /// The nodes whose certificates no longer count.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Retired {
     /// The cluster's era. A restore retires every node of an earlier one.
+    #[n(0)]
     pub era: u64,
     /// The number of its first founder. Lower numbers are from before a restore.
+    #[n(1)]
     pub below: NodeId,
     /// The nodes of this era that have been removed.
+    #[n(2)]
     pub nodes: BTreeSet<NodeId>,
 }
 

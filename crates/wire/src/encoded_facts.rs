@@ -4,21 +4,29 @@
 //! facts of everyone who writes to it. Only the device needs them parsed.
 
 use bytes::Bytes;
+use lanternpost_crypto::Signature;
 use lanternpost_identity::FactId;
+use minicbor::bytes::ByteSlice;
+use minicbor::encode::Write;
+use minicbor::{Decode, Decoder, Encode, Encoder};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Facts, FromNode, Receipt, encode, to_bytes};
+use crate::{Answer, Facts, Failure, FromNode, Receipt, cbor, encode};
 
 /// The store's part of a [`Facts`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct EncodedFacts {
     /// Each fact's id and encoding, parents first.
+    #[cbor(n(0), encode_with = "encode_facts", decode_with = "decode_facts")]
     pub facts: Vec<(FactId, Bytes)>,
     /// As [`Facts::next`].
+    #[n(1)]
     pub next: u64,
     /// As [`Facts::more`].
+    #[n(2)]
     pub more: bool,
     /// What goes into the receipt for the first fact, on a page for the account itself.
+    #[cbor(n(3), with = "cbor::bytes")]
     pub invitation: Bytes,
 }
 
@@ -27,14 +35,31 @@ impl EncodedFacts {
     pub fn frame(&self, id: u64, receipts: Vec<(FactId, Receipt)>, current: bool) -> Bytes {
         let Self { next, more, .. } = *self;
         let empty = Facts { facts: Vec::new(), receipts, next, more, current };
-        let page_bytes = to_bytes(&empty).len();
+        let page_bytes = cbor::to_vec(&empty).len();
         let frame = encode(&FromNode::Answer { id, result: Ok(Answer::Facts(empty)) });
-        // The page ends the frame, and begins with the one byte that says that it has no facts.
-        let (before, page) = frame.split_at(frame.len() - page_bytes);
-        let count = to_bytes(&self.facts.len());
-        let facts = self.facts.iter().map(|(_, fact)| &fact[..]);
-        Vec::from_iter([before, &count].into_iter().chain(facts).chain([&page[1..]]))
-            .concat()
-            .into()
+        // The page ends the frame. Its first byte counts its fields, and its second is the empty list.
+        let list_at = frame.len() - page_bytes + 1;
+        let unpacked = self.facts.iter().map(|(_, stored)| {
+            let (bytes, signature): (&[u8], Signature) = postcard::from_bytes(stored).ok()?;
+            Some((<&ByteSlice>::from(bytes), signature))
+        });
+        let Some(facts) = unpacked.collect::<Option<Vec<_>>>() else {
+            return encode(&FromNode::Answer { id, result: Err(Failure::Unknown) });
+        };
+        [&frame[..list_at], &cbor::to_vec(&facts), &frame[list_at + 1..]].concat().into()
     }
+}
+
+fn encode_facts<C, W: Write>(
+    facts: &[(FactId, Bytes)],
+    to: &mut Encoder<W>,
+    _: &mut C,
+) -> cbor::Written<W> {
+    to.array(facts.len() as u64)?;
+    facts.iter().try_for_each(|(id, fact)| to.array(2)?.encode(id)?.bytes(fact)?.ok())
+}
+
+fn decode_facts<C>(from: &mut Decoder<'_>, _: &mut C) -> Result<Vec<(FactId, Bytes)>, cbor::Error> {
+    let own = |(id, fact): (FactId, &ByteSlice)| (id, Bytes::copy_from_slice(fact));
+    from.array_iter()?.map(|fact| fact.map(own)).collect()
 }

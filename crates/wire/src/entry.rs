@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lanternpost_cbor as cbor;
 use lanternpost_crypto::{Hash, Seal, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChatId, LogHash, MessageId, account_prefix, to_bytes};
+use crate::migrate::v1_entries::{self, RecordFields};
+use crate::{ChatId, LogHash, MessageId, account_prefix};
 
-/// The version of [`Entry`] that this build writes.
-pub const ENTRY_VERSION: u8 = 1;
+/// The version of [`Entry`] that this build writes. New things to say are new kinds of [`Body`].
+pub const ENTRY_VERSION: u8 = 2;
 /// The signing context of an entry's hash.
 pub const ENTRY_CONTEXT: &str = "lanternpost 1 entry signature";
 
@@ -19,7 +22,7 @@ pub const ENTRY_CONTEXT: &str = "lanternpost 1 entry signature";
 pub const ERA_SHIFT: u32 = 32;
 
 /// One link of a device's hash chain in one conversation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// See [`ENTRY_VERSION`].
     pub version: u8,
@@ -39,98 +42,151 @@ pub struct Entry {
     pub id: MessageId,
     /// What the entry says.
     pub body: Body,
+    /// The payload as it came, if `body` would be encoded otherwise, as when a newer program has added
+    /// a field. An author leaves it `None`.
+    pub original: Option<Bytes>,
     /// The author's signature on [`Entry::hash`].
     pub signature: Signature,
 }
 
 /// What an entry says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Body {
     /// Content, encrypted under a ratchet key.
+    #[n(0)]
     Message {
         /// The generation of the channel key.
+        #[n(0)]
         generation: u64,
         /// Nonce, ciphertext and tag.
+        #[cbor(n(1), with = "cbor::bytes")]
         ciphertext: Bytes,
     },
     /// A new generation, with any change of members.
-    Key(Box<KeyRecord>),
+    #[n(1)]
+    Key(#[n(0)] Box<KeyRecord>),
     /// As [`LeaveAt`](Self::LeaveAt), as version 0.2.0 wrote it.
+    #[n(2)]
     Leave,
     /// The last entry here of an out device of the author's account.
+    #[n(3)]
     Cut {
         /// The out device.
+        #[n(0)]
         device: DeviceId,
         /// The end of its chain.
+        #[n(1)]
         tip: Tip,
     },
     /// The author's account can't open a generation.
+    #[n(4)]
     KeyRequest {
         /// The generation.
+        #[n(0)]
         generation: u64,
         /// The account's published epoch, to which the answer is sealed.
+        #[n(1)]
         epoch: EpochId,
     },
     /// Answers a key request. The seal travels beside the entry.
+    #[n(5)]
     KeyRepair {
         /// The generation.
+        #[n(0)]
         generation: u64,
         /// The account that asked.
+        #[n(1)]
         account: AccountId,
         /// The epoch that the key is sealed to.
+        #[n(2)]
         epoch: EpochId,
     },
     /// A key request about a group that one of two accounts has left, in their own conversation.
+    #[n(6)]
     GroupKeyRequest {
         /// The group.
+        #[n(0)]
         group: ChatId,
         /// Its generation.
+        #[n(1)]
         generation: u64,
         /// The account's published epoch, to which the answer is sealed.
+        #[n(2)]
         epoch: EpochId,
     },
     /// Answers that. The seal travels beside the entry.
+    #[n(7)]
     GroupKeyRepair {
         /// The group.
+        #[n(0)]
         group: ChatId,
         /// Its generation.
+        #[n(1)]
         generation: u64,
         /// The account that asked.
+        #[n(2)]
         account: AccountId,
         /// The epoch that the key is sealed to.
+        #[n(3)]
         epoch: EpochId,
     },
     /// The author's account leaves the group.
+    #[n(8)]
     LeaveAt {
         /// The current generation, so that this can't be offered again once the account is back.
+        #[n(0)]
         generation: u64,
         /// The `seq` of its key record. Unlike a generation, that is not used again after a restore.
+        #[n(1)]
         record_seq: u64,
     },
     /// Another account's leaving, which a restore has lost.
+    #[n(9)]
     GivenBack {
         /// The current generation.
+        #[n(0)]
         generation: u64,
         /// As its author signed it.
+        #[n(1)]
         leaving: Box<SignedLeaving>,
+    },
+    /// A kind of a newer version.
+    #[serde(skip)]
+    #[n(65535)]
+    Unknown {
+        /// See [`Body::is_skippable`].
+        #[n(0)]
+        skippable: bool,
+        /// Its kind and fields.
+        #[n(1)]
+        payload: cbor::Unknown,
     },
 }
 
 /// An entry whose body is [`Body::LeaveAt`], less its version and its conversation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SignedLeaving {
     /// The account that left.
+    #[n(0)]
     pub account: AccountId,
     /// The author.
+    #[n(1)]
     pub device: DeviceId,
+    #[n(2)]
     epoch: EpochId,
+    #[n(3)]
     n: u64,
+    #[n(4)]
     prev: Hash,
     /// The entry's id.
+    #[n(5)]
     pub id: MessageId,
+    #[n(6)]
     generation: u64,
     /// As in [`Body::LeaveAt`].
+    #[n(7)]
     pub record_seq: u64,
+    #[n(8)]
     signature: Signature,
 }
 
@@ -155,16 +211,26 @@ impl SignedLeaving {
         }
     }
 
-    /// The hash of its entry in `chat`.
+    /// The hash of its entry in `chat`, or zeros if its author did not sign it for that.
     pub fn hash(&self, chat: ChatId) -> Hash {
-        let &Self { account, device, epoch, n, prev, id, generation, record_seq, signature } = self;
-        let (version, body) = (ENTRY_VERSION, Body::LeaveAt { generation, record_seq });
-        Entry { version, chat, account, device, epoch, n, prev, id, body, signature }.hash()
+        self.signed_hash(chat).unwrap_or_default()
     }
 
     /// Whether its author signed it for `chat`.
     pub fn is_signed(&self, chat: ChatId) -> bool {
-        self.device.key().verify(ENTRY_CONTEXT, &self.hash(chat).0, &self.signature)
+        self.signed_hash(chat).is_some()
+    }
+
+    /// Only the signature tells which version the entry had.
+    fn signed_hash(&self, chat: ChatId) -> Option<Hash> {
+        let &Self { account, device, epoch, n, prev, id, generation, record_seq, signature } = self;
+        let hash = |version| {
+            let (body, original) = (Body::LeaveAt { generation, record_seq }, None);
+            Entry { version, chat, account, device, epoch, n, prev, id, body, original, signature }
+                .hash()
+        };
+        let mut hashes = [ENTRY_VERSION, v1_entries::VERSION].into_iter().map(hash);
+        hashes.find(|hash| device.key().verify(ENTRY_CONTEXT, &hash.0, &signature))
     }
 
     /// Whether it was made no earlier than the key record with this generation and `seq`.
@@ -187,118 +253,111 @@ impl Body {
 }
 
 /// Starts a generation of a conversation's channel key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(from = "RecordFields", into = "RecordFields")]
 pub struct KeyRecord {
     /// From 1, with no gaps.
+    #[n(0)]
     pub generation: u64,
     /// What the conversation's id is derived from.
+    #[n(1)]
     pub origin: Origin,
     /// Every member after this record, longest-standing first.
+    #[n(2)]
     pub roster: Vec<Seat>,
     /// Accounts that join. In generation 1, all of them.
+    #[n(3)]
     pub added: Vec<AccountId>,
     /// Accounts that an admin removes.
+    #[n(4)]
     pub removed: Vec<AccountId>,
     /// Accounts that an admin's user added although they were in, or removed although they were out.
     /// That changes nothing here, but it overrides an earlier change which the store has lost.
+    #[n(5)]
     pub restated: Vec<AccountId>,
     /// A one-way digest of the channel key.
+    #[n(6)]
     pub commitment: Hash,
     /// The previous generation's key under this one. Absent when someone joins.
+    #[cbor(n(7), with = "cbor::bytes")]
     pub previous: Option<Bytes>,
     /// The title and the like, under this generation's key.
+    #[cbor(n(8), with = "cbor::bytes")]
     pub info: Bytes,
 }
 
-/// A key record as it is encoded.
-type RecordFields = (u64, Origin, Vec<Seat>, Vec<AccountId>, Vec<AccountId>, Hash, Extras, Bytes);
-
-/// A key record's optional fields. Version 0.2.0 stored the first two.
-#[derive(Serialize, Deserialize)]
-enum Extras {
-    Neither,
-    Previous(Bytes),
-    Restated(Option<Bytes>, Vec<AccountId>),
-}
-
-impl From<RecordFields> for KeyRecord {
-    fn from(fields: RecordFields) -> Self {
-        let (generation, origin, roster, added, removed, commitment, extras, info) = fields;
-        let (previous, restated) = match extras {
-            Extras::Neither => (None, Vec::new()),
-            Extras::Previous(previous) => (Some(previous), Vec::new()),
-            Extras::Restated(previous, restated) => (previous, restated),
-        };
-        Self { generation, origin, roster, added, removed, restated, commitment, previous, info }
-    }
-}
-
-impl From<KeyRecord> for RecordFields {
-    fn from(it: KeyRecord) -> Self {
-        let extras = match it.restated.is_empty() {
-            true => it.previous.map_or(Extras::Neither, Extras::Previous),
-            false => Extras::Restated(it.previous, it.restated),
-        };
-        (it.generation, it.origin, it.roster, it.added, it.removed, it.commitment, extras, it.info)
-    }
-}
-
 /// What kind of conversation this is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Origin {
     /// Two accounts, or one with itself. Its members never change.
+    #[n(0)]
     Direct,
     /// A group.
+    #[n(1)]
     Group {
         /// Its first admin.
+        #[n(0)]
         creator: AccountId,
         /// Chosen by the creator.
+        #[cbor(n(1), with = "cbor::bytes")]
         nonce: [u8; 16],
     },
 }
 
 /// One account's place in a roster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Seat {
     /// The account.
+    #[n(0)]
     pub account: AccountId,
     /// The epoch that the key is sealed to.
+    #[n(1)]
     pub epoch: EpochId,
     /// Whether it may add and remove members.
+    #[n(2)]
     pub admin: bool,
 }
 
 /// The end of a device's chain. The default is that of a device that has written nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Tip {
     /// The last entry's `n`.
+    #[n(0)]
     pub n: u64,
     /// The last entry's hash.
+    #[n(1)]
     pub hash: Hash,
 }
 
 /// A place in a conversation's log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct Position {
     /// The conversation.
+    #[n(0)]
     pub chat: ChatId,
     /// From 1, with no gaps but at a restore: see [`ERA_SHIFT`].
+    #[n(1)]
     pub seq: u64,
 }
 
 /// The entry that a hint names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Target {
     /// Its conversation.
+    #[n(0)]
     pub chat: ChatId,
     /// Its place there.
+    #[n(1)]
     pub seq: u64,
     /// The start of its hash, since a rollback can give that place to another. It is zero for a
     /// message that was sent or hinted at by version 0.2.0.
+    #[n(2)]
     pub entry: LogHash,
     /// Greater for each message that its device learns to be saved, or zero from version 0.2.0. It is
     /// all that orders two messages whose hints name lost ones.
+    #[n(3)]
     pub rank: u64,
 }
 
@@ -320,22 +379,26 @@ impl Target {
 }
 
 /// An earlier entry of the same device elsewhere, to be shown before this one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(from = "(Position, HintRest)", into = "(Position, HintRest)")]
 pub struct Hint {
     /// The earlier entry.
+    #[n(0)]
     pub target: Target,
     /// Who is told, besides the author's own account.
+    #[n(1)]
     pub audience: Audience,
 }
 
 /// The members of this conversation who are also in a hint's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Audience {
     /// All of them.
+    #[n(0)]
     Everyone,
     /// These, by [`account_prefix`].
-    Only(Vec<[u8; 8]>),
+    #[n(1)]
+    Only(#[cbor(n(0), with = "cbor::bytes")] Vec<[u8; 8]>),
 }
 
 /// What follows a hint's place when it is encoded. Version 0.2.0 stored the first two.
@@ -372,34 +435,33 @@ impl From<Hint> for (Position, HintRest) {
 }
 
 /// An entry as one reader gets it from the store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Stored {
     /// Its place in the log.
+    #[n(0)]
     pub seq: u64,
     /// The place of the same device's previous entry, or 0. If the reader's account was not a
     /// member there, this entry starts that device's chain for the reader.
+    #[n(1)]
     pub prev_seq: u64,
     /// When the store took it, in Unix time. For display only.
+    #[n(2)]
     pub at_ms: u64,
     /// The log's running hash with it.
+    #[n(3)]
     pub hash: LogHash,
     /// The entry.
+    #[cbor(n(4), with = "cbor::arc")]
     pub entry: Arc<Entry>,
     /// The hints meant for the reader.
+    #[n(5)]
     pub hints: Vec<Target>,
     /// The seal meant for the reader's account, beside a key record or a repair.
+    #[n(6)]
     pub seal: Option<Seal>,
 }
 
 impl Entry {
-    /// Covers everything but `prev` and the signature, so that a chain can be proved to someone
-    /// who may not read its entries.
-    pub fn digest(&self) -> Hash {
-        let Self { version, chat, account, device, epoch, n, id, body, .. } = self;
-        let fields = to_bytes(&(version, chat, account, device, epoch, n, id, body));
-        Hash::of("lanternpost 1 entry digest", &[&fields])
-    }
-
     /// The account that this entry takes out, if it is a leaving.
     pub fn leaver(&self) -> Option<AccountId> {
         match &self.body {
@@ -438,6 +500,7 @@ pub fn hints_for(hints: &[Hint], author: &AccountId, reader: &AccountId) -> Vec<
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::to_bytes;
 
     #[test]
     fn a_hint_with_no_hash_is_encoded_as_in_version_0_2_0() {

@@ -1,147 +1,205 @@
 //! The ways in which a call can fail, grouped by what the caller may conclude.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::Limit;
+use crate::{Limit, Version, frame};
 
 /// A call that did not succeed.
-#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize, Encode, Decode)]
 pub enum Failure {
     /// It had no effect and never will. The same call would fail again.
     #[error(transparent)]
-    Denied(#[from] Denial),
+    #[n(0)]
+    Denied(
+        #[from]
+        #[cbor(n(0), with = "frame::worded")]
+        Denial,
+    ),
     /// It was not proposed, so it has no effect and never will. A later call may succeed.
     #[error("{why}")]
+    #[n(1)]
     Unavailable {
         /// The cause.
+        #[cbor(n(0), decode_with = "frame::outage")]
         why: Outage,
         /// How long to wait.
+        #[n(1)]
         retry_ms: u32,
     },
     /// It may have been proposed, and may yet take effect.
     #[error("the store lost its leader or its majority before it could answer")]
+    #[n(2)]
     Unknown,
 }
 
 /// Why the store can't take a call now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize, Encode, Decode)]
 pub enum Outage {
     /// The shard has no leader that can hear a majority.
     #[error("a majority of the store's replicas is out of reach")]
+    #[n(0)]
     NoMajority,
     /// A node is past its capacity.
     #[error("the store is overloaded")]
+    #[n(1)]
     Overloaded,
     /// The account or connection is past its rate.
     #[error("this account is sending faster than the store allows")]
+    #[n(2)]
     RateLimited,
     /// A node's disk is full.
     #[error("the store's disk is full")]
+    #[n(3)]
     DiskFull,
     /// The account has as many connections to this node as it may.
     #[error("this account has too many connections")]
+    #[n(4)]
     TooManyConnections,
     /// The account is past a limit, and may soon be within it.
     #[error("{0}")]
-    Limit(Limit),
+    #[n(5)]
+    Limit(#[n(0)] Limit),
     /// After `trust-disk`, the shards have yet to tell each other what they may have lost.
     #[error("the store may have lost this name, and can't tell until all its shards are in reach")]
+    #[n(6)]
     InDoubt,
+    /// A cause of a newer version.
+    #[error("the store can't take this now")]
+    #[n(7)]
+    Other,
 }
 
 /// Why the store will not do what was asked.
-#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize, Encode, Decode)]
 pub enum Denial {
     /// The frame or entry is of a version that the node doesn't speak.
     #[error("version {0} of the protocol is not spoken here; upgrade the older side")]
-    Version(u8),
+    #[n(0)]
+    Version(#[n(0)] Version),
     /// The frame does not parse, or its parts contradict each other.
     #[error("malformed request: {0}")]
-    Malformed(String),
+    #[n(1)]
+    Malformed(#[n(0)] String),
     /// Something is past a stated limit.
     #[error("{what} is past the limit of {limit}")]
+    #[n(2)]
     TooLarge {
         /// What is too large.
+        #[n(0)]
         what: String,
         /// The limit.
+        #[n(1)]
         limit: u64,
     },
     /// A signature does not verify.
     #[error("the signature does not verify")]
+    #[n(3)]
     BadSignature,
     /// The call needs a sign-in, or one with another role.
     #[error("sign in with a member device first")]
+    #[n(4)]
     NotSignedIn,
     /// The account has never held this key.
     #[error("this device is not a member of the account")]
+    #[n(5)]
     NotAMember,
     /// The device is out.
     #[error("this device has been removed from its account")]
+    #[n(6)]
     Removed,
     /// The entry names an epoch that contacts can't fetch, or at which its author is no member.
     #[error("this device is not a member at the epoch that it names")]
+    #[n(7)]
     WrongEpoch,
     /// No account has this id, name or recovery key.
     #[error("there is no such account")]
+    #[n(8)]
     NoSuchAccount,
     /// Another account has this name.
     #[error("that name is taken")]
+    #[n(9)]
     NameTaken,
     /// Sign-up needs an invitation that is valid and unused.
     #[error(
         "this cluster needs a valid, unused invitation to sign up; ask its operator for one, and give it with --invitation"
     )]
+    #[n(10)]
     Invitation,
     /// The offer was never made, or has been evicted.
     #[error("no device is waiting with that code")]
+    #[n(11)]
     NoSuchOffer,
     /// A fact or proposal is not admitted.
     #[error("the change was not admitted: {0}")]
-    Fact(String),
+    #[n(12)]
+    Fact(#[n(0)] String),
     /// The conversation has no entry.
     #[error("there is no such conversation")]
+    #[n(13)]
     NoSuchChat,
     /// The account is not in the conversation.
     #[error("this account is not in the conversation")]
+    #[n(14)]
     NotInChat,
     /// Only an admin of a group changes its members.
     #[error("only an admin of a group can change its members")]
+    #[n(15)]
     NotAdmin,
     /// Only a group can be left.
     #[error("only a group can be left")]
+    #[n(16)]
     NotAGroup,
     /// The group would have too many accounts.
     #[error("a group holds at most {} accounts", crate::limits::MAX_GROUP_ACCOUNTS)]
+    #[n(17)]
     GroupFull,
     /// The roster or its seals don't follow from the members and the stated change.
     #[error("the roster does not follow from the conversation's members")]
+    #[n(18)]
     BadRoster,
     /// The device's removal is pending.
     #[error("this device is barred while its removal is pending")]
+    #[n(19)]
     Barred,
     /// The account or the conversation is past a limit, and will be for a while.
     #[error("{0}")]
-    Limit(Limit),
+    #[n(20)]
+    Limit(#[n(0)] Limit),
     /// Someone can't be added to a group by the caller.
     #[error("@{name} can't be added to the group: {limit}")]
+    #[n(21)]
     Unwelcome {
         /// Who.
+        #[n(0)]
         name: String,
         /// Why.
+        #[n(1)]
         limit: Limit,
     },
     /// The invitation is genuine, but its terms rule this sign-up out.
     #[error("the invitation {0}; ask the cluster's operator for a new one")]
-    InvitationTerms(String),
+    #[n(22)]
+    InvitationTerms(#[n(0)] String),
     /// This first fact can never make an account. Its name may be free for a new one.
     #[error("another sign-up has taken the place of this unfinished one")]
+    #[n(23)]
     Abandoned,
     /// Someone has left the group, and blocks the caller.
     #[error(
         "someone whom you are adding has left this group, and takes no invitation back from you"
     )]
+    #[n(24)]
     StaysOut,
+    /// The call, or the kind of entry, is not of the cluster's active version or an earlier one.
+    #[error("the cluster does not support this yet; its operator has to upgrade it first")]
+    #[n(25)]
+    Unsupported,
+    /// A denial of a newer version, in the node's words.
+    #[error("{0}")]
+    #[n(26)]
+    Other(#[n(0)] String),
 }
 
 impl Denial {

@@ -1,6 +1,8 @@
 //! What tells one history from another: of a conversation's log, and of a device's home.
 
+use lanternpost_cbor as cbor;
 use lanternpost_crypto::{Hash, Signature, id_type};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{ChatState, Head, Page, Stored};
@@ -13,20 +15,37 @@ id_type! {
 
 /// A place in a log, with the running hash there. Two logs that share one are the same up to it.
 /// The default is the start of every log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
 pub struct Checkpoint {
     /// The place.
+    #[n(0)]
     pub seq: u64,
     /// The running hash.
+    #[n(1)]
     pub hash: LogHash,
 }
 
 /// An entry of a device's history, as far as it is needed to tell that entry from news.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Rung {
     /// Where the log has it.
+    #[n(0)]
     pub at: Checkpoint,
     /// Stands for its device and id, which every attempt to save it shares.
+    #[cbor(n(1), with = "cbor::bytes")]
     pub name: [u8; 8],
 }
 
@@ -39,11 +58,13 @@ impl Stored {
 }
 
 /// One stretch in which a device sent messages, from a start of its process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Run {
     /// One more than that of the run before it. Zero until the device has had a run.
+    #[n(0)]
     pub number: u64,
     /// Random, so that two copies of a home never begin the same run.
+    #[cbor(n(1), with = "cbor::bytes")]
     pub tag: [u8; 8],
 }
 

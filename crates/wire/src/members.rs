@@ -3,25 +3,30 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::AccountId;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{ChatId, Denial, KeyRecord, Origin, Seat, limits::MAX_GROUP_ACCOUNTS};
 
 /// An account in a conversation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Member {
     /// The account.
+    #[n(0)]
     pub account: AccountId,
     /// Whether it may add and remove members.
+    #[n(1)]
     pub admin: bool,
 }
 
 /// A conversation's members, longest-standing first.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Members {
     /// The kind of conversation.
+    #[n(0)]
     pub origin: Origin,
     /// The accounts.
+    #[n(1)]
     pub list: Vec<Member>,
 }
 

@@ -1,67 +1,87 @@
 //! Removals that one device has asked for alone, and that wait (S7).
 
+use lanternpost_cbor as cbor;
 use lanternpost_identity::{DeviceId, Fact, FactId, FactSecrets};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// What waits at an account because one device has acted alone, or the cluster was restored.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Pending {
     /// In ascending order of device.
+    #[n(0)]
     pub removals: Vec<PendingRemoval>,
     /// Set while adding a device takes two signatures however few members are left. That lasts
     /// this long, and then until no device is barred.
+    #[n(1)]
     pub grants_wait_ms: Option<u64>,
     /// The devices whose signatures count meanwhile. Empty if there is no dispute, when all do.
+    #[n(2)]
     pub voters: Vec<DeviceId>,
     /// How often the device that is answered has voted.
+    #[n(3)]
     pub turn: u64,
 }
 
 /// A member whose removal has been asked for. No key has changed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct PendingRemoval {
     /// The member.
+    #[n(0)]
     pub device: DeviceId,
     /// Who has asked, ascending.
+    #[n(1)]
     pub signed_by: Vec<DeviceId>,
     /// Whether the cluster keeps it from reading and sending meanwhile.
+    #[n(2)]
     pub is_barred: bool,
     /// Whether that will be so once the last shard has heard of it.
+    #[n(3)]
     pub is_being_barred: bool,
     /// How long until a signer may write the fact. `None` if only signatures or the shares will do.
+    #[n(4)]
     pub wait_ms: Option<u64>,
 }
 
 /// What a device does about pending removals, other than by writing a fact.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Vote {
     /// Signs them. This is for a device that is out, and so can write no fact.
+    #[n(0)]
     Sign,
     /// Takes its signature back.
+    #[n(1)]
     Withdraw {
         /// As in [`Pending`]. If the device has voted since, its signature stays.
+        #[n(0)]
         turn: u64,
         /// Its facts that ask for these removals. They no longer count, however late they come.
+        #[n(1)]
         facts: Vec<FactId>,
     },
 }
 
 /// The cluster's word that it once held a fact. Only its nodes can make or check one (S8).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Receipt(
     /// The tag.
+    #[cbor(n(0), with = "cbor::bytes")]
     pub [u8; 32],
     /// For an account's first fact, the invitation that it was made with. Otherwise empty.
+    #[cbor(n(1), with = "cbor::bytes")]
     pub bytes::Bytes,
 );
 
 /// A fact that the cluster has lost.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct LostFact {
     /// The fact.
+    #[n(0)]
     pub fact: Fact,
     /// All its seals, its links and its note.
+    #[n(1)]
     pub secrets: FactSecrets,
     /// From before it was lost.
+    #[n(2)]
     pub receipt: Receipt,
 }

@@ -5,50 +5,83 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use lanternpost_identity::AccountId;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY, UNANSWERED_BYTES_PER_DAY};
 
 /// What an account has told the store about another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Stance {
     /// Its conversations are requests, and limited as such.
     #[default]
+    #[n(0)]
     Stranger,
     /// Its conversations are welcome.
+    #[n(1)]
     Known,
     /// Its conversations are muted, and limited as a stranger's are.
+    #[n(2)]
     Blocked,
 }
 
 /// A stance with its place in the order of the account's stances.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Taken {
     /// Whom it is about.
+    #[n(0)]
     pub other: AccountId,
     /// Which it is.
+    #[n(1)]
     pub stance: Stance,
     /// An index of the account's shard. The stance with the highest wins.
+    #[n(2)]
     pub turn: u64,
 }
 
 /// The limit that a call is past. Its text names the limit, and says when to try again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Limit {
     /// The account sends more than `per_s` bytes a second.
-    Bytes { per_s: u64, retry_ms: u64 },
+    #[n(0)]
+    Bytes {
+        #[n(0)]
+        per_s: u64,
+        #[n(1)]
+        retry_ms: u64,
+    },
     /// It starts more than `per_hour` conversations an hour.
-    Chats { per_hour: u64, retry_ms: u64 },
+    #[n(1)]
+    Chats {
+        #[n(0)]
+        per_hour: u64,
+        #[n(1)]
+        retry_ms: u64,
+    },
     /// It has stored as many `bytes` as it may.
-    Total { bytes: u64 },
+    #[n(2)]
+    Total {
+        #[n(0)]
+        bytes: u64,
+    },
     /// It has written too much where no one has answered.
-    Unanswered { retry_ms: u64 },
+    #[n(3)]
+    Unanswered {
+        #[n(0)]
+        retry_ms: u64,
+    },
     /// The person whom it adds to a group has too many of its requests open.
+    #[n(4)]
     Requests,
     /// Strangers have added that person to too many groups.
-    Strangers { retry_ms: u64 },
+    #[n(5)]
+    Strangers {
+        #[n(0)]
+        retry_ms: u64,
+    },
     /// An operator has suspended it.
+    #[n(6)]
     Suspended,
 }
 

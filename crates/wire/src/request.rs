@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lanternpost_cbor as cbor;
 use lanternpost_crypto::{Hash, PublicKey, Seal, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets, Proposal, ProposalId};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -16,191 +18,264 @@ use crate::{
 ///
 /// A node acts on an id once per connection and drops repeats, so the answer to a call speaks for
 /// every copy of it. Ids should rise. Calls sent behind a sign-in wait for it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Call {
     /// Echoed in the answer.
+    #[n(0)]
     pub id: u64,
     /// The question.
+    #[cbor(n(1), with = "cbor::open")]
     pub request: Request,
 }
 
 /// A question. Those up to `GetOffer` are open to guests; the rest need a sign-in.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Request {
     /// Answered `Done` by the node itself.
+    #[n(0)]
     Ping,
     /// Proves a key. Answered `Welcome`, or `NotAMember` if the account has never held the key.
     /// It may be repeated on a connection, with the same or another key.
-    SignIn(SignIn),
+    #[n(1)]
+    SignIn(#[n(0)] SignIn),
     /// Creates an account. Safe to repeat. Answered `Receipt`.
-    SignUp(Box<SignUp>),
+    #[n(2)]
+    SignUp(#[n(0)] Box<SignUp>),
     /// Answered `Account`.
-    FindName(String),
+    #[n(3)]
+    FindName(#[n(0)] String),
     /// Finds the account of a recovery key, by its signing key. Answered `Account`.
-    FindRecovery(PublicKey),
+    #[n(4)]
+    FindRecovery(#[n(0)] PublicKey),
     /// Leaves a new device's encrypted offer. Answered `Done`.
+    #[n(5)]
     PutOffer {
         /// Where.
+        #[n(0)]
         id: OfferId,
         /// The offer.
+        #[cbor(n(1), with = "cbor::bytes")]
         ciphertext: Bytes,
     },
     /// Answered `Offer`.
-    GetOffer(OfferId),
+    #[n(6)]
+    GetOffer(#[n(0)] OfferId),
 
     /// An account's facts in the store's order, parents first. Another account's end at its last
     /// settled state. An out device may ask for its own account's. Answered `Facts`.
+    #[n(7)]
     Facts {
         /// Whose.
+        #[n(0)]
         account: AccountId,
         /// How many of them the device already has: the `next` of its last answer.
+        #[n(1)]
         after: u64,
     },
     /// The caller's own seals, and the links and notes, of these epochs. Answered `Secrets`.
-    Secrets(Vec<EpochId>),
+    #[n(8)]
+    Secrets(#[n(0)] Vec<EpochId>),
     /// Adds facts to the caller's account, all or none. Safe to repeat. Answered `Done`, `Missed`
     /// or `Pending`.
-    Submit(Vec<(Fact, FactSecrets)>),
+    #[n(9)]
+    Submit(#[n(0)] Vec<(Fact, FactSecrets)>),
     /// Stores a proposal, or merges its attestations into the stored one. Answered `Proposals`.
-    Propose(Box<Proposal>),
+    #[n(10)]
+    Propose(#[n(0)] Box<Proposal>),
     /// Answered `Proposals`.
+    #[n(11)]
     Proposals,
     /// Forgets a proposal, unless another device made it to remove the caller, or it has been made
     /// again since. Answered `Done`.
+    #[n(12)]
     Decline {
         /// The proposal.
+        #[n(0)]
         proposal: ProposalId,
         /// Its [`Proposal::mark`].
+        #[n(1)]
         mark: Hash,
     },
     /// How far the account's removals have come. Answered `Removal`.
+    #[n(13)]
     Removal,
 
     /// Registers a conversation at these accounts (the caller's too, when it founds one), which
     /// must precede a key record that seats them. Answered `Published`.
+    #[n(14)]
     Register {
         /// The conversation.
+        #[n(0)]
         chat: ChatId,
         /// The accounts that are to join.
+        #[n(1)]
         accounts: Vec<AccountId>,
     },
     /// Answered `Saved` or `Stale`.
-    Append(Append),
+    #[n(15)]
+    Append(#[n(0)] Append),
     /// Raises the device's attempt number to at least `attempt`, which ends every unsaved entry
     /// with a lower one. Answered `Chat`.
+    #[n(16)]
     Fence {
         /// The conversation.
+        #[n(0)]
         chat: ChatId,
         /// The new attempt number.
+        #[n(1)]
         attempt: u32,
     },
     /// What the device needs in order to send. Answered `Chat`, or `NoSuchChat` if the
     /// conversation has no entry yet, or the account has never been in it.
-    Open(ChatId),
+    #[n(17)]
+    Open(#[n(0)] ChatId),
     /// Answered `Page`.
-    Read(Read),
+    #[n(18)]
+    Read(#[n(0)] Read),
     /// The rest of an out device's chain up to its cut, for a reader that left before the cut was
     /// written. A device that names itself gets its latest message instead. Answered `Proof`.
+    #[n(19)]
     Proof {
         /// The conversation.
+        #[n(0)]
         chat: ChatId,
         /// Whose chain.
+        #[n(1)]
         device: DeviceId,
         /// The last `n` of that device that the reader holds.
+        #[n(2)]
         after_n: u64,
         /// Where the page is to end, if not at the cut: the `rest` of the page before.
+        #[cbor(n(3), with = "cbor::option")]
         until: Option<ChainPlace>,
     },
     /// Which of the account's conversations have grown since `cursor`; all of them if it is
     /// empty. Entries saved after the answer are pushed. Answered `Moved`.
+    #[n(20)]
     Moved {
         /// From an earlier answer.
+        #[cbor(n(0), with = "cbor::bytes")]
         cursor: Bytes,
         /// Asks for a short backlog too: the entries that the store took after this time. A
         /// suspended account is answered only if it asks for none.
+        #[n(1)]
         backlog_after_ms: Option<u64>,
     },
     /// Asks to be told at once if that node should be shunned. It is open to guests, and answered
     /// `Done`, behind any notice of nodes to shun.
-    Standby(NodeId),
+    #[n(21)]
+    Standby(#[n(0)] NodeId),
     /// Waits until a following backup holds all that is saved in the conversation, or has stopped.
     /// Answered `BackedUp`.
-    BackedUp(ChatId),
+    #[n(22)]
+    BackedUp(#[n(0)] ChatId),
     /// Whether the log still has what the device has seen of it. Answered `Checked`.
+    #[n(23)]
     Check {
         /// The conversation.
+        #[n(0)]
         chat: ChatId,
         /// What was seen.
+        #[n(1)]
         checkpoints: Vec<Checkpoint>,
     },
     /// Makes `run` the device's latest, if `after` is. Safe to repeat. Answered `Run`, with the one
     /// that is the latest then.
+    #[n(24)]
     BeginRun {
         /// The latest run, as far as the device knows.
+        #[n(0)]
         after: Run,
         /// The new one.
+        #[n(1)]
         run: Run,
     },
 
     /// The account's pending removals. Answered `Pending`.
+    #[n(25)]
     Pending,
     /// Signs pending removals, or takes a signature back. Answered `Pending`.
+    #[n(26)]
     Vote {
         /// The devices to be removed.
+        #[n(0)]
         devices: Vec<DeviceId>,
         /// Which of the two.
+        #[n(1)]
         vote: Vote,
     },
     /// Returns a fact that a restore lost, even an account's first. It is open to guests, and
     /// answered as `Submit` or `SignUp` is.
-    GiveBack(Box<LostFact>),
+    #[n(27)]
+    GiveBack(#[n(0)] Box<LostFact>),
     /// Says how another account's conversations are to be treated. Safe to repeat. Answered `Done`.
+    #[n(28)]
     SetStance {
         /// The other account.
+        #[n(0)]
         account: AccountId,
         /// How.
+        #[n(1)]
         stance: Stance,
         /// From `StanceTurn`. A stance of a later turn stays, in whatever order the two arrive. A
         /// turn that has not come yet counts as the present one.
+        #[n(2)]
         turn: u64,
     },
     /// Says that a conversation is wanted, which lifts the limits on a request. Answered `Done`.
-    Accept(ChatId),
+    #[n(29)]
+    Accept(#[n(0)] ChatId),
     /// As `Secrets`, with the seals of another holder, whose keys the caller has too.
+    #[n(30)]
     SecretsFor {
         /// That holder.
+        #[n(0)]
         holder: DeviceId,
         /// The epochs.
+        #[n(1)]
         epochs: Vec<EpochId>,
     },
     /// Lists the accounts that the caller's has a stance on, or has been added to a group by.
     /// Answered `Accounts`, with none at the end.
+    #[n(31)]
     Acquaintances {
         /// The last one of the previous answer.
+        #[n(0)]
         after: Option<AccountId>,
     },
     /// Asks for a number above all that the account was given before. Answered `Turn`.
+    #[n(32)]
     StanceTurn,
     /// As `Submit`, for facts that the cluster has held and lost, and that have no receipts.
-    Resubmit(Vec<(Fact, FactSecrets)>),
+    #[n(33)]
+    Resubmit(#[n(0)] Vec<(Fact, FactSecrets)>),
     /// Has every shard of the account refuse the device's messages of runs with lower numbers. Safe
     /// to repeat. Answered `Done`.
+    #[n(34)]
     EndRuns {
         /// The number of the caller's own run.
+        #[n(0)]
         before: u64,
     },
+    /// A call of a newer version. Denied as `Unsupported`.
+    #[n(65535)]
+    Unknown(#[n(0)] cbor::Unknown),
 }
 
 /// Proof that the caller holds a key of an account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SignIn {
     /// The account.
+    #[n(0)]
     pub account: AccountId,
     /// A device's or the recovery key's signing key.
+    #[n(1)]
     pub key: PublicKey,
     /// On the connection's binding and the account.
+    #[n(2)]
     pub signature: Signature,
     /// The version of the node list that the device holds, or 0.
+    #[n(3)]
     pub nodes_version: u64,
 }
 
@@ -225,48 +300,63 @@ impl SignIn {
 }
 
 /// A new account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SignUp {
     /// Its first fact, which holds its name.
+    #[n(0)]
     pub fact: Fact,
     /// That fact's seals.
+    #[n(1)]
     pub secrets: FactSecrets,
     /// From the operator, where sign-up is limited.
+    #[n(2)]
     pub invitation: Option<String>,
 }
 
 /// One entry, to be added to its conversation's log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Append {
     /// At least the device's attempt number there, which starts at 0.
+    #[n(0)]
     pub attempt: u32,
     /// The entry.
+    #[cbor(n(1), with = "cbor::arc")]
     pub entry: Arc<Entry>,
     /// Beside a key record, one for every seat but the author's. Beside a repair, the asker's.
+    #[n(2)]
     pub seals: Vec<(AccountId, Seal)>,
     /// Entries to be shown before this one.
+    #[n(3)]
     pub hints: Vec<Hint>,
     /// The start of the entry hash of the key record that a message is under, or that a key record
     /// follows. After a loss of data another record may have its generation. Zero is not checked.
+    #[n(4)]
     pub key_record: LogHash,
     /// Beside a message, the number of the run that chose its hints. `None` is not checked.
+    #[n(5)]
     pub run: Option<u64>,
 }
 
 /// Asks for the entries with `after < seq <= until` that the caller's account may read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Read {
     /// The conversation.
+    #[n(0)]
     pub chat: ChatId,
     /// The exclusive start.
+    #[n(1)]
     pub after: u64,
     /// The inclusive end; `u64::MAX` for the head.
+    #[n(2)]
     pub until: u64,
     /// Which end of the range to answer, if it doesn't fit in a page.
+    #[n(3)]
     pub from: End,
     /// Which entries.
+    #[n(4)]
     pub filter: Filter,
     /// The most entries wanted.
+    #[n(5)]
     pub limit: u32,
 }
 
@@ -280,26 +370,32 @@ impl Read {
 }
 
 /// An end of a range.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum End {
     /// Lowest positions.
+    #[n(0)]
     Oldest,
     /// Highest positions.
+    #[n(1)]
     Newest,
 }
 
 /// A kind of entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Filter {
     /// Everything.
+    #[n(0)]
     All,
     /// Everything but messages. It costs the store nothing to pass over messages.
+    #[n(1)]
     Control,
     /// What shows that the author of the key record at `until` was the group's admin: each earlier
     /// admin's last record, and the leavings after it. These may be from before the account joined.
     /// They are read oldest first, and `limit` does not apply.
+    #[n(2)]
     Succession,
     /// Everything, but only a [`Rung`](crate::Rung) of each entry, from a replica that is current.
     /// Answered `Rungs`.
+    #[n(3)]
     Rungs,
 }

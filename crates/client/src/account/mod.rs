@@ -212,7 +212,11 @@ impl Account {
             Notice::Closing(Failure::Denied(Denial::Version(_))) => {
                 cx.emit(Event::Warning(Warning::Failed(Error::Upgrade)));
             }
-            Notice::Entry(_) | Notice::Shun(_) | Notice::Closing(_) => {}
+            Notice::Entry(_)
+            | Notice::Shun(_)
+            | Notice::Closing(_)
+            | Notice::Active(_)
+            | Notice::Unknown(_) => {}
         }
     }
 

@@ -147,8 +147,19 @@ impl Conversation {
             self.pens[nth];
         let (version, chat, n, prev) = (ENTRY_VERSION, self.chat, tip.n + 1, tip.hash);
         let signature = Signature(rng.random());
-        let mut entry =
-            Entry { version, chat, account, device, epoch, n, prev, id, body, signature };
+        let mut entry = Entry {
+            version,
+            chat,
+            account,
+            device,
+            epoch,
+            n,
+            prev,
+            id,
+            body,
+            original: None,
+            signature,
+        };
         let hash = match &self.keys {
             Some(keys) => entry.sign(keys.writer.keyring.keys().signing()).hash,
             None => Hash(rng.random()),

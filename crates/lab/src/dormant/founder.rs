@@ -139,6 +139,7 @@ impl Founder {
         };
         let mut entry = Entry {
             version: ENTRY_VERSION,
+            original: None,
             chat,
             account: self.account,
             device: self.first_device.id(),

@@ -101,6 +101,10 @@ impl Node {
         let done = Start::Plan(Ok(Plan::Answer(Answer::Done)));
         Ok(match request {
             Request::Ping => done,
+            Request::Unknown(request) => {
+                let answer = lanternpost_wire::next::answer(&request).ok_or(Denial::Unsupported)?;
+                Start::Plan(Ok(Plan::Answer(answer)))
+            }
             Request::SignUp(sign_up) => {
                 let retired = &self.addresses.nodes.retired;
                 Start::Plan(plan::sign_up(

@@ -67,6 +67,7 @@ fn call(request: Request, bytes: u64) -> Checked {
 fn entry() -> Entry {
     Entry {
         version: lanternpost_wire::ENTRY_VERSION,
+        original: None,
         chat: ChatId::direct(&ACCOUNT, &ACCOUNT),
         account: ACCOUNT,
         device: DeviceId::default(),

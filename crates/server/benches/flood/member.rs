@@ -140,6 +140,7 @@ impl Member {
     fn sign(&mut self, body: Body) -> Append {
         let mut entry = Entry {
             version: ENTRY_VERSION,
+            original: None,
             chat: self.chat,
             account: self.account,
             device: self.keys.id(),

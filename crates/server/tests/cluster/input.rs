@@ -6,7 +6,7 @@ use lanternpost_crypto::SigningKey;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
-    Answer, Call, ChatId, Denial, Failure, FromNode, Notice, Request, SignIn, WIRE_VERSION, encode,
+    Answer, Call, ChatId, Denial, Failure, FromNode, Notice, Request, SignIn, encode,
 };
 use tungstenite::Message;
 
@@ -26,9 +26,9 @@ fn bad_frames_are_named_and_harm_no_one_else() {
     let ping = encode(&Call { id: 1, request: Request::Ping });
     let frame = |payload: &[u8]| [&frame_header(payload.len())[..], payload].concat();
     for (bytes, cause) in [
-        (frame(b""), "empty"),
-        (frame(&[9, 1, 0]), "version 9"),
-        (frame(&[WIRE_VERSION, 1, 0xff, 0xff]), "malformed"),
+        (frame(b""), "end of input"),
+        (frame(&[2, 1, 0]), "version 2"),
+        (frame(&[ping[0], 1, 0xff, 0xff]), "malformed"),
         (frame(&[&ping[..], b"more"].concat()), "bytes follow"),
         (frame(&vec![0; 4 * MAX_FRAME_BYTES]), "past the limit"),
         (frame_header(MAX_FRAME_BYTES + 1), "past the limit"),

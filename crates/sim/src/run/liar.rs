@@ -185,6 +185,7 @@ impl Run {
             let (account, signature) = (journal.account(), Default::default());
             let mut entry = Entry {
                 version: ENTRY_VERSION,
+                original: None,
                 chat,
                 account,
                 device,

@@ -55,6 +55,7 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
             };
             let mut entry = Entry {
                 version: ENTRY_VERSION,
+                original: None,
                 chat: ChatId::group(&account, &nonce),
                 account,
                 device: thief.id(),

@@ -25,6 +25,7 @@ fn a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked() {
         let append = |body| {
             let mut entry = Entry {
                 version: ENTRY_VERSION,
+                original: None,
                 chat,
                 account,
                 device: keys.id(),

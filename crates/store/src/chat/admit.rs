@@ -6,7 +6,9 @@ use lanternpost_crypto::Seal;
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Append, Body, Denial, Entry, KeyRecord, LogHash, Members, StaleReason};
+use lanternpost_wire::{
+    Append, Body, Denial, Entry, KeyRecord, LogHash, Members, StaleReason, next,
+};
 
 use super::standing::{held, seats};
 use super::state::{Access, Circle, KeyState, Log, Status, Writer};
@@ -72,10 +74,14 @@ impl Scene<'_> {
         let circle = self.circle.ok_or(StaleReason::Generation)?;
         let mut sealed_to = None;
         let mut members = None;
+        let is_under_current_key = |generation| {
+            require(generation == log.generation, StaleReason::Generation)?;
+            require(log.key == KeyState::Current || broken(Rule::S4), Objection::NeedsKey)
+        };
         match &entry.body {
-            Body::Message { generation, .. } => {
-                require(*generation == log.generation, StaleReason::Generation)?;
-                require(log.key == KeyState::Current || broken(Rule::S4), Objection::NeedsKey)?;
+            Body::Message { generation, .. } => is_under_current_key(*generation)?,
+            body @ Body::Unknown { .. } => {
+                is_under_current_key(next::message(body).ok_or(Denial::Unsupported)?.0)?
             }
             Body::LeaveAt { generation, record_seq }
                 if (*generation, *record_seq) != (log.generation, log.generation_seq) =>

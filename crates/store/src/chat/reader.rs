@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{History, HistoryError, Kv};
 use lanternpost_wire::limits::{PAGE_BYTES, PAGE_ENTRIES};
+use lanternpost_wire::migrate::v1_entries;
 use lanternpost_wire::{
     Body, ChatId, End, Entry, Filter, Head, LogHash, MessageId, Page, Read, Saved, Stored, Tip,
     hints_for, to_bytes,
@@ -257,9 +258,15 @@ impl Reader {
             Authorship::Named(author) => *self.authors.entry(seq).or_insert(author),
             Authorship::As(distance) => self.author(seq - distance)?,
         };
-        let (chat, body) =
-            (self.chat, Body::Message { generation, ciphertext: message.ciphertext });
-        let entry = Entry { version, chat, account, device, epoch, n, prev, id, body, signature };
+        let (body, original) = match version {
+            v1_entries::VERSION => {
+                (Body::Message { generation, ciphertext: message.payload }, None)
+            }
+            _ => Body::parse(true, &message.payload).map_err(|_| HistoryError)?,
+        };
+        let chat = self.chat;
+        let entry =
+            Entry { version, chat, account, device, epoch, n, prev, id, body, original, signature };
         let hints = hints_for(&message.hints, &account, &self.account);
         self.read_bytes += ELIDED_BYTES;
         Ok(Stored {

@@ -7,6 +7,7 @@ use lanternpost_crypto::{Hash, Signature};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
+use lanternpost_wire::migrate::v1_entries;
 use lanternpost_wire::{Body, Entry, Hint, LogHash, MessageId};
 use serde::{Deserialize, Serialize};
 
@@ -77,10 +78,12 @@ pub(super) struct Message {
     pub prev: Hash,
     pub id: MessageId,
     pub version: u8,
+    /// Zero, unless the entry is of version 1.
     pub generation: u64,
     pub signature: Signature,
     pub hints: Vec<Hint>,
-    pub ciphertext: Bytes,
+    /// As its author encoded it. Of an entry of version 1, only the ciphertext.
+    pub payload: Bytes,
     #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
     pub hash: LogHash,
 }
@@ -119,7 +122,7 @@ pub(super) fn write(
 ) {
     let &SavedEntry { seq, prev_seq, at_ms, hash, ref entry, .. } = saved;
     let hints = saved.hints.clone();
-    let record = if let Body::Message { generation, ciphertext } = &entry.body {
+    let record = if let Body::Message { .. } = entry.body {
         let &Entry { version, account, device, epoch, n, prev, id, signature, .. } = &**entry;
         let author = Author { account, device, epoch };
         let author = match writer.named {
@@ -132,7 +135,13 @@ pub(super) fn write(
                 Authorship::Named(author)
             }
         };
-        let (back, generation, ciphertext) = (seq - prev_seq, *generation, ciphertext.clone());
+        let back = seq - prev_seq;
+        let (generation, payload) = match &entry.body {
+            Body::Message { generation, ciphertext } if version == v1_entries::VERSION => {
+                (*generation, ciphertext.clone())
+            }
+            _ => (0, entry.payload()),
+        };
         Record::Message(Message {
             author,
             back,
@@ -144,7 +153,7 @@ pub(super) fn write(
             generation,
             signature,
             hints,
-            ciphertext,
+            payload,
             hash,
         })
     } else {

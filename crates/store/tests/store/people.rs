@@ -147,6 +147,7 @@ impl Pen {
             sealed_to.into_iter().rev().map(|id| (id, Seal::junk(&mut world.rng))).collect();
         let entry = Entry {
             version: ENTRY_VERSION,
+            original: None,
             chat: self.chat,
             account,
             device,

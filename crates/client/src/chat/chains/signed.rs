@@ -150,6 +150,7 @@ mod tests {
         let next = |seq| {
             let mut entry = Entry {
                 version: ENTRY_VERSION,
+                original: None,
                 chat: CHAT,
                 account: AccountId([2; 32]),
                 device: DeviceId(key.public().0),

@@ -1,6 +1,6 @@
 //! Whether an entry is the next that counts from its device (D1, D2, D4, D5), and what follows.
 
-use lanternpost_wire::{Body, ChatId, ENTRY_VERSION, Target, Tip};
+use lanternpost_wire::{Body, ChatId, Target, Tip};
 
 use super::Receiver;
 use crate::Ctx;
@@ -122,9 +122,7 @@ impl Receiver<'_> {
         self.check_cut(cx, id, signed, status)?;
         match &entry.body {
             // It may be a message, and a link in a chain of hints.
-            _ if entry.version != ENTRY_VERSION => {
-                self.await_hints(cx, stored).map(|()| Fate::Pass)
-            }
+            Body::Unknown { .. } => self.await_hints(cx, stored).map(|()| Fate::Pass),
             // An empty message is a bid to write the next key record.
             Body::Message { generation, ciphertext } if !ciphertext.is_empty() => {
                 self.read(cx, *generation, signed, ciphertext)

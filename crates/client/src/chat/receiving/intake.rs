@@ -4,7 +4,7 @@
 //! themselves, so that a gap in their author's chain holds back no one else (P9). Then every entry
 //! is offered to its author's chain, where it is accepted or parked.
 
-use lanternpost_wire::{Answer, Body, ENTRY_VERSION, Stored};
+use lanternpost_wire::{Answer, Body, Stored};
 
 use super::Receiver;
 use crate::chat::api::ChatEvent;
@@ -299,5 +299,5 @@ impl Receiver<'_> {
 }
 
 fn is_control(stored: &Stored) -> bool {
-    stored.entry.version == ENTRY_VERSION && !matches!(stored.entry.body, Body::Message { .. })
+    !matches!(stored.entry.body, Body::Message { .. } | Body::Unknown { .. })
 }

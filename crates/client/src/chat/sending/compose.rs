@@ -115,8 +115,19 @@ impl Sender<'_> {
             }
         };
         let (version, prev, signature) = (ENTRY_VERSION, after.hash, Signature::default());
-        let mut entry =
-            Entry { version, chat, account, device, epoch, n, prev, id, body, signature };
+        let mut entry = Entry {
+            version,
+            chat,
+            account,
+            device,
+            epoch,
+            n,
+            prev,
+            id,
+            body,
+            original: None,
+            signature,
+        };
         let tip = entry.sign(&cx.me().signing);
         // A record that has just been sent is not known yet, but the chain ties its messages to it.
         let is_keyed = matches!(entry.body, Body::Message { .. } | Body::Key(_));
