@@ -38,7 +38,7 @@ struct Pushes {
 
 impl Pushes {
     fn frame(&mut self, stored: Stored) -> Bytes {
-        let pair = cbor::to_vec(&(&stored.hints, &stored.seal));
+        let pair = cbor::to_vec(&(&stored.seal, &stored.hints));
         let own = &pair[1..];
         let whole = || encode(&FromNode::Notice(Notice::Entry(stored.clone())));
         let frame = match self.last.take() {

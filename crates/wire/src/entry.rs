@@ -453,11 +453,12 @@ pub struct Stored {
     /// The entry.
     #[cbor(n(4), with = "cbor::arc")]
     pub entry: Arc<Entry>,
-    /// The hints meant for the reader.
-    #[n(5)]
+    /// The hints meant for the reader. They come last, since a last field that is `None` is left out,
+    /// and nodes count on the frames of all readers beginning alike.
+    #[n(6)]
     pub hints: Vec<Target>,
     /// The seal meant for the reader's account, beside a key record or a repair.
-    #[n(6)]
+    #[n(5)]
     pub seal: Option<Seal>,
 }
 
