@@ -1,0 +1,137 @@
+"""A cluster of three nodes and some homes in one folder, each run by a program of one's choice."""
+
+import json
+import os
+import re
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Line = dict[str, Any]
+
+KEY = "ab" * 32
+NODES = ["n1", "n2", "n3"]
+PATIENCE_S = 120
+
+
+def wait_until(what: str, is_done: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise TimeoutError(what)
+        time.sleep(0.1)
+
+
+@dataclass
+class Home:
+    program: Path
+    folder: Path
+
+    def spawn(self, *args: str) -> subprocess.Popen[str]:
+        return subprocess.Popen(
+            [self.program, "--home", self.folder, "--json", *args],
+            env={**os.environ, "LANTERNPOST_KEY": KEY},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+
+    def run(self, *args: str, stdin: str = "", codes: tuple[int, ...] = (0,)) -> list[Line]:
+        process = self.spawn(*args)
+        out, errors = process.communicate(stdin)
+        if process.returncode not in codes:
+            said = f"{errors}{out[-500:]}"
+            raise RuntimeError(f"{self.folder.name}: {args} exited {process.returncode}: {said}")
+        return [json.loads(line) for line in out.splitlines()]
+
+    @contextmanager
+    def page(self) -> Iterator[Callable[[object], str]]:
+        """Serves the page, and yields a way to give commands as the page does."""
+        with self.spawn("ui", "--no-open") as process:
+            try:
+                assert process.stdout
+                origin, token = json.loads(process.stdout.readline())["url"].split("/#")
+                opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+                opener.addheaders = [("authorization", f"Bearer {token}")]
+                url = f"{origin}/api/run"
+                yield lambda command: opener.open(url, json.dumps(command).encode()).read().decode()
+            finally:
+                process.terminate()
+
+
+class Rig:
+    """Founds the cluster with `program`, which also starts all that follows until it is changed."""
+
+    def __init__(self, program: Path, root: Path, shards: int) -> None:
+        self.program = program
+        self.root = root
+        self.cluster = root / "cluster"
+        self.backup = self.cluster / "backup-0"
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        dev = ["dev", "--dir", str(self.cluster), "--shards", str(shards)]
+        with subprocess.Popen([program, *dev], stdout=subprocess.PIPE) as founder:
+            assert founder.stdout and founder.stdout.readline().startswith(b"ready")
+            founder.terminate()
+
+    def close(self) -> None:
+        self.kill(*self.processes)
+        # `dev` has left the path of each node's counter in shared memory.
+        for number, name in enumerate(NODES, 1):
+            shelved = self.cluster / f"{name}.counter"
+            if shelved.exists() and (stem := re.match(rb"[/\w]+-\w+", shelved.read_bytes())):
+                Path(f"{stem[0].decode()}-{number}").unlink(missing_ok=True)
+                shelved.unlink()
+
+    def home(self, name: str) -> Home:
+        return Home(self.program, self.root / name)
+
+    def join(self, label: str, *args: str, stdin: str = "") -> Line:
+        """Runs `signup`, `link` or `recover` in a new home."""
+        joining = ["--cluster", str(self.cluster / "cluster.json"), "--device", label]
+        return self.home(label).run(*args, *joining, "--timeout", "60", stdin=stdin)[-1]
+
+    def operate(self, *args: str) -> subprocess.CompletedProcess[str]:
+        argv = [str(self.program), "cluster", "--operator", str(self.cluster / "operator"), *args]
+        return subprocess.run(argv, capture_output=True, text=True, check=False)
+
+    def tune(self, node: str, **tuning: int) -> None:
+        path = self.cluster / node / "node.toml"
+        rest = re.sub(r"\[tuning\]\n[^[]*", "", path.read_text())
+        path.write_text(f"{rest}\n[tuning]\n" + "".join(f"{k} = {v}\n" for k, v in tuning.items()))
+
+    def start(self, *nodes: str) -> None:
+        for node in nodes:
+            self._spawn(node, "node", "run", "--dir", str(self.cluster / node))
+
+    def settle(self) -> None:
+        wait_until("the cluster settles", lambda: self.operate("wait").returncode == 0)
+
+    def follow(self) -> None:
+        """Starts the backup's follower, and waits until it has all that was saved before."""
+        if "backup" not in self.processes:
+            operator = ["--operator", str(self.cluster / "operator")]
+            self._spawn("backup", "cluster", *operator, "backup", str(self.backup), "--follow")
+        began = time.monotonic()
+
+        def is_fresh() -> bool:
+            waited_ms = (time.monotonic() - began) * 1000
+            backup = json.loads(self.operate("status", "--json").stdout).get("backup") or {}
+            return backup.get("state") == "following" and bool(backup["age_ms"] < waited_ms)
+
+        wait_until("the backup keeps up", is_fresh)
+
+    def kill(self, *names: str) -> None:
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def _spawn(self, name: str, *args: str) -> None:
+        with (self.root / f"{name}.out").open("ab") as log:
+            self.processes[name] = subprocess.Popen([self.program, *args], stdout=log, stderr=log)
