@@ -1,5 +1,6 @@
 //! A leaky bucket that can be stored. Time comes with each command, so replicas agree on it.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// How far a gateway's clock may be behind the last one before that one is taken to have been wrong.
@@ -25,10 +26,12 @@ impl Rate {
 }
 
 /// What has been used and not yet paid off. It may pass the burst, so no cost is too great to fit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Debt {
     /// In units times [`Rate::period_ms`], so that each millisecond pays a whole number.
+    #[n(0)]
     owed: u128,
+    #[n(1)]
     at_ms: u64,
 }
 

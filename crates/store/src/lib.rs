@@ -14,9 +14,11 @@ mod directory;
 mod keys;
 mod log_hash;
 mod mend;
+mod migrate;
 mod offers;
 mod outcome;
 mod placement;
+mod query;
 mod quota;
 mod reconcile;
 mod runs;
@@ -26,7 +28,7 @@ mod strangers;
 
 pub use chat::Consent;
 pub use chat::{Asker, Bar, Commit, ShardCursor};
-pub use command::{Caller, Command, Origin, Query, Times};
+pub use command::{Caller, Command, Origin, Times};
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use outcome::{
@@ -34,6 +36,7 @@ pub use outcome::{
     Standing, Telling, Work,
 };
 pub use placement::{Claim, Placed};
+pub use query::Query;
 pub use quota::{AccountLimits, OwnLimits, Quota, Restriction, Usage};
 pub use reconcile::{HeldStanding, Leap};
 pub use served::Watch;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_replica::Kv;
 use lanternpost_wire::LogHash;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,11 +18,13 @@ use crate::keys::{Key, Space};
 const PAGE: u64 = 256;
 
 /// One moment in one history of a shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Moment {
     /// The index of the last command.
+    #[n(0)]
     pub commands: u64,
     /// The running hash after it.
+    #[n(1)]
     pub hash: LogHash,
 }
 

@@ -1,6 +1,8 @@
 //! What comes of a command or a query.
 
 use bytes::Bytes;
+use lanternpost_cbor as cbor;
+use minicbor::{Decode, Encode};
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, PublicKey, Seal};
@@ -18,125 +20,175 @@ use crate::{Bar, Command, HeldStanding, Leap, Quota, ShardCursor, Verdict};
 pub type Reply = Result<Outcome, Denial>;
 
 /// A successful [`Reply`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Outcome {
     /// Ready for the device.
-    Answer(Answer),
+    #[n(0)]
+    Answer(#[n(0)] Answer),
     /// A page of an account's facts.
-    Facts(EncodedFacts),
+    #[n(1)]
+    Facts(#[n(0)] EncodedFacts),
     /// How many of the facts that were named come before the first that the account lacks.
-    HeldFacts(usize),
+    #[n(2)]
+    HeldFacts(#[n(0)] usize),
     /// What a key may do.
-    Session(Session),
+    #[n(3)]
+    Session(#[n(0)] Session),
     /// An account's standing, bars and latest runs, to be set at the shard that it has just registered.
-    Standing(Standing, Vec<Bar>, Vec<(crate::Caller, u64)>),
+    #[n(4)]
+    Standing(#[n(0)] Standing, #[n(1)] Vec<Bar>, #[n(2)] Vec<(crate::Caller, u64)>),
     /// These accounts have no standing at the shard.
-    Unregistered(Vec<AccountId>),
+    #[n(5)]
+    Unregistered(#[n(0)] Vec<AccountId>),
     /// The shards that may hold an account's conversations, in rising order.
-    Shards(Vec<ShardId>),
+    #[n(6)]
+    Shards(#[n(0)] Vec<ShardId>),
     /// The account's side of its removals.
-    Progress(Progress),
+    #[n(7)]
+    Progress(#[n(0)] Progress),
     /// Missing cuts at one shard: all of them, or as many as make a round of work.
-    Cuts(Vec<MissingCut>),
+    #[n(8)]
+    Cuts(#[n(0)] Vec<MissingCut>),
     /// An account's conversations at one shard that have grown.
+    #[n(9)]
     Moved {
         /// Least recently changed first.
+        #[n(0)]
         heads: Vec<Head>,
         /// For the next question.
+        #[n(1)]
         cursor: ShardCursor,
         /// Whether `heads` was cut short.
+        #[n(2)]
         more: bool,
         /// As in [`Moved`](lanternpost_wire::Moved).
+        #[n(3)]
         backlog: Vec<Stored>,
         /// The same.
+        #[n(4)]
         muted: Vec<Head>,
     },
     /// The shard no longer has all that a cursor covers.
+    #[n(10)]
     Forked,
     /// What accounts have used and may use.
-    Quotas(Vec<(AccountId, Quota)>),
+    #[n(11)]
+    Quotas(#[n(0)] Vec<(AccountId, Quota)>),
     /// Accounts, in rising order, each with the index of its standing.
-    Standings(Vec<(AccountId, HeldStanding)>),
+    #[n(12)]
+    Standings(#[n(0)] Vec<(AccountId, HeldStanding)>),
     /// How far the shard has leapt.
-    Leap(Leap),
+    #[n(13)]
+    Leap(#[n(0)] Leap),
     /// No one has the claim, but the shard [may have lost it](Leap::is_in_doubt). Nothing was changed.
+    #[n(14)]
     InDoubt,
     /// An operator has changed the account since the asker looked. Nothing was changed.
+    #[n(15)]
     Overtaken,
     /// An account, for an operator.
+    #[n(16)]
     Profile {
         /// Its name.
+        #[n(0)]
         name: String,
         /// Its recovery key.
+        #[n(1)]
         recovery: Option<PublicKey>,
         /// The invitation that it was made with, or nothing.
+        #[cbor(n(2), with = "cbor::bytes")]
         invitation: Bytes,
         /// How many devices it has.
+        #[n(3)]
         devices: u32,
         /// What it has used and may use.
+        #[n(4)]
         quota: Box<Quota>,
     },
     /// What comes of a group request, and the name of the account if it has no room.
-    Verdict(Verdict, String),
+    #[n(17)]
+    Verdict(#[n(0)] Verdict, #[n(1)] String),
     /// Whether an account has accepted a conversation or written in it.
-    IsAnswered(bool),
+    #[n(18)]
+    IsAnswered(#[n(0)] bool),
     /// The stance that is now in force, and the groups that the other account has added this one to.
-    Stance(lanternpost_wire::Taken, Vec<ChatId>),
+    #[n(19)]
+    Stance(#[n(0)] lanternpost_wire::Taken, #[n(1)] Vec<ChatId>),
 }
 
 /// A key's place in its account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Session {
     /// What it may do.
+    #[n(0)]
     pub role: Role,
     /// The shard's index at the account's last fact or change of bars: the voucher for this device's entries.
+    #[n(1)]
     pub index: u64,
     /// How many facts the account has.
+    #[n(2)]
     pub facts: u64,
     /// The account's sending epoch, if it has one and the key is a member device.
+    #[n(3)]
     pub epoch: Option<EpochId>,
     /// The root commitment of their reduction.
+    #[n(4)]
     pub root: lanternpost_crypto::Hash,
     /// How many proposals wait.
+    #[n(5)]
     pub proposals: u32,
     /// Whether a removal is not yet confirmed.
+    #[n(6)]
     pub removing: bool,
     /// The key's latest run.
+    #[n(7)]
     pub run: Run,
     /// As [`Outcome::Shards`].
+    #[n(8)]
     pub shards: Vec<ShardId>,
     /// What the account has used and may use.
+    #[n(9)]
     pub quota: Box<Quota>,
 }
 
 /// How far an account's own shard has taken its removals.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Progress {
     /// As [`Session::index`].
+    #[n(0)]
     pub index: u64,
     /// How many facts the account has.
+    #[n(1)]
     pub facts: u64,
     /// A digest of the keys that they put out.
+    #[n(2)]
     pub out: Hash,
     /// Whether a removal is not yet recorded as confirmed.
+    #[n(3)]
     pub removing: bool,
     /// Whether the account has no sending epoch.
+    #[n(4)]
     pub unsettled: bool,
     /// How many shards have not acknowledged its last standing. During a removal, one more stands for
     /// any whose registration [may have been lost](Leap::is_in_doubt).
+    #[n(5)]
     pub untold: u32,
     /// As [`Outcome::Shards`].
+    #[n(6)]
     pub shards: Vec<ShardId>,
 }
 
 /// What conversations need to know of an account (S3).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Standing {
     /// As [`Session::index`]. Only a higher one applies.
+    #[n(0)]
     pub index: u64,
     /// The published epoch.
+    #[n(1)]
     pub epoch: EpochId,
     /// The members at that index.
+    #[n(2)]
     pub devices: Vec<DeviceId>,
 }
 
@@ -227,23 +279,31 @@ pub enum Change {
 }
 
 /// A saved entry, with what travels beside it for all its readers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SavedEntry {
     /// Its place in the log.
+    #[n(0)]
     pub seq: u64,
     /// The place of its author's previous entry, or 0.
+    #[n(1)]
     pub prev_seq: u64,
     /// When the store took it.
+    #[n(2)]
     pub at_ms: u64,
     /// The log's running hash with it.
+    #[n(3)]
     pub hash: LogHash,
     /// The entry.
+    #[cbor(n(4), with = "cbor::arc")]
     pub entry: Arc<Entry>,
     /// Every hint.
+    #[n(5)]
     pub hints: Vec<Hint>,
     /// Every seal.
+    #[n(6)]
     pub seals: Vec<(AccountId, Seal)>,
     /// Its readers' devices that must not be given it.
+    #[n(7)]
     pub bars: Vec<Bar>,
 }
 
@@ -264,16 +324,21 @@ impl SavedEntry {
 }
 
 /// A change to an account's facts or proposals.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct AccountChange {
     /// The account.
+    #[n(0)]
     pub account: AccountId,
     /// The shard's index at its last fact or change of bars, not counting one that this vote makes.
+    #[n(1)]
     pub index: u64,
     /// How many facts it has now.
+    #[n(2)]
     pub facts: u64,
     /// Devices and recovery keys that have just gone out.
+    #[n(3)]
     pub out: Vec<PublicKey>,
     /// Devices that have just been barred, each with the device that did it, or whose bar has ended.
+    #[n(4)]
     pub bars: Vec<(DeviceId, Option<DeviceId>)>,
 }

@@ -4,6 +4,7 @@ use lanternpost_crypto::{Hash, PublicKey};
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_wire::{ChatId, OfferId};
+use minicbor::{Decode, Encode};
 
 /// Something that lives in one shard.
 pub trait Placed {
@@ -42,14 +43,17 @@ impl Placed for Hash {
 }
 
 /// Something that belongs to the first account to ask for it.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, Encode, Decode)]
 pub enum Claim {
     /// An account's name, in any letter case.
-    Name(String),
+    #[n(0)]
+    Name(#[n(0)] String),
     /// The signing key of a recovery key.
-    Recovery(PublicKey),
+    #[n(1)]
+    Recovery(#[n(0)] PublicKey),
     /// An invitation, by a digest that is the same however it was typed.
-    Invitation(Hash),
+    #[n(2)]
+    Invitation(#[n(0)] Hash),
 }
 
 impl Claim {

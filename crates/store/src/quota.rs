@@ -6,6 +6,7 @@
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::Limit;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::AccountChange;
@@ -20,18 +21,23 @@ const ROOM: Usage = Usage { bytes: 64 << 10, chats: 4, removal_index: 0 };
 const PAGE_ACCOUNTS: usize = 256;
 
 /// What one account may use, across the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(default, deny_unknown_fields)]
 pub struct AccountLimits {
     /// All that it ever stores.
+    #[n(0)]
     pub total_bytes: u64,
     /// What it stores in a second, once its burst is used.
+    #[n(1)]
     pub bytes_per_s: u64,
     /// What it may store at once.
+    #[n(2)]
     pub burst_bytes: u64,
     /// Conversations that it starts or adds people to in an hour, once its burst is used.
+    #[n(3)]
     pub chats_per_hour: u64,
     /// How many of those may come at once.
+    #[n(4)]
     pub burst_chats: u64,
 }
 
@@ -58,37 +64,49 @@ impl AccountLimits {
 }
 
 /// The [`AccountLimits`] that an operator has set for one account. The rest follow the defaults.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[expect(missing_docs, reason = "as in `AccountLimits`")]
 pub struct OwnLimits {
+    #[n(0)]
     pub total_bytes: Option<u64>,
+    #[n(1)]
     pub bytes_per_s: Option<u64>,
+    #[n(2)]
     pub burst_bytes: Option<u64>,
+    #[n(3)]
     pub chats_per_hour: Option<u64>,
+    #[n(4)]
     pub burst_chats: Option<u64>,
 }
 
 /// An operator's change to one account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Restriction {
     /// Sets the limits that are given, and leaves the others.
-    Limits(OwnLimits),
+    #[n(0)]
+    Limits(#[n(0)] OwnLimits),
     /// Makes every limit follow the default again.
+    #[n(1)]
     DefaultLimits,
     /// Stops the account from reading and writing in conversations.
+    #[n(2)]
     Suspend,
     /// Ends that.
+    #[n(3)]
     Resume,
 }
 
 /// What some calls have used.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Usage {
     /// Their size.
+    #[n(0)]
     pub bytes: u64,
     /// How many of them start a conversation or add people to one.
+    #[n(1)]
     pub chats: u64,
     /// The [`Quota::removal_index`] under which the first was made.
+    #[n(2)]
     pub removal_index: u64,
 }
 
@@ -109,21 +127,30 @@ impl Usage {
 }
 
 /// One account's use and limits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Quota {
     /// The shard's index at its last change, by which copies are told apart.
+    #[n(0)]
     pub index: u64,
     /// The shard's index when a device or recovery key was last removed or barred.
+    #[n(1)]
     pub removal_index: u64,
     /// All that the account has stored.
+    #[n(2)]
     pub stored_bytes: u64,
     /// Whether an operator has suspended it.
+    #[n(3)]
     pub is_suspended: bool,
+    #[n(4)]
     own: OwnLimits,
+    #[n(5)]
     stored_at_removal: u64,
     /// Whether the debts have yet to be eased for the last removal. That takes the default limits.
+    #[n(6)]
     is_owed_room: bool,
+    #[n(7)]
     bytes: Debt,
+    #[n(8)]
     chats: Debt,
 }
 

@@ -12,6 +12,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
 use lanternpost_wire::{ERA_SHIFT, restored_ms};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::find;
@@ -27,15 +28,19 @@ const NAMES_ERA: u64 = 1 << 63;
 const PAGE: usize = 1024;
 
 /// How far a shard has leapt.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Leap {
     /// What it adds to its index.
+    #[n(0)]
     pub by: u64,
     /// Whether its standings have yet to be checked since.
+    #[n(1)]
     pub is_unreconciled: bool,
     /// Whether another shard may have yet to bring a claim or a registration that this one has lost.
+    #[n(2)]
     pub is_in_doubt: bool,
     /// The latest word of the operator's that it has leapt for.
+    #[n(3)]
     pub word: u64,
 }
 
@@ -104,12 +109,14 @@ impl Leap {
 }
 
 /// A standing in brief, as a shard of the account's conversations holds it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct HeldStanding {
     /// Its index, or 0 if a cut is missing, which the shard may have lost. The removal is then
     /// finished again.
+    #[n(0)]
     pub index: u64,
     /// A digest of its epoch and members.
+    #[n(1)]
     pub digest: Hash,
 }
 

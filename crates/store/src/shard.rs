@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
-use lanternpost_wire::{Answer, Denial, LogHash};
+use lanternpost_wire::{Answer, Denial, LogHash, Version};
 
 use crate::account::{self, Accounts};
 use crate::chat::{self, Chats, Proposed};
@@ -179,7 +179,7 @@ impl Shard {
     /// A command that is denied has changed nothing.
     fn execute(
         &mut self,
-        version: u8,
+        version: Version,
         command: Command,
         bytes: u64,
         kv: &mut Kv,

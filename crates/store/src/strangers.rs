@@ -6,6 +6,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY};
 use lanternpost_wire::{ChatId, Limit, Stance, Taken, or_default};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::debt::{Debt, Rate};
@@ -15,29 +16,37 @@ const STRANGERS: Rate = Rate::per_day(STRANGERS_GROUPS_PER_DAY);
 const ACQUAINTANCES_IN_A_PAGE: usize = 128;
 
 /// One account's wish to add another to a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct GroupRequest {
     /// Who is to be added.
+    #[n(0)]
     pub account: AccountId,
     /// Who adds them.
+    #[n(1)]
     pub from: AccountId,
     /// The group.
+    #[n(2)]
     pub chat: ChatId,
     /// When, by the gateway's clock.
+    #[n(3)]
     pub at_ms: u64,
 }
 
 /// What an account's shard makes of a [`GroupRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Verdict {
     /// It has been recorded.
+    #[n(0)]
     Recorded,
     /// It would be.
+    #[n(1)]
     Room,
     /// It is past this limit, unless the account has answered one of these conversations.
-    Full(Limit, Vec<ChatId>),
+    #[n(2)]
+    Full(#[n(0)] Limit, #[n(1)] Vec<ChatId>),
     /// It may go ahead, but the asker is blocked, which the group must know first.
-    Blocked(Taken),
+    #[n(3)]
+    Blocked(#[n(0)] Taken),
 }
 
 /// What an account keeps about another.

@@ -45,7 +45,7 @@ pub(crate) struct Proposed {
     /// How many eras have followed the first.
     pub restores: u64,
     /// The command's version.
-    pub version: u8,
+    pub version: lanternpost_wire::Version,
     /// Its size.
     pub bytes: u64,
 }

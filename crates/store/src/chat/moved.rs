@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use lanternpost_cbor as cbor;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, Head, LogHash};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::Chats;
@@ -29,27 +31,47 @@ const BACKLOG_CHATS: usize = 8;
 const GROWTH_ENTRIES: usize = 2048;
 
 /// How far one account's conversations at one shard have been listed. The default is not at all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ShardCursor {
+    #[cbor(n(0), with = "cbor::option")]
     listed: Option<Listed>,
     /// The shard's last entry at the time, for an account with too many conversations to look at each.
+    #[cbor(n(1), with = "cbor::option")]
     scanned: Option<Commit>,
 }
 
 /// The last head that was listed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 struct Listed {
+    #[n(0)]
     chat: ChatId,
+    #[n(1)]
     seq: u64,
+    #[n(2)]
     commit: Commit,
 }
 
 /// An entry, as no other history of the shard has it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
 pub struct Commit {
     /// The shard's index.
+    #[n(0)]
     pub index: u64,
     /// Its conversation's running hash.
+    #[n(1)]
     pub hash: LogHash,
 }
 

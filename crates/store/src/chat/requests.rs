@@ -12,6 +12,7 @@ use lanternpost_wire::limits::UNANSWERED_BYTES_PER_DAY;
 use lanternpost_wire::{
     Body, ChatId, Denial, ERA_SHIFT, Entry, Limit, Members, Origin, Stance, Taken, account_prefix,
 };
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::Chats;
@@ -26,13 +27,15 @@ use crate::keys::{Key, Space};
 const UNANSWERED: Rate = Rate::per_day(UNANSWERED_BYTES_PER_DAY);
 
 /// What an account says of one conversation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Consent {
     /// It wants the conversation.
+    #[n(0)]
     Accept,
     /// It has taken this stance. A block mutes a group only if the blocked account founded it and
     /// added this one, and no one has answered.
-    Stance(Taken),
+    #[n(1)]
+    Stance(#[n(0)] Taken),
 }
 
 /// The latest stance of `account` on `other` that the conversation has been told of.

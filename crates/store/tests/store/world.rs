@@ -84,17 +84,7 @@ impl World {
         let id = command.shard(SHARDS);
         let Pair { index, steady, forgetful, witness } = &mut self.shards[usize::from(id)];
         *index += 1;
-        let bytes = match (self.is_before_upgrade, &command) {
-            (false, _) => command.encode(),
-            (true, Command::Append { append: it, hash, voucher, at_ms }) => {
-                let append = (it.attempt, &it.entry, &it.seals, &it.hints);
-                to_bytes(&(1u8, 0u8, append, hash, voucher, at_ms)).into()
-            }
-            (true, Command::SetStandings { shard, standings, .. }) => {
-                to_bytes(&(1u8, 9u8, shard, standings)).into()
-            }
-            (true, command) => to_bytes(&(1u8, command)).into(),
-        };
+        let bytes = if self.is_before_upgrade { as_of_0_2_0(&command) } else { command.encode() };
         forgetful.1.test_dry_run(|kv| drop(forgetful.0.apply(*index, &bytes, kv)));
         forgetful.0.undo();
         let memory = |shard: &Shard| (shard.log_hash(), shard.last_entry(), shard.pending(8));
@@ -230,4 +220,23 @@ fn answer(outcome: Outcome) -> Answer {
         Outcome::Answer(answer) => answer,
         other => panic!("not an answer: {other:?}"),
     }
+}
+
+fn as_of_0_2_0(command: &Command) -> bytes::Bytes {
+    let bytes = match command {
+        Command::Append { append: it, hash, voucher, at_ms } => {
+            let append = (it.attempt, &it.entry, &it.seals, &it.hints);
+            to_bytes(&(1u8, 0u8, append, hash, voucher, at_ms))
+        }
+        Command::Fence { chat, caller, voucher, attempt } => {
+            to_bytes(&(1u8, 1u8, chat, caller, voucher, attempt))
+        }
+        Command::Claim { claim, account } => to_bytes(&(1u8, 2u8, claim, account)),
+        Command::Create { account, fact, secrets } => to_bytes(&(1u8, 3u8, account, fact, secrets)),
+        Command::Register { account, at } => to_bytes(&(1u8, 8u8, account, at)),
+        Command::SetStandings { shard, standings, .. } => to_bytes(&(1u8, 9u8, shard, standings)),
+        Command::Told { shard, at, accounts } => to_bytes(&(1u8, 10u8, shard, at, accounts)),
+        other => panic!("no test has needed {other:?} in that form"),
+    };
+    bytes.into()
 }

@@ -1,0 +1,7 @@
+//! Reads what earlier releases stored.
+//!
+//! | Step | Written by | What |
+//! |---|---|---|
+//! | [`v3_commands`] | 0.2.0 and 0.3.0 | Commands in the postcard format, in logs and backups |
+
+pub(crate) mod v3_commands;

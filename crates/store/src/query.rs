@@ -1,0 +1,297 @@
+//! What a gateway asks of one replica.
+
+use lanternpost_cbor as cbor;
+use lanternpost_crypto::PublicKey;
+use lanternpost_identity::{AccountId, DeviceId, EpochId, FactId};
+use lanternpost_replica::ShardId;
+use lanternpost_wire::{ChainPlace, ChatId, Checkpoint, OfferId, Read};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::{Asker, Caller, Claim, GroupRequest, HeldStanding, Placed, ShardCursor, Times};
+
+/// A question for one replica. How current the answer is depends on the caller's read barrier.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Query {
+    /// Answered [`Outcome::Session`](crate::Outcome::Session).
+    #[n(0)]
+    SignIn {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        key: PublicKey,
+    },
+    /// Answered `Done` if the device is a member at that epoch and contacts can fetch it, and else
+    /// denied `WrongEpoch`.
+    #[n(1)]
+    MemberAt {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        device: DeviceId,
+        #[n(2)]
+        epoch: EpochId,
+    },
+    /// Answered [`Outcome::HeldFacts`](crate::Outcome::HeldFacts).
+    #[n(2)]
+    HeldFacts {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        ids: Vec<FactId>,
+    },
+    /// Answered `Account`, or [`Outcome::InDoubt`](crate::Outcome::InDoubt).
+    #[n(3)]
+    Find(#[n(0)] Claim),
+    /// Answered `Offer`.
+    #[n(4)]
+    GetOffer {
+        #[n(0)]
+        id: OfferId,
+    },
+    /// Answered [`Outcome::Facts`](crate::Outcome::Facts). Unless `own`, they end at the last settled state.
+    #[n(5)]
+    Facts {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        after: u64,
+        #[n(2)]
+        own: bool,
+    },
+    /// Answered `Secrets`, if `key` is a holder.
+    #[n(6)]
+    Secrets {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        key: PublicKey,
+        #[n(2)]
+        epochs: Vec<EpochId>,
+    },
+    /// Answered `Proposals`.
+    #[n(7)]
+    Proposals {
+        #[n(0)]
+        account: AccountId,
+    },
+    /// Answered [`Outcome::Shards`](crate::Outcome::Shards).
+    #[n(8)]
+    Shards {
+        #[n(0)]
+        account: AccountId,
+    },
+    /// Answered [`Outcome::Progress`](crate::Outcome::Progress).
+    #[n(9)]
+    Progress {
+        #[n(0)]
+        account: AccountId,
+    },
+    /// Answered `Published` if `shard` holds a standing of each account, and else
+    /// [`Outcome::Unregistered`](crate::Outcome::Unregistered). It needs no barrier.
+    #[n(10)]
+    Published {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        accounts: Vec<AccountId>,
+    },
+    /// Answered [`Outcome::Cuts`](crate::Outcome::Cuts). Ask only after `Progress` has answered.
+    #[n(11)]
+    MissingCuts {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        caller: Caller,
+    },
+    /// The account's conversations here that have grown since `cursor`. Answered
+    /// [`Outcome::Moved`](crate::Outcome::Moved) or [`Outcome::Forked`](crate::Outcome::Forked).
+    #[n(12)]
+    Moved {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        account: AccountId,
+        #[n(2)]
+        asker: Asker,
+        #[n(3)]
+        cursor: ShardCursor,
+        #[n(4)]
+        backlog_after_ms: Option<u64>,
+    },
+    /// Answered `Checked`.
+    #[n(13)]
+    Check {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        chat: ChatId,
+        #[n(3)]
+        checkpoints: Vec<Checkpoint>,
+    },
+    /// Answered `Chat`.
+    #[n(14)]
+    Open {
+        #[n(0)]
+        chat: ChatId,
+        #[n(1)]
+        caller: Caller,
+        #[n(2)]
+        asker: Asker,
+    },
+    /// Answered `Page`.
+    #[n(15)]
+    Read {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        read: Read,
+    },
+    /// Answered `Proof`.
+    #[n(16)]
+    Proof {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        chat: ChatId,
+        #[n(3)]
+        device: DeviceId,
+        #[n(4)]
+        after_n: u64,
+        #[cbor(n(5), with = "cbor::option")]
+        until: Option<ChainPlace>,
+    },
+    /// Answered `Pending`.
+    #[n(17)]
+    Pending {
+        #[n(0)]
+        caller: Caller,
+        #[n(1)]
+        times: Times,
+    },
+    /// The next few accounts of `shard`. Answered [`Outcome::Quotas`](crate::Outcome::Quotas).
+    #[n(18)]
+    Quotas {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        after: Option<AccountId>,
+    },
+    /// The next few standings that `shard` holds. Answered [`Outcome::Standings`](crate::Outcome::Standings).
+    #[n(19)]
+    Standings {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        after: Option<AccountId>,
+    },
+    /// Which of these standings, held at `at`, need a `Reconcile`. Answered likewise.
+    #[n(20)]
+    Astray {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        at: ShardId,
+        #[n(2)]
+        held: Vec<(AccountId, HeldStanding)>,
+    },
+    /// Answered [`Outcome::Profile`](crate::Outcome::Profile).
+    #[n(21)]
+    Profile {
+        #[n(0)]
+        account: AccountId,
+    },
+    /// Answered [`Outcome::Verdict`](crate::Outcome::Verdict).
+    #[n(22)]
+    GroupRequest(#[n(0)] GroupRequest),
+    /// Answered [`Outcome::IsAnswered`](crate::Outcome::IsAnswered).
+    #[n(23)]
+    IsAnswered {
+        #[n(0)]
+        chat: ChatId,
+        #[n(1)]
+        account: AccountId,
+    },
+    /// Answered `Accounts`.
+    #[n(24)]
+    Acquaintances {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        after: Option<AccountId>,
+    },
+    /// Answered [`Outcome::Leap`](crate::Outcome::Leap).
+    #[n(25)]
+    Leap {
+        #[n(0)]
+        shard: ShardId,
+    },
+    /// Answered `Done` if `shard` has applied `index` commands, and lets the session read.
+    #[n(26)]
+    MayRead {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        account: AccountId,
+        #[n(2)]
+        asker: Asker,
+        #[n(3)]
+        index: u64,
+    },
+}
+
+impl Query {
+    /// For whom it reads a conversation, if it does.
+    pub(crate) fn asker(&self) -> Option<(&AccountId, Asker)> {
+        match self {
+            Self::Moved { account, asker, .. }
+            | Self::MayRead { account, asker, .. }
+            | Self::Check { account, asker, .. }
+            | Self::Open { caller: Caller { account, .. }, asker, .. }
+            | Self::Read { account, asker, .. }
+            | Self::Proof { account, asker, .. } => Some((account, *asker)),
+            _ => None,
+        }
+    }
+}
+
+impl Placed for Query {
+    fn shard(&self, shards: u16) -> ShardId {
+        match self {
+            Self::Find(claim) => claim.shard(shards),
+            Self::Quotas { shard, .. }
+            | Self::Leap { shard }
+            | Self::Standings { shard, .. }
+            | Self::Astray { shard, .. } => *shard,
+            Self::Profile { account } => account.shard(shards),
+            Self::GroupRequest(request) => request.account.shard(shards),
+            Self::IsAnswered { chat, .. } => chat.shard(shards),
+            Self::GetOffer { id } => id.shard(shards),
+            Self::Published { shard, .. }
+            | Self::MissingCuts { shard, .. }
+            | Self::MayRead { shard, .. }
+            | Self::Moved { shard, .. } => *shard,
+            Self::Open { chat, .. } | Self::Proof { chat, .. } | Self::Check { chat, .. } => {
+                chat.shard(shards)
+            }
+            Self::Read { read, .. } => read.chat.shard(shards),
+            Self::SignIn { account, .. }
+            | Self::MemberAt { account, .. }
+            | Self::HeldFacts { account, .. }
+            | Self::Facts { account, .. }
+            | Self::Secrets { account, .. }
+            | Self::Pending { caller: Caller { account, .. }, .. }
+            | Self::Proposals { account }
+            | Self::Acquaintances { account, .. }
+            | Self::Shards { account }
+            | Self::Progress { account } => account.shard(shards),
+        }
+    }
+}
