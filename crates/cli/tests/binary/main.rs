@@ -12,6 +12,7 @@ mod page;
 mod processes;
 mod proxy;
 mod reading;
+mod released;
 mod restore;
 mod shares;
 mod terminal;

@@ -1,0 +1,252 @@
+//! What each release stored, opened by today's program.
+//!
+//! An archive in `tests/released` holds three nodes' disks, a backup and the homes of six people, with what
+//! those homes showed. One node has it all in its state, one has half, and one has it in its log alone.
+//! `scripts/write_fixture.py` tells the story. The keys protect nothing else. Never replace an archive.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lanternpost::stage::{Home, Stage};
+use lanternpost_server::Ports;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::fixtures::move_nodes;
+use crate::{PROGRAM, shell};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const PEOPLE: [&str; 6] = ["ada", "bob", "cy", "dee", "eve", "fay"];
+/// Fields that are worded or timed afresh.
+const NOT_STORED: [&str; 2] = ["advice", "wait_ms"];
+
+struct Released {
+    stage: Stage,
+    expected: Value,
+    _ports: [Ports; 2],
+}
+
+impl Released {
+    fn open(release: &str) -> Result<Self> {
+        let folder = TempDir::new()?;
+        let archives = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released");
+        let archive = archives.join(format!("{release}.tar.xz"));
+        shell(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(folder.path()))?;
+        let cluster = folder.path().join("cluster");
+        let _ports = move_nodes(&cluster)?;
+        let expected = serde_json::from_slice(&fs::read(folder.path().join("expected.json"))?)?;
+        let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |_| {})?;
+        stage.cluster.wait_settled(PATIENCE)?;
+        Ok(Self { stage, expected, _ports })
+    }
+
+    /// A home that knows the nodes' new addresses, which it learns from a refusal.
+    fn home(&self, name: &str) -> Result<Home> {
+        let (home, file) = (self.stage.home(name), self.stage.cluster.cluster_file());
+        let account = name.split('-').next().unwrap_or(name);
+        ensure!(home.run(&["link", account, "--cluster", &file.to_string_lossy()])?.code != 0);
+        Ok(home)
+    }
+
+    fn group(&self, title: &str) -> &str {
+        self.expected["groups"][title].as_str().unwrap()
+    }
+
+    /// Compares what `home` shows with what the release showed `name`, for the commands that are `wanted`.
+    fn check_views(&self, home: &Home, name: &str, wanted: impl Fn(&str) -> bool) -> Result<()> {
+        let mut checked = 0;
+        for view in self.expected["views"].as_array().unwrap() {
+            let args =
+                Vec::from_iter(view["args"].as_array().unwrap().iter().flat_map(Value::as_str));
+            if view["home"] == name && wanted(args[0]) {
+                let (then, now) = (&view["lines"], home.run(&args)?.done()?.lines.into());
+                ensure!(is_kept(then, &now), "{}: {args:?}\n was {then}\n is  {now}", home.name);
+                checked += 1;
+            }
+        }
+        ensure!(checked > 0, "the fixture has no such view");
+        Ok(())
+    }
+
+    fn check_homes(&self) -> Result<()> {
+        side_by_side(&PEOPLE, |name| {
+            let home = self.home(name)?;
+            home.run(&["sync"])?.done()?;
+            self.check_views(&home, name, |_| true)
+        })?;
+        let removed = self.home("ada-old")?.run(&["send", "@bob", "from a removed device"])?;
+        ensure!(removed.code == 3, "{removed:?}");
+        Ok(())
+    }
+
+    /// The nodes alone, through a device that has only the shares.
+    fn check_recovery(&self, name: &str) -> Result<Home> {
+        let shares: Vec<String> = serde_json::from_value(self.expected["shares"][name].clone())?;
+        let (home, ran) =
+            self.stage.join(&format!("{name}-new"), &["recover"], &shares.join("\n"))?;
+        ran.done()?;
+        for view in self.expected["views"].as_array().unwrap() {
+            if view["home"] == name && view["args"][0] == "history" {
+                let then =
+                    view["lines"].as_array().unwrap().iter().flat_map(|it| it["text"].as_str());
+                let then = Vec::from_iter(then.map(String::from));
+                let now = home.texts(&["history", view["args"][1].as_str().unwrap()])?;
+                ensure!(now.starts_with(&then), "{name} had {then:?}, and recovers {now:?}");
+            }
+        }
+        Ok(home)
+    }
+
+    /// `from` writes to a group, and of all six people just `readers` are shown that.
+    fn check_readers(&self, title: &str, from: &str, readers: &[&str]) -> Result<()> {
+        let (chat, text) = (self.group(title), format!("{from} to {readers:?}"));
+        self.stage.home(from).run(&["sync"])?.done()?;
+        self.stage.home(from).send(chat, &text)?;
+        side_by_side(&PEOPLE, |name| {
+            let home = self.stage.home(name);
+            home.run(&["sync"])?.done()?;
+            let is_shown = home.run(&["history", chat])?.texts().contains(&text);
+            ensure!(is_shown == readers.contains(&name), "{title}: {text}: shown is {is_shown}");
+            Ok(())
+        })
+    }
+
+    /// Only `admin` can make this change.
+    fn change(&self, admin: &str, other: &str, [verb, title, whom]: [&str; 3]) -> Result<()> {
+        let args = ["group", verb, self.group(title), whom];
+        ensure!(self.stage.home(other).run(&args)?.code != 0, "{other} is an admin of {title}");
+        self.stage.home(admin).run(&args)?.done().map(drop).context(format!("{admin}: {args:?}"))
+    }
+
+    fn check_groups_go_on(&self) -> Result<()> {
+        self.check_readers("garden", "bob", &["ada", "bob", "cy", "fay"])?;
+        self.change("ada", "bob", ["remove", "garden", "@fay"])?;
+        self.check_readers("garden", "cy", &["ada", "bob", "cy"])?;
+        // Its first admin has left, and the next has acted since.
+        self.change("bob", "ada", ["add", "choir", "@fay"])?;
+        self.check_readers("choir", "ada", &["ada", "bob", "fay"])?;
+        // Its admin has left, and no one has written since.
+        self.check_readers("quiet", "bob", &["ada", "bob"])?;
+        self.change("ada", "bob", ["add", "quiet", "@dee"])?;
+        self.check_readers("quiet", "bob", &["ada", "bob", "dee"])
+    }
+
+    fn restore(&mut self) -> Result<()> {
+        let cluster = &mut self.stage.cluster;
+        (0..3).try_for_each(|node| cluster.kill(node))?;
+        lanternpost_server::verify_backup(&cluster.backup_dir())?;
+        cluster.restore()?;
+        cluster.wait_ready(PATIENCE)
+    }
+}
+
+/// Whether `now` has all that was shown `then`. It may have further fields.
+fn is_kept(then: &Value, now: &Value) -> bool {
+    match (then, now) {
+        (Value::Array(then), Value::Array(now)) => {
+            then.len() == now.len() && then.iter().zip(now).all(|(then, now)| is_kept(then, now))
+        }
+        (Value::Object(then), now) => {
+            then.iter().all(|(name, it)| NOT_STORED.contains(&&**name) || is_kept(it, &now[name]))
+        }
+        _ => then == now,
+    }
+}
+
+fn side_by_side(names: &[&str], check: impl Fn(&str) -> Result<()> + Sync) -> Result<()> {
+    std::thread::scope(|scope| {
+        let check = |name: &&str| check(name).context(name.to_string());
+        let threads = Vec::from_iter(names.iter().map(|name| scope.spawn(move || check(name))));
+        threads.into_iter().try_for_each(|thread| thread.join().unwrap())
+    })
+}
+
+fn opens_whole(release: &str) -> Result<()> {
+    let mut released = Released::open(release)?;
+    if release == "0.2.0" {
+        // Its backups can't be extended.
+        fs::remove_dir_all(released.stage.cluster.backup_dir())?;
+    }
+    released.stage.cluster.follow(PATIENCE)?;
+    released.check_homes()?;
+    released.check_groups_go_on()?;
+
+    // A removal that had one of its two signatures gets the other.
+    let listed = released.stage.home("cy").run(&["proposal", "list"])?.done()?;
+    released.home("cy-2")?.run(&["proposal", "sign", listed.field("proposal")?])?.done()?;
+    assert_eq!(released.stage.home("cy").run(&["device", "list"])?.done()?.lines.len(), 2);
+
+    // Each shard loses its leader, so that a second disk answers for it.
+    for (node, name) in ["ada", "dee", "eve"].into_iter().enumerate() {
+        released.stage.cluster.stop(node)?;
+        released.stage.cluster.wait_ready(PATIENCE)?;
+        released.check_recovery(name)?;
+        released.stage.cluster.restart(node)?;
+        released.stage.cluster.wait_settled(PATIENCE)?;
+    }
+
+    // The backup now has entries of both programs.
+    let history = ["history", &released.group("garden").to_owned()];
+    let shown = released.stage.home("bob").texts(&history)?;
+    released.stage.cluster.follow(PATIENCE)?;
+    released.restore()?;
+    assert_eq!(released.check_recovery("bob")?.texts(&history)?, shown);
+    Ok(())
+}
+
+fn restores_whole(release: &str) -> Result<()> {
+    let mut released = Released::open(release)?;
+    released.restore()?;
+    // First, so that no home has given anything back.
+    released.check_recovery("eve")?;
+    side_by_side(&PEOPLE[..4], |name| {
+        let home = released.home(name)?;
+        home.run(&["sync"])?.done()?;
+        released
+            .check_views(&home, name, |command| ["chats", "history", "device"].contains(&command))
+    })?;
+    released.home("fay")?;
+    let [old, new] = ["eve", "eve-new"].map(|name| released.stage.home(name).dir);
+    fs::remove_dir_all(&old)?;
+    fs::rename(new, old)?;
+    released.check_groups_go_on()?;
+    released.check_recovery("ada").map(drop)
+}
+
+#[test]
+fn the_nodes_and_homes_of_0_2_0_open_whole() -> Result<()> {
+    opens_whole("0.2.0")
+}
+
+#[test]
+fn the_nodes_and_homes_of_0_3_0_open_whole() -> Result<()> {
+    opens_whole("0.3.0")
+}
+
+#[test]
+fn a_backup_of_0_2_0_restores_whole() -> Result<()> {
+    restores_whole("0.2.0")
+}
+
+#[test]
+fn a_backup_of_0_3_0_restores_whole() -> Result<()> {
+    restores_whole("0.3.0")
+}
+
+#[test]
+fn the_bars_and_unsent_texts_of_0_3_0_are_kept() -> Result<()> {
+    let released = Released::open("0.3.0")?;
+    assert_eq!(released.home("ada")?.texts(&["unsent"])?, ["unsent"]);
+    for barred in ["fay-3", "fay-4"] {
+        let ran = released.home(barred)?.run(&["send", released.group("garden"), "barred"])?;
+        ensure!(ran.code == 3, "{ran:?}");
+    }
+    let fay = released.home("fay")?;
+    let listed = fay.run(&["proposal", "list"])?.done()?;
+    released.home("fay-2")?.run(&["proposal", "sign", listed.field("proposal")?])?.done()?;
+    assert_eq!(fay.run(&["device", "list"])?.done()?.lines.len(), 2);
+    Ok(())
+}
