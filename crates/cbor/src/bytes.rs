@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::data::Type;
 use minicbor::encode::Write;
-use minicbor::{Decode, Decoder, Encoder};
+use minicbor::{Decode, Decoder, Encode, Encoder};
 
 use crate::{Error, Written};
 
@@ -78,13 +78,21 @@ impl<T: ByteField> ByteField for Vec<T> {
     }
 
     fn read(from: &mut Decoder<'_>) -> Result<Self, Error> {
-        from.array_iter()?.map(|item| item.map(|Item(item)| item)).collect()
+        from.array_iter()?.map(|item| item.map(|Blob(item)| item)).collect()
     }
 }
 
-struct Item<T>(T);
+/// A byte string where no attribute can say so, as in a tuple.
+#[derive(Clone, Debug)]
+pub struct Blob<T = Bytes>(pub T);
 
-impl<C, T: ByteField> Decode<'_, C> for Item<T> {
+impl<C, T: ByteField> Encode<C> for Blob<T> {
+    fn encode<W: Write>(&self, to: &mut Encoder<W>, _: &mut C) -> Written<W> {
+        self.0.write(to)
+    }
+}
+
+impl<C, T: ByteField> Decode<'_, C> for Blob<T> {
     fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, Error> {
         T::read(from).map(Self)
     }

@@ -37,8 +37,13 @@ pub fn to_vec<T: Encode<()> + ?Sized>(value: &T) -> Vec<u8> {
         return stack[..stack.len() - unused].to_vec();
     }
     let mut heap = Vec::with_capacity(4096);
-    minicbor::encode(value, &mut heap).expect("these types always encode to memory");
+    append(&mut heap, value);
     heap
+}
+
+/// Adds the encoding of `value` to `bytes`.
+pub fn append<T: Encode<()> + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    minicbor::encode(value, bytes).expect("these types always encode to memory");
 }
 
 /// Parses one value, which must take all of `bytes`.

@@ -109,3 +109,12 @@ pub fn known<'b, C, T: Decode<'b, C>>(
         value => value.map(Ok),
     }
 }
+
+/// Reads values of an enum to the end of the input, and passes over those with an unknown variant.
+pub fn all_known<'b, T: Decode<'b, ()>>(from: &mut Decoder<'b>) -> Result<Vec<T>, Error> {
+    let mut values = Vec::new();
+    while from.position() < from.input().len() {
+        values.extend(known(from, &mut ())?.ok());
+    }
+    Ok(values)
+}

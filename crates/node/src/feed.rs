@@ -8,7 +8,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountChange, Change, Commit, Quota, SavedEntry, Shard, Standing};
 use lanternpost_wire::{Audience, Body, NodeId, account_prefix};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{
     Host,
@@ -20,19 +20,27 @@ use crate::{
 const RING_MS: u64 = 3_000;
 
 /// One change, cut down to what one node's devices need.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub(crate) enum Delivery {
+    #[n(0)]
     Entry {
+        #[n(0)]
         saved: SavedEntry,
+        #[n(1)]
         readers: Vec<AccountId>,
         /// The author sent it through this node, which has just been answered.
+        #[n(2)]
         answered: bool,
     },
-    Account(AccountChange),
+    #[n(1)]
+    Account(#[n(0)] AccountChange),
     /// The account has a conversation in a shard that is new to it.
-    Registered(AccountId),
-    Restricted(AccountId, Box<Quota>),
-    Standings(Vec<(AccountId, Standing)>),
+    #[n(2)]
+    Registered(#[n(0)] AccountId),
+    #[n(3)]
+    Restricted(#[n(0)] AccountId, #[n(1)] Box<Quota>),
+    #[n(4)]
+    Standings(#[n(0)] Vec<(AccountId, Standing)>),
 }
 
 #[derive(Debug)]

@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use lanternpost_cbor as cbor;
 use lanternpost_replica::{Fate, Priority, Refusal, ShardId, Terms};
 use lanternpost_store::{Commit, Query, Reply};
 use lanternpost_wire::NodeId;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{Channel, Output, feed::Delivery, summary::Update};
 
-/// The first byte of a gateway's frame. Messages follow it, each after four bytes of length.
-const PEER_VERSION: u8 = 2;
 /// A frame is closed once it is this long.
 const FRAME_BYTES: usize = 1 << 20;
 /// A page of history that is longer than this goes as bulk. A shorter one holds nothing up.
@@ -20,64 +19,99 @@ const BULK_BYTES: usize = 16 << 10;
 /// Names one stretch of following a shard, so that what an earlier one left in flight is ignored.
 pub(crate) type FollowId = u32;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub(crate) enum PeerMessage {
+    #[n(0)]
     Ask {
+        #[n(0)]
         ticket: u64,
+        #[n(1)]
         shard: ShardId,
+        #[n(2)]
         work: Work,
     },
+    #[n(1)]
     Answer {
+        #[n(0)]
         ticket: u64,
+        #[n(1)]
         ended: Ended,
     },
     /// The sender has, or no longer has, an active session of an account with this prefix.
+    #[n(2)]
     Presence {
+        #[cbor(n(0), with = "cbor::bytes")]
         prefix: [u8; 8],
+        #[n(1)]
         online: bool,
     },
     /// Asks for the shard's changes after `since`, or from now on.
+    #[n(3)]
     Follow {
+        #[n(0)]
         shard: ShardId,
+        #[n(1)]
         id: FollowId,
+        #[n(2)]
         since: Option<u64>,
         /// How far the shard had leapt in the history that `since` is from.
+        #[n(3)]
         leap: u64,
         /// The last entry that the sender's summary covers.
+        #[cbor(n(4), with = "cbor::option")]
         heard: Option<Commit>,
     },
+    #[n(4)]
     Unfollow {
+        #[n(0)]
         shard: ShardId,
     },
+    #[n(5)]
     Feed {
+        #[n(0)]
         shard: ShardId,
+        #[n(1)]
         id: FollowId,
+        #[n(2)]
         news: News,
     },
     /// The sender's Unix time in milliseconds.
-    Clock(u64),
+    #[n(6)]
+    Clock(#[n(0)] u64),
     /// The same as most nodes have it. It is sent as a link opens.
-    VotedClock(u64),
-    Backup(crate::backup::Word),
+    #[n(7)]
+    VotedClock(#[n(0)] u64),
+    #[n(8)]
+    Backup(#[n(0)] crate::backup::Word),
     /// Begins a round. Answering it answers all earlier ones.
+    #[n(9)]
     AskTerms {
+        #[n(0)]
         round: u64,
+        #[n(1)]
         haste: Haste,
     },
     /// It follows all that the sender's feeds had to say by then.
+    #[n(10)]
     Terms {
+        #[n(0)]
         round: u64,
+        #[n(1)]
         haste: Haste,
+        #[n(2)]
         terms: Terms,
     },
     /// It is sent as a link opens, and now and then.
-    RunningTime(crate::running_time::Count),
+    #[n(11)]
+    RunningTime(#[n(0)] crate::running_time::Count),
 }
 
 /// Whether a message is worth a packet of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub(crate) enum Haste {
+    #[n(0)]
     Lazy,
+    #[n(1)]
     Urgent,
 }
 
@@ -97,34 +131,49 @@ impl PeerMessage {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub(crate) enum News {
     /// What the follower's accounts should get of the command at `index`.
+    #[n(0)]
     Change {
+        #[n(0)]
         index: u64,
+        #[n(1)]
         delivery: Delivery,
     },
     /// Nothing else up to this index concerns the follower.
-    Progress(u64),
+    #[n(1)]
+    Progress(#[n(0)] u64),
     /// The feed starts after `index`, which is not where it was asked to.
+    #[n(2)]
     Gap {
+        #[n(0)]
         index: u64,
+        #[n(1)]
         leap: u64,
     },
     /// The sender has no replica to feed from.
+    #[n(3)]
     Ended,
-    Summary(Update),
+    #[n(4)]
+    Summary(#[n(0)] Update),
 }
 
 /// Something for a shard to do.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) enum Work {
-    Command(Bytes),
-    Query(Query, Barrier),
+    #[n(0)]
+    Command(#[cbor(n(0), with = "cbor::bytes")] Bytes),
+    #[n(1)]
+    Query(#[n(0)] Query, #[n(1)] Barrier),
     /// Answered with the finished frame for `call`.
+    #[n(2)]
     Page {
+        #[n(0)]
         query: Query,
+        #[n(1)]
         call: u64,
+        #[n(2)]
         barrier: Barrier,
     },
 }
@@ -144,22 +193,29 @@ impl Work {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) enum Barrier {
     /// Only a leader answers, once it has heard from a majority.
+    #[n(0)]
     With,
     /// Any replica answers.
+    #[n(1)]
     Without,
     /// A round has stood in for it. A replica answers if it has applied this index.
-    Passed(u64, Haste),
+    #[n(2)]
+    Passed(#[n(0)] u64, #[n(1)] Haste),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub(crate) enum Ended {
-    Reply(Reply),
-    Frame(Bytes),
-    Refused(Refusal),
-    Failed(Fate),
+    #[n(0)]
+    Reply(#[n(0)] Reply),
+    #[n(1)]
+    Frame(#[cbor(n(0), with = "cbor::bytes")] Bytes),
+    #[n(2)]
+    Refused(#[n(0)] Refusal),
+    #[n(3)]
+    Failed(#[n(0)] Fate),
 }
 
 /// Who waits for an outcome. A peer that restarts reuses tickets, but never a link.
@@ -285,38 +341,15 @@ impl Link {
 }
 
 fn append(frames: &mut Vec<Vec<u8>>, message: &PeerMessage) {
-    let mut frame = frames.pop_if(|frame| frame.len() < FRAME_BYTES).unwrap_or_else(|| {
-        let mut frame = Vec::with_capacity(2048);
-        frame.push(PEER_VERSION);
-        frame
-    });
-    frame.extend([0; 4]);
-    let start = frame.len();
-    let mut frame = postcard::to_io(message, frame).expect("messages serialise to memory");
-    let length = (frame.len() - start) as u32;
-    frame[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    let open = frames.pop_if(|frame| frame.len() < FRAME_BYTES);
+    let mut frame = open.unwrap_or_else(|| Vec::with_capacity(2048));
+    cbor::append(&mut frame, message);
     frames.push(frame);
 }
 
-pub(crate) fn is_of_another_version(frame: &[u8]) -> bool {
-    frame.first().is_some_and(|version| *version != PEER_VERSION)
-}
-
-/// The messages in a frame, or `None` if it is of another version or is cut short. One that does not
-/// parse, such as a later release's, is left out.
-pub(crate) fn parse(frame: &[u8]) -> Option<Vec<PeerMessage>> {
-    let mut rest = frame.strip_prefix(&[PEER_VERSION])?;
-    let mut messages = Vec::new();
-    while !rest.is_empty() {
-        let (length, after) = rest.split_first_chunk()?;
-        let message;
-        (message, rest) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        match postcard::from_bytes(message) {
-            Ok(message) => messages.push(message),
-            Err(_) => tracing::error!("a peer's message is of an unknown format"),
-        }
-    }
-    Some(messages)
+/// The messages in a frame, which is a row of CBOR values, less those that only a later release knows.
+pub(crate) fn parse(frame: &[u8]) -> Result<Vec<PeerMessage>, cbor::Error> {
+    cbor::open::all_known(&mut minicbor::Decoder::new(frame))
 }
 
 #[cfg(test)]
@@ -324,17 +357,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_message_that_does_not_parse_takes_no_other_with_it() {
-        let mut frames = Vec::new();
-        (1..=3).for_each(|it| append(&mut frames, &PeerMessage::Clock(it)));
-        // The second one's kind, which its time follows, becomes one that does not exist.
-        let at = frames[0].len() - (frames[0].len() - 1) / 3 - 2;
-        frames[0][at] = 100;
-        let messages = parse(&frames[0]);
-        assert!(matches!(
-            messages.as_deref(),
-            Some([PeerMessage::Clock(1), PeerMessage::Clock(3)])
-        ));
+    fn unknown_messages_and_fields_are_skipped_and_a_malformed_field_is_an_error() {
+        let between = |odd: cbor::Unknown| {
+            let [first, last] = [1, 3].map(|it| cbor::to_vec(&PeerMessage::Clock(it)));
+            parse(&[first, cbor::to_vec(&odd), last].concat()).map(|it| format!("{it:?}")).ok()
+        };
+        assert_eq!(between(cbor::Unknown::new(900, (2,))).unwrap(), "[Clock(1), Clock(3)]");
+        let longer = between(cbor::Unknown::new(6, (2, "later")));
+        assert_eq!(longer.unwrap(), "[Clock(1), Clock(2), Clock(3)]");
+        assert_eq!(between(cbor::Unknown::new(6, ("no time",))), None);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use lanternpost_replica::{Done, Event, Liveness};
 use lanternpost_store::{Applied, Change};
-use lanternpost_wire::{Checkpoint, NodeId, Notice, Request};
+use lanternpost_wire::{Checkpoint, NodeId, Notice, Request, Version};
 
 use crate::{
     Channel, Config, ConnId, Host, Output, ReadDone, Stats, Time,
@@ -76,6 +76,8 @@ pub struct Node {
     /// Whether a gap has been heard that the sessions have yet to be doubted for.
     pub(crate) lost_track: bool,
     stopping: bool,
+    /// The active version that signed-in devices have been told of.
+    announced_version: Version,
 }
 
 enum Input {
@@ -94,6 +96,7 @@ impl Node {
             awaiting_backup: backup::Waiting::new(),
             rounds: Rounds::new(config.limits.round_questions_per_s),
             running_time: RunningTime::from_saved(host.saved_running_time()),
+            announced_version: host.active_version(),
             host,
             now: Time::default(),
             clocks: Clocks::default(),
@@ -172,7 +175,7 @@ impl Node {
         match channel {
             Channel::Replica => self.host.receive(from, frame),
             Channel::Gateway => match links::parse(&frame) {
-                Some(mut messages) => {
+                Ok(mut messages) => {
                     // The host acts on its frames at once, and a marker must come before them.
                     for message in
                         messages.extract_if(.., |it| matches!(it, PeerMessage::Backup(_)))
@@ -181,9 +184,7 @@ impl Node {
                     }
                     self.inputs.push_back(Input::Gateway(from, messages));
                 }
-                // The host reports such a peer, once.
-                None if links::is_of_another_version(&frame) => {}
-                None => tracing::error!(from, "a peer's frame is of an unknown format"),
+                Err(error) => tracing::error!(from, %error, "a peer's frame is malformed"),
             },
         }
     }
@@ -478,8 +479,18 @@ impl Node {
         self.send_resyncs();
         self.check_doubted();
         self.tell_addresses();
+        self.announce_version();
         self.close_idle_guests();
         self.sweep_shunned();
+    }
+
+    fn announce_version(&mut self) {
+        let active = self.host.active_version();
+        if std::mem::replace(&mut self.announced_version, active) < active {
+            for conn in self.sessions.matching(|session| session.user.is_some()) {
+                self.notify(conn, Notice::Active(active));
+            }
+        }
     }
 
     fn close_idle_guests(&mut self) {

@@ -3,7 +3,7 @@
 
 use lanternpost_store::{Leap, Times};
 use lanternpost_wire::{Failure, NodeId, Outage};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{Node, links::PeerMessage, router::unavailable};
 
@@ -19,14 +19,17 @@ const TELL_EVERY_MS: u64 = 1_000;
 const SAVE_EVERY_MS: u64 = 60_000;
 
 /// One node's count.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct Count {
     /// The word of the `trust-disk` since which it counts, or 0. A count of a later generation
     /// replaces any other, so that those of nodes which return shorten no wait.
+    #[n(0)]
     generation: u64,
+    #[n(1)]
     ms: u64,
     /// Whether it has caught up since the node's start or last outage. Only then does it run, or
     /// get used: a wait that began at a count which is behind would end early.
+    #[n(2)]
     is_current: bool,
 }
 

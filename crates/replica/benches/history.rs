@@ -97,6 +97,7 @@ fn open(root: &Path, nodes: NodeId) -> Result<Cluster, Box<dyn Error>> {
     for id in 1..=nodes {
         let (founders, tuning) = ((1..=nodes).map(info).collect(), Tuning::default());
         let config = Config {
+            version: 4,
             me: info(id),
             founders,
             shards: SHARDS as u16,

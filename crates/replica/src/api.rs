@@ -1,6 +1,7 @@
 //! What a host asks of its machines, and what it tells its driver.
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{AdminError, DiskError, Job, Kv};
@@ -10,6 +11,9 @@ pub type NodeId = u16;
 
 /// A shard's number: from 0, below [`Config::shards`](crate::Config::shards).
 pub type ShardId = u16;
+
+/// A version of the protocol, which covers frames and commands alike.
+pub type Version = u16;
 
 /// Names one request to a host until the event that ends it. Tokens grow within a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,6 +28,11 @@ pub trait Machine: Sized {
 
     /// Opens the state that `kv` holds after `applied` commands. It must not read all of it.
     fn open(config: &Self::Config, shard: ShardId, applied: u64, kv: &Kv) -> Self;
+
+    /// The version that must be [active](crate::Host::active_version) before `command` is proposed.
+    fn version_of(_command: &[u8]) -> Version {
+        0
+    }
 
     /// Applies a committed command. `index` counts the shard's commands from 1, without gaps.
     ///
@@ -48,31 +57,39 @@ pub trait Machine: Sized {
 }
 
 /// Why a request was turned away. Nothing was proposed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Encode, Decode)]
 pub enum Refusal {
     /// This node doesn't lead the shard, or is handing it over. Names the leader if one is known.
     #[error("this node does not lead the shard")]
-    NotLeader(Option<NodeId>),
+    #[n(0)]
+    NotLeader(#[n(0)] Option<NodeId>),
     /// The leader can't hear a majority.
     #[error("a majority of the shard's replicas is out of reach")]
+    #[n(1)]
     NoMajority,
     /// This node's disk is full, or too many of the other replicas' are.
     #[error("a storage node's disk is full")]
+    #[n(2)]
     DiskFull,
-    /// Too much is waiting for a disk or a majority. Try again shortly.
+    /// Too much is waiting for a disk or a majority, or the command's version is not yet active here.
+    /// Try again shortly.
     #[error("the shard is overloaded")]
+    #[n(3)]
     Busy,
     /// The command is longer than [`Tuning::max_command_bytes`](crate::Tuning::max_command_bytes).
     #[error("the command is too large")]
+    #[n(4)]
     TooLarge,
 }
 
 /// How a request ended that did not succeed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Fate {
     /// It was not committed and never will be. Barriers only ever fail this way.
+    #[n(0)]
     Never,
     /// It may have been committed, or may yet be.
+    #[n(1)]
     Unknown,
 }
 

@@ -5,16 +5,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lanternpost_cbor as cbor;
+use minicbor::{Decode, Encode};
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{LogOp, LogStore, Slot, StateWrite};
 use crate::frame::Restored;
 use crate::kv::Pinned;
-use crate::stored::{self, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY};
+use crate::migrate::v2_map;
+use crate::stored::{
+    self, ACTIVE_VERSION_KEY, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
+};
 pub use crate::transfer::Inventory;
 use crate::transfer::{answer, unpack};
-use crate::{ClusterMap, Config, Disk, DiskError, Kv, Machine, NodeId, Position, ShardId};
+use crate::{ClusterMap, Config, Disk, DiskError, Kv, Machine, NodeId, Position, ShardId, Version};
 
 /// The high half of an era counts the cluster's restores, and so do the bits of a shard's index from
 /// here up. So no index is used twice, and a state machine can tell the count from any of them.
@@ -54,30 +59,39 @@ impl Export {
 }
 
 /// How far one replica knows its shard's log to be committed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Commit<H> {
     /// The shard.
+    #[n(0)]
     pub shard: ShardId,
     /// The replica's term.
+    #[n(1)]
     pub term: u64,
     /// The last committed entry.
+    #[n(2)]
     pub index: u64,
     /// Whether the replica is a voter that has forgotten none of its votes.
+    #[n(3)]
     pub votes: bool,
     /// If it leads, and has applied all earlier terms: the nodes that vote.
+    #[cbor(n(4), with = "cbor::option")]
     pub leads: Option<Vec<NodeId>>,
     /// The running hash of the commands up to `index`, unless it follows and has many yet to apply.
+    #[n(5)]
     pub hash: Option<H>,
 }
 
 /// Consecutive committed entries of one shard's log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Entries {
     /// The entry before the first.
+    #[n(0)]
     pub after: Position,
     /// The last entry.
+    #[n(1)]
     pub last: Position,
     /// The commands in them.
+    #[cbor(n(2), with = "cbor::bytes")]
     pub commands: Vec<Bytes>,
 }
 
@@ -135,6 +149,7 @@ pub(crate) fn restored_slot(shard: ShardId) -> Slot {
 pub struct Restore<M: Machine> {
     disk: Disk,
     restored: Restored,
+    active_version: Version,
     flush_after_bytes: u64,
     unflushed_bytes: u64,
     replicas: BTreeMap<ShardId, Replica<M>>,
@@ -147,14 +162,18 @@ struct Replica<M> {
 }
 
 impl<M: Machine> Restore<M> {
-    /// Loads an export of each shard that this founder is to hold, of `config.shards` in all.
+    /// Loads an export of each shard that this founder is to hold, of `config.shards` in all. The new
+    /// cluster has the backup's `active_version`, if that records one.
     pub fn begin(
         disk: Disk,
         config: &Config,
         machines: &M::Config,
         era: u64,
+        active_version: Option<Version>,
         chunks: &mut dyn FnMut(ShardId) -> Chunks,
     ) -> Result<Self, DiskError> {
+        let active_version = active_version.unwrap_or(v2_map::ACTIVE_VERSION);
+        config.check_version(active_version)?;
         if !disk.log.slots().is_empty() || !disk.state.slots()?.is_empty() {
             return Err(DiskError::Failed("a restore needs an empty data folder".into()));
         }
@@ -186,6 +205,7 @@ impl<M: Machine> Restore<M> {
         Ok(Self {
             disk,
             restored: Restored { era, shards: config.shards },
+            active_version,
             flush_after_bytes: config.tuning.flush_after_bytes,
             unflushed_bytes: 0,
             replicas,
@@ -210,7 +230,10 @@ impl<M: Machine> Restore<M> {
             let checkpoint = stored::encode(&checkpoint).into();
             self.disk.state.write(&[StateWrite::of_checkpoint(replica.kv.slot(), checkpoint)])?;
         }
-        self.disk.log.write(&[LogOp::Put(NODE_SLOT, RESTORED_KEY, stored::encode(&self.restored))])
+        self.disk.log.write(&[
+            LogOp::Put(NODE_SLOT, ACTIVE_VERSION_KEY, stored::encode(&self.active_version)),
+            LogOp::Put(NODE_SLOT, RESTORED_KEY, stored::encode(&self.restored)),
+        ])
     }
 
     fn flush(&mut self) -> Result<(), DiskError> {

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeInfo;
 use crate::disk::Tiers;
+use crate::{NodeInfo, Version};
 
 /// Who a node is, and the cluster that it belongs to.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub struct Config {
     pub replicas: u8,
     /// Must differ on every start of a node: it names the run, and a new disk.
     pub seed: u64,
+    /// The newest version that this program speaks.
+    pub version: Version,
     /// Timings and bounds.
     pub tuning: Tuning,
 }

@@ -33,6 +33,7 @@ pub(crate) struct Context<M: Machine> {
     pub trust: Option<Trust>,
     /// The era of the latest such word that any node is known to have had, or 0.
     pub era: u64,
+    pub active_version: crate::Version,
     /// A map that the map group has just applied.
     pub applied_map: Option<ClusterMap>,
     /// The newest claim to each shard among the nodes that are up.

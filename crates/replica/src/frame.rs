@@ -1,8 +1,11 @@
-//! What hosts send each other. A frame is a [`Header`] and then [`Item`]s to its end.
+//! What hosts send each other. A frame is a row of CBOR values: a [`Header`], and then [`Item`]s.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use lanternpost_cbor as cbor;
+use lanternpost_cbor::bytes::Blob;
+use minicbor::{Decode, Encode};
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -11,45 +14,76 @@ use crate::kv::Damage;
 use crate::speed::{Slow, Stamp};
 use crate::stored::{Charter, Checkpoint, Mark, Members, Position, ReplicaId};
 use crate::transfer::{Part, Summary};
-use crate::{Admin, AdminError, ClusterMap, NodeId, ShardId};
+use crate::{Admin, AdminError, ClusterMap, NodeId, ShardId, Version};
 
-pub(crate) const VERSION: u8 = 2;
-
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) struct Header {
-    pub version: u8,
+    /// The newest version that the sender speaks.
+    #[n(0)]
+    pub version: Version,
+    /// The cluster's active version. The receiver stores it ahead of anything in the frame.
+    #[n(1)]
+    pub active: Version,
+    #[n(2)]
     pub cluster: Option<u32>,
+    #[n(3)]
     pub mark: Mark,
+    #[n(4)]
     pub incarnation: Incarnation,
     /// What the sender knows of other nodes' incarnations, on a new link and after each change.
+    #[cbor(n(5), with = "cbor::option")]
     pub fences: Option<Fences>,
     /// A frame that may wait for a later one has none.
+    #[cbor(n(6), with = "cbor::option")]
     pub stamp: Option<Stamp>,
     /// Later frames may have passed this one, so it says nothing of its sender's present state.
+    #[n(7)]
     pub is_bulk: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) enum Item {
-    Beat(Beat),
-    Raft(ShardId, RaftMessage),
+    #[n(0)]
+    Beat(#[n(0)] Beat),
+    #[n(1)]
+    Raft(#[n(0)] ShardId, #[n(1)] RaftMessage),
     /// The sender has no such replica. If that is another node's, an operator has given it up.
-    Missing(ShardId, ReplicaId),
+    #[n(2)]
+    Missing(#[n(0)] ShardId, #[n(1)] ReplicaId),
     /// Where does your replica stand? Asked in the named round, by one that has applied this much.
-    Ask(ShardId, u32, Position),
-    Answer(ShardId, u32, Answer),
-    Cluster(Box<(Charter, ClusterMap)>),
-    Admin(u64, Admin),
-    AdminAnswer(u64, Result<(), AdminError>),
-    Chunk(Box<Chunk>),
+    #[n(3)]
+    Ask(#[n(0)] ShardId, #[n(1)] u32, #[n(2)] Position),
+    #[n(4)]
+    Answer(#[n(0)] ShardId, #[n(1)] u32, #[n(2)] Answer),
+    #[n(5)]
+    Cluster(#[n(0)] Box<(Charter, ClusterMap)>),
+    #[n(6)]
+    Admin(#[n(0)] u64, #[n(1)] Admin),
+    #[n(7)]
+    AdminAnswer(#[n(0)] u64, #[n(1)] Result<(), AdminError>),
+    #[n(8)]
+    Chunk(#[n(0)] Box<Chunk>),
     /// The answer to the last chunk of the numbered copy.
-    ChunkAnswer(u64, Box<ChunkAnswer>),
+    #[n(9)]
+    ChunkAnswer(#[n(0)] u64, #[n(1)] Box<ChunkAnswer>),
     /// The sender can't read these records.
-    AskRecords(ShardId, Damage),
-    Records(ShardId, Damage, Vec<(u64, Bytes)>),
+    #[n(10)]
+    AskRecords(#[n(0)] ShardId, #[n(1)] Damage),
+    #[n(11)]
+    Records(#[n(0)] ShardId, #[n(1)] Damage, #[n(2)] Vec<(u64, Blob)>),
+}
+
+/// A frame's header, and those of its items that this program knows.
+pub(crate) fn parse(frame: &[u8]) -> Result<(Header, Vec<Item>), cbor::Error> {
+    let mut from = minicbor::Decoder::new(frame);
+    Ok((from.decode()?, cbor::open::all_known(&mut from)?))
 }
 
 impl Item {
+    pub(crate) fn records(shard: ShardId, asked: Damage, records: Vec<(u64, Bytes)>) -> Self {
+        Self::Records(shard, asked, records.into_iter().map(|(at, it)| (at, Blob(it))).collect())
+    }
+
     /// Whether it can be large, and may come late.
     pub(crate) fn is_bulk(&self) -> bool {
         match self {
@@ -61,77 +95,125 @@ impl Item {
     }
 }
 
+/// What a node tells a peer that has been away, before they link.
+#[derive(Encode, Decode)]
+pub(crate) struct Briefing {
+    #[n(0)]
+    pub cluster: Option<u32>,
+    #[n(1)]
+    pub fences: Fences,
+    /// The members of its groups that have leapt.
+    #[n(2)]
+    pub lists: Vec<(ShardId, Members)>,
+    #[n(3)]
+    pub era: u64,
+    #[n(4)]
+    pub active: Version,
+}
+
 /// One node's heartbeat to another, for all groups at once.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct Beat {
     /// The receiver's run, if the sender hears it.
+    #[n(0)]
     pub hears: Option<u32>,
     /// How many writes the sender saw the receiver's earlier runs reach.
+    #[n(1)]
     pub saw: Vec<(Incarnation, u64)>,
+    #[n(2)]
     pub map_version: u64,
     /// The era of the latest operator's word that the sender knows of, or 0.
+    #[n(3)]
     pub era: u64,
     /// The sender has never been in a cluster, so it may found one.
+    #[n(4)]
     pub is_new: bool,
     /// Before founding: the backup that the disk was restored from.
+    #[cbor(n(5), with = "cbor::option")]
     pub restored: Option<Restored>,
+    #[n(6)]
     pub disk_full: bool,
     /// It is too full to take any entry, even where it is needed.
+    #[n(7)]
     pub reserve_spent: bool,
     /// A write to the sender's disk is overdue.
+    #[n(8)]
     pub disk_hung: bool,
     /// The sender is about to stop.
+    #[n(9)]
     pub stopping: bool,
     /// The sender leads a group that is short of a healthy voter, or has damaged history.
+    #[n(10)]
     pub degraded: bool,
     /// The nodes whose voters are far behind in a group that the sender leads.
+    #[n(11)]
     pub behind: BTreeSet<NodeId>,
     /// The nodes of its map that the sender has no working link to.
+    #[n(12)]
     pub unreached: BTreeSet<NodeId>,
     /// The sender should not be handed leadership.
+    #[n(13)]
     pub unfit: bool,
     /// It only lacks a link, so it still leads better than a node that is full or stopping.
+    #[n(14)]
     pub is_only_cut: bool,
     /// How long the sender may fall quiet without having failed. It is longer under overload.
+    #[n(15)]
     pub silence_ms: u64,
     /// The same in calm, by the sender's settings.
+    #[n(16)]
     pub usual_silence_ms: u64,
     /// The peers that the sender finds slow.
+    #[n(17)]
     pub suspects: Vec<Slow>,
+    #[n(18)]
     pub claims: Vec<Claim>,
     /// The shards whose replicas on the sender take no part yet, in order.
+    #[n(19)]
     pub waiting: Vec<ShardId>,
     /// The shards of which the sender should have a replica and has none that works, in order.
+    #[n(20)]
     pub lacking: Vec<ShardId>,
     /// The shards whose replicas on the sender are damaged, and kept for their votes, in order.
+    #[n(21)]
     pub limping: Vec<ShardId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Restored {
+    #[n(0)]
     pub era: u64,
+    #[n(1)]
     pub shards: u16,
 }
 
 /// A leader that hears a majority. It holds off elections.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct Claim {
+    #[n(0)]
     pub shard: ShardId,
+    #[n(1)]
     pub term: u64,
     /// It has applied all earlier terms, is not handing over, and does not wait for a second copy.
+    #[n(2)]
     pub serving: bool,
     /// It hears as many voters as the shard should have.
+    #[n(3)]
     pub whole: bool,
     /// The voters with room on their disks are no majority.
+    #[n(4)]
     pub disks_full: bool,
 }
 
 /// What a node has of a shard.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub(crate) enum Answer {
-    Stands(Standing),
+    #[n(0)]
+    Stands(#[n(0)] Standing),
     /// Its replica is set aside, and may come back for its vote.
+    #[n(1)]
     Damaged,
+    #[n(2)]
     Absent,
 }
 
@@ -142,69 +224,101 @@ impl Answer {
 }
 
 /// Where a replica stands.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub(crate) struct Standing {
+    #[n(0)]
     pub id: ReplicaId,
+    #[n(1)]
     pub term: u64,
+    #[n(2)]
     pub last: Position,
+    #[n(3)]
     pub members: Members,
     /// The members after each change that is in its log, and not yet applied.
+    #[n(4)]
     pub proposed: Vec<Members>,
     /// It has forgotten nothing, or has caught up since.
+    #[n(5)]
     pub trusted: bool,
     /// It is known to have forgotten something.
+    #[n(6)]
     pub is_old: bool,
 }
 
 /// Part of a copy of a shard.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) struct Chunk {
+    #[n(0)]
     pub shard: ShardId,
+    #[n(1)]
     pub to: ReplicaId,
+    #[n(2)]
     pub copy: u64,
+    #[n(3)]
     pub body: ChunkBody,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) enum ChunkBody {
+    #[n(0)]
     Offer,
     /// What the last summary lacked of the state at this checkpoint.
-    Part(Part, Checkpoint),
+    #[n(1)]
+    Part(#[n(0)] Part, #[n(1)] Checkpoint),
     /// The last summary had records that the sender has not.
+    #[n(2)]
     Diverged,
     /// The next bytes of the pieces of a part that takes several frames.
-    Front(Bytes),
+    #[n(3)]
+    Front(#[cbor(n(0), with = "cbor::bytes")] Bytes),
     /// An offer of the state after just so many commands, which other senders may have begun on.
-    OfferOf(u64),
+    #[n(4)]
+    OfferOf(#[n(0)] u64),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) enum ChunkAnswer {
     /// All before this summary is on the receiver's disk.
-    Wants(Summary),
+    #[n(0)]
+    Wants(#[n(0)] Summary),
+    #[n(1)]
     Whole,
+    #[n(2)]
     Refused,
     /// The last [`ChunkBody::Front`] has arrived.
+    #[n(3)]
     More,
 }
 
 /// The fields of a Raft message that this host uses.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) struct RaftMessage {
+    #[n(0)]
     kind: u8,
+    #[n(1)]
     pub to: ReplicaId,
+    #[n(2)]
     pub from: ReplicaId,
+    #[n(3)]
     term: u64,
+    #[n(4)]
     log_term: u64,
+    #[n(5)]
     index: u64,
+    #[n(6)]
     commit: u64,
+    #[n(7)]
     commit_term: u64,
+    #[n(8)]
     rejected_at: Option<u64>,
+    #[cbor(n(9), with = "cbor::bytes")]
     context: Bytes,
     /// From a leader: every replica has the log up to here.
+    #[n(10)]
     pub shared: u64,
     /// Term, whether it changes the members, and data. Their indexes follow `index`.
-    entries: Vec<(u64, bool, Bytes)>,
+    #[n(11)]
+    entries: Vec<(u64, bool, Blob)>,
 }
 
 const KINDS: [MessageType; 9] = [
@@ -235,7 +349,9 @@ impl RaftMessage {
             context: message.context,
             shared,
             entries: entries
-                .map(|entry| (entry.term, entry.entry_type != EntryType::EntryNormal, entry.data))
+                .map(|entry| {
+                    (entry.term, entry.entry_type != EntryType::EntryNormal, Blob(entry.data))
+                })
                 .collect(),
         })
     }
@@ -248,12 +364,13 @@ impl RaftMessage {
     }
 
     pub(crate) fn unpack(self) -> Option<Message> {
-        let entries =
-            self.entries.into_iter().zip(self.index + 1..).map(|((term, members, data), index)| {
+        let entries = self.entries.into_iter().zip(self.index + 1..).map(
+            |((term, members, Blob(data)), index)| {
                 let entry_type =
                     if members { EntryType::EntryConfChange } else { EntryType::EntryNormal };
                 Entry { entry_type, term, index, data, ..Entry::default() }
-            });
+            },
+        );
         Some(Message {
             msg_type: *KINDS.get(usize::from(self.kind))?,
             to: self.to,

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -14,12 +15,15 @@ use crate::NodeId;
 /// The tag of no process. It stands for "every incarnation of this number is over".
 const ENDED: u32 = u32::MAX;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Incarnation {
+    #[n(0)]
     pub number: u64,
     /// The disk that it began on, as in [`Mark`](crate::stored::Mark).
+    #[n(1)]
     pub disk: u32,
     /// Tells apart two that began from copies of one disk.
+    #[n(2)]
     tag: u32,
 }
 

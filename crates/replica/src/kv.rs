@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::attempt::Read;
@@ -72,9 +73,11 @@ struct Shared {
 }
 
 /// Records that can't be read until another replica has supplied them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Damage {
+    #[n(0)]
     pub log: u64,
+    #[n(1)]
     pub positions: Range<u64>,
 }
 
@@ -456,7 +459,7 @@ impl Shared {
     fn note_failure(&self, error: &DiskError) {
         match error {
             // Running out of open files, say, is no reason to rebuild the replica.
-            DiskError::Failed(_) | DiskError::Full => {}
+            DiskError::Failed(_) | DiskError::Full | DiskError::Newer { .. } => {}
             DiskError::DamagedRecords { log, positions, .. } => {
                 self.damage().get_or_insert_with(|| {
                     tracing::error!(%error, "some history can't be read");

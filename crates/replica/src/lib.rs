@@ -17,6 +17,7 @@ mod job;
 mod kv;
 mod links;
 mod map;
+mod migrate;
 mod outside;
 mod patience;
 mod placement;
@@ -33,7 +34,7 @@ pub mod fuzzing {
     pub use crate::host::fuzzing::{check_peers, peers_seeds};
 }
 
-pub use api::{Event, Fate, Liveness, Machine, NodeId, Priority, Refusal, ShardId, Token};
+pub use api::{Event, Fate, Liveness, Machine, NodeId, Priority, Refusal, ShardId, Token, Version};
 pub use backup::{Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Restore};
 pub use config::{Config, Tuning};
 pub use disk::{Disk, DiskError, MemoryDisk, sync_path};

@@ -6,7 +6,7 @@ use crate::frame::{Beat, Item};
 use crate::incarnation::Incarnation;
 use crate::patience::Patience;
 use crate::stored::Mark;
-use crate::{Liveness, NodeId};
+use crate::{Liveness, NodeId, Version};
 
 /// A frame is closed once it is this long.
 const FRAME_BYTES: usize = 1 << 20;
@@ -20,8 +20,10 @@ pub(crate) struct Links {
 
 pub(crate) struct Peer {
     pub linked: bool,
-    /// Its frames are of another version or cluster.
+    /// Its frames are malformed, or of another cluster.
     pub foreign: bool,
+    /// The newest version that both ends speak, once it has been heard.
+    pub version: Option<Version>,
     /// When its last frame on this link came.
     pub heard_ms: Option<u64>,
     /// How long it may stay quiet now, and what its own false alarms add to that.
@@ -54,6 +56,7 @@ impl Links {
         self.peers.entry(node).or_insert_with(|| Peer {
             linked: false,
             foreign: false,
+            version: None,
             heard_ms: None,
             limit_ms: 0,
             patience: Patience::default(),
@@ -97,7 +100,7 @@ impl Peer {
         let mut body = outbox
             .pop_if(|body| body.len() < FRAME_BYTES)
             .unwrap_or_else(|| Vec::with_capacity(2048));
-        postcard::to_io(item, &mut body).expect("items always serialise");
+        lanternpost_cbor::append(&mut body, item);
         outbox.push(body);
     }
 

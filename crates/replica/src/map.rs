@@ -3,36 +3,46 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::stored::MAP_GROUP;
 use crate::{NodeId, ShardId, placement};
 
 /// How to reach a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeInfo {
     /// Its number.
+    #[n(0)]
     pub id: NodeId,
     /// Its name, for people.
+    #[n(1)]
     pub name: String,
     /// Its address. The host only passes it on.
+    #[n(2)]
     pub addr: String,
     /// Its failure domain, or empty.
+    #[n(3)]
     pub zone: String,
 }
 
 /// Whether a node should hold replicas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum NodeState {
     /// It takes its share.
+    #[n(0)]
     Active,
     /// An operator is emptying it.
+    #[n(1)]
     Draining,
     /// It stayed out of reach, so others take its share until it returns.
+    #[n(2)]
     Dead,
     /// It has left for good.
+    #[n(3)]
     Removed,
     /// An operator has taken its number for it, and it has yet to join.
+    #[n(4)]
     Reserved,
 }
 
@@ -44,28 +54,36 @@ impl NodeState {
 }
 
 /// A node as the map records it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Member {
     /// How to reach it.
+    #[n(0)]
     pub info: NodeInfo,
     /// Whether it should hold replicas.
+    #[n(1)]
     pub state: NodeState,
 }
 
 /// The state of the map group. Every node keeps the newest version that it has heard of.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterMap {
     /// Grows with every change.
+    #[n(0)]
     pub version: u64,
     /// The era in which the cluster was founded. It grows with every restore from a backup.
+    #[n(1)]
     pub era: u64,
     /// How many replicas each shard should have.
+    #[n(2)]
     pub replicas: u8,
     /// Every node that ever joined, or had its number reserved.
+    #[n(3)]
     pub nodes: BTreeMap<NodeId, Member>,
     /// For each shard, the nodes that should hold it, with the one that should lead it first.
+    #[n(4)]
     pub placement: Vec<Vec<NodeId>>,
     /// The nodes that should hold the map group itself.
+    #[n(5)]
     pub keepers: Vec<NodeId>,
 }
 
@@ -175,47 +193,63 @@ fn zones(nodes: &BTreeMap<NodeId, Member>) -> BTreeMap<NodeId, &str> {
 }
 
 /// A change to the list of nodes. Asking twice does no harm.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Admin {
     /// Adds a node, or updates its address. A node asks this for itself when it starts.
-    Join(NodeInfo),
+    #[n(0)]
+    Join(#[n(0)] NodeInfo),
     /// Moves all replicas off a node.
-    Drain(NodeId),
+    #[n(1)]
+    Drain(#[n(0)] NodeId),
     /// Ends a drain.
-    Resume(NodeId),
+    #[n(2)]
+    Resume(#[n(0)] NodeId),
     /// Moves all replicas off a node, and retires its number.
-    Remove(NodeId),
+    #[n(3)]
+    Remove(#[n(0)] NodeId),
     /// Takes a number for a node that is to join later.
-    Reserve(NodeInfo),
+    #[n(4)]
+    Reserve(#[n(0)] NodeInfo),
     /// Drains, resumes or removes a node, unless the map has changed since the asker saw it. So
     /// a request that is held up can't undo a later one.
+    #[n(5)]
     Set {
         /// The node.
+        #[n(0)]
         node: NodeId,
         /// What it is to be.
+        #[n(1)]
         state: NodeState,
         /// The map's version.
+        #[n(2)]
         seen: u64,
     },
 }
 
 /// Why an [`Admin`] request failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, Encode, Decode,
+)]
 pub enum AdminError {
     /// The node never joined, or was removed.
     #[error("the cluster has no such node")]
+    #[n(0)]
     NoSuchNode,
     /// The remaining nodes could not hold every replica.
     #[error("too few nodes would be left to hold every replica; add one first")]
+    #[n(1)]
     TooFewNodes,
     /// The map group did not answer in time.
     #[error("the nodes that keep the map did not answer; the change may still happen")]
+    #[n(2)]
     TimedOut,
     /// Another node has that number.
     #[error("another node has just been given that number; repeat the command")]
+    #[n(3)]
     NumberTaken,
     /// The map is no longer the one that was seen.
     #[error("the list of nodes has just changed; repeat the command")]
+    #[n(4)]
     Overtaken,
 }
 

@@ -2,13 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Liveness, NodeId, ShardId, Slow};
+use crate::{Liveness, NodeId, ShardId, Slow, Version};
 
 /// One node's view of itself and the cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     /// This node.
     pub node: NodeId,
+    /// The newest version that it speaks.
+    pub version: Version,
+    /// The cluster's active version, as far as it has heard.
+    pub active_version: Version,
     /// Each peer's liveness.
     pub peers: Vec<(NodeId, Liveness)>,
     /// The local replicas.

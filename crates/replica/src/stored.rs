@@ -2,16 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lanternpost_cbor::Tagged;
+use minicbor::{Decode, Encode};
 use raft::eraftpb::ConfState;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Slot;
-use crate::{ClusterMap, DiskError, NodeId, ShardId};
+use crate::{ClusterMap, DiskError, NodeId, ShardId, migrate};
 
-/// The first byte of every record. Records of format 1 read the same, but the data around them has
-/// changed. Version 0.2.0 reads a disk's [`Mark`] first, and stops at any format but 1.
-const FORMAT: u8 = 2;
+/// The first byte of every record, after which it is in the postcard format. A program reads a disk's
+/// [`Mark`] first, and stops at a later format than its own. So a release that a node can go back from
+/// keeps this number, and puts what it adds under new keys.
+const FORMAT: u8 = 3;
 
 /// The log slot for what concerns the whole node, and its keys.
 pub(crate) const NODE_SLOT: Slot = 0;
@@ -22,6 +25,7 @@ pub(crate) const OWNER_KEY: u8 = b'o';
 pub(crate) const INCARNATIONS_KEY: u8 = b'i';
 /// How far the disk had come in the incarnations that ended with a start.
 pub(crate) const ENDS_KEY: u8 = b'e';
+pub(crate) const ACTIVE_VERSION_KEY: u8 = b'v';
 pub(crate) const ERA_KEY: u8 = b'E';
 pub(crate) const FOLLOWED_KEY: u8 = b'B';
 pub(crate) const RUNNING_TIME_KEY: u8 = b't';
@@ -58,6 +62,18 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> 
     }
 }
 
+/// For the map, which nodes of different versions share, and to which a later one may add fields.
+pub(crate) fn encode_tagged(value: &impl Encode<()>) -> Vec<u8> {
+    encode(&Tagged(value))
+}
+
+pub(crate) fn decode_tagged<T>(bytes: &[u8]) -> Result<T, DiskError>
+where
+    T: DeserializeOwned + for<'b> Decode<'b, ()>,
+{
+    migrate::v2_map::decode(bytes).unwrap_or_else(|| decode(bytes).map(|Tagged(value)| value))
+}
+
 /// A Raft id: the node, and the date of the list that added the replica. So none is ever reused.
 pub(crate) type ReplicaId = u64;
 
@@ -76,13 +92,16 @@ pub(crate) fn added_at(id: ReplicaId) -> u64 {
 /// How far a node's log has come. It is in every write to the log and every frame to a peer.
 ///
 /// On disks of version 0.2.0 one more number follows it, which decoding ignores.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Mark {
     /// Drawn when the disk was empty.
+    #[n(0)]
     pub disk: u32,
     /// Drawn when the process started, or gave up its incarnation.
+    #[n(1)]
     pub run: u32,
     /// How many writes the disk's log has had.
+    #[n(2)]
     pub writes: u64,
 }
 
@@ -94,20 +113,38 @@ pub(crate) struct Owner {
 }
 
 /// How a cluster began.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Charter {
+    #[n(0)]
     pub id: u32,
     /// Only these disks may create the first replicas.
+    #[n(1)]
     pub disks: BTreeMap<NodeId, u32>,
+    #[n(2)]
     pub map: ClusterMap,
 }
 
 /// A place in a group's log, ordered as Raft compares logs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
 pub struct Position {
     /// The term of the entry.
+    #[n(0)]
     pub term: u64,
     /// Its index.
+    #[n(1)]
     pub index: u64,
 }
 
@@ -115,12 +152,15 @@ pub struct Position {
 pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
 
 /// A group's replicas.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Members {
     /// The index of the entry that made the list, until the group leaps. From then on it is past
     /// every index, and grows by one with each change.
+    #[n(0)]
     pub date: u64,
+    #[n(1)]
     pub voters: Vec<ReplicaId>,
+    #[n(2)]
     pub learners: Vec<ReplicaId>,
 }
 
@@ -144,10 +184,13 @@ impl Members {
 }
 
 /// What a replica's applied state reflects. It is flushed with that state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Checkpoint {
+    #[n(0)]
     pub at: Position,
+    #[n(1)]
     pub commands: u64,
+    #[n(2)]
     pub members: Members,
 }
 

@@ -13,6 +13,8 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lanternpost_cbor as cbor;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 pub use self::inventory::Inventory;
@@ -31,33 +33,43 @@ type Digest = [u8; 16];
 type Held = (u64, Digest);
 
 /// A place in a shard's state. All keys come before all records.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
 pub(crate) enum Cursor {
-    Key(Bytes),
-    Record(u64, u64),
+    #[n(0)]
+    Key(#[cbor(n(0), with = "cbor::bytes")] Bytes),
+    #[n(1)]
+    Record(#[n(0)] u64, #[n(1)] u64),
 }
 
 /// What a receiver has from one place on.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub(crate) struct Summary {
+    #[n(0)]
     pub from: Cursor,
     /// The first place that it says nothing of.
+    #[cbor(n(1), with = "cbor::option")]
     until: Option<Cursor>,
     /// Each key with its value, in order.
+    #[cbor(n(2), with = "cbor::bytes")]
     keys: Vec<Digest>,
     /// Each log, with its last position and that record.
+    #[n(3)]
     logs: Vec<(u64, u64, Digest)>,
 }
 
 /// What a receiver lacks from one place on.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) struct Part {
+    #[n(0)]
     from: Cursor,
     /// The first place that it does not cover.
+    #[cbor(n(1), with = "cbor::option")]
     pub next: Option<Cursor>,
     /// Which keys of the summary are to stay as they are.
+    #[n(2)]
     kept: Vec<bool>,
     /// [`Piece`]s, one after another.
+    #[cbor(n(3), with = "cbor::bytes")]
     pub pieces: Bytes,
 }
 

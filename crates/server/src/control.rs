@@ -1,8 +1,11 @@
 //! What an operator and a node say to each other: a line of JSON each way, in turn.
+//!
+//! The two may be of different versions. Unknown fields are skipped, an unknown order is refused in
+//! words, and a field that is added later must have a default.
 
 use lanternpost_node::backup::{Ask, Lag, Point, Reader};
 use lanternpost_node::{AccountLimits, Inquiry};
-use lanternpost_replica::{Admin, ClusterMap, NodeId, ShardId, Status};
+use lanternpost_replica::{Admin, ClusterMap, NodeId, ShardId, Status, Version};
 use lanternpost_store::Outcome;
 use lanternpost_wire::Failure;
 use serde::{Deserialize, Serialize};
@@ -25,6 +28,8 @@ pub(crate) enum Order {
     /// Answered once the shards have heard what accounts have used at the node.
     ReportUsage,
     Inquire(Vec<Inquiry>),
+    /// Raise the cluster's active version.
+    Activate(Version),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,6 +71,8 @@ pub struct Report {
     pub disk_free_bytes: u64,
     /// How far a following backup is behind, if one has ever followed.
     pub backup: Option<Lag>,
+    /// The newest version that every running backup speaks, if any runs.
+    pub backup_version: Option<Version>,
     /// Its replicas and peers.
     pub status: Status,
     /// The number that was drawn when its cluster was founded.

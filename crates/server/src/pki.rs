@@ -23,8 +23,8 @@ use x509_parser::extensions::GeneralName;
 
 use crate::files;
 
-/// The ALPN name of the protocol between nodes.
-pub(crate) const PEER_PROTOCOL: &[u8] = b"lanternpost-peer/2";
+/// The ALPN name of the protocol between nodes. It never changes, since their frames name versions.
+pub(crate) const PEER_PROTOCOL: &[u8] = b"lanternpost-peer/3";
 /// The ALPN name of the operator's protocol.
 pub(crate) const CONTROL_PROTOCOL: &[u8] = b"lanternpost-control/1";
 

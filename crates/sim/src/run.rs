@@ -18,6 +18,7 @@ mod sleepers;
 mod slow;
 mod thief;
 mod thieves;
+mod upgrades;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,6 +57,15 @@ pub enum Mode {
     Slow,
     /// An account changes its devices and shares between restores, while caches and nodes fail.
     Aftermath,
+    /// The same as `cluster`, while nodes and devices go to the next version and back, and an operator
+    /// tries to activate it.
+    Upgrades,
+}
+
+impl Mode {
+    fn has_node_faults(self) -> bool {
+        matches!(self, Self::Cluster | Self::Upgrades)
+    }
 }
 
 /// How often each notable thing happened, to show that the stories reach them.
@@ -119,7 +129,7 @@ impl Run {
     fn new(mode: Mode, seed: u64) -> Self {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed ^ (mode as u64) << 60);
         let nodes = match mode {
-            Mode::Cluster => rng.random_range(3..=5),
+            Mode::Cluster | Mode::Upgrades => rng.random_range(3..=5),
             Mode::Slow => rng.random_range(3..=9),
             _ => [1, 1, 1, 3][rng.random_range(0..4)],
         };
@@ -135,7 +145,7 @@ impl Run {
             setup.tuning.flush_every_ms = 200;
             setup.miss_rate = [0.0, 0.1, 0.5, 1.0, 0.02][seed as usize % 5];
         }
-        if mode == Mode::Cluster && rng.random() {
+        if mode.has_node_faults() && rng.random() {
             setup.tuning.retain_log_bytes = 4096;
             setup.tuning.replace_after_ms = 1_500;
             setup.limits.ring_bytes = 4096;
@@ -188,17 +198,23 @@ impl Run {
             match self.world.rng.random_range(0..20) {
                 0..=13 => self.act(),
                 14..=15 => self.thief_acts(),
-                16..=19 if self.mode == Mode::Cluster && self.world.chance(0.8) => {
+                16..=19 if self.mode.has_node_faults() && self.world.chance(0.8) => {
                     self.node_fault()
                 }
                 16..=18 if self.mode == Mode::Slow => self.slow_fault(),
                 _ => self.device_fault(),
+            }
+            if self.mode == Mode::Upgrades {
+                self.upgrade_step();
             }
             let pause_ms = self.world.rng.random_range(0..=gap_ms);
             self.wait(pause_ms);
             if let Some(map) = map.as_ref().filter(|_| self.mode == Mode::Slow) {
                 self.check_verdicts(map)?;
             }
+        }
+        if self.mode == Mode::Upgrades {
+            self.finish_upgrade();
         }
         let mended_ms = self.mend();
         let mut agreed_ms = 0;

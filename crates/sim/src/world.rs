@@ -99,6 +99,8 @@ pub struct World {
     pub weather: Weather,
     /// The time limit of each command.
     pub timeout_ms: u64,
+    /// The version of the program that new nodes and backups are started with.
+    pub version: lanternpost_wire::Version,
     // It shows how a seed came to fail, which has no figure. It is off because it prints every
     // frame. Turn it on for one seed at a time. See journal/simulator.md.
     /// Whether to print all that happens. `SIM_TRACE=1` turns it on from the start.
@@ -138,6 +140,7 @@ impl World {
         let mut world = Self {
             weather: Weather::default(),
             timeout_ms: 10_000,
+            version: lanternpost_wire::VERSION,
             trace: std::env::var_os("SIM_TRACE").is_some(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             setup,

@@ -45,6 +45,13 @@ fn every_promise_holds_through_node_faults() {
 }
 
 #[test]
+fn every_promise_holds_among_mixed_versions() {
+    let reached =
+        ["a node went back", "the next version was activated", "a node went back too late"];
+    all_pass(Mode::Upgrades, 50, &reached);
+}
+
+#[test]
 fn every_promise_holds_through_slow_nodes_and_lost_zones() {
     let reached = ["a node was demoted", "a zone was cut off", "a zone froze", "a zone lost power"];
     all_pass(Mode::Slow, 30, &reached);

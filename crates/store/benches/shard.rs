@@ -237,8 +237,15 @@ fn main() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let me = NodeInfo { id: 1, name: "bench".into(), addr: String::new(), zone: String::new() };
     let (founders, tuning) = (vec![me.clone()], Tuning::default());
-    let config =
-        lanternpost_replica::Config { me, founders, shards: SHARDS, replicas: 1, seed: 1, tuning };
+    let config = lanternpost_replica::Config {
+        me,
+        founders,
+        shards: SHARDS,
+        replicas: 1,
+        seed: 1,
+        version: lanternpost_wire::VERSION,
+        tuning,
+    };
     let host = Host::open(config, Config::default(), Disk::open(dir.path())?, 0)?;
     let mut bench = Bench { host, now_ms: 0, open: 0, rng: ChaCha8Rng::seed_from_u64(1) };
     bench.rest()?;

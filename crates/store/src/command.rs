@@ -9,7 +9,9 @@ use lanternpost_crypto::{Hash, PublicKey};
 use lanternpost_identity::{AccountId, DeviceId, Fact, FactSecrets, Proposal, ProposalId};
 use lanternpost_replica::ShardId;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Append, ChatId, Denial, OfferId, Run, Taken, Version, Vote, encode_as};
+use lanternpost_wire::{
+    Append, ChatId, Denial, OfferId, Run, Taken, Version, Vote, encode_as, next,
+};
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,14 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Command {
+    /// The command of the [made-up next version](next). It changes nothing, and is answered `Turn(number)`.
+    #[n(60000)]
+    Echo {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        number: u64,
+    },
     /// Adds an entry whose signature on `hash`, sizes and epoch the gateway has checked. `voucher`
     /// is the [`Session::index`](crate::Session::index) at which its author was seen to be a
     /// member. Answered `Saved` or `Stale`.
@@ -421,7 +431,10 @@ impl Command {
 
     /// The version that must be active before it is proposed.
     fn since(&self) -> Version {
-        4
+        match self {
+            Self::Echo { .. } => next::VERSION,
+            _ => 4,
+        }
     }
 
     /// The version of an encoded command.
@@ -461,6 +474,7 @@ impl Placed for Command {
             | Self::Tick { shard, .. } => *shard,
             Self::GroupRequest { request, .. } => request.account.shard(shards),
             Self::Restrict { account, .. }
+            | Self::Echo { account, .. }
             | Self::SetStance { account, .. }
             | Self::StanceTurn { account } => account.shard(shards),
             Self::Claim { claim, .. }

@@ -43,6 +43,7 @@ impl Mend {
             }
             // These rest on nothing elsewhere, or on facts, which only devices can give back.
             Command::Append { .. }
+            | Command::Echo { .. }
             | Command::Fence { .. }
             | Command::BeginRun { .. }
             | Command::EndRuns { .. }

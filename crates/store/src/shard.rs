@@ -70,6 +70,10 @@ impl Machine for Shard {
         }
     }
 
+    fn version_of(command: &[u8]) -> Version {
+        Command::version(command)
+    }
+
     fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> Applied {
         if std::mem::replace(&mut self.applied, index).trailing_zeros() >= INDEX_ERA_SHIFT {
             Space::Format.key().put(kv, &FORMAT);
@@ -334,6 +338,7 @@ impl Shard {
             Command::GroupRequest { request, answered } => {
                 done(accounts.admit_request(&request, &answered, kv)?)
             }
+            Command::Echo { number, .. } => (Answer::Turn(number), None),
             Command::StanceTurn { .. } => (Answer::Turn(account_index), None),
             Command::SetStance { account, mut taken } => {
                 // No one can hold a stance in place with a turn that has yet to come.

@@ -17,6 +17,7 @@ mod restore;
 mod shares;
 mod terminal;
 mod unsent;
+mod upgrade;
 
 use std::path::Path;
 use std::process::Command;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lanternpost_replica::{Entries, Position, ShardId};
 use lanternpost_store::Moment;
-use lanternpost_wire::LogHash;
+use lanternpost_wire::{LogHash, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Cut, Pin, Point, hash_commands};
@@ -25,6 +25,9 @@ pub struct Catalog {
     log_bytes: u64,
     /// What a restore would give.
     pub cut: Option<Cut>,
+    /// The highest active version that a node has named. Nothing in the cut is newer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub active_version: Option<Version>,
 }
 
 /// A copy of one shard, and its log.
@@ -67,7 +70,7 @@ impl Catalog {
     /// An empty folder's.
     pub fn new(folder: u64, era: u64, shards: u16) -> Self {
         let heads = vec![Vec::new(); shards.into()];
-        Self { folder, era, copies: 0, heads, log_bytes: 0, cut: None }
+        Self { folder, era, copies: 0, heads, log_bytes: 0, cut: None, active_version: None }
     }
 
     /// How many shards have a whole copy.

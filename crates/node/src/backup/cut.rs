@@ -3,16 +3,20 @@
 use bytes::Bytes;
 use lanternpost_replica::{DiskError, Entries, Position, Restore, ShardId};
 use lanternpost_store::{Mend, Moment, Placed, Shard};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// Part of one shard's log, as a backup keeps it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Stretch {
     /// The shard.
+    #[n(0)]
     pub shard: ShardId,
     /// The number of the copy whose log it continues.
+    #[n(1)]
     pub copy: u64,
     /// The entries.
+    #[n(2)]
     pub entries: Entries,
 }
 

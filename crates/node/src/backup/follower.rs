@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternpost_replica::{NodeId, ShardId};
-use lanternpost_wire::era_rank;
+use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -69,6 +69,8 @@ pub enum Action {
     Ready,
     /// The cluster has been restored since the folder was begun, so the folder can't be extended.
     Outdated,
+    /// The cluster has been upgraded to this version, which the follower does not speak. It must stop.
+    TooOld(Version),
 }
 
 /// Takes a backup. Call [`Follower::next_action`] until it has none, after every other call.
@@ -77,6 +79,7 @@ pub struct Follower {
     goal: Goal,
     log_limit: LogLimit,
     place: u64,
+    version: Version,
     catalog: Catalog,
     /// What was last saved.
     on_disk: Catalog,
@@ -150,6 +153,7 @@ impl Follower {
             goal,
             log_limit: LogLimit::default(),
             place: 0,
+            version: VERSION,
             catalog,
             on_disk,
             nodes,
@@ -178,6 +182,11 @@ impl Follower {
     /// Tells its folder from the copies of it, which have the same catalog, by a number for where it is.
     pub fn at_place(self, place: u64) -> Self {
         Self { place, ..self }
+    }
+
+    /// Sets the newest version that it speaks.
+    pub fn speaking(self, version: Version) -> Self {
+        Self { version, ..self }
     }
 
     /// What to pass to [`Node::export`](crate::Node::export).
@@ -280,7 +289,13 @@ impl Follower {
         let follows = self.goal == Goal::Follow && (has_all || self.catalog.cut.is_some());
         let number = self.round.number + 1;
         self.round = Round { number, began_ms: now_ms, follows, ..Round::default() };
-        let marker = Marker { run: self.run, round: number, follows, saved: self.saved.clone() };
+        let marker = Marker {
+            run: self.run,
+            round: number,
+            follows,
+            saved: self.saved.clone(),
+            version: self.version,
+        };
         let idle = self.nodes.keys().filter(|node| !self.busy.contains(node));
         let asks = idle.map(|node| (*node, Ask::Mark(marker.clone()))).collect();
         self.begin_phase(Phase::Marking, asks, now_ms);
@@ -300,9 +315,13 @@ impl Follower {
         let Some(cluster) = note.cluster else { return };
         if era_rank(cluster.era) > era_rank(self.catalog.era) {
             self.actions.push_back(Action::Outdated);
+        } else if cluster.era == self.catalog.era && cluster.active_version > self.version {
+            self.actions.push_back(Action::TooOld(cluster.active_version));
         } else if (note.node, note.round, cluster.era)
             == (node, self.round.number, self.catalog.era)
         {
+            self.catalog.active_version =
+                self.catalog.active_version.max(Some(cluster.active_version));
             if cluster.version > self.nodes_version {
                 (self.nodes, self.nodes_version) =
                     (cluster.nodes.into_iter().collect(), cluster.version);

@@ -17,9 +17,11 @@ use bytes::Bytes;
 pub use catalog::{Catalog, Head, LogLimit};
 pub use cut::{Cut, Point, Stretch};
 pub use follower::{Action, Follower, Goal};
+use lanternpost_cbor as cbor;
 use lanternpost_replica::{NodeId, Position, ShardId};
 use lanternpost_store::Moment;
-use lanternpost_wire::LogHash;
+use lanternpost_wire::{LogHash, Version};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 pub use source::Answering;
 pub(crate) use source::{Source, Word};
@@ -51,24 +53,34 @@ pub enum Ask {
 }
 
 /// Begins one round of one follower.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
 pub struct Marker {
     /// Drawn when the follower started.
+    #[n(0)]
     run: u64,
+    #[n(1)]
     round: u64,
     /// Whether removals are to wait for this follower.
+    #[n(2)]
     follows: bool,
+    #[cbor(n(3), with = "cbor::option")]
     saved: Option<Saved>,
+    /// The newest version that the follower speaks.
+    #[n(5)]
+    version: Version,
 }
 
 /// The latest round whose cut is on the follower's disk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
 struct Saved {
+    #[n(0)]
     round: u64,
     /// The shards that were behind in it.
+    #[n(1)]
     behind: Vec<ShardId>,
     /// The nodes whose notes came in time. Any other may have read the marker long after it was
     /// sent, and so can't tell how old the cut is.
+    #[n(2)]
     punctual: Vec<NodeId>,
 }
 
@@ -90,47 +102,66 @@ pub struct Fetch {
     wants: Vec<Want>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Encode, Decode)]
 struct Want {
+    #[n(0)]
     shard: ShardId,
+    #[n(1)]
     copy: u64,
+    #[n(2)]
     after: Position,
+    #[n(3)]
     until: u64,
 }
 
 /// What a node answers a follower.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Answer {
     /// What it noted.
-    Marked(Note),
+    #[n(0)]
+    Marked(#[n(0)] Note),
     /// Its logs.
-    Fetched(Fetched),
+    #[n(1)]
+    Fetched(#[n(0)] Fetched),
 }
 
 /// Where a node stood when it first saw a marker.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Note {
+    #[n(0)]
     node: NodeId,
+    #[n(1)]
     round: u64,
+    #[n(2)]
     commits: Vec<Commit>,
     /// `None` until the node has joined.
+    #[cbor(n(3), with = "cbor::option")]
     cluster: Option<Cluster>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 struct Cluster {
+    #[n(0)]
     era: u64,
+    #[n(1)]
     version: u64,
+    #[n(2)]
     nodes: Vec<(NodeId, String)>,
+    #[n(3)]
+    active_version: Version,
 }
 
 /// Entries, as many of those that were wanted as fit in an answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Fetched {
+    #[n(0)]
     round: u64,
     /// Whether the node has kept its note all this while. One that restarted has not.
+    #[n(1)]
     kept_note: bool,
+    #[n(2)]
     stretches: Vec<Stretch>,
     /// What its logs don't have.
+    #[n(3)]
     lacks: Vec<Want>,
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternpost_replica::{Export, LogRead, ShardId};
-use lanternpost_wire::NodeId;
-use serde::{Deserialize, Serialize};
+use lanternpost_wire::{NodeId, Version};
+use minicbor::{Decode, Encode};
 
 use super::{
     Answer, Ask, Cluster, Commit, Fetch, Fetched, Goal, Marker, Note, Pin, Point, Reader,
@@ -24,17 +24,24 @@ const SHARD_BYTES: usize = 4 << 20;
 const ANSWER_BYTES: usize = 32 << 20;
 
 /// What nodes tell each other of backups. It is acted on ahead of whatever follows it on the link.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub(crate) enum Word {
-    Marker(Marker),
+    #[n(0)]
+    Marker(#[n(0)] Marker),
     /// A backup follows this cluster, or once did. Without a cut, it has stopped after so long.
+    #[n(1)]
     Followed {
+        #[n(0)]
         stops_in_ms: u64,
     },
     /// A run's last marker, repeated on a new link, and how long removals still wait for that run.
+    #[n(2)]
     Repeat {
+        #[n(0)]
         marker: Marker,
+        #[n(1)]
         lasts_ms: u64,
+        #[n(2)]
         folder: Option<u64>,
     },
 }
@@ -127,6 +134,16 @@ impl Node {
         Some(self.awaiting_backup.lag(shards as ShardId, self.now.steady_ms))
     }
 
+    /// The newest version that every running backup speaks, if any runs.
+    pub fn backup_version(&self) -> Option<Version> {
+        let now_ms = self.now.steady_ms;
+        let running = self.backups.runs.values().filter(|run| match run.marker.follows {
+            true => self.awaiting_backup.known(run.marker.run, now_ms).0 > 0,
+            false => now_ms < run.seen_ms + STOPPED_MS,
+        });
+        running.map(|run| run.marker.version).min()
+    }
+
     /// Pins a shard for a backup, and keeps its log from there on. A replica that has yet to
     /// reach the backup's last `cut` can't say whether the shard has been through it, and refuses.
     pub fn export(
@@ -162,7 +179,12 @@ impl Node {
         let cluster = self.host.map().map(|map| {
             let members = map.nodes.values().filter(|member| member.state.is_in_cluster());
             let nodes = members.map(|member| (member.info.id, member.info.addr.clone())).collect();
-            Cluster { era: map.era, version: map.version, nodes }
+            Cluster {
+                era: map.era,
+                version: map.version,
+                nodes,
+                active_version: self.host.active_version(),
+            }
         });
         let (round, commits) = (run.marker.round, run.commits.clone());
         Note { node: self.config.me, round, commits, cluster }

@@ -109,7 +109,7 @@ impl Node {
         let map = self.host.map().ok_or(unavailable(Outage::NoMajority))?;
         let Addresses { version, nodes, .. } = &self.addresses;
         Ok(Welcome {
-            active: lanternpost_wire::VERSION,
+            active: self.host.active_version(),
             role,
             current,
             node: self.config.me,

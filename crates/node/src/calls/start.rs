@@ -103,7 +103,12 @@ impl Node {
             Request::Ping => done,
             Request::Unknown(request) => {
                 let answer = lanternpost_wire::next::answer(&request).ok_or(Denial::Unsupported)?;
-                Start::Plan(Ok(Plan::Answer(answer)))
+                match (self.member(caller), answer) {
+                    (Some(store::Caller { account, .. }), Answer::Turn(number)) => {
+                        Start::Step(Step::Do(Command::Echo { account, number }))
+                    }
+                    (_, answer) => Start::Plan(Ok(Plan::Answer(answer))),
+                }
             }
             Request::SignUp(sign_up) => {
                 let retired = &self.addresses.nodes.retired;

@@ -22,8 +22,15 @@ const ACCOUNT: AccountId = AccountId([1; 32]);
 fn serving() -> Node {
     let me = NodeInfo { id: 1, name: String::new(), addr: String::new(), zone: String::new() };
     let (founders, tuning) = (vec![me.clone()], Default::default());
-    let config =
-        lanternpost_replica::Config { me, founders, shards: 1, replicas: 1, seed: 1, tuning };
+    let config = lanternpost_replica::Config {
+        me,
+        founders,
+        shards: 1,
+        replicas: 1,
+        seed: 1,
+        version: lanternpost_wire::VERSION,
+        tuning,
+    };
     let host = Host::open(config, Default::default(), MemoryDisk::new().disk(), 0).unwrap();
     let receipt_key = Secret::from_bytes([7; 32]);
     let config = Config { me: 1, invitation_key: None, receipt_key, limits: Default::default() };

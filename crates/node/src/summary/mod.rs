@@ -11,16 +11,18 @@
 mod source;
 mod table;
 
+use lanternpost_cbor as cbor;
 use lanternpost_identity::AccountId;
 use lanternpost_store::Commit;
 use lanternpost_wire::account_prefix;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 pub(crate) use source::{Periods, Told};
 pub(crate) use table::Summary;
 
 /// Stands for an account. Two that share one only cause needless questions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Tag([u8; 4]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct Tag(#[cbor(n(0), with = "cbor::bytes")] [u8; 4]);
 
 impl Tag {
     pub fn of(account: &AccountId) -> Self {
@@ -30,10 +32,21 @@ impl Tag {
 }
 
 /// What a shard's source tells a gateway.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub(crate) enum Update {
     /// What the gateway has heard can't be joined to this history. It starts again after this entry.
-    Restart(Commit),
+    #[n(0)]
+    Restart(#[n(0)] Commit),
     /// With these, it has heard of every account that was touched up to the command at `index`.
-    Touched { accounts: Vec<Tag>, index: u64, last: Commit, ends_period: bool },
+    #[n(1)]
+    Touched {
+        #[n(0)]
+        accounts: Vec<Tag>,
+        #[n(1)]
+        index: u64,
+        #[n(2)]
+        last: Commit,
+        #[n(3)]
+        ends_period: bool,
+    },
 }

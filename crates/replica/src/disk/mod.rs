@@ -69,6 +69,17 @@ pub enum DiskError {
         /// What was found.
         cause: String,
     },
+    /// The data is of a version that this program does not speak.
+    #[error(
+        "the cluster has been upgraded to protocol version {needed}, and this program speaks only up to \
+         {own}; install the newer release on this node"
+    )]
+    Newer {
+        /// The data's version.
+        needed: crate::Version,
+        /// The program's.
+        own: crate::Version,
+    },
     /// Anything else.
     #[error("the disk failed: {0}")]
     Failed(String),

@@ -156,11 +156,19 @@ impl<M: Machine> Group<M> {
         let Some(machine) = &mut self.machine else {
             for command in commands(batch) {
                 self.applied.commands += 1;
-                cx.applied_map = stored::decode(&command).ok();
+                cx.applied_map = stored::decode_tagged(&command).ok();
                 self.kv.put(MAP_KEY, command);
             }
             return Some(Vec::new());
         };
+        // Skipping one would leave this replica different from those that understand it.
+        if let Err(error) =
+            commands(batch).try_for_each(|it| cx.config.check_version(M::version_of(&it)))
+        {
+            self.backlog.is_paused = true;
+            cx.events.push_back(Event::Fatal(error));
+            return None;
+        }
         let (mut rest, mut outputs) = (commands(batch), Vec::new());
         let mut missed = self.kv.try_change(&mut self.backlog.loaded, |kv| {
             while !kv.has_missed()

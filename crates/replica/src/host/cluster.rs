@@ -155,6 +155,10 @@ impl<M: Machine> Host<M> {
     /// Founds the cluster, if `disk` is its [`Host::founding_disk`].
     pub fn found(&mut self, disk: u32) {
         let Some(disks) = self.founders_disks().filter(|_| disk == self.mark.disk) else { return };
+        let shared = disks.keys().filter_map(|node| self.version_with(*node)).min();
+        if let Some(version) = shared.filter(|_| self.restored.is_none()) {
+            self.learn_version(version);
+        }
         let config = &self.cx.config;
         let (shards, era) =
             self.restored.map_or((config.shards, 0), |restored| (restored.shards, restored.era));
@@ -219,7 +223,7 @@ impl<M: Machine> Host<M> {
         }
         self.earlier_maps.push_back(earlier);
         self.map_changed_ms = self.cx.now_ms;
-        self.cx.ops.push(LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode(cluster)));
+        self.cx.ops.push(LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode_tagged(cluster)));
         self.cx.events.push_back(Event::MapChanged);
         self.cx.news = true;
     }
@@ -257,7 +261,7 @@ impl<M: Machine> Host<M> {
     fn propose_map(&mut self, map: &ClusterMap) {
         let map = ClusterMap { version: map.version.max(self.least_map_version()), ..map.clone() };
         // If it is refused or lost, whatever asked for it will ask again.
-        self.propose(MAP_GROUP, stored::encode(&map).into()).ok();
+        self.propose(MAP_GROUP, stored::encode_tagged(&map).into()).ok();
     }
 
     fn least_map_version(&self) -> u64 {

@@ -1,9 +1,10 @@
 //! Fuzzes the frames between nodes, on a cluster of two that is serving.
 
 use bytes::Bytes;
+use lanternpost_cbor::bytes::Blob;
 
 use super::Host;
-use crate::frame::{Beat, Chunk, ChunkAnswer, ChunkBody, Header, Item};
+use crate::frame::{self, Beat, Chunk, ChunkAnswer, ChunkBody, Item};
 use crate::kv::Damage;
 use crate::stored::{Checkpoint, ORIGIN, Position, replica_id};
 use crate::transfer::{Cursor, Part, Summary};
@@ -34,11 +35,10 @@ impl Machine for Keeper {
 ///
 /// Raft messages and maps are only parsed. Peers are trusted, and one that broke Raft's own rules
 /// would rightly stop a node.
-pub fn check_peers(mut input: &[u8]) -> bool {
-    _ = postcard::take_from_bytes::<Header>(input);
-    let mut hosts = None;
-    while let Ok((item, rest)) = postcard::take_from_bytes(input) {
-        input = rest;
+pub fn check_peers(input: &[u8]) -> bool {
+    _ = frame::parse(input);
+    let (mut hosts, mut from) = (None, minicbor::Decoder::new(input));
+    for item in lanternpost_cbor::open::all_known(&mut from).unwrap_or_default() {
         let hosts = hosts.get_or_insert_with(serving);
         match item {
             Item::Raft(_, message) => drop(message.unpack()),
@@ -53,7 +53,7 @@ pub fn check_peers(mut input: &[u8]) -> bool {
         }
         run(hosts, 2);
     }
-    hosts.is_some() && input.is_empty()
+    hosts.is_some()
 }
 
 /// A whole copy, a repair, and the other items that have parts.
@@ -75,11 +75,13 @@ pub fn peers_seeds() -> Vec<Vec<u8>> {
         vec![Item::Ask(0, 1, Position { term: 0, index: 107 })],
         Vec::from(offers.map(chunk)),
         vec![Item::ChunkAnswer(1, Box::new(ChunkAnswer::Wants(summary)))],
-        vec![Item::AskRecords(0, damage.clone()), Item::Records(0, damage, vec![(1, "a".into())])],
+        vec![
+            Item::AskRecords(0, damage.clone()),
+            Item::Records(0, damage, vec![(1, Blob("a".into()))]),
+        ],
         vec![Item::Beat(beat), Item::Ask(0, 1, ORIGIN), Item::Missing(0, replica_id(1, 1))],
     ];
-    let bytes = |item: &Item| postcard::to_stdvec(item).expect("items always serialise");
-    runs.iter().map(|items| items.iter().flat_map(bytes).collect()).collect()
+    runs.iter().map(|items| items.iter().flat_map(lanternpost_cbor::to_vec).collect()).collect()
 }
 
 fn serving() -> [Host<Keeper>; 2] {
@@ -87,7 +89,8 @@ fn serving() -> [Host<Keeper>; 2] {
     let mut hosts = [1, 2].map(|id| {
         let tuning = Tuning { flush_every_ms: 2 * STEP_MS, ..Tuning::default() };
         let founders = vec![info(1), info(2)];
-        let config = Config { me: info(id), founders, shards: 1, replicas: 2, seed: 1, tuning };
+        let config =
+            Config { me: info(id), founders, shards: 1, replicas: 2, seed: 1, version: 4, tuning };
         let mut host = Host::open(config, (), MemoryDisk::new().disk(), 0).expect("an empty disk");
         host.link_up(3 - id);
         host

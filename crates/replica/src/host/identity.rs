@@ -6,12 +6,12 @@ use rand::RngExt;
 
 use super::Host;
 use crate::disk::LogOp;
-use crate::frame::{Answer, Item, VERSION};
+use crate::frame::{Answer, Briefing, Item};
 use crate::incarnation::{Fences, Incarnation};
 use crate::outside::Count;
 use crate::stored::{
-    self, ENDS_KEY, INCARNATIONS_KEY, Mark, Members, NODE_SLOT, OWNER_KEY, Owner, Position,
-    REPLICA_KEY, ReplicaRecord, node_of,
+    self, ENDS_KEY, INCARNATIONS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner, Position, REPLICA_KEY,
+    ReplicaRecord, node_of,
 };
 use crate::{Machine, NodeId, OpenError, Outside, ShardId};
 
@@ -49,22 +49,28 @@ impl<M: Machine> Host<M> {
     /// The latest incarnation that it knows of each other node, the members of its groups that
     /// have leapt, and the era, for [`Host::hear_fences`].
     pub fn fences(&self) -> Vec<u8> {
-        let lists = self.groups.iter().filter_map(|(at, it)| Some((at, it.members_since_leap()?)));
-        let lists = Vec::from_iter(lists);
-        let fences = (VERSION, self.cluster_id(), &self.cx.incarnations.others, lists, self.cx.era);
-        postcard::to_extend(&fences, Vec::new()).expect("fences always serialise")
+        let lists =
+            self.groups.iter().filter_map(|(at, it)| Some((*at, it.members_since_leap()?.clone())));
+        lanternpost_cbor::to_vec(&Briefing {
+            cluster: self.cluster_id(),
+            fences: self.cx.incarnations.others.clone(),
+            lists: lists.collect(),
+            era: self.cx.era,
+            active: self.cx.active_version,
+        })
     }
 
-    /// Takes in what a peer would say first on a link, unless that is of another version or cluster.
+    /// Takes in what a peer would say first on a link, unless that is of another cluster.
     ///
     /// Nodes that an operator has given up are a majority until they hear of it, so a node that has
     /// been away should be given this by every peer in reach before it acts.
     pub fn hear_fences(&mut self, fences: &[u8]) {
-        if let Ok((VERSION, Some(cluster), fences, lists, era)) =
-            postcard::from_bytes::<(_, _, _, Vec<(ShardId, Members)>, _)>(fences)
+        if let Ok(Briefing { cluster: Some(cluster), fences, lists, era, active }) =
+            lanternpost_cbor::from_slice(fences)
             && self.cluster_id() == Some(cluster)
             && !self.storage.has_failed()
         {
+            self.learn_version(active);
             self.learn_era(era);
             self.take_fences(fences);
             // No fence covers an incarnation that the trusted disks knew nothing of.

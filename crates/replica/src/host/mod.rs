@@ -16,6 +16,7 @@ mod scrub;
 mod storage;
 mod terms;
 mod verdicts;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -104,7 +105,7 @@ impl<M: Machine> Host<M> {
         let stored = |key| disk.log.get(NODE_SLOT, key);
         let found = stored(MARK_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
         let found = found.unwrap_or_else(|| Mark { disk: rng.random(), ..Mark::default() });
-        let cluster = stored(CLUSTER_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
+        let cluster = stored(CLUSTER_KEY).map(|bytes| stored::decode_tagged(&bytes)).transpose()?;
         let restored = stored(RESTORED_KEY).map(|bytes| stored::decode(&bytes)).transpose()?;
         let incarnations = stored(INCARNATIONS_KEY).map(|bytes| stored::decode(&bytes));
         let incarnations = incarnations.transpose()?.unwrap_or_default();
@@ -124,6 +125,7 @@ impl<M: Machine> Host<M> {
                 round,
                 trust: None,
                 era: 0,
+                active_version: 0,
                 applied_map: None,
                 directory: BTreeMap::new(),
                 ops: Vec::new(),
@@ -169,6 +171,7 @@ impl<M: Machine> Host<M> {
             must_ask: false,
             cut_since_ms: None,
         };
+        host.load_version()?;
         host.claim_disk()?;
         host.load_era()?;
         Count::recall(&*host.identity.outside.counter, host.cx.incarnations.own, found)?;
@@ -184,6 +187,9 @@ impl<M: Machine> Host<M> {
     pub fn propose(&mut self, shard: ShardId, command: Bytes) -> Result<Token, Refusal> {
         if command.len() > self.cx.config.tuning.max_command_bytes {
             return Err(Refusal::TooLarge);
+        }
+        if M::version_of(&command) > self.cx.active_version && shard != MAP_GROUP {
+            return Err(Refusal::Busy);
         }
         let token = self.token();
         let Some(group) = self.groups.get_mut(&shard).filter(|group| group.is_serving()) else {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::Host;
-use crate::frame::{Beat, Claim, Header, Item, VERSION};
+use crate::frame::{self, Beat, Claim, Header, Item};
 use crate::stored::node_of;
 use crate::{Event, Liveness, Machine, NodeId, NodeInfo, Priority, ShardId};
 
@@ -46,31 +46,30 @@ impl<M: Machine> Host<M> {
         self.peers().iter().all(|peer| self.liveness(peer.id) == Liveness::Down)
     }
 
-    /// Takes a frame from a peer. One of another version or cluster is dropped.
+    /// Takes a frame from a peer. One that is malformed, or of another cluster, is dropped whole.
     pub fn receive(&mut self, from: NodeId, frame: Bytes) {
         let ours = self.cluster_id();
         let Some(peer) = self.cx.links.peers.get_mut(&from).filter(|peer| peer.linked) else {
             return;
         };
-        // Only the first byte of another version's header can be read.
-        if frame.first().is_some_and(|version| *version != VERSION) {
-            if !std::mem::replace(&mut peer.foreign, true) {
-                tracing::error!("node {from} runs another version; upgrade the older node");
-            }
-            return;
-        }
-        let Ok((header, mut rest)) = postcard::take_from_bytes::<Header>(&frame) else { return };
+        let (header, items) = match frame::parse(&frame) {
+            Ok(parsed) => parsed,
+            Err(_) if std::mem::replace(&mut peer.foreign, true) => return,
+            Err(error) => return tracing::error!(from, %error, "a peer's frame is malformed"),
+        };
         peer.foreign = header.cluster.zip(ours).is_some_and(|(theirs, ours)| theirs != ours);
         if peer.foreign || self.storage.has_failed() {
             return;
         }
+        peer.version = Some(header.version.min(self.cx.config.version));
+        self.learn_version(header.active);
         let counts = match header.is_bulk {
+            _ if self.storage.has_failed() => false,
             true => self.cx.incarnations.others.get(&from) == Some(&header.incarnation),
             false => self.take_header(from, header),
         };
-        while counts && let Ok((item, after)) = postcard::take_from_bytes(rest) {
-            rest = after;
-            self.take_item(from, item);
+        if counts {
+            items.into_iter().for_each(|item| self.take_item(from, item));
         }
     }
 
@@ -122,7 +121,10 @@ impl<M: Machine> Host<M> {
             Item::Chunk(chunk) => self.take_chunk(from, *chunk),
             Item::ChunkAnswer(copy, answer) => self.take_chunk_answer(copy, *answer),
             Item::AskRecords(shard, asked) => self.take_records_question(from, shard, asked),
-            Item::Records(shard, asked, records) => self.take_records(shard, asked, records),
+            Item::Records(shard, asked, records) => {
+                let records = records.into_iter().map(|(at, record)| (at, record.0));
+                self.take_records(shard, asked, records.collect())
+            }
         }
     }
 
@@ -275,7 +277,8 @@ impl<M: Machine> Host<M> {
         let peer = self.cx.links.entry(to, self.cx.now_ms);
         let is_told = is_bulk || std::mem::replace(&mut peer.has_fences, true);
         let header = Header {
-            version: VERSION,
+            version: self.cx.config.version,
+            active: self.cx.active_version,
             cluster: self.cluster_id(),
             mark: self.mark,
             incarnation: self.cx.incarnations.own,
@@ -283,8 +286,8 @@ impl<M: Machine> Host<M> {
             stamp: (priority == Priority::Urgent).then(|| self.cx.speeds.stamp(to)),
             is_bulk,
         };
-        let mut frame = Vec::with_capacity(body.len() + 64);
-        postcard::to_io(&header, &mut frame).expect("a header always serialises");
+        let mut frame = Vec::with_capacity(body.len() + 96);
+        lanternpost_cbor::append(&mut frame, &header);
         frame.extend_from_slice(body);
         self.cx.events.push_back(Event::Send { to, frame: frame.into(), priority });
     }

@@ -14,6 +14,8 @@ impl<M: Machine> Host<M> {
             self.cx.map().map_or(self.cx.config.shards, |map| map.placement.len() as ShardId);
         Status {
             node: self.cx.me(),
+            version: self.cx.config.version,
+            active_version: self.cx.active_version,
             peers: self.peers().iter().map(|peer| (peer.id, self.liveness(peer.id))).collect(),
             shards: self
                 .groups
@@ -187,8 +189,9 @@ impl<M: Machine> Host<M> {
             troubles.push("its disk is full, so it takes no writes".into());
         }
         for (node, _) in self.cx.links.peers.iter().filter(|(_, peer)| peer.foreign) {
-            troubles
-                .push(format!("node {node} belongs to another cluster, or speaks another version; if so, upgrade the older node"));
+            troubles.push(format!(
+                "node {node} belongs to another cluster, or sends what this node can't read"
+            ));
         }
         troubles
     }

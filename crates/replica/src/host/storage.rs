@@ -548,7 +548,7 @@ impl<M: Machine> Host<M> {
             }
             Outcome::Supply(to, shard, asked, records) => {
                 if let Some(records) = records {
-                    self.cx.links.send(to, &Item::Records(shard, asked, records));
+                    self.cx.links.send(to, &Item::records(shard, asked, records));
                 }
                 Ok(())
             }

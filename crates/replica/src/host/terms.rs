@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::Host;
 use crate::incarnation::Incarnation;
@@ -13,22 +13,30 @@ use crate::stored::{MAP_GROUP, ReplicaId, node_of};
 use crate::{Machine, NodeId, ShardId};
 
 /// Where one node's replicas stand.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Terms {
+    #[n(0)]
     incarnation: Incarnation,
     /// The latest that it knows of each other node, in order.
+    #[n(1)]
     fences: Vec<(NodeId, Incarnation)>,
     /// Each replica that has forgotten no vote, with its term, in order.
+    #[n(2)]
     replicas: Vec<(ShardId, ReplicaId, u64)>,
+    #[n(3)]
     leads: Vec<Lead>,
 }
 
 /// A leader that has applied all that it knows to be saved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 struct Lead {
+    #[n(0)]
     shard: ShardId,
+    #[n(1)]
     term: u64,
+    #[n(2)]
     voters: Vec<ReplicaId>,
+    #[n(3)]
     applied: u64,
 }
 

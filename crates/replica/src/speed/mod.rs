@@ -12,6 +12,7 @@ mod timing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use self::suspicion::{Suspicion, is_late_write, late_trip_ms};
@@ -29,27 +30,36 @@ const OVERLOAD_MS: u64 = 50;
 const RETURN_MS: u64 = 10_000;
 
 /// A node that is found slow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Slow {
     /// The node.
+    #[n(0)]
     pub node: NodeId,
     /// What is slow about it.
+    #[n(1)]
     pub cause: Cause,
     /// How long a write or a round trip took when that was found.
+    #[n(2)]
     pub took_ms: u64,
     /// It looks well again, and has to stay so for a while.
+    #[n(3)]
     pub is_recovering: bool,
 }
 
 /// What is slow about a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// Writes to its log.
+    #[n(0)]
     Disk,
     /// Its network, which delays or loses packets, or is too narrow.
+    #[n(1)]
     Link,
     /// Its process, which keeps being stopped or starved.
+    #[n(2)]
     Pauses,
 }
 

@@ -1,27 +1,34 @@
 //! What a node measures: the round trip to each peer, its own writes, and its own pauses.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 /// The timestamps on a frame that leaves at once.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
 pub(crate) struct Stamp {
     /// On the sender's clock.
+    #[n(0)]
     sent_ms: u64,
     /// On the receiver's clock: its slowest stamp that had no echo yet, plus the time that was held.
+    #[n(1)]
     echo_ms: Option<u64>,
+    #[n(2)]
     vitals: Vitals,
 }
 
 /// What a node says of its own last window.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Encode, Decode)]
 pub(super) struct Vitals {
     /// How long a write to the log took, if there was one.
+    #[n(0)]
     pub write_ms: Option<u64>,
     /// The most that a round of work came late.
+    #[n(1)]
     pub paused_ms: u64,
     /// The longest round trip on its usual link, or more if it has paused.
+    #[n(2)]
     pub trip_ms: u64,
     /// It has more work than it can do. That work would slow any other node as well.
+    #[n(3)]
     pub is_busy: bool,
 }
 

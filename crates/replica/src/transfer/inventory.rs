@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::iter::Fuse;
 
 use bytes::Bytes;
+use lanternpost_cbor as cbor;
 
 use super::{Cursor, Held, Part, Piece, SUMMARY_KEYS, SUMMARY_LOGS, Summary, digest, unpack};
 use crate::disk::Snapshot;
@@ -22,7 +23,11 @@ pub struct Inventory {
 
 /// The sender's side.
 pub(crate) fn answer(state: &dyn Snapshot, question: &[u8]) -> Result<Vec<u8>, DiskError> {
-    Ok(stored::encode(&stored::decode::<Summary>(question)?.answer(state)?))
+    Ok(cbor::to_vec(&cbor::from_slice::<Summary>(question).map_err(malformed)?.answer(state)?))
+}
+
+fn malformed(error: cbor::Error) -> DiskError {
+    DiskError::Damaged(error.to_string())
 }
 
 impl Inventory {
@@ -56,14 +61,16 @@ impl Inventory {
         }
         Ok(self.next.clone().map(Summary::empty).map(|mut summary| {
             self.window.iter().all(|(place, held)| summary.add(place, *held));
-            stored::encode(&summary)
+            cbor::to_vec(&summary)
         }))
     }
 
     /// Takes the answer, and gives a chunk of the increment and one of the new inventory. `None` if
     /// the last copy has records that the shard has not, so that a full copy is needed.
     pub fn take(&mut self, answer: &[u8]) -> Result<Option<[Bytes; 2]>, DiskError> {
-        let Some(part) = stored::decode::<Option<Part>>(answer)? else { return Ok(None) };
+        let Some(part) = cbor::from_slice::<Option<Part>>(answer).map_err(malformed)? else {
+            return Ok(None);
+        };
         let (sent, mut pieces) = (unpack(0, &part.pieces)?, Vec::from(part.pieces));
         let mut kept = part.kept.into_iter();
         self.window.retain(|place, _| {

@@ -154,7 +154,7 @@ fn a_backup_founds_a_cluster_of_another_size() {
     for id in 1..=4 {
         let config = Config { me: info(id), ..world.config.clone() };
         let disk = Disk::open(&folder(&new_root, id)).unwrap();
-        Restore::<Toy>::begin(disk.clone(), &config, &(), 1, &mut |shard| {
+        Restore::<Toy>::begin(disk.clone(), &config, &(), 1, None, &mut |shard| {
             Box::new(backup[usize::from(shard)].clone().into_iter())
         })
         .and_then(Restore::finish)

@@ -95,6 +95,7 @@ impl World {
             now_ms: 0,
             nodes: BTreeMap::new(),
             config: Config {
+                version: 4,
                 me: info(0),
                 founders: (1..=nodes).map(info).collect(),
                 shards,
@@ -160,7 +161,7 @@ impl World {
     pub fn try_start_on(&mut self, id: NodeId, disk: Disk) -> Result<(), OpenError> {
         let founder = self.config.founders.iter().find(|it| it.id == id % TWIN);
         let me = founder.cloned().unwrap_or_else(|| info(id % TWIN));
-        let config = Config { me, seed: self.rng.random(), ..self.config.clone() };
+        let config = Config { version: 4, me, seed: self.rng.random(), ..self.config.clone() };
         let outside = self.node(id).outside.clone();
         self.node(id).host = Some(Host::open_with(config, (), disk, outside, self.now_ms)?);
         Ok(())

@@ -24,6 +24,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternpost_node::backup::{Catalog, Cut, Point, Stretch};
 use lanternpost_replica::{Chunks, DiskError, ShardId};
 use lanternpost_wire::ERA_SHIFT;
+use lanternpost_wire::next::version_from_env;
 use serde::{Deserialize, Serialize};
 
 use self::chunks::{ChunkFile, Sum, unreadable};
@@ -69,6 +70,7 @@ struct Checked {
     manifest: Manifest,
 }
 
+/// What a program must speak to read the rest.
 #[derive(Serialize, Deserialize)]
 struct Version {
     version: u32,
@@ -101,14 +103,14 @@ impl Manifest {
                 let id = digest(&first);
                 Ok((first.into(), id))
             }
-            VERSION => {
+            version if version <= version_from_env().into() => {
                 let Checked { blake3, manifest, .. } =
                     serde_json::from_str(&text).with_context(damaged)?;
                 ensure!(blake3 == digest(&manifest), damaged());
                 let id = digest(&(manifest.catalog.folder, &manifest.catalog.cut));
                 Ok((manifest, id))
             }
-            version => bail!("the backup is of version {version}; upgrade Lanternpost"),
+            version => bail!("the backup is of protocol version {version}; upgrade Lanternpost"),
         }
     }
 
@@ -125,7 +127,8 @@ impl Manifest {
 
     /// Saves it in `folder`, which was opened as `dir`.
     fn save(&self, folder: &std::fs::File, dir: &Path) -> Result<()> {
-        let (version, blake3) = (Version { version: VERSION }, digest(self));
+        let version = self.catalog.active_version.map_or(VERSION, u32::from);
+        let (version, blake3) = (Version { version }, digest(self));
         let checked = Checked { version, blake3, manifest: self.clone() };
         files::write_in(folder, MANIFEST, &(serde_json::to_string(&checked)? + "\n"))
             .with_context(|| format!("can't write {}", dir.join(MANIFEST).display()))
@@ -213,6 +216,10 @@ impl Backup {
 
     pub fn authority(&self) -> &str {
         &self.manifest.authority
+    }
+
+    pub fn active_version(&self) -> Option<lanternpost_wire::Version> {
+        self.manifest.catalog.active_version
     }
 
     pub fn era(&self) -> u64 {

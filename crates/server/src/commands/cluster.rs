@@ -61,6 +61,8 @@ enum Command {
     Status,
     /// Wait until every shard is in place, with all its replicas
     Wait(Patience),
+    /// Once every node and the backup run a new release, begin to use what it adds. No node can go back afterwards
+    Upgrade,
     /// Start moving all replicas off a node, which stays in the cluster
     Drain {
         /// The node's name
@@ -180,6 +182,12 @@ impl ClusterArgs {
                 })?;
                 let text = format!("Every shard is in place.\n{}", cost.join("\n"));
                 say(json, json!({"status": "done", "risks": risks}), text.trim_end())?;
+            }
+            Command::Upgrade => {
+                let (before, active) = open()?.upgrade()?;
+                let since = if before < active { "now" } else { "already" };
+                let text = format!("Protocol version {active} is {since} active.");
+                say(json, json!({"status": "done", "active_version": active}), text)?;
             }
             Command::Drain { node } => {
                 open()?.drain(node)?;

@@ -395,6 +395,13 @@ impl LocalCluster {
         settings.save(&dir)
     }
 
+    /// Has a node speak the [made-up next version](lanternpost_wire::next), or not, from its next start.
+    pub fn install_next_version(&mut self, index: usize, is_next: bool) {
+        let env = ["env".into(), format!("{}=1", lanternpost_wire::next::VARIABLE)];
+        self.nodes[index].argv =
+            env.into_iter().filter(|_| is_next).chain(self.argv(index)).collect();
+    }
+
     /// Starts a new node, which joins the cluster, and returns its index. Does not wait for it.
     pub fn add_node(&mut self) -> Result<usize> {
         let token =

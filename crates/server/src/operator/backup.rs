@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternpost_crypto::Hash;
 use lanternpost_node::backup::{Action, Answer, Ask, Catalog, Follower, Goal, Pin, Point, Reader};
 use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_wire::{cbor, next::version_from_env};
 use rustls::ClientConfig;
 
 use super::{Line, ORDER_TIMEOUT, Operator};
@@ -84,7 +85,9 @@ fn follower_of(
     let parts: [&[u8]; 3] = [&found.dev().to_be_bytes(), &found.ino().to_be_bytes(), &boot];
     let hash = Hash::of("lanternpost 1 backup's place", &parts);
     let place = u64::from_be_bytes(std::array::from_fn(|i| hash.0[i]));
-    Ok(Follower::new(rand::random(), goal, catalog.clone(), nodes).at_place(place))
+    Ok(Follower::new(rand::random(), goal, catalog.clone(), nodes)
+        .at_place(place)
+        .speaking(version_from_env()))
 }
 
 impl Operator {
@@ -213,6 +216,9 @@ impl Driver<'_> {
             }
             Action::Ready => (self.tell)(BackupEvent::Ready)?,
             Action::Outdated => bail!(outdated(self.dir)),
+            Action::TooOld(version) => bail!(
+                "the cluster has been upgraded to protocol version {version}; run the backup with the newer release"
+            ),
         }
         Ok(())
     }
@@ -311,7 +317,7 @@ fn start_asker(
             let answer = line.and_then(|mut line| {
                 line.ask(&Order::Backup(ask))?;
                 let chunk = read_chunk(&mut line.stream)?.unwrap_or_default();
-                let answer = postcard::from_bytes(&chunk).context("its answer makes no sense")?;
+                let answer = cbor::from_slice(&chunk).context("its answer makes no sense")?;
                 kept = Some(line);
                 Ok(answer)
             });

@@ -9,6 +9,7 @@ mod line;
 mod roster;
 mod status;
 mod trust;
+mod upgrade;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};

@@ -28,6 +28,8 @@ pub struct ClusterStatus {
     pub risks: Vec<Risk>,
     /// Grows with every restore from a backup.
     pub era: u64,
+    /// The newest version of the protocol that is in use. `cluster upgrade` raises it.
+    pub active_version: Option<lanternpost_wire::Version>,
     /// The backup that follows the cluster, if one ever has.
     pub backup: Option<super::BackupStatus>,
     /// Every node that has a token or has joined, in order of number.
@@ -198,6 +200,9 @@ impl ClusterStatus {
             too_few_nodes: 0,
             risks: Vec::new(),
             era: map.map_or(0, |map| map.era),
+            active_version: (nodes.values().filter(|it| it.is_in_cluster()))
+                .filter_map(|it| Some(it.report.as_ref()?.status.active_version))
+                .max(),
             backup: super::BackupStatus::of(
                 nodes.values().filter_map(|it| it.report.as_ref()?.backup),
             ),
@@ -379,6 +384,7 @@ impl fmt::Display for ClusterStatus {
             "MEMORY",
             "DISK FREE",
             "VERSION",
+            "PROTOCOL",
         ];
         let mut rows = vec![header.map(String::from)];
         let shown = || {
@@ -423,6 +429,7 @@ impl fmt::Display for ClusterStatus {
                 figure(|report| format!("{} MiB", report.memory_bytes >> 20)),
                 figure(|report| format!("{} GiB", report.disk_free_bytes >> 30)),
                 figure(|report| report.release.clone()),
+                figure(|report| report.status.version.to_string()),
             ]);
         }
         let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
@@ -436,6 +443,7 @@ impl fmt::Display for ClusterStatus {
         }
         write!(f, "\n{}", self.summary())?;
         self.backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
+        self.upgrade_advice().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
         let troubles = self.map_trouble().or_else(|| self.map_shortage());
         self.cost_of_a_loss().iter().chain(&troubles).try_for_each(|line| write!(f, "\n{line}"))?;
         for node in shown() {

@@ -26,8 +26,9 @@ pub(super) enum Backup {
 impl Backup {
     pub async fn ask(&mut self, shared: &Shared, ask: Ask) -> Result<()> {
         let answering = visit(shared, |node| node.ask_for_backup(ask)).await?;
-        *self =
-            Self::Answer(spawn_blocking(|| lanternpost_wire::to_bytes(&answering.run())).await?);
+        *self = Self::Answer(
+            spawn_blocking(|| lanternpost_wire::cbor::to_vec(&answering.run())).await?,
+        );
         Ok(())
     }
 

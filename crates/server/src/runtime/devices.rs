@@ -368,6 +368,7 @@ impl Sockets {
                     [*started, since].map(|at| (self.now - at).as_millis() as u64);
                 let visit = self.door.visit(now_ms, waited_ms, is_full.load(Relaxed));
                 let rate = (now_ms, settings.load.account_signatures_per_s);
+                device.gate.set_active(self.shared.active_version.load(Relaxed));
                 device.parse(&mut self.batch, rate, core_seen_ms.load(Relaxed), visit)
             };
             if read.is_err() {

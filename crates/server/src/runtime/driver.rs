@@ -129,6 +129,9 @@ impl Driver {
             if self.must_end() {
                 return Ok(());
             }
+            if self.shared.active_version.load(Relaxed) != self.node.host().active_version() {
+                self.shared.active_version.store(self.node.host().active_version(), Relaxed);
+            }
             let again = self.carry_out(now)? || self.links.has_unread();
             let done = Instant::now();
             if self.shared.is_full.load(Relaxed) != self.node.is_full() {

@@ -43,7 +43,7 @@ mod workers;
 use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -88,6 +88,8 @@ struct Shared {
     has_caught_up: AtomicBool,
     /// Whether the core would refuse a message for load.
     is_full: AtomicBool,
+    /// It is raised before any device is told.
+    active_version: AtomicU16,
     /// When the core last showed that it runs, counted from `started`.
     core_seen_ms: AtomicU64,
     /// The least time between two of the core's rounds.
@@ -163,6 +165,7 @@ fn serve(dir: &Path) -> Result<()> {
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),
         is_full: AtomicBool::new(false),
+        active_version: node.host().active_version().into(),
         core_seen_ms: AtomicU64::new(0),
         round_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),

@@ -87,6 +87,7 @@ pub(crate) fn restore(
             &config,
             &store_config(settings, settings.cluster.shards),
             restore.era,
+            backup.active_version(),
             chunks,
         )?;
         backup.cut.replay(backup.log(), loaded)
@@ -127,6 +128,7 @@ fn host_config(settings: &Settings) -> Config {
         shards: settings.cluster.shards,
         replicas: settings.cluster.replicas,
         seed: rand::random(),
+        version: lanternpost_wire::next::version_from_env(),
         tuning,
     }
 }

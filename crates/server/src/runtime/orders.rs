@@ -77,6 +77,11 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
         Order::Export(shard, reader, cut) => {
             return Ok(Reply::Pinned(backup.pin(shared, shard, reader, cut).await?));
         }
+        Order::Activate(version) => {
+            let raised = visit(shared, move |node| node.host_mut().activate(version)).await?;
+            raised
+                .map_err(|node| anyhow!("node {node} is out of reach, or runs an older release"))?;
+        }
         Order::Found(disk) => {
             visit(shared, move |node| node.host_mut().found(disk)).await?;
             probe_disk(shared).await?;
@@ -171,6 +176,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         stored_bytes,
         disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         backup: visit(shared, |node| node.backup_lag()).await?,
+        backup_version: visit(shared, |node| node.backup_version()).await?,
         status,
         cluster: visit(shared, |node| node.host().cluster_id()).await?,
         era: visit(shared, |node| node.host().era()).await?,

@@ -4,8 +4,8 @@ use lanternpost_client::Command;
 use lanternpost_replica::{Admin, DiskError, MemoryDisk, NodeId};
 use rand::RngExt;
 
+use super::Run;
 use super::ledger::{Hands, Intent};
-use super::{Mode, Run};
 use crate::{Drag, Weather, Who, World};
 
 impl Run {
@@ -17,7 +17,7 @@ impl Run {
         self.world.weather =
             Weather { late, late_inside, late_ms, overtaken, repeated, lost, broken, torn };
         self.world.timeout_ms = self.pick_of(&[150, 1_000, 3_000, 10_000]);
-        if self.mode == Mode::Cluster {
+        if self.mode.has_node_faults() {
             let id = self.pick_of(&[1, 2, 3]);
             self.fragile = Some((id, self.world.disk(id).copy()));
         }

@@ -177,9 +177,14 @@ impl World {
             if id <= self.setup.nodes {
                 let copy = |shard: u16| backup.copies[&cut.points[usize::from(shard)].copy].clone();
                 let (config, store) = (self.node_config(id), self.setup.store);
-                Restore::begin(disk.disk(), &config, &store, self.era, &mut |shard| {
-                    Box::new(copy(shard).into_iter().map(Ok))
-                })
+                Restore::begin(
+                    disk.disk(),
+                    &config,
+                    &store,
+                    self.era,
+                    backup.catalog.active_version,
+                    &mut |shard| Box::new(copy(shard).into_iter().map(Ok)),
+                )
                 .and_then(|restore| cut.replay(backup.log.iter().cloned().map(Ok), restore))
                 .expect("the backup is whole");
             }
@@ -233,7 +238,8 @@ impl World {
         // As a real folder does, it forgets the copies whose numbers were never saved, and will be used again.
         folder.newest.retain(|_, (copy, _)| *copy <= folder.catalog.copies);
         let nodes = self.node_ids().into_iter().map(|id| (id, info(id).addr)).collect();
-        let mut follower = Follower::new(run, goal, folder.catalog.clone(), nodes);
+        let mut follower =
+            Follower::new(run, goal, folder.catalog.clone(), nodes).speaking(self.version);
         if let Some(bytes) = self.backups.least_log_bytes {
             follower.limit_log(LogLimit { least_bytes: bytes, part_of_copies: 1 });
         }
@@ -276,6 +282,7 @@ impl World {
                     process.folder.before_fork.get_or_insert(folder.into());
                 }
                 Some(Action::Ready) => process.is_ready = true,
+                Some(Action::TooOld(_)) => process.is_ready = false,
                 Some(Action::Outdated) => panic!("the backup is of an earlier era"),
                 None => {
                     let wake_ms = process.follower.wake_at_ms();

@@ -370,6 +370,9 @@ impl World {
 
     fn reach_node(&mut self, conn: ConnId, bytes: &[u8]) {
         let Some((id, run)) = self.connection(conn).node else { return };
+        if let Some(active) = self.node(id).map(|node| node.host().active_version()) {
+            self.connection(conn).gate.set_active(active);
+        }
         match self.process(id).map(|process| process.run) {
             None => {}
             Some(new) if new != run => self.close_from_node(conn),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use lanternpost_crypto::{Hash, Signature, SigningKey};
 use lanternpost_node::{Host, Invitation, InvitationKeys, Node, Output, Time};
 use lanternpost_replica::{Admin, Disk, Job, MemoryDisk, NodeInfo, Outside};
-use lanternpost_wire::NodeId;
+use lanternpost_wire::{NodeId, Version};
 use rand::RngExt;
 
 use super::World;
@@ -22,6 +22,8 @@ pub(super) const TWIN: NodeId = 100;
 pub(super) struct Slot {
     disk: MemoryDisk,
     outside: Outside,
+    /// The version of the program that is installed.
+    version: Version,
     /// The era that `outside` is from. A restored cluster has new nodes.
     era: u64,
     pub process: Option<Process>,
@@ -122,9 +124,28 @@ impl World {
     /// Starts a new machine, which joins the cluster by itself.
     pub fn add_node(&mut self) -> NodeId {
         let id = self.node_ids().len() as NodeId + 1;
-        self.nodes.insert(id, Slot::default());
+        self.nodes.insert(id, Slot { version: self.version, ..Slot::default() });
         self.start_node(id);
         id
+    }
+
+    /// Replaces a node's program. That takes effect when it next starts.
+    pub fn install(&mut self, id: NodeId, version: Version) {
+        self.note(format_args!("node {id} is given version {version}"));
+        self.slot(id).version = version;
+    }
+
+    /// The version of a node's program.
+    pub fn installed(&self, id: NodeId) -> Version {
+        self.nodes[&id].version
+    }
+
+    /// Asks a node to activate `version`, and says whether it has.
+    pub fn activate(&mut self, via: NodeId, version: Version) -> bool {
+        let awake = self.slot(via).process.as_mut().filter(|it| it.frozen.is_none());
+        let is_active = awake.is_some_and(|it| it.node.host_mut().activate(version).is_ok());
+        self.wake_node(via, self.now_ms);
+        is_active
     }
 
     /// Starts a node on its disk, unless it is running.
@@ -171,7 +192,7 @@ impl World {
 
     /// Starts a second process as node `id`, on another machine.
     pub fn start_twin(&mut self, id: NodeId, disk: MemoryDisk) {
-        self.nodes.insert(TWIN + id, Slot { disk, ..Slot::default() });
+        self.nodes.insert(TWIN + id, Slot { disk, version: self.version, ..Slot::default() });
         self.start_node(TWIN + id);
     }
 
@@ -279,6 +300,7 @@ impl World {
             shards: self.setup.shards,
             replicas: self.setup.replicas,
             seed: self.rng.random(),
+            version: self.nodes[&id].version,
             tuning: self.setup.tuning.clone(),
         }
     }

@@ -17,4 +17,5 @@ mod round_trips;
 mod slow_nodes;
 mod suspension;
 mod trusted_disks;
+mod upgrades;
 mod zones;

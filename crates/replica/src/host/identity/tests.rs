@@ -1,7 +1,7 @@
 use bytes::Bytes;
 
 use super::*;
-use crate::frame::{Header, VERSION};
+use crate::frame::Header;
 use crate::stored::{CLUSTER_KEY, MARK_KEY};
 use crate::{Config, Disk, Event, Kv, MemoryDisk, NodeInfo};
 
@@ -24,7 +24,7 @@ impl Machine for Blank {
 fn run(id: NodeId, disk: Disk) -> Result<Host<Blank>, OpenError> {
     let me = NodeInfo { id, name: format!("n{id}"), addr: String::new(), zone: String::new() };
     let (founders, tuning) = (vec![me.clone()], Default::default());
-    let config = Config { me, founders, shards: 1, replicas: 1, seed: 1, tuning };
+    let config = Config { me, founders, shards: 1, replicas: 1, seed: 1, version: 4, tuning };
     let mut host = Host::open(config, (), disk, 0)?;
     work(&mut host);
     Ok(host)
@@ -51,7 +51,7 @@ fn earlier_disk() -> Disk {
     let uptime_ms = 2_000_u64;
     let mut ops = vec![
         LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&(disk, run, writes, uptime_ms))),
-        LogOp::Put(NODE_SLOT, CLUSTER_KEY, new.log.get(NODE_SLOT, CLUSTER_KEY).unwrap()),
+        LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode(host.cx.cluster.as_ref().unwrap())),
     ];
     for slot in new.log.slots().into_iter().filter(|slot| *slot != NODE_SLOT) {
         let entries = new.log.entries(slot, new.log.span(slot).unwrap(), usize::MAX).unwrap();
@@ -74,9 +74,9 @@ fn a_start_gives_the_disk_a_mark_that_the_earlier_version_refuses() {
     assert!(run(2, disk.clone()).is_err());
     assert_eq!(format(), 1, "a refused start changes nothing");
     run(1, disk.clone()).unwrap();
-    assert_eq!(format(), 2);
+    assert_eq!(format(), 3);
 
-    disk.log.write(&[LogOp::Put(NODE_SLOT, MARK_KEY, vec![3, 0, 0, 0])]).unwrap();
+    disk.log.write(&[LogOp::Put(NODE_SLOT, MARK_KEY, vec![4, 0, 0, 0])]).unwrap();
     assert!(run(1, disk).err().unwrap().to_string().contains("upgrade this node"));
 }
 
@@ -122,29 +122,17 @@ fn a_process_whose_count_of_writes_goes_back_is_fenced_off() {
         let mark = Mark { disk: 5, run: 7, writes };
         let header = Header {
             is_bulk: false,
-            version: VERSION,
+            version: 4,
+            active: 4,
             cluster: None,
             mark,
             incarnation,
             fences: None,
             stamp: None,
         };
-        host.receive(2, postcard::to_extend(&header, Vec::new()).unwrap().into());
+        host.receive(2, lanternpost_cbor::to_vec(&header).into());
         assert_eq!(host.cx.incarnations.others[&2], latest);
     }
-}
-
-#[test]
-fn a_peer_of_the_earlier_version_is_named_with_a_request_to_upgrade() {
-    let mut host = run(1, MemoryDisk::new().disk()).unwrap();
-    host.link_up(2);
-    let is_named = |host: &Host<Blank>| {
-        host.status().waiting.iter().any(|it| it.contains("node 2") && it.contains("upgrade"))
-    };
-    assert!(!is_named(&host));
-    // Version 0.2.0's header: no cluster, and a mark. It does not parse as today's.
-    host.receive(2, Bytes::from_static(&[1, 0, 5, 7, 1, 0]));
-    assert!(is_named(&host));
 }
 
 #[test]

@@ -1,0 +1,127 @@
+use bytes::Bytes;
+use lanternpost_cbor::{Unknown, to_vec};
+
+use super::*;
+use crate::frame::{Beat, Item};
+use crate::incarnation::Incarnation;
+use crate::stored::Mark;
+use crate::{Disk, Event, Kv, MemoryDisk, NodeInfo, OpenError, Refusal, ShardId};
+
+/// A command is one byte, its version.
+struct Versioned(Version);
+
+impl Machine for Versioned {
+    type Config = Version;
+    type Output = ();
+
+    fn open(version: &Version, _: ShardId, _: u64, _: &Kv) -> Self {
+        Self(*version)
+    }
+
+    fn version_of(command: &[u8]) -> Version {
+        command[0].into()
+    }
+
+    fn apply(&mut self, _: u64, command: &Bytes, _: &mut Kv) {
+        assert!(Self::version_of(command) <= self.0, "a newer command was applied");
+    }
+
+    fn flush(&mut self, _: &mut Kv) {}
+}
+
+fn start(version: Version, disk: &Disk) -> Result<Host<Versioned>, OpenError> {
+    let me = NodeInfo { id: 1, name: String::new(), addr: String::new(), zone: String::new() };
+    let (founders, tuning) = (vec![me.clone()], Default::default());
+    let config = Config { me, founders, shards: 1, replicas: 1, seed: 1, version, tuning };
+    Host::open(config, version, disk.clone(), 0)
+}
+
+/// Lets a second pass, and returns what has stopped the node.
+fn work(host: &mut Host<Versioned>) -> Option<DiskError> {
+    for _ in 0..100 {
+        host.advance(host.clock_ms + 10);
+        while let Some(event) = host.next_event() {
+            match event {
+                Event::Job(job) => host.job_done(job.run()),
+                Event::Fatal(error) => return Some(error),
+                _ => {}
+            }
+        }
+    }
+    None
+}
+
+fn serving(version: Version, disk: &Disk) -> Host<Versioned> {
+    let mut host = start(version, disk).unwrap();
+    assert_eq!(work(&mut host), None);
+    host.link_up(2);
+    host
+}
+
+/// From a program of version 9, whose header has a further field.
+fn frame(active: Version, items: &[Vec<u8>]) -> Bytes {
+    let (incarnation, none) = (Incarnation::default().next(5, 1), None::<u8>);
+    let header = (9, active, none, Mark::default(), incarnation, none, none, false, "later");
+    [to_vec(&header), items.concat()].concat().into()
+}
+
+fn beat() -> Vec<u8> {
+    to_vec(&Item::Beat(Beat { stopping: true, ..Beat::default() }))
+}
+
+const TOO_OLD: DiskError = DiskError::Newer { needed: 5, own: 4 };
+
+#[test]
+fn a_node_can_go_back_until_the_next_version_is_active() {
+    let disk = MemoryDisk::new().disk();
+    serving(4, &disk);
+    assert_eq!(serving(5, &disk).propose(0, vec![5].into()), Err(Refusal::Busy));
+    assert_eq!(serving(4, &disk).activate(5), Err(1));
+
+    let mut host = serving(5, &disk);
+    host.activate(5).unwrap();
+    host.propose(0, vec![5].into()).unwrap();
+    assert_eq!((work(&mut host), host.applied(0)), (None, Some(1)));
+    assert_eq!(start(4, &disk).err().unwrap().to_string(), TOO_OLD.to_string());
+}
+
+#[test]
+fn a_newer_command_in_the_log_stops_the_node_before_it_is_applied() {
+    let disk = MemoryDisk::new().disk();
+    let mut host = serving(5, &disk);
+    host.propose(0, vec![5].into()).unwrap();
+    work(&mut host);
+    disk.log.write(&[LogOp::Put(NODE_SLOT, ACTIVE_VERSION_KEY, stored::encode(&4u16))]).unwrap();
+    assert_eq!(work(&mut start(4, &disk).unwrap()), Some(TOO_OLD));
+}
+
+#[test]
+fn any_frame_brings_the_active_version_and_stops_a_program_that_is_too_old() {
+    let disk = MemoryDisk::new().disk();
+    let mut old = serving(4, &disk);
+    old.receive(2, frame(5, &[beat()]));
+    assert_eq!(work(&mut old), Some(TOO_OLD));
+    assert!(!old.cx.links.peers[&2].beat.stopping, "it has acted on the frame");
+
+    let mut new = serving(5, &disk);
+    new.receive(2, frame(5, &[]));
+    work(&mut new);
+    assert_eq!(start(5, &disk).unwrap().active_version(), 5);
+}
+
+#[test]
+fn an_unknown_item_takes_no_other_with_it() {
+    let mut host = serving(4, &MemoryDisk::new().disk());
+    let nested = to_vec(&Unknown::new(6, (7, Unknown::new(900, ("a request",)))));
+    host.receive(2, frame(4, &[to_vec(&Unknown::new(900, ("an item",))), nested, beat()]));
+    assert!(host.cx.links.peers[&2].beat.stopping);
+    assert_eq!(host.cx.links.peers[&2].version, Some(4));
+}
+
+#[test]
+fn a_malformed_item_is_reported_and_none_of_its_frame_counts() {
+    let mut host = serving(4, &MemoryDisk::new().disk());
+    host.receive(2, frame(4, &[beat(), to_vec(&Unknown::new(2, (0, "no number")))]));
+    assert!(!host.cx.links.peers[&2].beat.stopping);
+    assert!(host.status().waiting.iter().any(|it| it.contains("node 2")));
+}

@@ -1,0 +1,7 @@
+//! Reads what earlier releases stored.
+//!
+//! | Step | Written by | What |
+//! |---|---|---|
+//! | [`v2_map`] | 0.2.0 and 0.3.0 | Maps without tags, and clusters without an active version |
+
+pub(crate) mod v2_map;
