@@ -279,7 +279,7 @@ pub enum Change {
 }
 
 /// A saved entry, with what travels beside it for all its readers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct SavedEntry {
     /// Its place in the log.
     #[n(0)]
@@ -324,7 +324,7 @@ impl SavedEntry {
 }
 
 /// A change to an account's facts or proposals.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct AccountChange {
     /// The account.
     #[n(0)]

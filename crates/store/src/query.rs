@@ -6,12 +6,11 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId, FactId};
 use lanternpost_replica::ShardId;
 use lanternpost_wire::{ChainPlace, ChatId, Checkpoint, OfferId, Read};
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 
 use crate::{Asker, Caller, Claim, GroupRequest, HeldStanding, Placed, ShardCursor, Times};
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Query {
     /// Answered [`Outcome::Session`](crate::Outcome::Session).

@@ -37,7 +37,12 @@ impl Released {
         shell(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(folder.path()))?;
         let cluster = folder.path().join("cluster");
         let _ports = move_nodes(&cluster)?;
-        let expected = serde_json::from_slice(&fs::read(folder.path().join("expected.json"))?)?;
+        let mut expected = fs::read_to_string(folder.path().join("expected.json"))?;
+        if release == "0.2.0" {
+            // It counted a group as accepted once the reader had become its admin.
+            expected = expected.replace(r#""request": false, "#, "");
+        }
+        let expected = serde_json::from_str(&expected)?;
         let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |_| {})?;
         stage.cluster.wait_settled(PATIENCE)?;
         Ok(Self { stage, expected, _ports })

@@ -31,7 +31,7 @@ pub struct Bar {
 }
 
 /// The session for which a gateway asks. The default is none, which no bar covers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Asker {
     /// Its device.
     #[n(0)]

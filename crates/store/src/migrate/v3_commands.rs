@@ -1,6 +1,6 @@
-//! Commands of version 1, which 0.2.0 proposed, and of version 3, which 0.3.0 did. Each is a byte for
-//! its kind, and then its fields in the postcard format. The serde derives of those fields' types define
-//! that format, and must keep it.
+//! Commands of version 1, which 0.2.0 proposed, and of versions 2 and 3, which builds of 0.3.0 did.
+//! Each is a byte for its kind, and then its fields in the postcard format. The serde derives of those
+//! fields' types define that format, and must keep it.
 
 use lanternpost_wire::{Append, LogHash, Version};
 use postcard::{Error, from_bytes};
@@ -20,10 +20,15 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
         }};
     }
     Ok(match (version, kind) {
-        (0 | 2, _) => return Err(Error::DeserializeBadEncoding),
         (1, 0) => {
             let ((attempt, entry, seals, hints), hash, voucher, at_ms) = from_bytes(fields)?;
             let key_record = LogHash::default();
+            let append = Append { attempt, entry, seals, hints, key_record, run: None };
+            Command::Append { append, hash, voucher, at_ms }
+        }
+        (2, 0) => {
+            let ((attempt, entry, seals, hints, key_record), hash, voucher, at_ms) =
+                from_bytes(fields)?;
             let append = Append { attempt, entry, seals, hints, key_record, run: None };
             Command::Append { append, hash, voucher, at_ms }
         }
