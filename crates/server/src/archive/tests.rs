@@ -1,6 +1,7 @@
 use std::fs;
 
 use lanternpost_replica::{Entries, Position};
+use lanternpost_wire::cbor::{self, bytes::Blob};
 
 use super::*;
 
@@ -29,14 +30,18 @@ fn cut_at(until: u64) -> Catalog {
     catalog
 }
 
+/// A node's answer: a part from the start to the end that keeps nothing.
+fn part(pieces: Vec<u8>) -> Vec<u8> {
+    let start = (0, (Blob([0u8; 0]),));
+    cbor::to_vec(&(start, None::<()>, [false; 0], Blob(pieces)))
+}
+
 /// Takes a copy with its number as its header. The node answers each question with one key, or with
 /// none to say that it lacks what the last copy has.
 fn copy(writer: &mut Writer, number: u8, keys: &[&[u8]]) {
-    // A version, and then a part from the start to the end that keeps nothing.
-    let part = [1, 1, 0, 0, 0, 0];
     let mut answers = keys.iter().map(|key| match key {
-        [key] => [part, [5, 0, 1, *key, 1, number]].concat().into(),
-        _ => vec![1, 0].into(),
+        [key] => part(vec![0, 1, *key, 1, number]).into(),
+        _ => cbor::to_vec(&None::<()>).into(),
     });
     let new = writer.begin_copy(0, number.into());
     let files = new.take(&[number], &mut |_| Ok(answers.next().unwrap())).unwrap();
@@ -264,7 +269,7 @@ fn a_value_of_any_size_is_backed_up_and_read_back() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = open(dir.path()).unwrap();
     let piece = lanternpost_wire::to_bytes(&(0u8, "key", "x".repeat(70 << 20)));
-    let answer = [vec![1, 1, 0, 0, 0, 0], lanternpost_wire::to_bytes(&piece)].concat();
+    let answer = part(piece.clone());
     let mut line = Vec::new();
     write_chunk(&mut line, &answer).unwrap();
     let ask = &mut |_: &[u8]| Ok(read_chunk(&mut &line[..])?.unwrap());

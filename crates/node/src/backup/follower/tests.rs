@@ -18,6 +18,7 @@ fn pin(index: u64) -> Pin {
 /// A folder with one whole copy of each shard, as of `AT`.
 fn catalog(copies: &[u64]) -> Catalog {
     let mut catalog = Catalog::new(1, 7, copies.len() as u16);
+    catalog.active_version = Some(VERSION);
     for (shard, &copy) in (0..).zip(copies) {
         catalog.begin(shard, copy, pin(AT.index));
         catalog.head(shard, copy).unwrap().bytes = Some(1);
