@@ -57,15 +57,16 @@ impl Released {
     }
 
     fn group(&self, title: &str) -> &str {
-        self.expected["groups"][title].as_str().unwrap()
+        self.expected["groups"][title].as_str().expect("a text")
     }
 
     /// Compares what `home` shows with what the release showed `name`, for the commands that are `wanted`.
     fn check_views(&self, home: &Home, name: &str, wanted: impl Fn(&str) -> bool) -> Result<()> {
         let mut checked = 0;
-        for view in self.expected["views"].as_array().unwrap() {
-            let args =
-                Vec::from_iter(view["args"].as_array().unwrap().iter().flat_map(Value::as_str));
+        for view in self.expected["views"].as_array().expect("a list") {
+            let args = Vec::from_iter(
+                view["args"].as_array().expect("a list").iter().flat_map(Value::as_str),
+            );
             if view["home"] == name && wanted(args[0]) {
                 let (then, now) = (&view["lines"], home.run(&args)?.done()?.lines.into());
                 ensure!(is_kept(then, &now), "{}: {args:?}\n was {then}\n is  {now}", home.name);
@@ -93,12 +94,15 @@ impl Released {
         let (home, ran) =
             self.stage.join(&format!("{name}-new"), &["recover"], &shares.join("\n"))?;
         ran.done()?;
-        for view in self.expected["views"].as_array().unwrap() {
+        for view in self.expected["views"].as_array().expect("a list") {
             if view["home"] == name && view["args"][0] == "history" {
-                let then =
-                    view["lines"].as_array().unwrap().iter().flat_map(|it| it["text"].as_str());
+                let then = view["lines"]
+                    .as_array()
+                    .expect("a list")
+                    .iter()
+                    .flat_map(|it| it["text"].as_str());
                 let then = Vec::from_iter(then.map(String::from));
-                let now = home.texts(&["history", view["args"][1].as_str().unwrap()])?;
+                let now = home.texts(&["history", view["args"][1].as_str().expect("a text")])?;
                 ensure!(now.starts_with(&then), "{name} had {then:?}, and recovers {now:?}");
             }
         }
@@ -165,7 +169,7 @@ fn side_by_side(names: &[&str], check: impl Fn(&str) -> Result<()> + Sync) -> Re
     std::thread::scope(|scope| {
         let check = |name: &&str| check(name).context(name.to_string());
         let threads = Vec::from_iter(names.iter().map(|name| scope.spawn(move || check(name))));
-        threads.into_iter().try_for_each(|thread| thread.join().unwrap())
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no check panics"))
     })
 }
 
@@ -194,7 +198,8 @@ fn opens_whole(release: &str) -> Result<()> {
     }
 
     // The backup now has entries of both programs.
-    let history = ["history", &released.group("garden").to_owned()];
+    let garden = released.group("garden").to_owned();
+    let history = ["history", &garden];
     let shown = released.stage.home("bob").texts(&history)?;
     released.stage.cluster.follow(PATIENCE)?;
     released.restore()?;

@@ -70,7 +70,6 @@ struct Checked {
     manifest: Manifest,
 }
 
-/// What a program must speak to read the rest.
 #[derive(Serialize, Deserialize)]
 struct Version {
     version: u32,
@@ -106,7 +105,7 @@ impl Manifest {
             version if version <= version_from_env().into() => {
                 let Checked { blake3, manifest, .. } =
                     serde_json::from_str(&text).with_context(damaged)?;
-                ensure!(blake3 == digest(&manifest), damaged());
+                ensure!((blake3, version) == (digest(&manifest), manifest.needs()), damaged());
                 let id = digest(&(manifest.catalog.folder, &manifest.catalog.cut));
                 Ok((manifest, id))
             }
@@ -125,10 +124,14 @@ impl Manifest {
         Ok(names)
     }
 
+    /// The version that a program must speak to read the folder.
+    fn needs(&self) -> u32 {
+        self.catalog.active_version.map_or(VERSION, u32::from)
+    }
+
     /// Saves it in `folder`, which was opened as `dir`.
     fn save(&self, folder: &std::fs::File, dir: &Path) -> Result<()> {
-        let version = self.catalog.active_version.map_or(VERSION, u32::from);
-        let (version, blake3) = (Version { version }, digest(self));
+        let (version, blake3) = (Version { version: self.needs() }, digest(self));
         let checked = Checked { version, blake3, manifest: self.clone() };
         files::write_in(folder, MANIFEST, &(serde_json::to_string(&checked)? + "\n"))
             .with_context(|| format!("can't write {}", dir.join(MANIFEST).display()))
