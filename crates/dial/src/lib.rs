@@ -4,6 +4,7 @@
 //! else. So attempts overlap, as in Happy Eyeballs (RFC 8305), and the first to finish the caller's
 //! handshake wins. Nothing here gives up on a silent address: the caller sets the deadline.
 
+mod lookup;
 mod proxy;
 #[cfg(test)]
 mod tests;
@@ -16,9 +17,10 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
+pub use self::lookup::within;
 pub use self::proxy::Proxies;
 
 /// How long a silent address has before the next is tried too.
@@ -31,7 +33,7 @@ pub async fn direct<T, F>(addr: &str, handshake: impl Fn(TcpStream) -> F) -> io:
 where
     F: Future<Output = io::Result<T>>,
 {
-    race(alternate_families(lookup_host(addr).await?.collect()), handshake).await
+    race(alternate_families(lookup::SYSTEM.resolve(addr).await?), handshake).await
 }
 
 /// As [`direct`], but through the proxy that `proxies` name for `addr`, if any.
@@ -46,10 +48,9 @@ where
     F: Future<Output = io::Result<T>>,
 {
     let mut directly = pin!(direct(addr, &handshake));
-    let Some(tunnel) = proxies.tunnel(addr) else { return directly.await };
+    let Some(proxy) = proxies.leading_to(addr) else { return directly.await };
     let mut proxied = pin!(async {
-        let socket = tunnel.await.inspect_err(|error| tracing::warn!(addr, "{error}"))?;
-        handshake(socket).await
+        race_by(proxy.targets(addr).await?, |target| proxy.tunnel(target), &handshake).await
     });
     let late = async {
         sleep(SILENT + ACCEPTED).await;
@@ -86,9 +87,22 @@ async fn race<T, F>(addrs: Vec<SocketAddr>, handshake: impl Fn(TcpStream) -> F) 
 where
     F: Future<Output = io::Result<T>>,
 {
+    race_by(addrs, TcpStream::connect, handshake).await
+}
+
+/// As [`race`], with `open` as the way to get a socket that leads to an address.
+async fn race_by<A, T, O, F>(
+    addrs: Vec<A>,
+    open: impl Fn(A) -> O,
+    handshake: impl Fn(TcpStream) -> F,
+) -> io::Result<T>
+where
+    O: Future<Output = io::Result<TcpStream>>,
+    F: Future<Output = io::Result<T>>,
+{
     let accepted = AtomicUsize::new(0);
-    let attempt = async |addr: SocketAddr| {
-        let socket = TcpStream::connect(addr).await?;
+    let attempt = async |addr: A| {
+        let socket = open(addr).await?;
         socket.set_nodelay(true)?;
         accepted.fetch_add(1, Relaxed);
         let outcome = handshake(socket).await;

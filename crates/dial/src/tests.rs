@@ -99,9 +99,9 @@ async fn http_and_socks_proxies_are_given_the_name_and_the_password() {
 fn this_machine_and_exempt_hosts_need_no_proxy() {
     let proxies = proxies("http://127.0.0.1:1", ".inside.invalid");
     for addr in ["localhost:1", "127.0.0.9:1", "[::1]:1", "n1.inside.invalid:1"] {
-        assert!(proxies.tunnel(addr).is_none(), "{addr}");
+        assert!(proxies.leading_to(addr).is_none(), "{addr}");
     }
-    assert!(proxies.tunnel("n1.invalid:1").is_some());
+    assert!(proxies.leading_to("n1.invalid:1").is_some());
 }
 
 #[tokio::test]
@@ -112,7 +112,7 @@ async fn a_proxy_that_refuses_or_hangs_is_gone_round() {
     let refusing = serve("127.0.0.1", &[(b"CONNECT", b"HTTP/1.1 403 Forbidden\r\n\r\n")]).await;
     for proxy in [refusing, serve("127.0.0.1", &[]).await] {
         let proxies = proxies(&format!("http://ann:secret@{proxy}"), "");
-        assert!(proxies.tunnel(&name).is_some());
+        assert!(proxies.leading_to(&name).is_some());
         let won = tokio::time::timeout(PATIENCE, connect(&proxies, &name, handshake)).await;
         assert_eq!(won.unwrap().unwrap(), good);
     }

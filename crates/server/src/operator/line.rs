@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use lanternpost_dial::{Proxies, connect};
+use lanternpost_dial::{Proxies, connect, within};
 use rustls::AlertDescription::{DecryptError, UnknownCA};
 use rustls::{ClientConfig, ClientConnection, Error, StreamOwned};
 use tokio_rustls::TlsConnector;
@@ -74,7 +74,7 @@ fn dial(tls: Arc<ClientConfig>, addr: &str) -> std::io::Result<(TcpStream, Clien
     let greet = |socket| connector.connect(Holder::AnyNode.name(), socket);
     let dialled = runtime.block_on(async {
         let dialling = connect(Proxies::from_env(), addr, greet);
-        let (socket, tls) = tokio::time::timeout(CONNECT_TIMEOUT, dialling).await??.into_inner();
+        let (socket, tls) = within(CONNECT_TIMEOUT, dialling).await?.into_inner();
         Ok((socket.into_std()?, tls))
     });
     // A look-up that hangs can't be cancelled.
