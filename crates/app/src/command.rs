@@ -168,6 +168,9 @@ pub enum Command {
     /// Lists the drafts.
     #[command(skip)]
     Drafts,
+    /// The user has seen a chat up to this message. It counts at once, and is saved when it can be.
+    #[command(skip)]
+    Seen { chat: String, seq: u64 },
     /// Syncs, and shows nothing.
     #[command(skip)]
     CatchUp,

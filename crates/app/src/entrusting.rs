@@ -12,9 +12,9 @@ use lanternpost_identity::AccountId;
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
 use crate::held::despite_held;
+use crate::index::settings_in;
 use crate::index::{HeldShare, Index};
 use crate::note::{Note, Origin, Setting};
-use crate::people::settings_in;
 use crate::{App, Entrusted, Event, Line, Out, Outcome, ShareState, Standing, invalid};
 
 /// How many messages are read at once.
@@ -268,6 +268,7 @@ mod tests {
                     ChatReply::Messages(log[after as usize..].iter().take(1).cloned().collect())
                 }
                 ChatCommand::Held => ChatReply::Held(Vec::new()),
+                ChatCommand::Recorded { .. } => ChatReply::Recorded(Vec::new()),
                 _ => return Err(Error::Unreachable),
             }))
         })

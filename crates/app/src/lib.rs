@@ -32,6 +32,7 @@ mod index;
 mod key;
 mod labels;
 mod line;
+mod marking;
 mod migrate;
 #[cfg(test)]
 mod model;
@@ -50,11 +51,14 @@ mod sending;
 mod short_id;
 mod shown;
 mod stances;
+mod storing;
 mod stream;
 pub mod text;
+mod titles;
 mod trying;
 mod turn;
 mod unicode;
+mod unread;
 mod unsent;
 
 use std::fmt::Display;
@@ -67,13 +71,13 @@ use std::time::Duration;
 
 pub use lanternpost_client::Error;
 use lanternpost_client::{Command as Ask, Membership, Reply};
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::OnceCell;
 
 pub use crate::account::read_cluster_file;
 pub use crate::command::*;
 use crate::device::{Device, ask};
 pub use crate::drafts::Draft;
-use crate::index::Index;
+use crate::index::Folded;
 pub use crate::key::{Credentials, Prompt, Protection};
 pub use crate::labels::default_label;
 pub use crate::line::*;
@@ -89,7 +93,7 @@ pub struct App {
     device: Device,
     home: PathBuf,
     me: Arc<OnceCell<Membership>>,
-    index: Arc<Mutex<Option<Index>>>,
+    index: Arc<Folded>,
     /// The number of the last warning that was passed on.
     warned: Arc<AtomicU64>,
     /// Whether the process is about to be suspended. That waits until no receiver is left.
@@ -192,8 +196,16 @@ impl App {
             Command::Chats => self.list_chats(false, out).await,
             Command::Requests => self.list_chats(true, out).await,
             Command::Read { chat, seq } => self.mark_read(&chat, seq, out).await,
+            Command::Seen { chat, seq } => self.mark_seen(&chat, seq).await,
             Command::Accept { chat } => self.accept(&chat, out).await,
-            Command::Group(command) => self.manage_group(command, out).await,
+            Command::Group(command) => {
+                let is_new = matches!(command, GroupCommand::Create { .. });
+                let outcome = self.manage_group(command, out).await?;
+                if is_new && let Ok(all) = self.chat_infos().await {
+                    self.tell_namesakes(&all).await.ok();
+                }
+                Ok(outcome)
+            }
             Command::Contact(command) => self.manage_contacts(command, out).await,
             Command::Block { name } => self.set_standing(&name, Standing::Blocked, out).await,
             Command::Unblock { name } => self.unblock(&name, out).await,
@@ -227,17 +239,6 @@ impl App {
             Ok(Membership { account: status.account, device: status.device, name: status.name })
         };
         self.me.get_or_try_init(find).await
-    }
-
-    /// The index, with everything that the device has stored so far.
-    async fn index(&self) -> Result<Index, Error> {
-        let mut shared = self.index.lock().await;
-        let mut index = match shared.take() {
-            Some(index) => index,
-            None => Index::load(self.device.clone(), self.me().await?.account).await?,
-        };
-        index.refresh().await?;
-        Ok(shared.insert(index).clone())
     }
 }
 

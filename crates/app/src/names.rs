@@ -10,7 +10,8 @@ use lanternpost_identity::AccountId;
 
 use crate::device::ask_chat;
 use crate::held::despite_held;
-use crate::index::{Index, Row, Settings, Walk};
+use crate::index::{Row, Settings, Walk};
+use crate::titles::unread_namesakes;
 use crate::unicode::fold;
 use crate::{App, Standing};
 
@@ -62,11 +63,11 @@ impl<'a> Circle<'a> {
     }
 
     /// A block hides no one else's messages, so a group that has any is a request at the least.
-    pub(crate) async fn welcome(&self, index: &Index, info: &ChatInfo) -> Result<Welcome, Error> {
+    pub(crate) async fn welcome(&self, app: &App, info: &ChatInfo) -> Result<Welcome, Error> {
         let welcome = self.welcome_by_host(info);
         if welcome == Welcome::Blocked && info.group {
-            let mut walk = Walk::newest_first(info.chat);
-            while let Some(page) = walk.next(index).await? {
+            let (index, mut walk) = (app.index().await?, Walk::newest_first(info.chat));
+            while let Some(page) = walk.next(&index).await? {
                 if page.posts().any(|post| !index.hides(post)) {
                     return Ok(Welcome::Request);
                 }
@@ -75,7 +76,7 @@ impl<'a> Circle<'a> {
         Ok(welcome)
     }
 
-    fn welcome_by_host(&self, info: &ChatInfo) -> Welcome {
+    pub(crate) fn welcome_by_host(&self, info: &ChatInfo) -> Welcome {
         // Who is the admin says nothing: anyone can hand that post to a contact by leaving.
         let other = || info.members.iter().map(|it| it.account).find(|it| *it != self.me);
         let host = if info.group { info.added_by } else { other() };
@@ -99,7 +100,7 @@ impl App {
     /// The conversation that `typed` means, among those that the device holds.
     pub(crate) async fn find_chat(&self, typed: &str, purpose: Purpose) -> Result<ChatInfo, Error> {
         match typed.parse() {
-            Ok(ChatRef::Title(title)) => pick(self.groups().await?, &title, purpose),
+            Ok(ChatRef::Title(title)) => pick(self.groups(&title).await?, &title, purpose),
             Ok(ChatRef::Name(name)) if purpose == Purpose::Write => {
                 self.check_recipient(&name).await?;
                 ask_chat!(self.device, ChatCommand::Info(ChatRef::Name(name)) => Info).await
@@ -124,8 +125,9 @@ impl App {
         let (Ok(ChatRef::Title(title)), ChatRef::Id(id)) = (typed.parse(), &chat) else {
             return Ok(chat);
         };
-        let (index, all, me) = (self.index().await?, self.chat_infos().await?, self.me().await?);
-        let (circle, folded) = (Circle::new(me.account, index.settings(), &all), fold(&title));
+        let (settings, all, me) =
+            (self.settings().await?, self.chat_infos().await?, self.me().await?);
+        let (circle, folded) = (Circle::new(me.account, &settings, &all), fold(&title));
         let is_chosen =
             |it: &ChatInfo| it.chat == *id && circle.welcome_by_host(it) == Welcome::Chosen;
         if all.iter().any(is_chosen) {
@@ -149,8 +151,10 @@ impl App {
                 // A newer group may have the same name.
                 let deadline = self.deadline();
                 self.device.call(Ask::Chat(ChatCommand::FindGroups)).await?;
+                self.read_known_settings().await?;
+                self.check_namesakes(title).await?;
                 self.read_namesakes(title, deadline).await?;
-                let mut accepted = self.groups().await?;
+                let mut accepted = self.groups(title).await?;
                 accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
                 match pick(accepted, title, purpose) {
                     Ok(info) if !info.left => return Ok(info.chat.into()),
@@ -178,6 +182,16 @@ impl App {
         Ok(self.find_chat(typed, purpose).await?.chat.into())
     }
 
+    /// Reads the settings that the device knows it lacks.
+    async fn read_known_settings(&self) -> Result<(), Error> {
+        let me = self.me().await?.account;
+        let backlogs = ask_chat!(self.device, ChatCommand::Backlogs => Backlogs).await?;
+        if backlogs.iter().any(|(chat, _)| *chat == ChatId::direct(&me, &me)) {
+            self.read_settings().await?;
+        }
+        Ok(())
+    }
+
     /// If several groups have this `title`, waits for whatever shows how welcome each is: its own
     /// messages, those with whoever added this account, and the settings.
     async fn read_namesakes(&self, title: &str, deadline: Instant) -> Result<(), Error> {
@@ -196,11 +210,7 @@ impl App {
                 return Ok(());
             }
             if Instant::now() >= deadline {
-                let ids = Vec::from_iter(namesakes.iter().map(|info| info.chat.to_string()));
-                return Err(Error::Unavailable(format!(
-                    "several groups are named {title:?}, and this device has not read them all yet; try again, or use one of their ids: {}",
-                    ids.join(", ")
-                )));
+                return Err(unread_namesakes(title, namesakes.iter().map(|it| it.chat).collect()));
             }
             tokio::time::sleep(BACKLOG_POLL).await;
         }
@@ -232,9 +242,9 @@ impl App {
 
     /// Refuses a name that leads this device to another account than the user has saved under it.
     pub(crate) async fn check_names(&self, names: &[String]) -> Result<(), Error> {
-        let (index, me) = (self.index().await?, self.me().await?);
+        let (settings, me) = (self.settings().await?, self.me().await?);
         for name in names.iter().map(|name| plain(name)).filter(|name| *name != me.name) {
-            for saved in index.settings().named(&name) {
+            for saved in settings.named(&name) {
                 let info = ChatCommand::Info(ChatRef::Name(name.clone()));
                 let found = ask_chat!(self.device, info => Info).await?.chat;
                 if found != ChatId::direct(&me.account, &saved) {
@@ -245,13 +255,13 @@ impl App {
         Ok(())
     }
 
-    /// The groups that the user can see.
-    async fn groups(&self) -> Result<Vec<(Welcome, ChatInfo)>, Error> {
-        let (index, all) = (self.index().await?, self.chat_infos().await?);
-        let circle = Circle::new(self.me().await?.account, index.settings(), &all);
-        let mut groups = Vec::new();
-        for info in all.into_iter().filter(|info| info.group) {
-            let welcome = circle.welcome(&index, &info).await?;
+    /// The groups of this `title` that the user can see.
+    async fn groups(&self, title: &str) -> Result<Vec<(Welcome, ChatInfo)>, Error> {
+        let (settings, all) = (self.settings().await?, self.chat_infos().await?);
+        let circle = Circle::new(self.me().await?.account, &settings, &all);
+        let (mut groups, folded) = (Vec::new(), fold(title));
+        for info in all.into_iter().filter(|info| info.group && fold(&info.title) == folded) {
+            let welcome = circle.welcome(self, &info).await?;
             groups.extend((welcome > Welcome::Blocked).then_some((welcome, info)));
         }
         Ok(groups)
@@ -275,8 +285,6 @@ fn pick(
     title: &str,
     purpose: Purpose,
 ) -> Result<ChatInfo, Error> {
-    let folded = fold(title);
-    groups.retain(|(_, info)| fold(&info.title) == folded);
     let rank = |(welcome, info): &(Welcome, ChatInfo)| match purpose {
         Purpose::Accept => (!info.left && *welcome < Welcome::Chosen, *welcome, !info.left),
         Purpose::Read | Purpose::Write => (false, *welcome, !info.left),
@@ -317,6 +325,25 @@ mod tests {
 
     use super::*;
     use crate::device::Device;
+    use crate::note::{Note, Setting, Title};
+
+    fn in_group(seq: u64) -> Message {
+        Message {
+            id: MessageId(u128::from(seq).to_be_bytes()),
+            chat: ChatId([7; 16]),
+            seq,
+            account: AccountId([3; 32]),
+            from: "cyd".into(),
+            device: Default::default(),
+            n: seq,
+            at_ms: 0,
+            content: "old".into(),
+            position: 0,
+            former_seqs: Vec::new(),
+            trail: 0,
+            is_repair: false,
+        }
+    }
 
     fn book(id: u8, answered: bool) -> ChatInfo {
         ChatInfo {
@@ -370,24 +397,8 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "it went through a group's whole backlog")]
-    async fn known_issue_a_name_is_checked_without_the_backlog_of_another_conversation() {
+    async fn a_name_is_checked_without_the_backlog_of_another_conversation() {
         const BACKLOG: u64 = 4_000;
-        let in_group = |seq: u64| Message {
-            id: MessageId(u128::from(seq).to_be_bytes()),
-            chat: ChatId([7; 16]),
-            seq,
-            account: AccountId([3; 32]),
-            from: "cyd".into(),
-            device: Default::default(),
-            n: seq,
-            at_ms: 0,
-            content: "old".into(),
-            position: 0,
-            former_seqs: Vec::new(),
-            trail: 0,
-            is_repair: false,
-        };
         let read = Arc::new(AtomicU64::new(0));
         let count = read.clone();
         let app = crate::model::app(Path::new("unused"), move |command| {
@@ -400,7 +411,10 @@ mod tests {
                     let (is_current, early) = (true, Vec::new());
                     ChatReply::OwnChat(OwnChatRead { is_current, is_held: false, early, inbox: 0 })
                 }
-                ChatCommand::Recorded { after, limit } => {
+                ChatCommand::Recorded { only: Some(_), .. } => {
+                    ChatReply::Recorded(vec![(BACKLOG, in_group(BACKLOG))])
+                }
+                ChatCommand::Recorded { after, limit, .. } => {
                     let seqs = after + 1..=BACKLOG.min(after + limit as u64);
                     count.fetch_max(*seqs.end(), Ordering::Relaxed);
                     ChatReply::Recorded(seqs.map(|seq| (seq, in_group(seq))).collect())
@@ -410,6 +424,25 @@ mod tests {
         });
         app.destination("@bob").await.unwrap();
         assert!(read.load(Ordering::Relaxed) < BACKLOG, "it went through a group's whole backlog");
+    }
+
+    #[tokio::test]
+    async fn a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down() {
+        let (me, newer) = (AccountId([1; 32]), ChatId([3; 16]));
+        let setting = Setting::Namesake { title: Title::of("Book"), chat: newer };
+        let content = Note::Set { replaces: Default::default(), setting }.into();
+        let told = Message { chat: ChatId::direct(&me, &me), account: me, content, ..in_group(1) };
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let Ask::Chat(command) = command else { return Err(Error::NotCurrent) };
+            Ok(Reply::Chat(match command {
+                ChatCommand::FindGroups => ChatReply::Done,
+                ChatCommand::Recorded { .. } => ChatReply::Recorded(vec![(1, told.clone())]),
+                ChatCommand::List => ChatReply::Chats(vec![book(2, true)]),
+                ChatCommand::Backlogs => ChatReply::Backlogs(Vec::new()),
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        assert_eq!(app.destination("book").await, Err(unread_namesakes("book", vec![newer])));
     }
 
     #[tokio::test]

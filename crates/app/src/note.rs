@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use lanternpost_client::{ChatId, Content, Message, MessageId};
+use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::Standing;
-use crate::index::HeldShare;
+use crate::index::{HeldShare, Seen, Version};
+use crate::unicode::fold;
 
 const KIND: u8 = Content::FIRST_APP_KIND;
 /// Room for the longest emoji sequences.
@@ -25,6 +27,7 @@ pub(crate) enum Note {
         kind: MarkKind,
         value: String,
     },
+    /// What versions up to 0.3 sent for [`Note::Set`].
     Setting(Setting),
     /// What version 0.2 sent for [`Note::Entrusted`].
     Share {
@@ -39,6 +42,11 @@ pub(crate) enum Note {
         sealed: Bytes,
         origin: Origin,
     },
+    /// Sent to the account's conversation with itself.
+    Set {
+        replaces: Version,
+        setting: Setting,
+    },
 }
 
 /// Which share of which recovery key a sealed one is.
@@ -48,13 +56,28 @@ pub(crate) struct Origin {
     pub number: u8,
 }
 
-/// Something that the account's devices share, and that a restore may have lost. It has its first
-/// place with it, so it overrides nothing later.
+/// Something that the account's devices share, and that a restore may have lost. A setting has
+/// its version with it, so it overrides nothing later.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Kept {
-    Setting { seq: u64, setting: Setting },
-    Share { owner: AccountId, share: HeldShare },
-    Entrusted { owner: AccountId, share: HeldShare, origin: Origin },
+    /// What versions up to 0.3 sent for [`Kept::Versioned`].
+    Setting {
+        seq: u64,
+        setting: Setting,
+    },
+    Share {
+        owner: AccountId,
+        share: HeldShare,
+    },
+    Entrusted {
+        owner: AccountId,
+        share: HeldShare,
+        origin: Origin,
+    },
+    Versioned {
+        version: Version,
+        setting: Setting,
+    },
 }
 
 /// A message's place at the store, which is the same for every device.
@@ -81,6 +104,7 @@ pub(crate) enum MarkKind {
 /// Sent to the account's conversation with itself, so every device, and any recovered one, has it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Setting {
+    /// What versions up to 0.3 sent for [`Setting::Seen`].
     Read {
         chat: ChatId,
         seq: u64,
@@ -100,6 +124,25 @@ pub(crate) enum Setting {
         keeper: AccountId,
         origin: Origin,
     },
+    Seen {
+        chat: ChatId,
+        seen: Seen,
+    },
+    /// This group has a title that another has too.
+    Namesake {
+        title: Title,
+        chat: ChatId,
+    },
+}
+
+/// Stands for a group's title, however it is typed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Title(Hash);
+
+impl Title {
+    pub(crate) fn of(title: &str) -> Self {
+        Self(Hash::of("lanternpost group title", &[fold(title).as_bytes()]))
+    }
 }
 
 impl Setting {

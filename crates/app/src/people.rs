@@ -1,14 +1,14 @@
-//! Contacts, blocks and read marks.
+//! Contacts and blocks.
 
-use lanternpost_client::{ChatCommand, Command as Ask, Contact, Error, Message, Reply};
+use lanternpost_client::{ChatCommand, Command as Ask, Contact, Error, Reply};
 use lanternpost_identity::AccountId;
 
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
-use crate::index::{Index, Settings};
+use crate::index::{Index, Settings, settings_in};
 use crate::names::{Purpose, not_the_saved_one, plain};
-use crate::note::{Kept, Note, Setting, place};
-use crate::{App, ContactCommand, Line, Out, Outcome, Progress, SendStatus, Standing};
+use crate::note::{Kept, Note, Setting};
+use crate::{App, ContactCommand, Line, Out, Outcome, Progress, Standing};
 
 const BATCH: usize = 1024;
 
@@ -102,13 +102,17 @@ impl App {
         Ok(Outcome::Done)
     }
 
-    /// Leaves a stranger under a block that has just been saved again. The setting takes the place
+    /// Leaves a stranger under a block that has just been saved again. The setting takes the version
     /// that the block had `before`, so it follows all that the block covered, and never lifts it.
     async fn forget_under_block(&self, account: AccountId, before: &Settings) -> Result<(), Error> {
         let Some(block) = before.people.get(&account) else { return Ok(()) };
         let (name, standing) = (block.name.clone(), Standing::Stranger);
         let setting = Setting::Person { account, name, standing };
-        self.note_to_self(Note::Kept(vec![Kept::Setting { seq: place(block.seq), setting }])).await
+        self.note_to_self(Note::Kept(vec![Kept::Versioned {
+            version: block.version.shared(),
+            setting,
+        }]))
+        .await
     }
 
     pub(crate) async fn safety(
@@ -143,26 +147,6 @@ impl App {
         }
         self.store(Setting::Accept(info.chat)).await?;
         self.tell_stances().await.map_err(after_acting)?;
-        out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
-    }
-
-    pub(crate) async fn mark_read(
-        &self,
-        chat: &str,
-        seq: Option<u64>,
-        out: &Out,
-    ) -> Result<Outcome, Error> {
-        // No sync first: that would mark messages which no one has seen.
-        let (index, info) = (self.index().await?, self.chat_info(chat).await?);
-        let mut seq = info.last_seq.min(seq.unwrap_or(u64::MAX));
-        // A mark covers every lower place, so it stops short of a message that is yet to be shown.
-        let awaited = ask_chat!(self.device, ChatCommand::FirstAwaited(info.chat) => Place).await?;
-        if let Some(first) = awaited {
-            seq = place(seq).min(first.saturating_sub(1));
-        }
-        if !index.settings().has_read(&info, (seq, u64::MAX)) {
-            self.store(Setting::Read { chat: info.chat, seq }).await?;
-        }
         out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
     }
 
@@ -220,11 +204,11 @@ impl App {
         // Settings that wait for their turn count too, and are not in history yet.
         let mut messages = self.read_settings().await?.early;
         loop {
-            for (seq, setting) in
+            for (version, setting) in
                 messages.iter().filter(|it| it.account == me).flat_map(settings_in)
             {
                 if !matches!(setting, Setting::Person { standing: Standing::Blocked, .. }) {
-                    settings.apply((seq, 0), setting);
+                    settings.apply((version, 0), setting);
                 }
             }
             let read = ChatCommand::History { chat: me.into(), after, limit: BATCH };
@@ -233,89 +217,9 @@ impl App {
             after = last.seq;
         }
     }
-
-    pub(crate) async fn store(&self, setting: Setting) -> Result<(), Error> {
-        self.note_to_self(Note::Setting(setting)).await
-    }
-
-    pub(crate) async fn note_to_self(&self, note: Note) -> Result<(), Error> {
-        let own = self.me().await?.account.into();
-        let sent = self.submit(own, note.into()).await?;
-        match sent.status {
-            SendStatus::Saved => Ok(()),
-            SendStatus::Refused => Err(Error::Refused(sent.reason.unwrap_or_default())),
-            SendStatus::Unconfirmed => Err(Error::Unconfirmed),
-        }
-    }
-}
-
-/// The settings that one of the account's own messages makes or gives back, each with its place.
-pub(crate) fn settings_in(message: &Message) -> Vec<(u64, Setting)> {
-    let given_back = |kept| match kept {
-        Kept::Setting { seq, setting } => Some((seq.min(place(message.seq)), setting)),
-        Kept::Share { .. } | Kept::Entrusted { .. } => None,
-    };
-    match Note::parse(&message.content) {
-        Some(Note::Setting(setting)) => vec![(message.seq, setting)],
-        Some(Note::Kept(all)) => all.into_iter().filter_map(given_back).collect(),
-        _ => Vec::new(),
-    }
 }
 
 /// `Unreachable` says that nothing was changed, which is untrue once a command has made its change.
 pub(crate) fn after_acting(error: Error) -> Error {
     if error == Error::Unreachable { Error::Unconfirmed } else { error }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::path::Path;
-    use std::sync::{Arc, Mutex};
-
-    use lanternpost_client::{ChatId, ChatInfo, ChatReply};
-
-    use super::*;
-
-    /// The place that `read` marks in a chat whose last message is at 9.
-    async fn marked(awaited: Option<u64>) -> Option<u64> {
-        let marked = Arc::new(Mutex::new(None));
-        let kept = marked.clone();
-        let app = crate::model::app(Path::new("unused"), move |command| {
-            let Ask::Chat(command) = command else { return Err(Error::Unreachable) };
-            Ok(Reply::Chat(match command {
-                ChatCommand::Era => ChatReply::Era(0),
-                ChatCommand::Recorded { .. } => ChatReply::Recorded(Vec::new()),
-                ChatCommand::FirstAwaited(_) => ChatReply::Place(awaited),
-                ChatCommand::Info(_) => ChatReply::Info(ChatInfo {
-                    chat: ChatId([7; 16]),
-                    title: "@bob".into(),
-                    group: false,
-                    creator: None,
-                    added_by: None,
-                    has_quit: false,
-                    members: Vec::new(),
-                    left: false,
-                    answered: false,
-                    last_seq: 9,
-                    last_at_ms: 0,
-                }),
-                ChatCommand::SendNew { content, .. } => {
-                    if let Some(Note::Setting(Setting::Read { seq, .. })) = Note::parse(&content) {
-                        *kept.lock().unwrap() = Some(seq);
-                    }
-                    return Err(Error::Unreachable);
-                }
-                _ => return Err(Error::Unreachable),
-            }))
-        });
-        app.mark_read("@bob", None, &Out::channel().0).await.ok();
-        *marked.lock().unwrap()
-    }
-
-    #[tokio::test]
-    async fn a_read_mark_stops_short_of_a_message_that_waits() {
-        for (awaited, place) in [(None, 9), (Some(12), 9), (Some(8), 7)] {
-            assert_eq!(marked(awaited).await, Some(place));
-        }
-    }
 }

@@ -4,19 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use lanternpost_client::{
-    ChatCommand, ChatId, ChatInfo, Command as Ask, Error, Message, OwnChatRead,
-};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error, OwnChatRead};
 use lanternpost_identity::AccountId;
 
 use crate::device::{Device, ask_chat};
-use crate::index::{Index, Walk};
+use crate::index::{Index, ReadMarks, Seen, Walk};
 use crate::names::{Circle, Welcome};
-use crate::unsent::is_from_page;
+use crate::unread::unread;
 use crate::{App, Chat, Event, History, Line, Out, Outcome};
 
-/// Counting stops here.
-pub(crate) const MAX_UNREAD: usize = 1000;
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// How many more timeouts a backlog may take to shrink, while a long answer is still coming in.
 const MAX_TRICKLES: u32 = 6;
@@ -89,7 +85,7 @@ impl App {
     }
 
     /// Whether part of a long answer has come in the latter half of a timeout that ends now.
-    async fn is_trickling(&self) -> bool {
+    pub(crate) async fn is_trickling(&self) -> bool {
         let ago_ms = ask_chat!(self.device, ChatCommand::Trickle => Trickle).await.ok().flatten();
         ago_ms.is_some_and(|ms| Duration::from_millis(ms) < self.device.timeout() / 2)
     }
@@ -105,26 +101,9 @@ impl App {
             match ask_chat!(device, ChatCommand::ReadOwnChat { anew: true } => OwnChat).await {
                 Err(Error::NotCurrent) => {}
                 Err(error) => return Err(error),
-                Ok(read) => return self.take_early(&read.early).await.map(|()| read),
+                Ok(read) => return self.settings_with(&read.early).await.map(|_| read),
             }
         }
-    }
-
-    /// Makes the blocks and contacts of messages that wait for their turn count from now on.
-    async fn take_early(&self, early: &[Message]) -> Result<(), Error> {
-        while !early.is_empty() {
-            let mut index = self.index().await?;
-            if !index.fold_early(early) {
-                break;
-            }
-            let is_saved = index.save().await?;
-            // Whoever has saved first, the shared copy is outdated.
-            *self.index.lock().await = None;
-            if is_saved {
-                break;
-            }
-        }
-        Ok(())
     }
 
     /// Has the cluster confirm the settings, or says why it does not. Only reading a backlog of them
@@ -175,6 +154,7 @@ impl App {
     }
 
     /// Waits for the names of members who have not written. Listing them starts their lookups.
+    /// The other devices are then told of any title that two groups share.
     pub(crate) async fn learn_names(&self) -> Result<(), Error> {
         let (started, mut fewest, mut progressed) = (Instant::now(), usize::MAX, Instant::now());
         loop {
@@ -187,6 +167,7 @@ impl App {
             let is_over =
                 progressed.elapsed() > NAME_PATIENCE || started.elapsed() > self.device.timeout();
             if nameless == 0 || is_over {
+                self.tell_namesakes(&infos).await.ok();
                 return Ok(());
             }
             tokio::time::sleep(NAME_POLL).await;
@@ -216,20 +197,31 @@ impl App {
     }
 
     pub(crate) async fn history(&self, history: History, out: &Out) -> Result<Outcome, Error> {
-        let mut index = self.current_index(out).await?;
-        let chat = match self.chat_info(&history.chat).await {
-            Err(Error::NotFound(_)) if history.chat.trim().starts_with('@') => {
+        self.try_to_catch_up(out).await?;
+        let info = match self.chat_info(&history.chat).await {
+            // The page opens a chat before anyone has looked its name up.
+            Err(Error::NotFound(_)) if !self.syncs && history.chat.trim().starts_with('@') => {
                 return Ok(Outcome::Done);
             }
-            info => info?.chat,
+            info => info?,
         };
+        let chat = info.chat;
+        let received = ask_chat!(self.device, ChatCommand::Received(chat) => Received).await?;
+        let mut index = self.index().await?;
         let start = history.after.map_or(0, |after| after.saturating_add(1));
         let mut seqs = start..history.before.unwrap_or(u64::MAX);
         if let Some(count) = history.last {
             seqs.start = start_of_last(&index, chat, seqs.clone(), count).await?;
         }
         let most = history.first.or(history.last).unwrap_or(usize::MAX);
-        print(&mut index, chat, seqs, most, out).await?;
+        let start = seqs.start;
+        // The page, which does not sync here, says for itself what it has shown.
+        if let Some(last) = print(&mut index, chat, seqs, most, out).await?.filter(|_| self.syncs)
+            && let (_, Some(first)) = unread(&index, chat, &self.read_marks(&info).await?).await?
+        {
+            let from = if start <= first { 0 } else { start };
+            self.note_printed(chat, (from, Seen::of(&received, last))).await.ok();
+        }
         Ok(Outcome::Done)
     }
 
@@ -269,19 +261,21 @@ impl App {
         only: Option<&str>,
         is_whole: bool,
     ) -> Result<Vec<Chat>, Error> {
-        let (me, settings) = (self.me().await?.account, index.settings());
+        let (me, unsaved) = (self.me().await?.account, self.unsaved_marks().await?);
+        let settings = &*self.settings().await?;
         let infos = self.selected(only).await?;
         let circle = Circle::new(me, settings, &infos);
         let mut chats = Vec::new();
         for info in infos {
-            let welcome = circle.welcome(index, &info).await?;
+            let welcome = circle.welcome(self, &info).await?;
             let is_blocked = welcome == Welcome::Blocked;
             if only.is_none() && is_blocked && !is_whole {
                 continue;
             }
             let request = welcome <= Welcome::Request && !info.has_quit;
             let own = !info.group && info.members.len() == 1;
-            let chat = summarise(index, me, info, request).await?;
+            let marks = settings.read_marks(&info).and(unsaved.get(&info.chat));
+            let chat = summarise(index, me, info, &marks, request).await?;
             if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
                 chats.push(chat);
             }
@@ -291,41 +285,28 @@ impl App {
     }
 }
 
-/// Messages are unread from the read mark on, or from this account's own last one if that is later.
-/// One from the page does not count, since the page marks just what it has shown.
 async fn summarise(
     index: &Index,
     me: AccountId,
     info: ChatInfo,
+    marks: &ReadMarks,
     request: bool,
 ) -> Result<Chat, Error> {
-    let ChatInfo { chat, mut title, group, mut members, left, last_at_ms, .. } = info.clone();
+    let ChatInfo { chat, mut title, group, mut members, left, last_at_ms, .. } = info;
     for member in &mut members {
         member.name = index.name_of(member.account, &member.name);
         if !group && member.account != me {
             title = format!("@{}", member.name);
         }
     }
-    let (unread, first_unread, last) = Default::default();
+    let ((unread, first_unread), last) = (unread(index, chat, marks).await?, None);
     let mut summary =
         Chat { chat, title, group, members, left, request, unread, first_unread, last, last_at_ms };
     let mut walk = Walk::newest_first(chat);
     while let Some(page) = walk.next(index).await? {
-        for post in page.posts().rev().filter(|post| !index.hides(*post)) {
-            if summary.last.is_none() {
-                (summary.last, summary.last_at_ms) = (Some(index.start_of(post)), post.at_ms());
-            }
-            let is_mine = post.author().account == me;
-            if index.settings().has_read(&info, (post.at().seq, post.at_ms()))
-                || is_mine && !is_from_page(post.at().id)
-                || summary.unread == MAX_UNREAD
-            {
-                return Ok(summary);
-            }
-            if !is_mine {
-                summary.unread += 1;
-                summary.first_unread = Some(post.at().seq);
-            }
+        if let Some(post) = page.posts().rfind(|post| !index.hides(*post)) {
+            (summary.last, summary.last_at_ms) = (Some(index.start_of(post)), post.at_ms());
+            break;
         }
     }
     Ok(summary)
@@ -351,25 +332,26 @@ async fn start_of_last(
     Ok(seqs.start)
 }
 
+/// Returns the `seq` of the last message that it has printed.
 async fn print(
     index: &mut Index,
     chat: ChatId,
     seqs: Range<u64>,
     mut most: usize,
     out: &Out,
-) -> Result<(), Error> {
-    let mut walk = Walk::new(chat, seqs.clone(), false);
+) -> Result<Option<u64>, Error> {
+    let (mut walk, mut last) = (Walk::new(chat, seqs.clone(), false), None);
     while most > 0
         && let Some(page) = walk.next(index).await?
     {
         for post in page.posts() {
             if most > 0 && seqs.contains(&post.at().seq) && !index.hides(post) {
                 out.emit(index.show(chat, post).await?).await?;
-                most -= 1;
+                (most, last) = (most - 1, Some(post.at().seq));
             }
         }
     }
-    Ok(())
+    Ok(last)
 }
 
 #[cfg(test)]
@@ -378,7 +360,7 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-    use lanternpost_client::{ChatMember, ChatReply, Content, MessageId, Reply};
+    use lanternpost_client::{ChatMember, ChatReply, Content, Message, MessageId, Reply};
 
     use super::*;
     use crate::Standing;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesOrdered};
 use lanternpost_client::{
-    ChatCommand, ChatRef, ChatReply, Command, Content, Error, MessageId, Reply, SendKeys,
+    ChatCommand, ChatId, ChatRef, ChatReply, Command, Content, Error, MessageId, Reply, SendKeys,
 };
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use tokio::sync::mpsc;
@@ -72,7 +72,7 @@ impl App {
         let Send { key, keep_trying, .. } = send;
         // A line that is tried again must not be overtaken by the next.
         let window = if keep_trying { 1 } else { PIPELINE_WINDOW };
-        let mut sends = FuturesOrdered::new();
+        let (mut sends, mut answered) = (FuturesOrdered::new(), None);
         let (mut number, mut worst, mut reading) = (0u64, Ok(worst), true);
         while reading || !sends.is_empty() {
             tokio::select! {
@@ -93,7 +93,10 @@ impl App {
                 Some(sent) = sends.next() => {
                     // A line is matched to its input by counting, so none may follow a missing one.
                     let outcome = match worst.clone().and(sent) {
-                        Ok(sent) => report(sent, &out).await,
+                        Ok(sent) => {
+                            answered = answered.or(Sent::saved_in(&sent));
+                            report(sent, &out).await
+                        }
                         Err(error) => Err(error),
                     };
                     reading &= outcome.is_ok();
@@ -101,6 +104,7 @@ impl App {
                 }
             }
         }
+        self.mark_answered(answered).await;
         worst
     }
 
@@ -111,7 +115,22 @@ impl App {
             Ok(ready) => ready,
             Err(why) => return report(Sent::refused(next_id(), &why), out).await,
         };
-        report(app.submit_text(&to, text, send.key, send.keep_trying).await?, out).await
+        self.report_answer(app.submit_text(&to, text, send.key, send.keep_trying).await?, out).await
+    }
+
+    /// Reports a text's send. If it is saved, what this home has printed of the chat counts as read.
+    async fn report_answer(&self, sent: Sent, out: &Out) -> Result<Outcome, Error> {
+        let answered = sent.saved_in();
+        let outcome = report(sent, out).await;
+        self.mark_answered(answered).await;
+        outcome
+    }
+
+    /// A failure leaves messages unread, and changes nothing for the send.
+    async fn mark_answered(&self, chat: Option<ChatId>) {
+        if let Some(chat) = chat {
+            self.mark_printed(chat).await.ok();
+        }
     }
 
     pub(crate) async fn send_note(
@@ -156,7 +175,10 @@ impl App {
             Amend::React(emoji) if emoji.len() > MAX_EMOJI_BYTES => {
                 return invalid("a reaction is one emoji; send a reply to say more");
             }
-            Amend::Reply(text) => Note::Reply { to: on, text },
+            Amend::Reply(text) => {
+                let sent = self.submit(chat.into(), Note::Reply { to: on, text }.into()).await?;
+                return self.report_answer(sent, out).await;
+            }
             Amend::React(emoji) => mark(MarkKind::Reaction, emoji),
             Amend::Edit(text) => mark(MarkKind::Edit, text),
             Amend::Delete => mark(MarkKind::Delete, String::new()),
@@ -350,12 +372,12 @@ fn refuses_a_send(error: &Error) -> bool {
     )
 }
 
-/// The time, then random bits. Rising ids are the cheapest for recipients to index.
+/// The time, a set bit, then random bits. Rising ids are the cheapest for recipients to index.
 pub(crate) fn next_id() -> MessageId {
     static LAST: Mutex<u128> = Mutex::new(0);
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
     let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
-    *last = (now_ms << 80).max(*last) + 1 + u128::from(rand::random::<u64>());
+    *last = (now_ms << 80 | 1 << 79).max(*last) + 1 + u128::from(rand::random::<u64>());
     MessageId(last.to_be_bytes())
 }
 
@@ -367,6 +389,10 @@ impl Sent {
     pub(crate) fn refused(id: MessageId, error: &Error) -> Self {
         let (code, reason) = (Some(error.into()), Some(error.to_string()));
         Self { id, chat: None, status: SendStatus::Refused, code, reason }
+    }
+
+    fn saved_in(&self) -> Option<ChatId> {
+        self.chat.filter(|_| self.status == SendStatus::Saved)
     }
 
     /// Whether the same send might yet be saved.

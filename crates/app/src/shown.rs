@@ -24,6 +24,7 @@ use crate::index::Row;
 use crate::{Error, disk_error};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const FILE: &str = "shown";
 const VERSION: u8 = 1;
 
 /// Held whenever this process has the file's lock.
@@ -81,7 +82,7 @@ impl Shown {
         device: &Device,
         tell: impl Fn(RangeInclusive<u64>) -> BoxFuture<'a, Result<(), Error>>,
     ) -> Result<Self, Error> {
-        let file = Arc::new(Place::open(home.join("shown"))?);
+        let file = Arc::new(Place::open(home.join(FILE))?);
         loop {
             // The row is raised before the file is, so in this order a sound file is never ahead.
             let Noted { position: noted, of_any_boot, edition } = file.update_any(|_| None)?;
@@ -97,6 +98,15 @@ impl Shown {
                 return Ok(Self { position, edition, file, row, reserved });
             }
         }
+    }
+
+    /// The position up to which messages are known to have been printed.
+    pub fn printed(home: &Path) -> Result<u64, Error> {
+        let bytes = match fs::read(home.join(FILE)) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Vec::new(),
+            read => read.map_err(disk_error(home))?,
+        };
+        Ok(postcard::take_from_bytes::<Note>(&bytes).map_or(0, |((_, at, _), _)| at))
     }
 
     /// Makes sure that no message up to `last` is shown again after a power cut. False if another

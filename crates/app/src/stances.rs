@@ -14,8 +14,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_client::{AccountId, ChatCommand, ChatId, Command, Error, Reply, Stance};
 use serde::{Deserialize, Serialize};
 
-use crate::device::{ask, ask_chat};
-use crate::index::{Row, Settings};
+use crate::device::{Pulse, ask, ask_chat};
+use crate::index::{Row, Settings, Version};
 use crate::{App, Standing};
 
 const AT_ONCE: usize = 32;
@@ -27,8 +27,8 @@ const MAX_TELLING_GAP: Duration = Duration::from_secs(16);
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Told {
     era: u64,
-    /// Each with the place of its setting: one that was changed and changed back must be told again.
-    stances: BTreeMap<AccountId, (Stance, u64)>,
+    /// Each with the version of its setting: one that was changed and changed back must be told again.
+    stances: BTreeMap<AccountId, (Stance, Version)>,
     accepted: BTreeSet<ChatId>,
 }
 
@@ -44,7 +44,7 @@ struct Checked {
 impl Told {
     fn all(era: u64, me: AccountId, settings: &Settings) -> Self {
         let others = settings.people.iter().filter(|(account, _)| **account != me);
-        let stances = others.map(|(account, it)| (*account, (stance(it.standing), it.seq)));
+        let stances = others.map(|(account, it)| (*account, (stance(it.standing), it.version)));
         Self {
             era,
             stances: stances.collect(),
@@ -85,7 +85,7 @@ impl App {
         let me = self.me().await?.account;
         let all = async || {
             let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
-            Ok::<_, Error>(Told::all(era, me, self.index().await?.settings()))
+            Ok::<_, Error>(Told::all(era, me, &*self.settings().await?))
         };
         loop {
             let known = all().await?;
@@ -105,19 +105,20 @@ impl App {
     }
 
     /// Does `work`, and meanwhile tells of each setting that arrives. Whoever saved it may have been
-    /// cut short before it told the cluster.
+    /// cut short before it told the cluster. It also saves the read marks that wait.
     pub(crate) async fn telling_stances<T>(&self, work: impl Future<Output = T>) -> T {
         let (mut pulse, mut gap) = (self.device.pulse(), TELLING_GAP);
         let telling = async {
             loop {
                 tokio::time::sleep(gap).await;
-                let chats = pulse.borrow_and_update().chats;
-                if self.tell_stances().await.is_err() {
+                let news = |now: &Pulse| (now.chats, now.vault);
+                let seen = news(&pulse.borrow_and_update());
+                if self.tell_stances().await.and(self.offer_marks().await).is_err() {
                     gap = MAX_TELLING_GAP.min(2 * gap);
                     continue;
                 }
                 gap = TELLING_GAP;
-                if pulse.wait_for(|now| now.chats != chats).await.is_err() {
+                if pulse.wait_for(|now| news(now) != seen).await.is_err() {
                     return std::future::pending().await;
                 }
             }
@@ -169,10 +170,10 @@ impl App {
         if accounts.is_empty() {
             return Ok(());
         }
-        let (turn, index) = (self.take_turn().await?, self.index().await?);
+        let (turn, settings) = (self.take_turn().await?, self.settings().await?);
         let tell = |&account| Command::SetStance {
             account,
-            stance: stance(index.settings().standing(&account)),
+            stance: stance(settings.standing(&account)),
             turn,
         };
         self.tell_all(accounts.iter().map(tell).collect()).await

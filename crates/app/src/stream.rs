@@ -1,6 +1,7 @@
 //! New messages and events, as `sync` and `watch` show them.
 
 mod aside;
+mod stall;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -12,7 +13,7 @@ use lanternpost_client::{
     Sent, Warning,
 };
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::aside::{Aside, List, Muted, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
@@ -180,21 +181,22 @@ impl App {
         tokio::join!(watching, news.keep_telling(told_at)).0
     }
 
-    /// Awaits `work`, and meanwhile says `offline` if no node is in reach, unless that `is_told`.
+    /// Awaits `work`, and meanwhile says `offline` if the device gets nowhere, unless that `is_told`.
     async fn telling_offline<T>(
         &self,
         work: impl Future<Output = Result<T, Error>>,
         is_told: &mut bool,
         out: &Out,
     ) -> Result<T, Error> {
-        let mut pulse = self.device.pulse();
+        let unread = || async {
+            let backlogs = ask_chat!(self.device, ChatCommand::Backlogs => Backlogs).await;
+            (!self.is_trickling().await).then_some(backlogs)
+        };
         let telling = async {
-            while !*is_told && pulse.wait_for(|now| !now.is_connected).await.is_ok() {
-                let connected = pulse.wait_for(|now| now.is_connected).map(drop);
-                if timeout(OFFLINE_AFTER, connected).await.is_err() {
-                    out.emit(Event::Offline).await?;
-                    *is_told = true;
-                }
+            if !*is_told {
+                stall::stalled(self.device.pulse(), unread).await;
+                out.emit(Event::Offline).await?;
+                *is_told = true;
             }
             std::future::pending().await
         };
@@ -726,6 +728,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use lanternpost_client::{AccountId, ChatReply, DeviceId, Membership};
+    use tokio::time::timeout;
 
     use super::*;
     use crate::device::Device;

@@ -277,7 +277,7 @@ impl Display for Chat {
         f.write_str(if self.request { "  request" } else { "" })?;
         match self.unread {
             0 => Ok(()),
-            crate::reading::MAX_UNREAD => write!(f, "  {}+ unread", self.unread - 1),
+            crate::unread::MAX_UNREAD => write!(f, "  {}+ unread", self.unread - 1),
             unread => write!(f, "  {unread} unread"),
         }
     }

@@ -27,14 +27,6 @@ const MAX_UNSENT: usize = 1000;
 /// A device that is not current may still be able to send, so it tries this often.
 const OFFLINE_RETRY: Duration = Duration::from_secs(10);
 
-/// The page puts this after the six bytes of time in its messages' ids.
-const PAGE_TAG: [u8; 3] = [0xff; 3];
-
-/// Whether the page sent it. Such a message can wait for long, so it says nothing of what was read.
-pub(crate) fn is_from_page(id: MessageId) -> bool {
-    id.0[6..].starts_with(&PAGE_TAG)
-}
-
 /// A text that the user has sent from the page.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Queued {

@@ -263,7 +263,16 @@ fn overdue_check() -> Interval {
 }
 
 async fn join(home: &Path, deadline: Instant) -> Result<Option<(Follower, Secret)>, Error> {
-    timeout_at(deadline, Follower::join(home)).await.map_err(|_| in_use(home))?
+    if let Ok(joined) = timeout_at(deadline, Follower::join(home)).await {
+        return joined;
+    }
+    Err(match rendezvous::stopped_owner(home).await {
+        Some(pid) => Error::HomeInUse(format!(
+            "process {pid} is stopped, and `kill -CONT {pid}` continues it: {}",
+            home.display()
+        )),
+        None => in_use(home),
+    })
 }
 
 async fn attach(

@@ -82,6 +82,13 @@ fn bind(
     bound.ok_or_else(|| io::Error::other("no folder takes a socket"))
 }
 
+/// The id of the home's owner, if a signal or a debugger has stopped it.
+pub(super) async fn stopped_owner(home: &Path) -> Option<i32> {
+    let pid = connect(home).await?.peer_cred().ok()?.pid()?;
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.starts_with(['T', 't']).then_some(pid)
+}
+
 /// Connects to the home's owner, if one is listening.
 pub(super) async fn connect(home: &Path) -> Option<UnixStream> {
     let stream = UnixStream::connect(advertised(home)?.join(SOCKET)).await.ok()?;

@@ -4,10 +4,13 @@
 //! pages of a few hundred messages, each one encrypted row, which makes a search a short scan and
 //! leaves no word index on the disk. The newest messages are folded in memory only.
 
+mod own_chat;
 mod page;
+mod seen;
 mod settings;
 mod shares;
 mod table;
+mod version;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -17,20 +20,23 @@ use bytes::Bytes;
 use lanternpost_client::{ChatCommand, ChatId, Content, Error, Message};
 use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
+use self::own_chat::OwnChat;
 use self::page::Said;
 pub(crate) use self::page::{Page, View};
-pub(crate) use self::settings::Settings;
+pub(crate) use self::seen::{Seen, is_former_mark};
+pub(crate) use self::settings::{ReadMarks, Settings};
 pub(crate) use self::shares::{HeldShare, Shares};
 pub(crate) use self::table::Row;
+pub(crate) use self::version::{Version, settings_in};
 use crate::device::{Device, ask_chat};
-use crate::note::{Kept, Note, Origin, Setting, Target, place};
-use crate::people::settings_in;
-use crate::{Quote, Shown};
+use crate::note::{Kept, Note, Origin, Target, place};
+use crate::{App, Quote, Shown};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
-const PREFIX: &[u8] = b"index4";
-const FORMER_PREFIX: &[u8] = b"index1";
+const PREFIX: &[u8] = b"index5";
+const FORMER_PREFIXES: [&[u8]; 2] = [b"index1", b"index4"];
 const BATCH: usize = 1024;
 /// How many messages may be folded in memory only: at rest, and while more are coming.
 const UNSAVED_AT_REST: usize = 256;
@@ -44,6 +50,7 @@ pub(crate) struct Index {
     me: AccountId,
     row: Row,
     head: Arc<Head>,
+    settings: Arc<Settings>,
     unsaved: BTreeMap<(ChatId, u64), Arc<Page>>,
     /// Counts a long message as several.
     unsaved_weight: usize,
@@ -53,8 +60,47 @@ pub(crate) struct Index {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
     cursor: u64,
-    settings: Settings,
     shares: Shares,
+    /// In each conversation, the account's last message from when those served as read marks.
+    answered: BTreeMap<ChatId, u64>,
+}
+
+/// What one process has folded so far.
+#[derive(Default)]
+pub(crate) struct Folded {
+    index: Mutex<Option<Index>>,
+    own_chat: Mutex<Option<OwnChat>>,
+}
+
+impl App {
+    /// The index, with everything that the device has stored so far.
+    pub(crate) async fn index(&self) -> Result<Index, Error> {
+        let mut shared = self.index.index.lock().await;
+        let mut index = match shared.take() {
+            Some(index) => index,
+            None => Index::load(self.device.clone(), self.me().await?.account).await?,
+        };
+        index.refresh().await?;
+        let index = shared.insert(index).clone();
+        drop(shared);
+        Ok(Index { settings: self.settings().await?, ..index })
+    }
+
+    /// The settings that the device has stored so far.
+    pub(crate) async fn settings(&self) -> Result<Arc<Settings>, Error> {
+        self.settings_with(&[]).await
+    }
+
+    /// Makes the settings of messages that wait for their turn count from now on.
+    pub(crate) async fn settings_with(&self, early: &[Message]) -> Result<Arc<Settings>, Error> {
+        let mut shared = self.index.own_chat.lock().await;
+        let mut own_chat = match shared.take() {
+            Some(own_chat) => own_chat,
+            None => OwnChat::load(&self.device, self.me().await?.account).await?,
+        };
+        own_chat.refresh(&self.device, early).await?;
+        Ok(shared.insert(own_chat).settings.clone())
+    }
 }
 
 /// A walk over one conversation's pages.
@@ -70,15 +116,26 @@ impl Index {
     pub(crate) async fn load(device: Device, me: AccountId) -> Result<Self, Error> {
         let (row, head) = Row::read::<Head>(&device, PREFIX).await?;
         if head.cursor == 0 {
-            table::clear(&device, FORMER_PREFIX).await?;
+            for prefix in FORMER_PREFIXES {
+                table::clear(&device, prefix).await?;
+            }
         }
-        let (unsaved, recent) = Default::default();
-        Ok(Self { device, me, row, head: Arc::new(head), unsaved, unsaved_weight: 0, recent })
+        let (settings, unsaved, recent) = Default::default();
+        Ok(Self {
+            device,
+            me,
+            row,
+            head: Arc::new(head),
+            settings,
+            unsaved,
+            unsaved_weight: 0,
+            recent,
+        })
     }
 
     /// Folds in what the device has stored since the last time.
     pub(crate) async fn refresh(&mut self) -> Result<(), Error> {
-        let read = |device: &Device, after| ask_chat!(device, ChatCommand::Recorded { after, limit: BATCH } => Recorded);
+        let read = |device: &Device, after| ask_chat!(device, ChatCommand::Recorded { after, limit: BATCH, only: None } => Recorded);
         let mut reading = read(&self.device, self.cursor());
         loop {
             let batch = reading.await?;
@@ -89,7 +146,7 @@ impl Index {
                 self.fold(message).await?;
             }
             if cursor != self.cursor() {
-                self.advance(cursor);
+                Arc::make_mut(&mut self.head).cursor = cursor;
             }
             let most = if next.is_some() { UNSAVED_AT_WORK } else { UNSAVED_AT_REST };
             if self.unsaved_weight >= most && !self.save().await? {
@@ -102,38 +159,22 @@ impl Index {
         }
     }
 
-    /// Folds the blocks, contacts and labels of the own chat's messages that are not stored yet. Folding
-    /// them again later makes no difference. False if none is news.
-    pub(crate) fn fold_early(&mut self, early: &[Message]) -> bool {
-        let mut is_news = false;
-        for message in early.iter().filter(|message| message.account == self.me) {
-            for (seq, setting) in settings_in(message) {
-                let is_wanted = matches!(setting, Setting::Person { .. } | Setting::Label { .. });
-                if is_wanted && setting.may_come_from(message.device) {
-                    let settings = &mut Arc::make_mut(&mut self.head).settings;
-                    let before = settings.place_of(&setting);
-                    settings.apply((seq, message.at_ms), setting.clone());
-                    is_news |= settings.place_of(&setting) != before;
-                }
-            }
-        }
-        is_news
-    }
-
-    /// Ends the folding of a batch.
-    fn advance(&mut self, cursor: u64) {
-        let head = Arc::make_mut(&mut self.head);
-        head.cursor = cursor;
-        head.settings.trim();
-    }
-
     /// How many messages have been folded.
     pub(crate) fn cursor(&self) -> u64 {
         self.head.cursor
     }
 
     pub(crate) fn settings(&self) -> &Settings {
-        &self.head.settings
+        &self.settings
+    }
+
+    /// The `seq` up to which an answer has marked a conversation as read, as answers did up to 0.3.0.
+    pub(crate) fn formerly_answered(&self, chat: ChatId) -> u64 {
+        self.head.answered.get(&chat).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn is_own(&self, post: View<'_>) -> bool {
+        post.author().account == self.me
     }
 
     pub(crate) fn shares(&self) -> &Shares {
@@ -232,7 +273,6 @@ impl Index {
             Content::App { bytes, .. } => bytes.len() / 1024,
             _ => 0,
         };
-        // Places in different chats can't be compared, so only one chat's can order the settings.
         let is_own = message.account == self.me && chat == ChatId::direct(&self.me, &self.me);
         let said = match (Note::parse(&content), content) {
             (_, Content::Text(text)) => Some(Said::Text { text, reply_to: None }),
@@ -244,14 +284,7 @@ impl Index {
                 self.edit(chat, on.seq).await?.add_mark(&message, on, kind, value);
                 None
             }
-            (Some(Note::Setting(setting)), _) => {
-                if is_own && setting.may_come_from(message.device) {
-                    Arc::make_mut(&mut self.head)
-                        .settings
-                        .apply((message.seq, message.at_ms), setting);
-                }
-                None
-            }
+            (Some(Note::Setting(_) | Note::Set { .. }), _) => None,
             (Some(Note::Share { keeper, sealed }), _) => {
                 Some(self.fold_share(&message, keeper, sealed, None))
             }
@@ -260,7 +293,7 @@ impl Index {
             }
             (Some(Note::Kept(all)), _) => {
                 if is_own {
-                    all.into_iter().for_each(|kept| self.take_back(&message, kept));
+                    all.into_iter().for_each(|kept| self.take_back(kept));
                 }
                 None
             }
@@ -268,6 +301,10 @@ impl Index {
         };
         match said {
             Some(said) => {
+                if message.account == self.me && is_former_mark(at.id, message.at_ms) {
+                    let last = at.seq.max(self.formerly_answered(chat));
+                    Arc::make_mut(&mut self.head).answered.insert(chat, last);
+                }
                 if let Some(seq) = self.edit(chat, at.seq).await?.add_post(&message, said) {
                     self.add_early_edit(chat, seq, at).await?;
                 }
@@ -314,13 +351,10 @@ impl Index {
         Ok(self.settings().kept().chain(shares).collect())
     }
 
-    fn take_back(&mut self, note: &Message, kept: Kept) {
-        let Head { settings, shares, .. } = Arc::make_mut(&mut self.head);
+    fn take_back(&mut self, kept: Kept) {
+        let shares = &mut Arc::make_mut(&mut self.head).shares;
         match kept {
-            Kept::Setting { seq, setting } if setting.may_come_from(note.device) => {
-                settings.apply((seq.min(place(note.seq)), note.at_ms), setting);
-            }
-            Kept::Setting { .. } => {}
+            Kept::Setting { .. } | Kept::Versioned { .. } => {}
             Kept::Share { owner, share } => shares.hold(owner, share, None),
             Kept::Entrusted { owner, share, origin } => shares.hold(owner, share, Some(origin)),
         }
@@ -341,7 +375,7 @@ impl Index {
     }
 
     /// False if another process saved first. Then this copy must be dropped.
-    pub(crate) async fn save(&mut self) -> Result<bool, Error> {
+    async fn save(&mut self) -> Result<bool, Error> {
         let pages = std::mem::take(&mut self.unsaved).into_iter();
         let rows = pages.map(|((chat, n), page)| (page_key(chat, n), Some(table::encode(&page))));
         let rows = rows.chain(Arc::make_mut(&mut self.head).shares.take_rows());

@@ -1,14 +1,14 @@
 //! What an account's devices have told each other. Like a page, it is the same in any order.
 
-use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use lanternpost_client::{ChatId, ChatInfo};
 use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
+use super::{Seen, Version};
 use crate::Standing;
-use crate::note::{Kept, Setting, place};
+use crate::note::{Kept, Setting, Title, place};
 
 /// No true label or name is longer, and all of them are kept in one row.
 const MAX_TEXT_BYTES: usize = 256;
@@ -17,104 +17,142 @@ const MAX_OF_A_KIND: usize = 100_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Settings {
-    /// The highest mark and the latest. The latest matters if a thief has set the other.
-    read: BTreeMap<ChatId, [ReadMark; 2]>,
-    /// With the place of the setting.
-    pub accepted: BTreeMap<ChatId, u64>,
+    read: BTreeMap<ChatId, Read>,
+    pub accepted: BTreeMap<ChatId, Version>,
     pub people: BTreeMap<AccountId, Person>,
-    labels: BTreeMap<DeviceId, (u64, String)>,
+    labels: BTreeMap<DeviceId, (Version, String)>,
+    namesakes: BTreeMap<(Title, ChatId), Version>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Person {
     pub name: String,
     pub standing: Standing,
-    pub seq: u64,
+    pub version: Version,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct ReadMark {
-    up_to: u64,
-    /// The setting's own place and date.
-    seq: u64,
-    at_ms: u64,
+/// One conversation's read marks, each with its date.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Read {
+    joined: (Seen, u64),
+    /// It matters if a thief has set one far beyond the end.
+    latest: (Version, (Seen, u64)),
 }
+
+/// What has been read of one conversation: marks, each with the date of the last message that it can cover.
+#[derive(Default)]
+pub(crate) struct ReadMarks(Vec<(Seen, u64)>);
 
 impl Settings {
-    /// `seq` is the setting's place in the account's conversation with itself. The later one wins.
-    pub(crate) fn apply(&mut self, (seq, at_ms): (u64, u64), setting: Setting) {
+    /// The higher version wins. `at_ms` is the date of the message that brings the setting.
+    pub(crate) fn apply(&mut self, (version, at_ms): (Version, u64), setting: Setting) {
         match setting {
-            Setting::Read { chat, seq: up_to } => {
-                let mark = ReadMark { up_to: place(up_to), seq, at_ms };
-                let [highest, latest] = self.read.entry(chat).or_default();
-                *highest = max_by_key(*highest, mark, |it| (it.up_to, it.at_ms));
-                *latest = max_by_key(*latest, mark, |it| (it.seq, it.up_to, it.at_ms));
+            Setting::Read { chat, seq } => {
+                self.apply((version, at_ms), Setting::Seen { chat, seen: Seen::up_to(seq) });
             }
-            Setting::Entrusting { .. } => {}
+            Setting::Seen { chat, seen } if seen.is_sound() => {
+                let at_ms = at_ms.min(version.latest_date_ms());
+                let Read { joined, latest } = self.read.entry(chat).or_default();
+                (_, joined.1) = (joined.0.end(), joined.1).max((seen.end(), at_ms));
+                joined.0.join(&seen);
+                *latest = std::mem::take(latest).max((version, (seen, at_ms)));
+            }
+            Setting::Seen { .. } | Setting::Entrusting { .. } => {}
             Setting::Accept(chat) => {
                 let latest = self.accepted.entry(chat).or_default();
-                *latest = seq.max(*latest);
+                *latest = version.max(*latest);
+            }
+            Setting::Namesake { title, chat } => {
+                let latest = self.namesakes.entry((title, chat)).or_default();
+                *latest = version.max(*latest);
             }
             Setting::Label { label: text, .. } | Setting::Person { name: text, .. }
                 if text.len() > MAX_TEXT_BYTES => {}
             Setting::Label { device, label } => {
-                if self.labels.get(&device).is_none_or(|(before, _)| *before < seq) {
-                    self.labels.insert(device, (seq, label));
-                }
+                let latest = self.labels.entry(device).or_default();
+                *latest = std::mem::take(latest).max((version, label));
             }
             Setting::Person { account, name, standing } => {
-                if self.people.get(&account).is_none_or(|person| person.seq < seq) {
-                    self.people.insert(account, Person { name, standing, seq });
+                let person = Person { name, standing, version };
+                if self.people.get(&account).is_none_or(|before| before.rank() < person.rank()) {
+                    self.people.insert(account, person);
                 }
             }
         }
     }
 
-    /// The place of the standing or label in force, for the account or device that `setting` is about.
-    pub(crate) fn place_of(&self, setting: &Setting) -> Option<u64> {
-        match setting {
-            Setting::Person { account, .. } => Some(self.people.get(account)?.seq),
-            Setting::Label { device, .. } => Some(self.labels.get(device)?.0),
-            Setting::Read { .. } | Setting::Accept(_) | Setting::Entrusting { .. } => None,
-        }
+    /// The version in force for what `setting` is about. `None` for a kind that is not kept here.
+    pub(super) fn version_of(&self, setting: &Setting) -> Option<Version> {
+        let version = match setting {
+            Setting::Person { account, .. } => self.people.get(account).map(Versioned::version),
+            Setting::Label { device, .. } => self.labels.get(device).map(Versioned::version),
+            Setting::Read { chat, .. } | Setting::Seen { chat, .. } => {
+                self.read.get(chat).map(Versioned::version)
+            }
+            Setting::Accept(chat) => self.accepted.get(chat).copied(),
+            Setting::Namesake { title, chat } => self.namesakes.get(&(*title, *chat)).copied(),
+            Setting::Entrusting { .. } => return None,
+        };
+        Some(version.unwrap_or_default())
+    }
+
+    /// The version that `setting` has to pass, both to count and to outlast a flood.
+    pub(crate) fn to_pass(&self, setting: &Setting) -> Version {
+        let Self { read, accepted, people, labels, namesakes } = self;
+        let floods = [flood(read), flood(accepted), flood(people), flood(labels), flood(namesakes)];
+        floods.into_iter().fold(self.version_of(setting), Ord::max).unwrap_or_default()
     }
 
     /// Drops the oldest settings of any kind that has too many, so that they always fit their row.
     pub(crate) fn trim(&mut self) {
-        keep_latest(&mut self.read, |[_, latest]| latest.seq);
-        keep_latest(&mut self.accepted, |seq| *seq);
-        keep_latest(&mut self.people, |person| person.seq);
-        keep_latest(&mut self.labels, |(seq, _)| *seq);
+        keep_latest(&mut self.read);
+        keep_latest(&mut self.accepted);
+        keep_latest(&mut self.people);
+        keep_latest(&mut self.labels);
+        keep_latest(&mut self.namesakes);
     }
 
     /// Everything, in a form that [`Settings::apply`] takes again.
     pub(crate) fn kept(&self) -> impl Iterator<Item = Kept> {
-        let people = self.people.iter().map(|(&account, Person { name, standing, seq })| {
-            (place(*seq), Setting::Person { account, name: name.clone(), standing: *standing })
+        let people = self.people.iter().map(|(&account, Person { name, standing, version })| {
+            (*version, Setting::Person { account, name: name.clone(), standing: *standing })
         });
-        let accepted =
-            self.accepted.iter().map(|(&chat, seq)| (place(*seq), Setting::Accept(chat)));
-        let read = self.read.iter().flat_map(|(&chat, [highest, latest])| {
-            let marks = [Some(highest), Some(latest).filter(|it| it.up_to != highest.up_to)];
-            let kept = move |it: &ReadMark| (place(it.seq), Setting::Read { chat, seq: it.up_to });
-            marks.into_iter().flatten().map(kept)
+        let accepted = self.accepted.iter().map(|(&chat, it)| (*it, Setting::Accept(chat)));
+        let read = self.read.iter().flat_map(|(&chat, Read { joined, latest })| {
+            let (version, (latest, _)) = latest;
+            let joined = (joined.0 != *latest).then_some((Version::default(), &joined.0));
+            let marks = joined.into_iter().chain([(*version, latest)]);
+            marks.map(move |(version, seen)| (version, Setting::Seen { chat, seen: seen.clone() }))
         });
-        let labels = self.labels.iter().map(|(&device, (seq, label))| {
-            (place(*seq), Setting::Label { device, label: label.clone() })
+        let labels = self.labels.iter().map(|(&device, (version, label))| {
+            (*version, Setting::Label { device, label: label.clone() })
         });
+        let namesakes = self
+            .namesakes
+            .iter()
+            .map(|(&(title, chat), it)| (*it, Setting::Namesake { title, chat }));
         people
+            .chain(namesakes)
             .chain(accepted)
             .chain(read)
             .chain(labels)
-            .map(|(seq, setting)| Kept::Setting { seq, setting })
+            .map(|(version, setting)| Kept::Versioned { version: version.shared(), setting })
     }
 
-    /// Whether a read mark covers the message of this place and date. A mark beyond the chat's end
-    /// covers only what is older than itself, so that none makes a chat read for good.
-    pub(crate) fn has_read(&self, chat: &ChatInfo, (seq, at_ms): (u64, u64)) -> bool {
-        self.read.get(&chat.chat).into_iter().flatten().any(|mark| {
-            place(seq) <= mark.up_to && (mark.up_to <= place(chat.last_seq) || at_ms <= mark.at_ms)
-        })
+    /// A mark beyond the chat's end covers only what is older than itself, so that none makes a
+    /// chat read for good.
+    pub(crate) fn read_marks(&self, chat: &ChatInfo) -> ReadMarks {
+        let marks = self.read.get(&chat.chat).into_iter().flat_map(|it| [&it.joined, &it.latest.1]);
+        let dated = |(seen, at_ms): &(Seen, u64)| {
+            (seen.clone(), if seen.end() <= place(chat.last_seq) { u64::MAX } else { *at_ms })
+        };
+        ReadMarks(marks.map(dated).collect())
+    }
+
+    /// The groups that some device has seen share this title.
+    pub(crate) fn titled(&self, title: Title) -> impl Iterator<Item = ChatId> {
+        let all = (title, ChatId([0; 16]))..=(title, ChatId([u8::MAX; 16]));
+        self.namesakes.range(all).map(|((_, chat), _)| *chat)
     }
 
     /// What a device has called itself since it was linked.
@@ -142,10 +180,76 @@ impl Settings {
     }
 }
 
-fn keep_latest<K: Copy + Ord, V>(settings: &mut BTreeMap<K, V>, seq: impl Fn(&V) -> u64) {
+impl Person {
+    /// Of two with one version a block wins, so that no tie depends on the order of arrival.
+    fn rank(&self) -> (Version, u8, &str) {
+        (self.version, self.standing as u8, &self.name)
+    }
+}
+
+impl ReadMarks {
+    /// With a mark that the cluster does not have yet.
+    pub(crate) fn and(mut self, unsaved: Option<&Seen>) -> Self {
+        self.0.extend(unsaved.map(|seen| (seen.clone(), u64::MAX)));
+        self
+    }
+
+    /// Whether the message of `device` with this place and date is read.
+    pub(crate) fn cover(&self, device: &DeviceId, (seq, at_ms): (u64, u64)) -> bool {
+        self.0.iter().any(|(seen, until_ms)| seen.covers(device, seq) && at_ms <= *until_ms)
+    }
+
+    /// Whether everyone's messages up to this place and date are read.
+    pub(crate) fn cover_all(&self, (seq, at_ms): (u64, u64)) -> bool {
+        self.0.iter().any(|(seen, until_ms)| place(seq) <= seen.floor() && at_ms <= *until_ms)
+    }
+
+    /// What is read, whatever its date.
+    pub(crate) fn lasting(&self) -> Seen {
+        let mut all = Seen::default();
+        self.0.iter().filter(|(_, ms)| *ms == u64::MAX).for_each(|(seen, _)| all.join(seen));
+        all
+    }
+}
+
+trait Versioned {
+    fn version(&self) -> Version;
+}
+
+impl Versioned for Version {
+    fn version(&self) -> Version {
+        *self
+    }
+}
+
+impl<T> Versioned for (Version, T) {
+    fn version(&self) -> Version {
+        self.0
+    }
+}
+
+impl Versioned for Person {
+    fn version(&self) -> Version {
+        self.version
+    }
+}
+
+impl Versioned for Read {
+    fn version(&self) -> Version {
+        self.latest.0
+    }
+}
+
+/// The highest version of a kind that is full.
+fn flood<K>(settings: &BTreeMap<K, impl Versioned>) -> Option<Version> {
+    let is_full = settings.len() >= MAX_OF_A_KIND;
+    is_full.then(|| settings.values().map(Versioned::version).max())?
+}
+
+fn keep_latest<K: Copy + Ord>(settings: &mut BTreeMap<K, impl Versioned>) {
     let surplus = settings.len().saturating_sub(MAX_OF_A_KIND);
     if surplus > 0 {
-        let mut ages: Vec<_> = settings.iter().map(|(key, it)| (seq(it), *key)).collect();
+        let mut ages: Vec<_> = settings.iter().map(|(key, it)| (it.version(), *key)).collect();
         ages.select_nth_unstable(surplus).0.iter().for_each(|(_, key)| drop(settings.remove(key)));
     }
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use lanternpost_client::{DeviceId, MessageId};
+use lanternpost_client::{ChatReply, DeviceId, MessageId, Received, Reply};
 use lanternpost_crypto::Secret;
 
 use super::*;
@@ -50,13 +50,35 @@ async fn a_deletion_and_a_reply_that_come_first_find_their_target_however_rollba
     }
 }
 
+const ME: AccountId = AccountId([1; 32]);
+const BOB: AccountId = AccountId([2; 32]);
+
+fn own(seq: u64, note: Note) -> Message {
+    Message { chat: ChatId::direct(&ME, &ME), account: ME, at_ms: seq, ..message(seq, note.into()) }
+}
+
+/// A message that replaces what `own_chat` has, with `seq` as its date.
+fn set(own_chat: &OwnChat, seq: u64, setting: Setting) -> [Message; 1] {
+    [own(seq, Note::Set { replaces: own_chat.settings.to_pass(&setting), setting })]
+}
+
+fn bob(standing: Standing) -> Setting {
+    Setting::Person { account: BOB, name: "bob".into(), standing }
+}
+
+async fn empty_own_chat() -> (Device, OwnChat) {
+    let nothing = |_| Ok(Reply::Chat(ChatReply::Recorded(Vec::new())));
+    let device = crate::model::app("unused".as_ref(), nothing).device;
+    (device.clone(), OwnChat::load(&device, ME).await.unwrap())
+}
+
+fn highest() -> Version {
+    table::decode(&table::encode(&u64::MAX)).unwrap()
+}
+
 #[tokio::test]
 async fn a_flood_of_settings_stops_growing_the_index_and_later_ones_still_count() {
     const FLOOD: u64 = 110_000;
-    let home = tempfile::tempdir().unwrap();
-    let key = async || Ok(Secret::from_bytes([1; 32]));
-    let device = Device::open(home.path(), key, Duration::from_secs(600)).await.unwrap();
-    let me = AccountId::default();
     let ids = |seq: u64| {
         let bytes = (u64::MAX - seq).to_be_bytes();
         (
@@ -64,57 +86,90 @@ async fn a_flood_of_settings_stops_growing_the_index_and_later_ones_still_count(
             ChatId(std::array::from_fn(|at| bytes[at % 8])),
         )
     };
-    let (mut index, mut counts) = (Index::load(device, me).await.unwrap(), Vec::new());
+    let ((_, mut own_chat), mut counts, mut flood) =
+        (empty_own_chat().await, Vec::new(), Vec::new());
     for seq in 1..=2 * FLOOD {
         let ((account, chat), standing) = (ids(seq), Standing::Blocked);
         let person = Setting::Person { account, name: "x".into(), standing };
-        for setting in [person, Setting::Accept(chat), Setting::Read { chat, seq: 1 }] {
-            let note = message(seq, Note::Setting(setting).into());
-            index.fold(Message { chat: ChatId::direct(&me, &me), ..note }).await.unwrap();
+        let all = [person, Setting::Accept(chat), Setting::Read { chat, seq: 1 }];
+        if seq % FLOOD != 0 {
+            flood.extend(all.map(|setting| own(seq, Note::Set { replaces: highest(), setting })));
+            continue;
         }
-        if seq % FLOOD == 0 {
-            index.advance(seq);
-            counts.push(index.settings().kept().count());
-            assert!(index.blocks(&account) && index.settings().accepted.contains_key(&chat));
+        own_chat.fold(&std::mem::take(&mut flood));
+        for setting in all {
+            own_chat.fold(&set(&own_chat, seq, setting));
         }
+        let settings = &own_chat.settings;
+        counts.push(settings.kept().count());
+        assert!(settings.blocks(&account) && settings.accepted.contains_key(&chat));
     }
     assert_eq!(counts, [300_000; 2]);
 }
 
 #[tokio::test]
-async fn a_block_that_waits_for_its_turn_counts_for_every_process_until_a_later_setting() {
-    let home = tempfile::tempdir().unwrap();
-    let key = async || Ok(Secret::from_bytes([1; 32]));
-    let device = Device::open(home.path(), key, Duration::from_secs(600)).await.unwrap();
-    let (me, account) = (AccountId::default(), AccountId([1; 32]));
-    let set = |seq, standing| {
-        let note = Note::Setting(Setting::Person { account, name: "bob".into(), standing });
-        Message { chat: ChatId::direct(&me, &me), ..message(seq, note.into()) }
-    };
-    let block = [set(5, Standing::Blocked)];
-    let mut index = Index::load(device.clone(), me).await.unwrap();
-    assert!(index.fold_early(&block) && index.save().await.unwrap());
+async fn a_setting_replaces_a_thiefs_highest_one_an_old_releases_and_one_from_a_fast_clock() {
+    let setting = || bob(Standing::Blocked);
+    for before in [
+        own(1, Note::Set { replaces: highest(), setting: setting() }),
+        own(1, Note::Kept(vec![Kept::Versioned { version: highest(), setting: setting() }])),
+        own(1 << 41, Note::Setting(setting())),
+        own(1 << 39, Note::Set { replaces: Version::default(), setting: setting() }),
+    ] {
+        let (_, mut own_chat) = empty_own_chat().await;
+        assert!(own_chat.fold([&before]) && own_chat.settings.blocks(&BOB));
+        own_chat.fold(&set(&own_chat, 2, bob(Standing::Stranger)));
+        assert!(!own_chat.fold([&before]) && !own_chat.settings.blocks(&BOB));
+    }
+}
 
-    let mut index = Index::load(device, me).await.unwrap();
-    index.fold(set(4, Standing::Contact)).await.unwrap();
-    assert!(index.blocks(&account) && !index.fold_early(&block));
-    index.fold(set(6, Standing::Stranger)).await.unwrap();
-    assert!(!index.fold_early(&block) && !index.blocks(&account));
+#[tokio::test]
+async fn a_block_that_waits_for_its_turn_counts_for_every_process_until_a_later_setting() {
+    let (device, mut own_chat) = empty_own_chat().await;
+    let [contact, block, unblock] =
+        [(4, Standing::Contact), (5, Standing::Blocked), (6, Standing::Stranger)]
+            .map(|(seq, standing)| set(&own_chat, seq, bob(standing)));
+    own_chat.refresh(&device, &block).await.unwrap();
+
+    let mut own_chat = OwnChat::load(&device, ME).await.unwrap();
+    own_chat.fold(&contact);
+    assert!(own_chat.settings.blocks(&BOB) && !own_chat.fold(&block));
+    own_chat.fold(&unblock);
+    assert!(!own_chat.fold(&block) && !own_chat.settings.blocks(&BOB));
 }
 
 #[tokio::test]
 async fn a_label_that_waits_for_its_turn_counts_if_its_own_device_has_set_it() {
-    let home = tempfile::tempdir().unwrap();
-    let key = async || Ok(Secret::from_bytes([1; 32]));
-    let device = Device::open(home.path(), key, Duration::from_secs(600)).await.unwrap();
-    let (me, tablet, other) = (AccountId::default(), DeviceId([1; 32]), DeviceId([2; 32]));
+    let (_, mut own_chat) = empty_own_chat().await;
+    let (tablet, other) = (DeviceId([1; 32]), DeviceId([2; 32]));
     let rename = |seq, device, label: &str| {
         let note = Note::Setting(Setting::Label { device: tablet, label: label.into() });
-        Message { chat: ChatId::direct(&me, &me), device, ..message(seq, note.into()) }
+        Message { device, ..own(seq, note) }
     };
-    let mut index = Index::load(device, me).await.unwrap();
-    index.fold(rename(4, tablet, "work")).await.unwrap();
+    own_chat.fold([&rename(4, tablet, "work")]);
     let early = [rename(5, tablet, "kids"), rename(6, other, "forged")];
-    assert!(index.fold_early(&early) && !index.fold_early(&early));
-    assert_eq!(index.settings().label(&tablet).unwrap(), "kids");
+    assert!(own_chat.fold(&early) && !own_chat.fold(&early));
+    assert_eq!(own_chat.settings.label(&tablet).unwrap(), "kids");
+}
+
+#[tokio::test]
+async fn a_read_mark_leaves_out_only_the_messages_that_wait_and_an_old_answer_still_marks() {
+    let (device, _) = empty_own_chat().await;
+    let (mut index, chat) = (Index::load(device, ME).await.unwrap(), ChatId::default());
+    let held = DeviceId([3; 32]);
+    let id = |seq: u64, bit: u128| MessageId((bit << 79 | u128::from(seq)).to_be_bytes());
+    for seq in 1..=9 {
+        let text = Message { account: BOB, id: id(seq, 1), ..message(seq, "hi".into()) };
+        let text = match seq {
+            2 => Message { account: ME, id: id(seq, 0), ..text },
+            4 => Message { account: ME, ..text },
+            7 => Message { device: held, ..text },
+            _ => text,
+        };
+        index.fold(text).await.unwrap();
+    }
+    let count =
+        async |seen| crate::unread::unread(&index, chat, &ReadMarks::default().and(seen)).await;
+    let seen = Seen::of(&Received { up_to: u64::MAX, held: vec![(held, 6)] }, 9);
+    assert_eq!([count(None).await, count(Some(&seen)).await], [Ok((6, Some(3))), Ok((1, Some(7)))]);
 }

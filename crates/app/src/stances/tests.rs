@@ -58,7 +58,8 @@ struct Model {
 impl Model {
     fn next_message(&self, content: Content) -> Message {
         let saved = self.history.iter().chain(&self.early).chain(self.withheld.iter().flatten());
-        let place = self.first_place + saved.count() as u64 + 1 - self.lost;
+        let at_ms = saved.count() as u64 + 1;
+        let place = self.first_place + at_ms - self.lost;
         let seq = u64::from(self.lost > 0) << Message::RELAPSE_SHIFT | place;
         Message {
             id: MessageId([seq as u8; 16]),
@@ -68,7 +69,7 @@ impl Model {
             from: "ada".into(),
             device: DeviceId::default(),
             n: seq,
-            at_ms: 0,
+            at_ms,
             content,
             position: 0,
             former_seqs: Vec::new(),
@@ -137,9 +138,6 @@ impl Model {
             ChatCommand::Held => ChatReply::Held(Vec::new()),
             ChatCommand::Inbox { .. } => ChatReply::Messages(self.inbox.clone()),
             ChatCommand::History { after, .. } => ChatReply::Messages(since(after).collect()),
-            ChatCommand::HistoryBefore { before: u64::MAX, limit: 1, .. } => {
-                ChatReply::Messages(self.history.last().cloned().into_iter().collect())
-            }
             ChatCommand::Recorded { after, .. } => {
                 ChatReply::Recorded(since(after).map(|it| (it.seq, it)).collect())
             }
@@ -233,7 +231,8 @@ impl Home {
 }
 
 fn of_bob(standing: Standing) -> Content {
-    Note::Setting(Setting::Person { account: BOB, name: "bob".into(), standing }).into()
+    let setting = Setting::Person { account: BOB, name: "bob".into(), standing };
+    Note::Set { replaces: Version::default(), setting }.into()
 }
 
 #[tokio::test]

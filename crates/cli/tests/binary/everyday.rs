@@ -145,3 +145,18 @@ async fn a_device_can_rename_no_other() -> Result<()> {
     assert_eq!(labels, ["alice", "x"]);
     Ok(())
 }
+
+#[test]
+fn new_keys_do_not_change_the_order_of_chats() -> Result<()> {
+    let World { stage: _stage, alice, bob, shares } = world()?;
+    alice.run(&["group", "create", "empty", "@bob"])?.done()?;
+    alice.send("@bob", "hi")?;
+    // It ends only once every conversation has a new key.
+    let mut replacing = alice.spawn(&["shares", "replace"])?;
+    replacing.write(&shares[..2].join("\n"))?;
+    replacing.finish()?.done()?;
+    for home in [&alice, &bob] {
+        assert_eq!(home.run(&["chats"])?.done()?.column("title")[1], "empty");
+    }
+    Ok(())
+}

@@ -98,20 +98,11 @@ fn a_suspended_owner_costs_a_timeout_not_a_hang() -> Result<()> {
     signal(&owner, "STOP")?;
     let blocked = alice.run(&["send", "@bob", "hi", "--timeout", "1"])?;
     assert!(blocked.code == 1 && blocked.stderr.contains("another process"), "{blocked:?}");
+    assert!(blocked.stderr.contains(&format!("kill -CONT {}", owner.child.id())), "{blocked:?}");
     signal(&owner, "CONT")?;
     alice.send("@bob", "again")?;
     assert_eq!(alice.texts(&["history", "@bob"])?, ["again"]);
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "the send was held up")]
-fn known_issue_sigstop_on_the_owner_holds_up_the_other_commands() {
-    let World { stage: _stage, alice, .. } = world().unwrap();
-    let owner = watch(&alice).unwrap();
-    signal(&owner, "STOP").unwrap();
-    let sent = alice.run(&["send", "@bob", "hi", "--timeout", "2"]).unwrap();
-    assert_eq!(sent.code, 0, "the send was held up");
 }
 
 /// Starts a command as a shell starts a job. The system drops Ctrl-Z in some other process groups,

@@ -1,6 +1,7 @@
 //! What `sync` and `watch` print, and what they count as shown.
 
 use anyhow::Result;
+use lanternpost::stage::Home;
 
 use crate::{World, numbered, send_all, world};
 
@@ -178,13 +179,64 @@ fn one_to_one_messages_that_were_fetched_during_a_block_are_printed_after_it() -
 }
 
 #[test]
-#[should_panic(expected = "a send marked a message as read")]
-fn known_issue_a_send_from_the_command_line_leaves_an_unseen_message_unread() {
-    let World { stage: _stage, alice, bob, .. } = world().unwrap();
-    bob.send("@alice", "do not come").unwrap();
-    alice.send("@bob", "on my way").unwrap();
-    let chats = alice.run(&["chats"]).unwrap();
-    assert_eq!(chats.last().unwrap()["unread"], 1, "a send marked a message as read");
+fn a_send_from_the_command_line_marks_only_what_its_home_has_printed() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    for look in [&["sync"][..], &["history", "@bob"]] {
+        bob.send("@alice", "dinner at 7?")?;
+        alice.run(look)?.done()?;
+        bob.send("@alice", "do not come")?;
+        alice.run(&["chats"])?.done()?;
+        alice.send("@bob", "on my way")?;
+        assert_eq!([unread(&alice, &[])?, unread(&laptop, &[])?], [1, 1], "after {look:?}");
+    }
+    bob.send("@alice", "really")?;
+    alice.run(&["history", "@bob", "--last", "1"])?.done()?;
+    alice.send("@bob", "really what?")?;
+    assert_eq!(unread(&alice, &[])?, 2);
+    Ok(())
+}
+
+fn unread(home: &Home, options: &[&str]) -> Result<serde_json::Value> {
+    Ok(home.run(&[&["chats"], options].concat())?.done()?.last()?["unread"].clone())
+}
+
+#[test]
+fn a_mark_that_is_made_in_an_outage_counts_at_once_and_is_saved_later() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    bob.send("@alice", "one")?;
+    alice.run(&["sync"])?.done()?;
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    assert_eq!(alice.run(&["read", "@bob", "--timeout", "1"])?.code, 4);
+    assert_eq!(unread(&alice, &["--no-sync"])?, 0);
+    stage.cluster.restart_all()?;
+    alice.run(&["sync", "--timeout", "60"])?.done()?;
+    assert_eq!(unread(&laptop, &["--timeout", "60"])?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_long_backlog_is_read_from_its_first_message_and_in_parts() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    send_all(&bob, "@alice", &numbered("news", 1_500))?;
+    let all = alice.run(&["history", "@bob"])?.done()?.lines;
+    let all = Vec::from_iter(all.iter().filter_map(|line| line.get("seq")));
+    for (first, count, read) in [(0, 1_000, 99), (100, 1_000, 899), (900, 600, 1_499)] {
+        let chat = alice.run(&["chats"])?.done()?.last()?.clone();
+        assert_eq!((&chat["first_unread"], &chat["unread"]), (all[first], &count.into()));
+        alice.run(&["read", "@bob", "--seq", &all[read].to_string()])?.done()?;
+    }
+    assert_eq!(unread(&alice, &[])?, 0);
+    Ok(())
+}
+
+#[test]
+fn the_history_of_a_name_that_no_one_has_is_an_error() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    assert_eq!(alice.run(&["history", "@nobody"])?.code, 1);
+    assert!(alice.run(&["history", "@bob"])?.done()?.lines.is_empty());
+    Ok(())
 }
 
 /// What alice's history has once she is back in a group, where bob has amended a text meanwhile.
@@ -196,22 +248,25 @@ fn history_after_an_absence(verb: &str, rest: &[&str]) -> Result<Vec<String>> {
     let id = bob.send(team, "the password")?;
     assert_eq!(alice.texts(&["sync"])?, ["the password"]);
     alice.run(&["group", "leave", team])?.done()?;
+    bob.send(team, "not for her")?;
+    bob.run(&["edit", team, &id, "nor is this"])?.done()?;
     bob.run(&[&[verb, team, &id], rest].concat())?.done()?;
     admin.run(&["group", "add", team, "@alice"])?.done()?;
-    bob.run(&["sync"])?.done()?;
-    alice.texts(&["history", team])
+    // Bob never connects again.
+    admin.run(&["sync"])?.done()?;
+    let texts = alice.texts(&["history", team])?;
+    assert_eq!(stage.link("alice", "laptop", &[&alice])?.texts(&["history", team])?, texts);
+    Ok(texts)
 }
 
 #[test]
-#[should_panic(expected = "she still has the deleted text")]
-fn known_issue_a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time() {
+fn a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time() {
     let texts = history_after_an_absence("delete", &[]).unwrap();
-    assert!(texts.iter().all(|text| text != "the password"), "she still has the deleted text");
+    assert!(texts.is_empty(), "she still has the deleted text");
 }
 
 #[test]
-#[should_panic(expected = "she still has the old text")]
-fn known_issue_an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time() {
+fn an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time() {
     let texts = history_after_an_absence("edit", &["never mind"]).unwrap();
     assert_eq!(texts, ["never mind"], "she still has the old text");
 }

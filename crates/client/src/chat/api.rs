@@ -94,6 +94,8 @@ pub enum ChatCommand {
     Recorded {
         after: u64,
         limit: usize,
+        /// Leaves out other conversations' messages, except the very last, which tells the end.
+        only: Option<ChatId>,
     },
     Unsettled,
     TakeSettled,
@@ -154,8 +156,8 @@ pub enum ChatCommand {
     /// Starts to read a muted conversation, as far as it is known to reach. That covers all of it
     /// that is older than this device. The answer says whether any of that was unread.
     ReadMuted(ChatId),
-    /// The store's place of the first new entry that is held back until the store answers.
-    FirstAwaited(ChatId),
+    /// Which of a conversation's messages this device has.
+    Received(ChatId),
     AppointAdmins {
         chat: ChatRef,
         people: Vec<Person>,
@@ -195,7 +197,7 @@ pub enum ChatReply {
     Backlogs(Vec<(ChatId, u64)>),
     Trickle(Option<u64>),
     Unread(bool),
-    Place(Option<u64>),
+    Received(Received),
     GroupLog(Vec<GroupEvent>),
 }
 
@@ -212,6 +214,15 @@ pub struct Abandoned {
     pub id: MessageId,
     /// Its key, if it had one, and then what it said.
     pub keyed: Option<(String, Content)>,
+}
+
+/// Which of a conversation's new messages a device has, by their places at the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Received {
+    /// It has fetched all up to here. That is `u64::MAX` if it knows of no more.
+    pub up_to: u64,
+    /// The devices whose messages are held back, each with the place after which they are.
+    pub held: Vec<(DeviceId, u64)>,
 }
 
 /// How [`ChatCommand::ReadOwnChat`] ended.
@@ -435,7 +446,7 @@ pub struct ChatInfo {
     pub answered: bool,
     /// The [`Message::seq`] of its latest message, or zero.
     pub last_seq: u64,
-    /// The [`Message::at_ms`] of its latest entry.
+    /// The [`Message::at_ms`] of its latest message. With none, when this account came into it.
     pub last_at_ms: u64,
 }
 

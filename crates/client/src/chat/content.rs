@@ -10,6 +10,30 @@ const TEXT: u8 = 0;
 const BYTES: u8 = 1;
 /// Begins a reply, within the first kind of the app.
 const REPLY: u8 = 0;
+/// Begins a mark there. The message that it is on follows, and then its kind.
+const MARK: u8 = 1;
+const EDIT: u8 = 0;
+const DELETION: u8 = 2;
+/// The bits of a `seq` that are its place at the store.
+const PLACE_MASK: u64 = (1 << 40) - 1;
+/// Begins the envelope of a message that passes another's entry on. It is never shown.
+pub(crate) const DISCLOSURE: [u8; 2] = [VERSION, 2];
+
+/// An edit or a deletion from the command line or the page.
+pub(crate) struct Amendment {
+    /// The store's place of the message that it changes.
+    pub on: u64,
+    pub is_deletion: bool,
+}
+
+impl Amendment {
+    pub(crate) fn of(envelope: &[u8]) -> Option<Self> {
+        let mark = envelope.strip_prefix(&[VERSION, Content::FIRST_APP_KIND, MARK])?;
+        let (seq, _, kind, _): (u64, MessageId, u8, &str) = postcard::from_bytes(mark).ok()?;
+        let amendment = Self { on: seq & PLACE_MASK, is_deletion: kind == DELETION };
+        matches!(kind, EDIT | DELETION).then_some(amendment)
+    }
+}
 
 /// What a message says.
 ///

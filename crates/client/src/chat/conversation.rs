@@ -33,8 +33,14 @@ use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
 
 /// The tables in which a conversation leaves unfinished work for the next run.
-pub const UNFINISHED_WORK: [Table; 5] =
-    [Table::Held, Table::Unsettled, Table::Requests, Table::MissingKeys, Table::Replays];
+pub const UNFINISHED_WORK: [Table; 6] = [
+    Table::OwedSince,
+    Table::Held,
+    Table::Unsettled,
+    Table::Requests,
+    Table::MissingKeys,
+    Table::Replays,
+];
 
 pub struct Conversation {
     pub chat: ChatId,
@@ -156,6 +162,7 @@ impl Conversation {
         if cx.online() {
             self.repair_keys(cx, around);
         }
+        self.pass_on_missed(cx, around);
         self.send(cx, around);
         if self.log.wants_rewind {
             self.rewind(cx, around.shared, (u64::MAX, 0), None);
@@ -528,6 +535,14 @@ impl Conversation {
             {
                 self.add_key_chore(cx, around, route, chore);
             }
+        }
+    }
+
+    fn pass_on_missed(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
+        let has_read_all = cx.online() && around.shared.knows_heads && self.log.is_caught_up();
+        let known = (&*self.members.roster, &*self.log);
+        for envelope in self.repair.missed.due(cx, known, has_read_all, &mut self.alarm) {
+            self.sender(around).add_chore(cx, Task::disclosure(envelope));
         }
     }
 

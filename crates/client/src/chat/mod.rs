@@ -76,6 +76,9 @@ const HEAD_START_MS: u64 = 150;
 /// several round trips, and each would wait for a batch of it.
 const BACKFILL_YIELDS_MS: u64 = 1_000;
 
+/// How long after connecting again a send may wait to hear that its key has not been replaced meanwhile.
+const KEYS_DOUBTED_MS: u64 = 10_000;
+
 /// A device's conversations.
 pub(crate) struct Chats {
     scheduler: Scheduler,
@@ -170,12 +173,15 @@ impl Chats {
 
     pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
         self.online_ms = cx.now_ms;
+        let doubt = &mut self.scheduler.shared.doubts_keys_until_ms;
+        *doubt = doubt.map(|_| cx.now_ms + KEYS_DOUBTED_MS);
         self.refresh(cx);
         self.heads.note_era(cx, &mut self.scheduler);
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_online(cx));
     }
 
     pub(crate) fn on_offline(&mut self) {
+        self.scheduler.shared.doubts_keys_until_ms = Some(u64::MAX);
         self.heads.on_interruption();
         self.own_chat.on_interruption();
         self.scheduler.shared.on_interruption();
@@ -319,6 +325,7 @@ impl Chats {
         }
         if self.is_caught_up() {
             self.scheduler.shared.has_caught_up = true;
+            self.scheduler.shared.doubts_keys_until_ms = None;
             // A title that no group has is certain only now.
             self.retry_commands(cx);
         }

@@ -52,6 +52,9 @@ pub struct Shared {
     pub questions: Questions,
     /// Whether the device has caught up at any time since it was opened.
     pub has_caught_up: bool,
+    /// Until when a send asks the store for the key first, unless the device has caught up by then.
+    /// That is `None` unless a connection has ended since it last did.
+    pub doubts_keys_until_ms: Option<u64>,
     /// Whether the store is to be asked afresh what has moved.
     pub wants_heads: bool,
     /// Whether the device knows enough of its own earlier sends to seal a message (D5).
@@ -77,6 +80,7 @@ impl Shared {
             has_heard_heads: false,
             questions: Questions::default(),
             has_caught_up: false,
+            doubts_keys_until_ms: None,
             wants_heads: false,
             may_send: false,
             is_handing_over: false,
@@ -93,7 +97,8 @@ impl Shared {
 
     /// A fresh id, above this device's earlier ones.
     pub fn next_id(&mut self, cx: &mut Ctx) -> MessageId {
-        let drawn = u128::from(cx.now_ms) << 80 | cx.rng.random::<u128>() >> 49;
+        // An app takes an id without that bit for one of 0.3.0, whose messages were read marks too.
+        let drawn = u128::from(cx.now_ms) << 80 | 1 << 79 | cx.rng.random::<u128>() >> 50;
         let stepped = self.last_id + 1 + (drawn & u128::from(u32::MAX));
         self.last_id = drawn.max(stepped);
         MessageId(self.last_id.to_be_bytes())

@@ -183,7 +183,7 @@ fn held(storage: &MemoryStorage) -> BTreeSet<Message> {
         Device::open(Box::new(storage.snapshot()), Config::default(), None, [0; 32], 0)
             .expect("the disk of a running device opens");
     device.set_online(0, false);
-    let all = ChatCommand::Recorded { after: 0, limit: usize::MAX };
+    let all = ChatCommand::Recorded { after: 0, limit: usize::MAX, only: None };
     device.command(0, CommandId(0), Command::Chat(all), 0);
     let recorded = std::iter::from_fn(|| device.poll()).find_map(|output| match output {
         Output::Reply(_, Ok(Reply::Chat(ChatReply::Recorded(all)))) => Some(all),

@@ -221,8 +221,7 @@ fn a_replacement_renews_the_key_of_a_conversation_that_had_been_quiet() {
 }
 
 #[test]
-#[should_panic(expected = "the old shares open a later message")]
-fn known_issue_replaced_shares_open_a_refused_attempt_of_a_contact_who_was_offline() {
+fn replaced_shares_open_no_refused_attempt_of_a_contact_who_was_offline() {
     assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
         world.set_online(bob, false);
         world.call(ada, replace).expect("they are in force");

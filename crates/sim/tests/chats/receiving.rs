@@ -178,9 +178,12 @@ fn one_senders_messages_keep_their_order_across_conversations() {
     assert_eq!(world.shown(cyd), ["first", "aside", "first", "aside"]);
 }
 
+/// The first place at which a message may be held back.
 fn first_awaited(world: &mut World, who: Who, chat: ChatId) -> Option<u64> {
-    match world.call(who, Command::Chat(ChatCommand::FirstAwaited(chat))) {
-        Ok(lanternpost_client::Reply::Chat(ChatReply::Place(place))) => place,
+    match world.call(who, Command::Chat(ChatCommand::Received(chat))) {
+        Ok(lanternpost_client::Reply::Chat(ChatReply::Received(received))) => {
+            received.held.iter().map(|(_, last)| last + 1).min()
+        }
         other => panic!("{other:?}"),
     }
 }
@@ -208,15 +211,17 @@ fn a_device_tells_the_place_of_a_message_that_waits_for_another_conversation() {
 }
 
 #[test]
-#[should_panic(expected = "a read mark would cover it")]
-fn known_issue_a_read_mark_stops_short_of_a_message_behind_a_gap() {
+fn a_read_mark_stops_short_of_a_message_behind_a_gap() {
     let (mut world, [ada, bob, cyd], club) = club(1);
     withhold(&mut world, cyd, |stored| stored.seq == 2);
     for (who, text) in [(ada, "a1"), (ada, "a2"), (bob, "b1")] {
         world.say(who, "club", text);
     }
     assert_eq!(world.texts_while_holding(cyd, "club"), ["b1"]);
-    assert!(first_awaited(&mut world, cyd, club).is_some(), "a read mark would cover it");
+    assert!(
+        first_awaited(&mut world, cyd, club).is_some_and(|it| it <= 2),
+        "a read mark would cover it"
+    );
 }
 
 #[test]

@@ -51,7 +51,8 @@ impl Home {
         let (new, first) = (Self::default(), self.model().history[0].clone());
         new.model().first_place = self.model().first_place;
         for message in [first].into_iter().chain(self.saved_since_the_rollback()) {
-            new.model().save(message.content);
+            let copy = new.model().next_message(message.content);
+            new.model().history.push(Message { at_ms: message.at_ms, ..copy });
         }
         new
     }
@@ -97,8 +98,7 @@ async fn after_a_restore_one_note_gives_the_settings_back() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the earlier of two lost settings won")]
-async fn known_issue_the_later_of_two_lost_settings_wins_whichever_is_given_back_first() {
+async fn the_later_of_two_lost_settings_wins_whichever_is_given_back_first() {
     let phone = rolled_back(Stranger, &[Stranger, Blocked]);
     let laptop = rolled_back(Stranger, &[Stranger]);
     phone.give_back().await;
@@ -119,8 +119,7 @@ async fn after_a_crossing_unblock(phone: Home) -> Standing {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lost block won")]
-async fn known_issue_a_crossing_setting_wins_although_the_own_chat_is_held_back() {
+async fn a_crossing_setting_wins_although_the_own_chat_is_held_back() {
     let phone = rolled_back(Stranger, &[Blocked]);
     phone.model().is_held = true;
     phone.model().withheld = Some(Vec::new());
@@ -128,8 +127,7 @@ async fn known_issue_a_crossing_setting_wins_although_the_own_chat_is_held_back(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lost block won")]
-async fn known_issue_a_crossing_setting_wins_although_a_restore_came_just_before_the_rollback() {
+async fn a_crossing_setting_wins_although_a_restore_came_just_before_the_rollback() {
     let phone = rolled_back_after(1, Stranger, &[Blocked]);
     assert_eq!(after_a_crossing_unblock(phone).await, Stranger, "the lost block won");
 }

@@ -9,6 +9,7 @@ use crate::Ctx;
 use crate::chat::api::{ChatInfo, ChatMember, MemberChange};
 use crate::chat::common::facts;
 use crate::chat::conversation::Conversation;
+use crate::chat::history::last_active_ms;
 use crate::chat::keys::generation::Generation;
 use crate::chat::schedule::Scheduler;
 
@@ -34,7 +35,8 @@ pub fn info(
         _ => conversation.members.roster.title.clone().unwrap_or_default(),
     };
     let log = &conversation.log;
-    let (answered, last_seq, last_at_ms) = (log.answered, log.last_message, log.at_ms);
+    let (answered, last_seq, last_at_ms) =
+        (log.answered, log.last_message, last_active_ms(&cx.db, log));
     Some(ChatInfo {
         chat,
         title,

@@ -46,7 +46,8 @@ impl Client {
     /// Every message that this device has stored, history and its own included, numbered in the
     /// order of storing: the first `limit` above `after`. For building an index.
     pub fn recorded(&self, after: u64, limit: usize) -> Pending<Vec<(u64, Message)>> {
-        ask!(self, ChatCommand::Recorded { after, limit }, ChatReply::Recorded(list) => list)
+        let command = ChatCommand::Recorded { after, limit, only: None };
+        ask!(self, command, ChatReply::Recorded(list) => list)
     }
 
     /// What the messages that are held back wait for.

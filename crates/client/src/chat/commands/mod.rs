@@ -4,6 +4,7 @@ mod describe;
 mod handle;
 mod keys;
 mod names;
+mod received;
 mod run;
 mod search;
 

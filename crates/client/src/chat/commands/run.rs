@@ -182,8 +182,8 @@ impl Runner<'_> {
                 history::mark_read(&mut cx.db, reader, *position);
                 ChatReply::Done
             }
-            ChatCommand::Recorded { after, limit } => ChatReply::Recorded(
-                self.names.scheduler.shared.history.recorded.read(cx, *after, *limit),
+            ChatCommand::Recorded { after, limit, only } => ChatReply::Recorded(
+                self.names.scheduler.shared.history.recorded.read_of(cx, *only, *after, *limit),
             ),
             ChatCommand::MemberChanges(chat) => {
                 let chat = self.names.known(cx, chat)?;
@@ -211,9 +211,8 @@ impl Runner<'_> {
                 }
                 ChatReply::Unread(is_unread)
             }
-            ChatCommand::FirstAwaited(chat) => {
-                let it = self.names.scheduler.get(&cx.db, *chat);
-                ChatReply::Place(it.holds.first_awaited(it.log.checkpoints.are_sure()))
+            ChatCommand::Received(chat) => {
+                ChatReply::Received(super::received::received(cx, self.names.scheduler, *chat))
             }
             ChatCommand::Held => {
                 let active = self.names.scheduler.active();

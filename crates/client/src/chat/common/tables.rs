@@ -103,6 +103,12 @@ pub enum Table {
     Returns = 172,
     /// In the vault, by chat and id: a send has ended with no way to tell whether it was saved.
     Unknowable = 150,
+    /// By chat, amended `seq` and account: edits and deletions that a past member has missed.
+    Missed = 200,
+    /// By chat: since when a present member has lacked one of those.
+    OwedSince = 201,
+    /// By chat: the date of the first key record that this device has read.
+    Begun = 202,
 }
 
 impl Table {

@@ -182,7 +182,18 @@ impl Feed {
     }
 
     /// The first `limit` messages above the position `after`, each with its position.
-    pub fn read(&mut self, cx: &mut Ctx, mut after: u64, limit: usize) -> Vec<(u64, Message)> {
+    pub fn read(&mut self, cx: &mut Ctx, after: u64, limit: usize) -> Vec<(u64, Message)> {
+        self.read_of(cx, None, after, limit)
+    }
+
+    /// As [`Feed::read`]. With `only`, it gives those of that conversation, and the very last.
+    pub fn read_of(
+        &mut self,
+        cx: &mut Ctx,
+        only: Option<ChatId>,
+        mut after: u64,
+        limit: usize,
+    ) -> Vec<(u64, Message)> {
         self.save(&mut cx.db);
         let mut found = Vec::new();
         while found.len() < limit && after < self.last {
@@ -190,7 +201,9 @@ impl Feed {
             let Some((_, block)) = cx.db.scan::<Block>(&self.table.key(), &from, 1).pop() else {
                 break;
             };
-            let later = block.entries().filter(|&(_, (position, _))| position > after);
+            let later = block.entries().filter(|&(at, (position, _))| {
+                position > after && (position == self.last || only.is_none_or(|it| it == at.chat))
+            });
             let kept = later.filter_map(|(at, (position, trail))| {
                 let row = places::follow(&cx.db, at);
                 if row.is_none() && cx.config.keep_messages.is_none() {
@@ -376,6 +389,12 @@ fn messages(cx: &mut Ctx, chat: ChatId, rows: Vec<(Vec<u8>, Row)>) -> Vec<Messag
         Some(row.message(cx, Position { chat, seq: u64::from_be_bytes(suffix.try_into().ok()?) }))
     };
     rows.into_iter().filter_map(message).collect()
+}
+
+/// The date of a conversation's last message, or else of its beginning. A new key is no activity.
+pub fn last_active_ms(db: &Db, log: &Log) -> u64 {
+    let last = db.get::<Row>(&Row::key(Position { chat: log.chat, seq: log.last_message }));
+    last.map(|row| row.at_ms).or_else(|| db.get(&Table::Begun.of(log.chat))).unwrap_or(log.at_ms)
 }
 
 pub fn reader_position(db: &Db, reader: &str) -> u64 {

@@ -103,7 +103,12 @@ impl Channel {
 
     /// Undoes [`encrypt`](Self::encrypt).
     pub fn decrypt(self, key: &Secret, at: &Ratchet, ciphertext: &[u8]) -> Option<Vec<u8>> {
-        at.key(key).decrypt(&self.message_label(at), ciphertext)
+        self.decrypt_alone(&at.key(key), at, ciphertext)
+    }
+
+    /// The same, with only that message's [ratchet key](Ratchet::key).
+    pub fn decrypt_alone(self, key: &Secret, at: &Ratchet, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        key.decrypt(&self.message_label(at), ciphertext)
     }
 
     fn label(self) -> [u8; 24] {

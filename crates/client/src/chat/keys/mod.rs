@@ -50,6 +50,9 @@ impl Keys {
         if Generation::load(&cx.db, channel).is_some_and(|row| row.hash == signed.hash) {
             return;
         }
+        if cx.db.get::<u64>(&Table::Begun.of(self.chat)).is_none_or(|it| signed.stored.at_ms < it) {
+            cx.db.put(Table::Begun.of(self.chat), &signed.stored.at_ms);
+        }
         Generation::new(cx, &signed.stored, record, signed.hash).save(&mut cx.db, channel);
         self.unverified.insert(record.generation, signed.stored.entry.clone());
         self.opened.clear();

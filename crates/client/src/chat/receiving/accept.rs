@@ -3,6 +3,7 @@
 use lanternpost_wire::{Body, ChatId, Target, Tip};
 
 use super::Receiver;
+use super::disclosed::Opened;
 use crate::Ctx;
 use crate::chat::chains::signed::Signed;
 use crate::chat::chains::{Chain, ChainId};
@@ -11,6 +12,7 @@ use crate::chat::history::Text;
 use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::NoKey;
 use crate::chat::log::Lane;
+use crate::chat::repair::missed::Disclosure;
 use crate::chat::repair::overtaken::Overtaken;
 use crate::chat::rungs;
 use crate::chat::wait::{Wait, Waiter};
@@ -22,6 +24,8 @@ pub(super) enum Fate {
     /// It uses up its `n`, and shows nothing.
     Pass,
     Show(Text),
+    /// A message that only passes another on, if that one counts.
+    Disclose(Option<Box<Opened>>),
 }
 
 impl Receiver<'_> {
@@ -33,11 +37,10 @@ impl Receiver<'_> {
         signed: &Signed,
     ) -> Result<(), Wait> {
         let chain = self.chains.get(&cx.db, id.device, id.lane);
-        let text = match self.judge(cx, id, &chain, signed)? {
-            Fate::Drop => return Ok(()),
-            Fate::Pass => None,
-            Fate::Show(text) => Some(text),
-        };
+        let fate = self.judge(cx, id, &chain, signed)?;
+        if matches!(fate, Fate::Drop) {
+            return Ok(());
+        }
         let (stored, entry) = (&signed.stored, &signed.stored.entry);
         let mut anchor = chain.anchor;
         if chain.seq == 0 && entry.n > 1 {
@@ -53,14 +56,18 @@ impl Receiver<'_> {
         self.note_chained(cx, signed);
         if id.device == cx.me().device {
             self.log.learn_tip(signed.tip());
-            if let (Some(_), Body::Message { generation, .. }) = (&text, &entry.body) {
+            if let (Fate::Show(_) | Fate::Disclose(_), Body::Message { generation, .. }) =
+                (&fate, &entry.body)
+            {
                 // The device may learn only in this way that its message was saved.
                 let at = Target::new(self.chat, stored.seq, &signed.hash);
                 self.shared.last_sent.pass(&stored.hints);
                 self.shared.last_sent.seen(cx, &self.members.roster, at, *generation);
             }
         }
-        if let Some(text) = text {
+        if let Fate::Disclose(Some(opened)) = fate {
+            self.take_disclosure(cx, *opened);
+        } else if let Fate::Show(text) = fate {
             let is_history = self.repair.overtaken.contains(&cx.db, stored)
                 || rungs::is_lost_rung(&cx.db, self.log, stored);
             self.shared.history.record(cx, self.log, stored, text, is_history);
@@ -217,7 +224,16 @@ impl Receiver<'_> {
             return Ok(Fate::Show(Text::Locked { generation, root, ciphertext }));
         };
         match self.keys.channel(generation).decrypt(&key, &at, ciphertext) {
-            Some(envelope) => Ok(Fate::Show(Text::Envelope(envelope.into()))),
+            Some(envelope) => {
+                let message = (stored, generation);
+                if let Some(disclosure) = Disclosure::parse(&envelope) {
+                    let opened = self.open_disclosure(cx, message, disclosure)?;
+                    return Ok(Fate::Disclose(opened.map(Box::new)));
+                }
+                let roster = &self.members.roster;
+                self.repair.missed.note(&mut cx.db, roster, message, &envelope, || at.key(&key));
+                Ok(Fate::Show(Text::Envelope(envelope.into())))
+            }
             None if is_final => Ok(Fate::Show(Text::Garbled(ciphertext.clone()))),
             None => Err(Wait::Record),
         }

@@ -64,7 +64,7 @@ impl Receiver<'_> {
                 Err(Wait::Gap { .. }) => return Some(Rest::Withheld),
                 Err(_) => return Some(Rest::Coming),
                 Ok(Fate::Drop) => continue,
-                Ok(Fate::Pass) => {}
+                Ok(Fate::Pass | Fate::Disclose(_)) => {}
                 Ok(Fate::Show(text)) => {
                     *room_bytes = room_bytes.checked_sub(text.len())?;
                     let message = self.shared.history.preview(cx, self.log, stored, text);

@@ -255,19 +255,15 @@ impl Holds {
         }
     }
 
-    /// The `seq` of the first new entry that waits for another conversation or for an account's
-    /// facts. Such a wait ends with an outage, while the others can last for good. Until the log
-    /// `is_confirmed`, a wait of the first kind passes for one for a record.
-    pub fn first_awaited(&self, is_confirmed: bool) -> Option<u64> {
-        let awaited = self.all.iter().filter(|(waiter, hold)| {
-            matches!(waiter, Waiter::Chain(ChainId { lane: Lane::Live, .. }))
-                && match hold.wait {
-                    Wait::Hint { .. } | Wait::Facts(_) => true,
-                    Wait::Record => !is_confirmed && hold.seq > 0,
-                    _ => false,
-                }
-        });
-        awaited.map(|(_, hold)| hold.seq).min()
+    /// The devices whose new messages wait, each with the `seq` of the first, if that is known.
+    pub fn held_devices(&self) -> impl Iterator<Item = (DeviceId, Option<u64>)> {
+        self.all.iter().filter_map(|(waiter, hold)| match waiter {
+            Waiter::Chain(ChainId { lane: Lane::Live, device, .. }) if hold.hides_something => {
+                let is_first = matches!(hold.wait, Wait::Hint { .. } | Wait::Key { .. });
+                Some((*device, is_first.then_some(hold.seq)))
+            }
+            _ => None,
+        })
     }
 
     /// The `seq` of the first entry of `lane` that is worth another look.

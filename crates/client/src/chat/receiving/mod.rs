@@ -7,6 +7,7 @@
 mod accept;
 pub mod check;
 mod cuts;
+mod disclosed;
 pub mod early;
 pub mod fetch;
 mod hints;

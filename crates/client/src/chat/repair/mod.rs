@@ -4,12 +4,14 @@
 
 pub mod keys;
 pub mod members;
+pub mod missed;
 pub mod overtaken;
 
 use lanternpost_wire::ChatId;
 
 use self::keys::KeyRepair;
 use self::members::Replay;
+use self::missed::Missed;
 use self::overtaken::Overtaken;
 use crate::storage::Db;
 
@@ -17,6 +19,7 @@ pub struct Repair {
     pub keys: KeyRepair,
     pub members: Replay,
     pub overtaken: Overtaken,
+    pub missed: Missed,
 }
 
 impl Repair {
@@ -26,10 +29,11 @@ impl Repair {
             keys: KeyRepair::new(chat),
             members: Replay::new(chat),
             overtaken: Overtaken::load(db, chat),
+            missed: Missed::new(chat),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.keys.is_idle() && self.members.is_idle()
+        self.keys.is_idle() && self.members.is_idle() && self.missed.is_idle()
     }
 }

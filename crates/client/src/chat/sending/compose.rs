@@ -214,6 +214,12 @@ impl Sender<'_> {
         {
             return Err(Stop::Rekey);
         }
+        // The store would refuse a message under a replaced key, but a node's log would keep it.
+        let is_doubted =
+            self.shared.doubts_keys_until_ms > Some(cx.now_ms) && !facts::plays_thief(cx);
+        if is_doubted && !self.outbox.store.opened {
+            return Err(self.ask(cx, Question::State));
+        }
         let own_facts = cx.journal(&cx.me().account).map_or(0, |journal| journal.len());
         if self.members.safe_with_own_facts != Some(own_facts) && !facts::plays_thief(cx) {
             self.check_key_is_safe(cx)?;

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Append, MessageId, Tip};
 
+use crate::chat::content::DISCLOSURE;
 use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::TextDigest;
 use crate::chat::repair::keys::KeyChore;
@@ -58,6 +59,15 @@ impl Task {
         }
     }
 
+    /// Passes on an edit or a deletion that a member has missed.
+    pub fn disclosure(envelope: Bytes) -> Self {
+        Self::Message { envelope, keyed: false, outlives_home: false, former: None }
+    }
+
+    pub fn is_disclosure(&self) -> bool {
+        matches!(self, Self::Message { envelope, .. } if envelope.starts_with(&DISCLOSURE))
+    }
+
     pub fn former_id(&self) -> Option<MessageId> {
         if let Self::Message { former, .. } = self { *former } else { None }
     }
@@ -65,6 +75,7 @@ impl Task {
     /// Whether a user is told how it ends, so that no copy may outlive the device's memory of it.
     pub fn needs_note(&self) -> bool {
         matches!(self, Self::Message { .. } | Self::Change { .. } | Self::Leave)
+            && !self.is_disclosure()
     }
 }
 

@@ -225,5 +225,6 @@ impl Outbox {
     pub fn is_repairing(&self) -> bool {
         let first = self.jobs.front().map(|job| &job.task);
         matches!(first, Some(Task::KeyRepair(_)))
+            || self.jobs.back().is_some_and(|job| job.task.is_disclosure())
     }
 }

@@ -1,0 +1,163 @@
+//! Marking what the user has seen as read, and nothing else.
+//!
+//! A mark goes into the vault first, and counts on this device from then on. It leaves once the
+//! cluster has it.
+
+use std::collections::BTreeMap;
+
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, Message};
+
+use crate::device::ask_chat;
+use crate::index::{ReadMarks, Row, Seen, is_former_mark};
+use crate::note::{Setting, place};
+use crate::people::after_acting;
+use crate::shown::Shown;
+use crate::{App, Line, Out, Outcome, Progress};
+
+const ROW: &[u8] = b"vault/seen1";
+/// How many of a conversation's last messages a send looks at.
+const WINDOW: usize = 256;
+
+pub(crate) type UnsavedMarks = BTreeMap<ChatId, Seen>;
+
+/// What `history` has last printed of a conversation: the first place, and how far from there.
+pub(crate) type Printed = (u64, Seen);
+
+impl App {
+    /// `read`. It does not sync first, which would mark messages that no one has seen.
+    pub(crate) async fn mark_read(
+        &self,
+        chat: &str,
+        seq: Option<u64>,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let info = self.chat_info(chat).await?;
+        let seq = info.last_seq.min(seq.unwrap_or(u64::MAX));
+        let seen = self.received(info.chat, seq).await?;
+        self.keep_mark(&info, &seen).await?;
+        self.save_marks().await.map_err(after_acting)?;
+        if seen.end() < place(seq) {
+            return Err(Error::NotCurrent);
+        }
+        out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
+    }
+
+    /// The page has shown a conversation up to `seq`.
+    pub(crate) async fn mark_seen(&self, chat: &str, seq: u64) -> Result<Outcome, Error> {
+        let info = self.chat_info(chat).await?;
+        self.keep_mark(&info, &self.received(info.chat, seq.min(info.last_seq)).await?).await?;
+        self.offer_marks().await.ok();
+        Ok(Outcome::Done)
+    }
+
+    /// After a send: whoever answers has read what this home has printed.
+    pub(crate) async fn mark_printed(&self, chat: ChatId) -> Result<(), Error> {
+        let (me, shown) = (self.me().await?.account, Shown::printed(&self.home)?);
+        let (_, (from, printed)) = Row::read::<Printed>(&self.device, &printed_key(chat)).await?;
+        if (shown, printed.end()) == (0, 0) {
+            return Ok(());
+        }
+        let info = ask_chat!(self.device, ChatCommand::Info(chat.into()) => Info).await?;
+        let (marks, settings) = (self.read_marks(&info).await?, self.settings().await?);
+        // First, so that a message which is released meanwhile is in one answer or the other.
+        let received = ask_chat!(self.device, ChatCommand::Received(chat) => Received).await?;
+        let read =
+            ChatCommand::HistoryBefore { chat: chat.into(), before: u64::MAX, limit: WINDOW };
+        let last = ask_chat!(self.device, read => Messages).await?;
+
+        let ends_unread = |it: &Message| {
+            marks.cover_all((it.seq, it.at_ms))
+                || it.account == me && is_former_mark(it.id, it.at_ms)
+        };
+        let recent = last.rsplit(ends_unread).next().unwrap_or_default();
+        let is_unread =
+            |it: &&Message| it.account != me && !marks.cover(&it.device, (it.seq, it.at_ms));
+        let unread = recent.iter().filter(is_unread).filter(|it| !settings.blocks(&it.account));
+        let is_synced = |it: &Message| (1..=shown).contains(&it.position);
+        let is_printed =
+            |it: &&Message| is_synced(it) || from <= it.seq && printed.covers(&it.device, it.seq);
+        // Whatever is unread before the window must have been printed along with its first message.
+        let follows_on = |it: &Message| is_synced(it) || from == 0 && is_printed(&it);
+        if recent.len() == WINDOW && !unread.clone().next().is_some_and(follows_on) {
+            return Ok(());
+        }
+        let (printed, passed): (Vec<_>, Vec<_>) = unread.partition(is_printed);
+        let Some(newest) = printed.last() else { return Ok(()) };
+        let mut seen = Seen::of(&received, newest.seq);
+        passed.iter().for_each(|it| seen.stop_at(it.device, it.seq - 1));
+        self.keep_mark(&info, &seen).await?;
+        self.offer_marks().await
+    }
+
+    /// Notes what `history` has printed, for [`App::mark_printed`].
+    pub(crate) async fn note_printed(&self, chat: ChatId, printed: Printed) -> Result<(), Error> {
+        let note = |(from, seen): &mut Printed| {
+            let does_meet =
+                place(printed.0) <= seen.end() + 1 && place(*from) <= printed.1.end() + 1;
+            if !does_meet {
+                (*from, *seen) = printed.clone();
+            }
+            *from = printed.0.min(*from);
+            seen.join(&printed.1);
+            Ok(())
+        };
+        Row::update(&self.device, &printed_key(chat), note).await
+    }
+
+    /// The messages up to `seq` that this device has, and so can have shown.
+    async fn received(&self, chat: ChatId, seq: u64) -> Result<Seen, Error> {
+        Ok(Seen::of(&ask_chat!(self.device, ChatCommand::Received(chat) => Received).await?, seq))
+    }
+
+    pub(crate) async fn read_marks(&self, info: &ChatInfo) -> Result<ReadMarks, Error> {
+        let unsaved = self.unsaved_marks().await?;
+        Ok(self.settings().await?.read_marks(info).and(unsaved.get(&info.chat)))
+    }
+
+    /// Read these before the settings, since a mark passes from here to there.
+    pub(crate) async fn unsaved_marks(&self) -> Result<UnsavedMarks, Error> {
+        Ok(Row::read(&self.device, ROW).await?.1)
+    }
+
+    async fn keep_mark(&self, info: &ChatInfo, seen: &Seen) -> Result<(), Error> {
+        let before = self.read_marks(info).await?.lasting();
+        let mut after = before.clone();
+        after.join(seen);
+        let keep = |all: &mut UnsavedMarks| {
+            all.entry(info.chat).or_default().join(&after);
+            Ok(())
+        };
+        if after == before { Ok(()) } else { Row::update(&self.device, ROW, keep).await }
+    }
+
+    /// Saves the marks that wait, if their shard answers.
+    pub(crate) async fn offer_marks(&self) -> Result<(), Error> {
+        if self.unsaved_marks().await?.is_empty() {
+            return Ok(());
+        }
+        self.check_settings_in_reach().await?;
+        self.save_marks().await
+    }
+
+    async fn save_marks(&self) -> Result<(), Error> {
+        for (chat, seen) in self.unsaved_marks().await? {
+            self.try_to_store(Setting::Seen { chat, seen: seen.clone() }).await?;
+            let forget = |all: &mut UnsavedMarks| {
+                all.retain(|of, it| (of, &*it) != (&chat, &seen));
+                Ok(())
+            };
+            Row::update(&self.device, ROW, forget).await?;
+        }
+        Ok(())
+    }
+
+    /// As [`App::store`], but a refusal that may pass is no final word, since the mark is kept.
+    async fn try_to_store(&self, setting: Setting) -> Result<(), Error> {
+        let sent = self.send_to_self(self.versioned(setting).await?).await?;
+        if sent.is_worth_repeating() { Err(Error::Unconfirmed) } else { sent.into_result() }
+    }
+}
+
+fn printed_key(chat: ChatId) -> Vec<u8> {
+    [b"printed1/", chat.as_ref()].concat()
+}

@@ -1,0 +1,41 @@
+//! Noticing that a device which is catching up gets nowhere.
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::OFFLINE_AFTER;
+use crate::device::Pulse;
+
+/// Ends once the device has been behind for [`OFFLINE_AFTER`], and has read nothing meanwhile.
+/// `unread` tells how much is left, or `None` while a long answer is coming in.
+pub(super) async fn stalled<T: PartialEq, F: Future<Output = Option<T>>>(
+    pulse: watch::Receiver<Pulse>,
+    unread: impl Fn() -> F,
+) {
+    let (mut since, mut seen) = (Instant::now(), None);
+    while since.elapsed() < OFFLINE_AFTER {
+        sleep(OFFLINE_AFTER / 8).await;
+        let Pulse { is_connected, has_synced, chats, account, held, .. } = *pulse.borrow();
+        if is_connected {
+            let now = unread().await.map(|left| (left, chats, account, held));
+            if has_synced || now.is_none() || now != seen {
+                (since, seen) = (Instant::now(), now);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_device_that_is_signed_in_is_offline_two_seconds_after_its_last_progress() {
+        let (_beat, pulse) = watch::channel(Pulse { is_connected: true, ..Pulse::default() });
+        let start = Instant::now();
+        stalled(pulse, || ready(Some(5u64.saturating_sub(start.elapsed().as_secs())))).await;
+        assert_eq!(start.elapsed().as_secs(), 7);
+    }
+}

@@ -1,0 +1,95 @@
+//! Taking in an edit or a deletion that another member has passed on (D12).
+
+use lanternpost_crypto::Secret;
+use lanternpost_wire::{Body, Position, Stored};
+
+use super::Receiver;
+use crate::chat::api::ChatEvent;
+use crate::chat::chains::signed;
+use crate::chat::common::facts::{self, Author, AuthorStatus};
+use crate::chat::content::Amendment;
+use crate::chat::history::{self, Text};
+use crate::chat::keys::cipher::Ratchet;
+use crate::chat::keys::generation::Generation;
+use crate::chat::repair::missed::Disclosure;
+use crate::chat::wait::Wait;
+use crate::{Ctx, Event};
+
+/// A disclosure that its author has signed, and that opens.
+pub(super) struct Opened {
+    disclosure: Disclosure,
+    /// Its entry, if this account has missed it.
+    missed: Option<Stored>,
+    envelope: Vec<u8>,
+    on: u64,
+    /// That of the message which carried it.
+    generation: u64,
+}
+
+impl Receiver<'_> {
+    /// Checks what `carrier`, a message of `generation`, passes on. `None` if it does not count.
+    pub(super) fn open_disclosure(
+        &mut self,
+        cx: &mut Ctx,
+        (carrier, generation): (&Stored, u64),
+        disclosure: Disclosure,
+    ) -> Result<Option<Opened>, Wait> {
+        let (roster, entry) = (&self.members.roster, disclosure.entry.clone());
+        let Body::Message { generation: sealed_in, ciphertext } = &entry.body else {
+            return Ok(None);
+        };
+        if generation > roster.generation {
+            return Err(Wait::Record);
+        }
+        let (seq, at_ms) = (disclosure.seq, disclosure.at_ms.min(carrier.at_ms));
+        let is_missed = seq < carrier.seq && self.was_out_at(cx, seq, *sealed_in);
+        let status = Author::of(&entry).status(cx);
+        if status == AuthorStatus::Unknown && is_missed {
+            return Err(Wait::Facts(entry.account));
+        }
+        let open = || {
+            let root = facts::root_at(cx, entry.account, entry.epoch)?;
+            let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };
+            let key = Secret::from_bytes(disclosure.key);
+            let envelope = self.keys.channel(*sealed_in).decrypt_alone(&key, &at, ciphertext)?;
+            let Amendment { on, is_deletion } = Amendment::of(&envelope)?;
+            let stored = Stored { seq, at_ms, entry: entry.clone(), ..carrier.clone() };
+            // With no chain to its cut, an out device's words can't be told from its thief's.
+            let counts =
+                status == AuthorStatus::Member || status == AuthorStatus::Out && is_deletion;
+            let has_read = roster.could_read(&cx.me().account, on);
+            let wanted = Vec::from_iter((is_missed && has_read && counts).then_some(stored));
+            let missed = signed::vouched(cx, self.chat, wanted).pop().map(|it| it.stored);
+            Some(Opened { disclosure, missed, envelope, on, generation })
+        };
+        Ok(open())
+    }
+
+    /// Whether `seq` is a place of `generation` in an absence of this account. The generation is
+    /// signed, so no false place can put an edit after one that was made since the return.
+    fn was_out_at(&self, cx: &Ctx, seq: u64, generation: u64) -> bool {
+        let (chat, roster) = (self.chat, &self.members.roster);
+        !roster.could_read(&cx.me().account, seq)
+            && (1..=generation).contains(&roster.generation_at(&cx.db, Position { chat, seq }))
+            && Generation::after(&cx.db, chat, generation).is_some_and(|(_, next)| seq < next.seq)
+    }
+
+    /// It is filed as history, since later messages of its sender may have been shown.
+    pub(super) fn take_disclosure(&mut self, cx: &mut Ctx, opened: Opened) {
+        let Opened { disclosure, missed, envelope, on, generation } = opened;
+        let readers = (&*self.members.roster, generation);
+        self.repair.missed.note_passed(&mut cx.db, readers, on, &disclosure);
+        let Some(stored) = missed else { return };
+        let next = history::after(cx, self.chat, stored.seq - 1, 1).pop();
+        if next.is_none_or(|held| held.seq != stored.seq) {
+            self.shared.history.record(
+                cx,
+                self.log,
+                &stored,
+                Text::Envelope(envelope.into()),
+                true,
+            );
+            cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Edits and deletions that a member has missed while it was out of a group (D12).
+//!
+//! Each message has a key of its own, so a member can pass on one signed entry and open no other.
+//! Every member keeps such an entry until it has seen that done.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_crypto::Secret;
+use lanternpost_identity::AccountId;
+use lanternpost_wire::cbor::{self, Tagged};
+use lanternpost_wire::limits::MAX_CIPHERTEXT_BYTES;
+use lanternpost_wire::{ChatId, Entry, Position, Stored};
+use minicbor::{Decode, Encode};
+
+use crate::Ctx;
+use crate::chat::common::tables::Table;
+use crate::chat::common::timing::Alarm;
+use crate::chat::content::{Amendment, DISCLOSURE};
+use crate::chat::keys::generation::Generation;
+use crate::chat::log::Log;
+use crate::chat::membership::roster::Roster;
+use crate::storage::{Db, Key};
+
+/// The time that each member gets before the next takes its turn.
+const TURN_MS: u64 = 2_000;
+/// How long a device waits before it tries again.
+const RETRY_MS: u64 = 60_000;
+/// Room for a nonce and a tag.
+const SEALING_BYTES: usize = 64;
+
+/// One entry, and the key that opens it alone. Its place and date are the word of whoever passes it on.
+#[derive(Encode, Decode)]
+pub struct Disclosure {
+    #[n(0)]
+    pub seq: u64,
+    #[n(1)]
+    pub at_ms: u64,
+    #[cbor(n(2), with = "cbor::arc")]
+    pub entry: Arc<Entry>,
+    #[cbor(n(3), with = "minicbor::bytes")]
+    pub key: [u8; 32],
+}
+
+/// An account's last word on one message, and who has yet to hear it.
+#[derive(Encode, Decode)]
+struct Row {
+    #[n(0)]
+    absent: Vec<AccountId>,
+    #[n(1)]
+    is_deletion: bool,
+    #[n(2)]
+    disclosure: Disclosure,
+}
+
+pub struct Missed {
+    chat: ChatId,
+    /// The cohort of members that the rows were last compared with.
+    compared: u64,
+    /// While a member lacks something: the earliest time for this device's next try.
+    next_try_ms: Option<u64>,
+}
+
+impl Disclosure {
+    pub fn parse(envelope: &[u8]) -> Option<Self> {
+        cbor::from_slice(envelope.strip_prefix(&DISCLOSURE)?).ok()
+    }
+
+    fn envelope(&self) -> Bytes {
+        [&DISCLOSURE[..], &cbor::to_vec(self)].concat().into()
+    }
+}
+
+impl Missed {
+    pub fn new(chat: ChatId) -> Self {
+        Self { chat, compared: 0, next_try_ms: None }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.next_try_ms.is_none()
+    }
+
+    fn key(&self, on: u64, author: &AccountId) -> Key {
+        Table::Missed.of(self.chat).u64(on).bytes(&author.0)
+    }
+
+    /// Keeps a message of `generation` if it amends one that someone who is out has been able to read.
+    pub fn note(
+        &mut self,
+        db: &mut Db,
+        roster: &Roster,
+        (stored, generation): (&Stored, u64),
+        envelope: &[u8],
+        message_key: impl FnOnce() -> Secret,
+    ) {
+        let Some(Amendment { on, is_deletion }) =
+            Amendment::of(envelope).filter(|_| roster.cohort > roster.first)
+        else {
+            return;
+        };
+        let key = self.key(on, &stored.entry.account);
+        let is_later = |Tagged(row): Tagged<Row>| {
+            (row.is_deletion, row.disclosure.seq) >= (is_deletion, stored.seq)
+        };
+        if db.get(&key).is_some_and(is_later) {
+            return;
+        }
+        let then = roster.generation_at(db, Position { chat: self.chat, seq: on });
+        let mut absent = roster.readers(then).to_vec();
+        absent.retain(|account| !roster.had_seat(account, generation));
+        if absent.is_empty() {
+            return db.delete(key);
+        }
+        let (Stored { seq, at_ms, entry, .. }, secret) = (stored.clone(), message_key());
+        let disclosure = Disclosure { seq, at_ms, entry, key: *secret.as_bytes() };
+        // Only a changed client writes an entry so large that no message can carry it.
+        if disclosure.envelope().len() + SEALING_BYTES > MAX_CIPHERTEXT_BYTES {
+            return;
+        }
+        db.put(key, &Tagged(Row { absent, is_deletion, disclosure }));
+        self.compared = 0;
+    }
+
+    /// Someone has passed an amendment of the message at `on` to those with a seat in `generation`.
+    pub fn note_passed(
+        &mut self,
+        db: &mut Db,
+        (roster, generation): (&Roster, u64),
+        on: u64,
+        passed: &Disclosure,
+    ) {
+        let key = self.key(on, &passed.entry.account);
+        let Some(Tagged::<Row>(mut row)) = db.get(&key) else { return };
+        if (row.disclosure.seq, &row.disclosure.entry) == (passed.seq, &passed.entry) {
+            row.absent.retain(|account| !roster.had_seat(account, generation));
+            if row.absent.is_empty() {
+                db.delete(key)
+            } else {
+                db.put(key, &Tagged(row))
+            }
+            self.compared = 0;
+        }
+    }
+
+    /// The envelopes that this device is to send now, if it `has_read_all` that others have sent.
+    pub fn due(
+        &mut self,
+        cx: &mut Ctx,
+        (roster, log): (&Roster, &Log),
+        has_read_all: bool,
+        alarm: &mut Alarm,
+    ) -> Vec<Bytes> {
+        if roster.cohort > roster.first && self.compared != roster.cohort {
+            self.compare(cx, roster, log);
+        }
+        let is_due = |at_ms| has_read_all && alarm.is_due(cx, at_ms);
+        if !self.next_try_ms.is_some_and(is_due) {
+            return Vec::new();
+        }
+        (self.next_try_ms, self.compared) = (Some(cx.now_ms + RETRY_MS), 0);
+        self.owed(&cx.db, roster).map(|row| row.disclosure.envelope()).collect()
+    }
+
+    /// Whoever has seated the member goes first, and the others follow in turn. An account that has
+    /// never written there takes no turn, since that would count as its answer to a request.
+    fn compare(&mut self, cx: &mut Ctx, roster: &Roster, log: &Log) {
+        self.compared = roster.cohort;
+        let (me, key) = (cx.me().account, Table::OwedSince.of(self.chat));
+        let since_ms = cx.db.get::<u64>(&key);
+        let is_first = || {
+            let record = Generation::after(&cx.db, self.chat, roster.cohort - 1);
+            record.is_some_and(|(_, it)| it.author.account == me)
+        };
+        let is_owed = roster.is_member(&me) && self.owed(&cx.db, roster).next().is_some();
+        if !(is_owed && (log.answered || is_first())) {
+            since_ms.inspect(|_| cx.db.delete(key));
+            self.next_try_ms = None;
+            return;
+        }
+        let turn = if is_first() { 0 } else { 1 + roster.accounts.partition_point(|it| *it < me) };
+        let since_ms = since_ms.unwrap_or(log.at_ms).min(cx.now_ms);
+        cx.db.put(key, &since_ms);
+        self.next_try_ms.get_or_insert(since_ms + turn as u64 * TURN_MS);
+    }
+
+    fn owed(&self, db: &Db, roster: &Roster) -> impl Iterator<Item = Row> {
+        let rows = Table::Missed.all_of(db, self.chat).into_iter().map(|Tagged::<Row>(row)| row);
+        rows.filter(|row| row.absent.iter().any(|account| roster.is_member(account)))
+    }
+}
