@@ -1,0 +1,107 @@
+//! Reduces facts that may cross (G3 to G7).
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use lanternpost_identity::AccountId;
+
+use crate::graph::{Graph, Index, Node};
+use crate::state::Crossing;
+use crate::{Change, Effect, Event, State};
+
+/// The state and the log of `heads` and all their past.
+pub(crate) fn reduce(graph: &Graph, heads: &[Index]) -> (State, Vec<Event>) {
+    let mut reducer = Reducer::new(graph, graph.ordered(heads));
+    loop {
+        let Pass { mut state, log, overtaken } = reducer.pass();
+        if !reducer.learn(&overtaken) {
+            state.heads = heads.iter().map(|&head| graph.nodes[head].fact.id()).collect();
+            return (state, log);
+        }
+    }
+}
+
+struct Reducer<'a> {
+    graph: &'a Graph,
+    order: Vec<Index>,
+    /// The facts that end each account's post.
+    losses: HashMap<AccountId, Vec<Index>>,
+    /// The authors of the facts that earlier passes found overtaken.
+    skipped: BTreeSet<AccountId>,
+    /// The accessions of heirs whom succession should have skipped.
+    forfeited: HashSet<Index>,
+}
+
+struct Pass {
+    state: State,
+    log: Vec<Event>,
+    overtaken: BTreeSet<Index>,
+}
+
+impl<'a> Reducer<'a> {
+    fn new(graph: &'a Graph, order: Vec<Index>) -> Self {
+        let mut losses = HashMap::<_, Vec<_>>::new();
+        for &at in &order {
+            for account in graph.nodes[at].fact.losers() {
+                losses.entry(*account).or_default().push(at);
+            }
+        }
+        Self { graph, order, losses, skipped: BTreeSet::new(), forfeited: HashSet::new() }
+    }
+
+    fn pass(&self) -> Pass {
+        let (mut state, mut log, mut overtaken) = (State::default(), Vec::new(), BTreeSet::new());
+        state.skipped.extend(&self.skipped);
+        let mut void_grants = HashSet::new();
+        for &at in &self.order {
+            let Node { fact, basis, .. } = &self.graph.nodes[at];
+            let is_overtaken = fact.acting_admin().is_some_and(|author| {
+                let is_void = |it| overtaken.contains(&it) || void_grants.contains(&(it, author));
+                self.forfeited.contains(&at)
+                    || basis.grants().any(is_void)
+                    || self.crossing_losses(at, &author).next().is_some()
+            });
+            if is_overtaken {
+                overtaken.insert(at);
+            } else if basis.is_accession {
+                state.accede(fact);
+            }
+            state.apply(fact, &Crossing { is_overtaken, beaten: self.beaten(at) }, &mut |event| {
+                void_grants.extend((event.effect == Effect::Void).then_some((at, event.account)));
+                log.push(event);
+            });
+        }
+        Pass { state, log, overtaken }
+    }
+
+    /// Skips the authors of `overtaken`, and says whether that calls for another pass.
+    fn learn(&mut self, overtaken: &BTreeSet<Index>) -> bool {
+        let (graph, known) = (self.graph, self.skipped.len() + self.forfeited.len());
+        let author = |at: Index| graph.nodes[at].fact.author();
+        self.skipped.extend(overtaken.iter().filter_map(|&at| author(at)));
+        // Otherwise a skipped member could go back to heads at which it was the heir.
+        let is_forfeited = |&at: &Index| {
+            graph.nodes[at].basis.is_accession
+                && overtaken.iter().any(|&it| author(it) == author(at) && !graph.includes(it, at))
+        };
+        self.forfeited.extend(self.order.iter().copied().filter(is_forfeited));
+        self.skipped.len() + self.forfeited.len() > known
+    }
+
+    /// Those whom a fact adds or appoints, and whose departure of no earlier an era crosses it.
+    fn beaten(&self, at: Index) -> Vec<AccountId> {
+        let Node { fact, era, .. } = &self.graph.nodes[at];
+        let change @ (Change::Add(_) | Change::Appoint(_)) = fact.change() else {
+            return Vec::new();
+        };
+        let beats = |loss: &Node| {
+            loss.era >= *era && !matches!((change, loss.fact.change()), (Change::Add(_), Change::Demote(_)))
+        };
+        let is_beaten = |account: &AccountId| self.crossing_losses(at, account).any(beats);
+        change.targets().iter().copied().filter(is_beaten).collect()
+    }
+
+    fn crossing_losses(&self, at: Index, account: &AccountId) -> impl Iterator<Item = &Node> {
+        let losses = self.losses.get(account).into_iter().flatten();
+        losses.filter(move |&&loss| self.graph.cross(at, loss)).map(|&loss| &self.graph.nodes[loss])
+    }
+}

@@ -1,0 +1,90 @@
+//! How a group's facts travel. The crate `lanternpost-group` says what they mean.
+
+use bytes::Bytes;
+use lanternpost_crypto::{Hash, OperatorKey, id_type};
+use lanternpost_identity::AccountId;
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::cbor;
+
+id_type! {
+    /// A fact of a group.
+    pub struct GroupFactId([u8; 32]);
+}
+
+/// A fact that the store holds, or has held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct HeldFact {
+    /// As its author made them.
+    #[cbor(n(0), with = "cbor::bytes")]
+    pub bytes: Bytes,
+    /// Shows the store that it once admitted the fact.
+    #[n(1)]
+    pub receipt: Hash,
+    /// The place of the entry that brought it into the log.
+    #[n(2)]
+    pub seq: u64,
+}
+
+/// A place in the store's list of a group's facts. The default is the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct FactCursor {
+    /// How many facts come before it.
+    #[n(0)]
+    pub count: u64,
+    /// A running hash of those facts and their places.
+    #[n(1)]
+    pub hash: Hash,
+}
+
+impl FactCursor {
+    /// The place after a further fact, which the entry at `seq` has brought.
+    pub fn after(self, fact: GroupFactId, seq: u64) -> Self {
+        let parts = [&self.hash.0[..], &fact.0, &seq.to_be_bytes()];
+        Self { count: self.count + 1, hash: Hash::of("lanternpost 1 group cursor", &parts) }
+    }
+}
+
+/// A run of a group's facts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct GroupFacts {
+    /// Whether the run begins at the start, as it does if the store has lost the cursor's place.
+    #[n(0)]
+    pub from_start: bool,
+    /// Parents first.
+    #[n(1)]
+    pub facts: Vec<HeldFact>,
+    /// The place after them.
+    #[n(2)]
+    pub next: FactCursor,
+    /// Whether the page was full.
+    #[n(3)]
+    pub more: bool,
+}
+
+/// The operator's statement that it has closed an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Closing {
+    /// The account.
+    #[n(0)]
+    pub account: AccountId,
+    /// Higher than that of the account's earlier closings and reopenings.
+    #[n(1)]
+    pub number: u64,
+    /// The operator's signature on [`Closing::digest`].
+    #[cbor(n(2), with = "cbor::bytes")]
+    pub signature: Bytes,
+}
+
+impl Closing {
+    /// What the operator signs.
+    pub fn digest(account: &AccountId, number: u64) -> Hash {
+        Hash::of("lanternpost 1 account closing", &[&account.0, &number.to_be_bytes()])
+    }
+
+    /// Whether `operator` has signed it.
+    pub fn is_signed(&self, operator: &OperatorKey) -> bool {
+        operator.verify(&Self::digest(&self.account, self.number), &self.signature)
+    }
+}
