@@ -1,5 +1,7 @@
 //! How a device behaves.
 
+use lanternpost_crypto::OperatorKey;
+
 use crate::JournalPool;
 
 /// A device's settings. The defaults suit a person's device.
@@ -19,6 +21,9 @@ pub struct Config {
     pub report_history: bool,
     /// How the device learns that its node has fallen silent.
     pub failover: Failover,
+    /// What the closing of an account must be signed with. A [`Client`](crate::Client) takes it from
+    /// the cluster's certificate.
+    pub operator_key: OperatorKey,
     // The shares then survive a crash before they are shown, which has no figure. It is off because
     // they would stay on the device of a caller that never says that they were shown. Turn it on if
     // yours does, as the app does. See journal/bug-10-shares-lost-before-shown.md.

@@ -44,6 +44,7 @@ fn vectors(version: u8) -> Value {
         added: Vec::new(),
         removed: Vec::new(),
         restated: Vec::new(),
+        heads: Vec::new(),
         commitment: cipher::commitment(&key, &roster_digest),
         previous: Some(previous.clone()),
         info: info.clone(),

@@ -15,6 +15,7 @@ mod hash;
 #[doc(hidden)]
 pub mod id;
 mod kem;
+mod operator;
 mod secret;
 mod shares;
 mod sign;
@@ -23,6 +24,7 @@ mod verifier;
 pub use hash::Hash;
 pub use id::ParseIdError;
 pub use kem::{KemPublic, KemSecret, Seal};
+pub use operator::OperatorKey;
 pub use rand::CryptoRng;
 pub use secret::Secret;
 pub use shares::{MAX_SHARES, RecoverySecret, SHARE_WORDS, ShareError, ShareHeader};

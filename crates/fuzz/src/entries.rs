@@ -122,6 +122,7 @@ pub(crate) fn script() -> Vec<Append> {
             added: added.to_vec(),
             removed: removed.to_vec(),
             restated: Vec::new(),
+            heads: Vec::new(),
             commitment: Hash::default(),
             previous: None,
             info: Bytes::new(),

@@ -136,7 +136,8 @@ impl Fact {
             return Err(Invalid::Malformed);
         }
         let Envelope { body, signature } = decode(&bytes)?;
-        let fact = Self(Arc::new(Parsed { id: id_of(&body), body: decode(&body)?, bytes, signature }));
+        let fact =
+            Self(Arc::new(Parsed { id: id_of(&body), body: decode(&body)?, bytes, signature }));
         if fact.is_well_formed() { Ok(fact) } else { Err(Invalid::Malformed) }
     }
 

@@ -71,7 +71,11 @@ impl Graph {
     /// The basis of `fact`, whose past reduces to `past`.
     pub fn basis(&self, fact: &Fact, past: &State) -> Basis {
         let held = |grants| self.index(&find(grants, &fact.author()?)?.fact);
-        Basis { seat: held(&past.seats), post: held(&past.posts), is_accession: past.is_accession(fact) }
+        Basis {
+            seat: held(&past.seats),
+            post: held(&past.posts),
+            is_accession: past.is_accession(fact),
+        }
     }
 
     pub fn push(&mut self, fact: Fact, basis: Basis) -> Result<(), Invalid> {
@@ -113,7 +117,8 @@ impl Graph {
     /// `heads` and all their past, in the order in which facts apply (G7).
     pub fn ordered(&self, heads: &[Index]) -> Vec<Index> {
         let seen = self.seen_from(heads);
-        let mut all: Vec<_> = (0..self.nodes.len()).filter(|&at| at < seen[self.nodes[at].branch]).collect();
+        let mut all: Vec<_> =
+            (0..self.nodes.len()).filter(|&at| at < seen[self.nodes[at].branch]).collect();
         all.sort_by_key(|&at| (self.nodes[at].era, self.nodes[at].depth, self.nodes[at].fact.id()));
         all
     }

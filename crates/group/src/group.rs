@@ -70,7 +70,10 @@ impl Group {
     ) -> Result<(), Invalid> {
         let state = self.state_at(heads).ok_or(Invalid::Missing)?;
         let mut members = state.members();
-        require(roster.iter().all(|seat| members.any(|it| it == seat.account)), Invalid::BadRoster)?;
+        require(
+            roster.iter().all(|seat| members.any(|it| it == seat.account)),
+            Invalid::BadRoster,
+        )?;
         require(roster.iter().any(|seat| seat.account == *author), Invalid::NotMember)
     }
 

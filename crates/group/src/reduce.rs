@@ -94,7 +94,8 @@ impl<'a> Reducer<'a> {
             return Vec::new();
         };
         let beats = |loss: &Node| {
-            loss.era >= *era && !matches!((change, loss.fact.change()), (Change::Add(_), Change::Demote(_)))
+            loss.era >= *era
+                && !matches!((change, loss.fact.change()), (Change::Add(_), Change::Demote(_)))
         };
         let is_beaten = |account: &AccountId| self.crossing_losses(at, account).any(beats);
         change.targets().iter().copied().filter(is_beaten).collect()

@@ -173,7 +173,8 @@ impl State {
             }
             Change::Add(ref accounts) => {
                 for &account in accounts {
-                    let has_room = self.seats.len() < MAX_GROUP_ACCOUNTS || self.is_member(&account);
+                    let has_room =
+                        self.seats.len() < MAX_GROUP_ACCOUNTS || self.is_member(&account);
                     if is_void(account) || !has_room {
                         log(event(account, Kind::Added, Effect::Void));
                     } else if give(&mut self.seats, grant(account)) {

@@ -63,7 +63,8 @@ impl Group {
         };
         let joinings: Vec<_> = (0..self.len()).filter(seats_me).collect();
         let seats = self.state().seats.iter();
-        let seats: Vec<_> = seats.filter_map(|it| Some((it.account, graph.index(&it.fact)?))).collect();
+        let seats: Vec<_> =
+            seats.filter_map(|it| Some((it.account, graph.index(&it.fact)?))).collect();
         let vouchers = self.vouchers(&seats, &sound, witnesses);
 
         let mut doubts: Vec<Option<Index>> = Vec::with_capacity(self.len());
@@ -81,7 +82,8 @@ impl Group {
             let inherited = node.basis.grants().find_map(|grant| doubts[grant]);
             doubts.push(if is_trusted { inherited } else { Some(at) });
         }
-        let doubted = |(account, seat): (_, Index)| Some((account, &graph.nodes[doubts[seat]?].fact));
+        let doubted =
+            |(account, seat): (_, Index)| Some((account, &graph.nodes[doubts[seat]?].fact));
         seats.into_iter().filter_map(doubted).collect()
     }
 

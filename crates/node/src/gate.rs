@@ -262,6 +262,7 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
         | Body::LeaveAt { .. }
         | Body::GivenBack { .. }
         | Body::Cut { .. }
+        | Body::Group { .. }
         | Body::KeyRequest { .. }
         | Body::GroupKeyRequest { .. } => 0,
     };

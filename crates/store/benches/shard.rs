@@ -178,6 +178,7 @@ impl Bench {
             added: accounts.into(),
             removed: Vec::new(),
             restated: Vec::new(),
+            heads: Vec::new(),
             commitment: Hash::default(),
             previous: None,
             info: Bytes::new(),

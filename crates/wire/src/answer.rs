@@ -8,8 +8,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChatId, Checkpoint, Failure, LogHash, MessageId, NodeId, NodeList, Pending, Receipt, Run, Rung,
-    Seat, Stored, Tip, Version, frame,
+    ChatId, Checkpoint, Failure, GroupFacts, LogHash, MessageId, NodeId, NodeList, Pending,
+    Receipt, Run, Rung, Seat, Stored, Tip, Version, frame,
 };
 
 /// A frame from a node.
@@ -156,6 +156,9 @@ pub enum Answer {
     /// What a page of that conversation would hold, in rising order.
     #[n(23)]
     Rungs(#[n(0)] ChatId, #[n(1)] Vec<Rung>),
+    /// Some of a group's facts.
+    #[n(40)]
+    GroupFacts(#[n(0)] GroupFacts),
 }
 
 /// What a signed-in key may do.
@@ -392,6 +395,9 @@ pub enum StaleReason {
         #[n(0)]
         least: u64,
     },
+    /// A key record or a change is not on the group's present heads.
+    #[n(9)]
+    Heads,
 }
 
 /// A conversation as one device needs to see it.

@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::migrate::v1_entries::{self, RecordFields};
-use crate::{ChatId, LogHash, MessageId, account_prefix};
+use crate::{ChatId, GroupFactId, LogHash, MessageId, account_prefix};
 
 /// The version of [`Entry`] that this build writes. New things to say are new kinds of [`Body`].
 pub const ENTRY_VERSION: u8 = 2;
@@ -150,6 +150,14 @@ pub enum Body {
         #[n(1)]
         leaving: Box<SignedLeaving>,
     },
+    /// Facts have been added to the group, and no key with them.
+    #[serde(skip)]
+    #[n(10)]
+    Group {
+        /// The group's heads after those facts.
+        #[n(0)]
+        heads: Vec<GroupFactId>,
+    },
     /// A kind of a newer version.
     #[serde(skip)]
     #[n(65535)]
@@ -240,6 +248,15 @@ impl SignedLeaving {
 }
 
 impl Body {
+    /// The facts of its group that it names.
+    pub fn heads(&self) -> &[GroupFactId] {
+        match self {
+            Self::Key(record) => &record.heads,
+            Self::Group { heads } => heads,
+            _ => &[],
+        }
+    }
+
     /// If it is a leaving, the latest generation whose roster it can take its author out of.
     pub fn leaves_by(&self) -> Option<u64> {
         match self {
@@ -284,6 +301,10 @@ pub struct KeyRecord {
     /// The title and the like, under this generation's key.
     #[cbor(n(8), with = "cbor::bytes")]
     pub info: Bytes,
+    /// The facts that give a group's members. There are none in a one-to-one conversation, or in a
+    /// record of version 0.2.0 or 0.3.0, and only those records list who joins and who is removed.
+    #[n(9)]
+    pub heads: Vec<GroupFactId>,
 }
 
 /// What kind of conversation this is.

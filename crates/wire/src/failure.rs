@@ -200,6 +200,18 @@ pub enum Denial {
     #[error("{0}")]
     #[n(26)]
     Other(#[n(0)] String),
+    /// A change breaks the rules of groups.
+    #[error("{0}")]
+    #[n(40)]
+    Group(#[n(0)] String),
+    /// The operator has closed the caller's account.
+    #[error("the cluster's operator has closed this account")]
+    #[n(41)]
+    Closed,
+    /// The operator has closed an account that is written to or added.
+    #[error("the cluster's operator has closed that person's account")]
+    #[n(42)]
+    PeerClosed,
 }
 
 impl Denial {

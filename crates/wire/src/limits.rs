@@ -8,6 +8,14 @@ pub const MAX_CIPHERTEXT_BYTES: usize = MAX_TEXT_BYTES + 1024;
 pub const MAX_INFO_BYTES: usize = 2048;
 /// The most accounts in a group.
 pub const MAX_GROUP_ACCOUNTS: usize = 1000;
+/// The largest fact of a group. It has room for every account and every head.
+pub const MAX_GROUP_FACT_BYTES: usize = 96 * 1024;
+/// The most facts in one change to a group.
+pub const MAX_NEW_GROUP_FACTS: usize = 16;
+/// The most facts of a group that one call gives back.
+pub const MAX_RETURNED_FACTS: usize = 256;
+/// Once a group's facts take this much, only changes that take someone out are admitted.
+pub const MAX_GROUP_HISTORY_BYTES: usize = 16 << 20;
 /// The most hints beside one entry.
 pub const MAX_HINTS: usize = 1024;
 /// The most accounts that the audiences of one entry's hints name, counting repeats.

@@ -10,8 +10,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainPlace, ChatId, Checkpoint, Entry, Hint, LogHash, LostFact, NodeId, OfferId, Run, Stance,
-    Vote,
+    ChainPlace, ChatId, Checkpoint, Entry, FactCursor, HeldFact, Hint, LogHash, LostFact, NodeId,
+    OfferId, Run, Stance, Vote,
 };
 
 /// A frame from a device.
@@ -257,9 +257,50 @@ pub enum Request {
         #[n(0)]
         before: u64,
     },
+    /// Adds new facts to a group, all or none. It is answered as `Append` is.
+    #[n(40)]
+    ChangeGroup {
+        /// A key record or a [`Body::Group`](crate::Body::Group), with the heads after the facts.
+        #[n(0)]
+        append: Append,
+        /// Each builds on the one before, and the first on the group's present heads.
+        #[cbor(n(1), with = "cbor::bytes")]
+        facts: Vec<Bytes>,
+    },
+    /// A group's facts. A past member gets those up to its departure. Answered `GroupFacts`.
+    #[n(41)]
+    GroupFacts {
+        /// The group.
+        #[n(0)]
+        chat: ChatId,
+        /// The `next` of the last answer.
+        #[n(1)]
+        after: FactCursor,
+    },
+    /// Returns facts that the store has lost. It leaves out any whose parents or signer it lacks.
+    /// Safe to repeat. Answered `Done`.
+    #[n(42)]
+    ReturnFacts {
+        /// The group.
+        #[n(0)]
+        chat: ChatId,
+        /// Parents first.
+        #[n(1)]
+        facts: Vec<HeldFact>,
+    },
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),
+}
+
+impl Request {
+    /// The entry that it adds to a log.
+    pub fn append(&self) -> Option<&Append> {
+        match self {
+            Self::Append(append) | Self::ChangeGroup { append, .. } => Some(append),
+            _ => None,
+        }
+    }
 }
 
 /// Proof that the caller holds a key of an account.

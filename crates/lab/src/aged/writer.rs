@@ -99,6 +99,7 @@ impl Conversation {
             added: accounts.to_vec(),
             removed: Vec::new(),
             restated: Vec::new(),
+            heads: Vec::new(),
             commitment: Hash::default(),
             previous: None,
             info: vec![0; 1 + CIPHER_BYTES].into(),

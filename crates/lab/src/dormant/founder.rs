@@ -133,6 +133,7 @@ impl Founder {
             added,
             removed: Vec::new(),
             restated: Vec::new(),
+            heads: Vec::new(),
             commitment: cipher::commitment(&key, &digest),
             previous: None,
             info: channel.encrypt_title(&key, title, rng),

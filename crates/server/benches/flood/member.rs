@@ -91,6 +91,7 @@ pub async fn found(dialler: &Dialler, group: usize, dues: Vec<Dues>) -> Vec<Memb
         added: accounts.clone(),
         removed: Vec::new(),
         restated: Vec::new(),
+        heads: Vec::new(),
         commitment: Hash::default(),
         previous: None,
         info: Default::default(),

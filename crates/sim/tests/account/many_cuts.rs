@@ -49,6 +49,7 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
                 added: vec![account],
                 removed: Vec::new(),
                 restated: Vec::new(),
+                heads: Vec::new(),
                 commitment: Default::default(),
                 previous: None,
                 info: Default::default(),

@@ -122,6 +122,7 @@ impl Scene<'_> {
                 sealed_to = Some(*account);
             }
             Body::Key(_) => {}
+            Body::Group { .. } => return Err(Denial::Unsupported.into()),
         }
         sort_seals(&mut append.seals, sealed_to.into_iter())?;
         Ok(members)

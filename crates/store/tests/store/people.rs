@@ -250,6 +250,7 @@ pub fn first_key(world: &mut World, chat: ChatId, origin: Origin, accounts: &[Ac
         added: accounts.to_vec(),
         removed: Vec::new(),
         restated: Vec::new(),
+        heads: Vec::new(),
         commitment: Hash::default(),
         previous: None,
         info: Vec::new().into(),

@@ -102,7 +102,19 @@ impl From<RecordFields> for KeyRecord {
             Extras::Previous(previous) => (Some(previous), Vec::new()),
             Extras::Restated(previous, restated) => (previous, restated),
         };
-        Self { generation, origin, roster, added, removed, restated, commitment, previous, info }
+        let heads = Vec::new();
+        Self {
+            generation,
+            origin,
+            roster,
+            added,
+            removed,
+            restated,
+            commitment,
+            previous,
+            info,
+            heads,
+        }
     }
 }
 

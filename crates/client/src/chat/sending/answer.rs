@@ -209,7 +209,10 @@ impl Sender<'_> {
             StaleReason::Chain => outbox.window = (outbox.window / 2).max(8),
             StaleReason::Cut => job.denied = Some(Error::refused("the cut is not due")),
             _ if stale.generation != store.generation => {}
-            StaleReason::Attempt | StaleReason::Generation | StaleReason::Run { .. } => {}
+            StaleReason::Attempt
+            | StaleReason::Generation
+            | StaleReason::Heads
+            | StaleReason::Run { .. } => {}
             StaleReason::Unregistered(accounts) => store.unregistered = accounts,
             StaleReason::TooSoon { retry_ms } => {
                 store.wait_until_ms = cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS);

@@ -190,6 +190,7 @@ impl Sender<'_> {
             added: plan.added,
             removed: plan.removed,
             restated: plan.restated,
+            heads: Vec::new(),
             commitment: cipher::commitment(&key, &roster_digest),
             previous: earlier.map(|earlier| channel.link(&key, &earlier, &mut cx.rng)),
             info: channel.encrypt_title(&key, title.map_or("", String::as_str), &mut cx.rng),
