@@ -73,6 +73,16 @@ impl Change {
         }
     }
 
+    /// The accounts that it would make members.
+    pub fn joiners(&self) -> &[AccountId] {
+        if self.is_root() || matches!(self, Self::Add(_)) { self.targets() } else { &[] }
+    }
+
+    /// Whether it takes accounts out.
+    pub fn is_departure(&self) -> bool {
+        matches!(self, Self::Remove(_) | Self::Leave | Self::Close(_))
+    }
+
     /// Whether it begins a group.
     pub fn is_root(&self) -> bool {
         matches!(self, Self::Create { .. } | Self::Import { .. })

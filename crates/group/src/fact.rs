@@ -141,9 +141,22 @@ impl Fact {
         if fact.is_well_formed() { Ok(fact) } else { Err(Invalid::Malformed) }
     }
 
+    /// Whether it names a device that has not signed it.
+    pub fn is_forged(&self) -> bool {
+        self.signer().zip(self.0.signature).is_some_and(|(signer, signature)| {
+            !signer.device.key().verify(SIGNING_CONTEXT, &self.id().0, &signature)
+        })
+    }
+
     /// The hash of its body, which covers all its past.
     pub fn id(&self) -> FactId {
         self.0.id
+    }
+
+    /// Whether this version would have encoded it so. One that it would not may have newer fields.
+    pub fn is_canonical(&self) -> bool {
+        let Parsed { body, signature, bytes, .. } = &*self.0;
+        cbor::to_vec(&Envelope { body: cbor::to_vec(body), signature: *signature }) == *bytes
     }
 
     /// The bytes that its author made.
@@ -240,7 +253,7 @@ fn id_of(body: &[u8]) -> FactId {
 }
 
 fn decode<T: for<'a> Decode<'a, ()>>(bytes: &[u8]) -> Result<T, Invalid> {
-    cbor::from_slice(bytes).map_err(|error| match error.is_unknown_variant() {
+    cbor::from_slice(bytes).map_err(|error| match cbor::is_unknown(&error) {
         true => Invalid::Unsupported,
         false => Invalid::Malformed,
     })

@@ -1,0 +1,98 @@
+//! One short story for each rule.
+
+use lanternpost_group::Change::{Add, Appoint, Demote, Leave, Remove};
+use lanternpost_group::{Effect, Group, Invalid, Kind};
+use lanternpost_identity::AccountId;
+
+use crate::cast::{account, act, device, founded, members, sign, union};
+
+const ADA: AccountId = account(0);
+const BOB: AccountId = account(1);
+const CYD: AccountId = account(2);
+const DEE: AccountId = account(3);
+
+fn upsets(group: &Group) -> Vec<(AccountId, Kind, Effect)> {
+    let log = group.log().into_iter().filter(|it| it.effect != Effect::Counts);
+    log.map(|it| (it.account, it.kind, it.effect)).collect()
+}
+
+#[test]
+fn an_admin_acts_only_on_those_appointed_later() {
+    let group = &mut founded(3);
+    assert_eq!(act(group, 0, BOB, Add(vec![DEE])), Err(Invalid::NotAdmin));
+    assert_eq!(act(group, 0, ADA, Demote(ADA)), Err(Invalid::LastAdmin));
+    assert_eq!(act(group, 0, ADA, Appoint(DEE)), Err(Invalid::NoSuchMember));
+    act(group, 0, ADA, Appoint(CYD)).unwrap();
+    act(group, 0, CYD, Appoint(BOB)).unwrap();
+    let coup = sign(&device(BOB, false), group.state().heads(), 0, Remove(vec![CYD]));
+    assert_eq!(group.extend([coup]), Err(Invalid::Outranked));
+    act(group, 0, CYD, Demote(BOB)).unwrap();
+    act(group, 0, ADA, Demote(ADA)).unwrap();
+    assert_eq!(group.state().admins(), [CYD]);
+}
+
+#[test]
+fn the_longest_standing_member_succeeds_and_keeps_its_rank() {
+    let group = &mut founded(3);
+    act(group, 0, ADA, Leave).unwrap();
+    assert_eq!(group.log().last().map(|it| (it.account, it.kind)), Some((BOB, Kind::Succeeded)));
+    act(group, 0, BOB, Appoint(CYD)).unwrap();
+    assert_eq!(group.state().admins(), [BOB, CYD]);
+}
+
+#[test]
+fn an_admin_who_was_revived_adds_no_one_but_its_removals_hold() {
+    let (mut lost, mut restored) = (founded(3), founded(3));
+    act(&mut lost, 0, ADA, Leave).unwrap();
+    act(&mut restored, 1, ADA, Add(vec![DEE])).unwrap();
+    act(&mut restored, 1, ADA, Remove(vec![BOB])).unwrap();
+    let all = union(&restored, &lost);
+    assert_eq!((members(&all), all.state().admins()), (vec![CYD], vec![CYD]));
+    let shown = [(DEE, Kind::Added, Effect::Void), (BOB, Kind::Removed, Effect::ByPastAdmin)];
+    assert_eq!(upsets(&all), shown);
+}
+
+#[test]
+fn only_an_addition_of_a_later_era_overrides_a_removal_that_it_crosses() {
+    for (era, is_member) in [(0, false), (1, true)] {
+        let (mut lost, mut other) = (founded(3), founded(3));
+        act(&mut lost, 0, ADA, Remove(vec![BOB])).unwrap();
+        act(&mut other, era, ADA, Add(vec![DEE])).unwrap();
+        act(&mut other, era, ADA, Add(vec![BOB])).unwrap();
+        assert_eq!(union(&other, &lost).state().is_member(&BOB), is_member);
+    }
+}
+
+#[test]
+fn a_removed_admin_cannot_override_its_own_removal() {
+    let mut lost = founded(3);
+    act(&mut lost, 0, ADA, Appoint(BOB)).unwrap();
+    let mut restored = lost.clone();
+    act(&mut lost, 0, ADA, Remove(vec![BOB])).unwrap();
+    act(&mut restored, 1, BOB, Appoint(CYD)).unwrap();
+    act(&mut restored, 1, BOB, Add(vec![BOB])).unwrap();
+    act(&mut restored, 1, CYD, Add(vec![BOB])).unwrap();
+    assert_eq!(members(&union(&restored, &lost)), [ADA, CYD]);
+}
+
+#[test]
+fn a_past_admin_who_has_put_everyone_out_only_stands_in() {
+    let (mut real, mut forged) = (founded(2), founded(2));
+    act(&mut real, 0, ADA, Appoint(BOB)).unwrap();
+    act(&mut real, 0, ADA, Demote(ADA)).unwrap();
+    act(&mut forged, 0, ADA, Remove(vec![BOB])).unwrap();
+    let mut all = union(&real, &forged);
+    assert_eq!(all.state().admins(), [ADA]);
+    assert_eq!(act(&mut all, 0, ADA, Add(vec![DEE])), Err(Invalid::Caretaker));
+}
+
+#[test]
+fn an_earlier_members_key_record_ends_a_doubt() {
+    let (mut group, thief) = (founded(3), device(ADA, true));
+    group.extend([sign(&thief, group.state().heads(), 0, Add(vec![DEE]))]).unwrap();
+    let doubts = |me, witness| {
+        let records = [(witness, group.state().heads())];
+        group.doubtful(&me, |it| it.signer() != Some(thief.0), &records).len()
+    };
+    assert_eq!([doubts(CYD, DEE), doubts(CYD, BOB), doubts(DEE, DEE)], [1, 0, 0]);
+}

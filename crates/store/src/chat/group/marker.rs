@@ -1,0 +1,164 @@
+//! Facts that come with no member's entry: those that are given back, and closings. The store writes
+//! a marker into the log for them, so that members hear of them as of any entry.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_group::{Fact, Group};
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::{ChatId, Entry, Origin};
+
+use super::{Step, fact_key, load_group, may_begin};
+use crate::chat::Chats;
+use crate::chat::moved::Commit;
+use crate::chat::record;
+use crate::chat::requests::Screen;
+use crate::chat::state::{Access, Circle, KeyState, Listing, Log, StoredCircle, Writer, sorted};
+use crate::{Change, SavedEntry, closure};
+
+/// The command that a marker is written in.
+#[derive(Clone, Copy)]
+pub(crate) struct Occasion {
+    pub index: u64,
+    /// How many eras have followed the first.
+    pub restores: u64,
+    pub era: u64,
+    pub at_ms: u64,
+}
+
+impl Chats {
+    /// Takes those of `facts` that are new and valid. The gateway has checked their receipts.
+    pub(crate) fn return_facts(
+        &mut self,
+        chat: ChatId,
+        facts: Vec<Bytes>,
+        occasion: Occasion,
+        kv: &mut Kv,
+    ) -> Option<Change> {
+        let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it));
+        let shelf = self.logs.load(&chat, kv).map(|log| log.shelf).unwrap_or_default();
+        let new = connected(chat, facts, circle.as_ref(), kv);
+        new.first()?;
+        let mut step = Step::new(chat, kv);
+        if new.iter().try_for_each(|fact| step.after.state.push(fact)).is_ok() {
+            step.facts = new;
+        } else {
+            let mut group = match step.after.end.count {
+                0 => Group::new(chat),
+                _ => load_group(chat, shelf, step.after.end, kv)?,
+            };
+            let held = group.len();
+            group.extend(new).ok();
+            step.facts = group.facts().skip(held).cloned().collect();
+            step.after.state = group.state().clone();
+        }
+        let is_new = |account: &_| !circle.as_ref().is_some_and(|it| it.holds(account));
+        let newcomers: Vec<_> = step.after.state.members().filter(is_new).collect();
+        step.unseat_closed(&newcomers, occasion, kv);
+        let (commit, change) = self.mark(step, circle, occasion, kv)?;
+        self.growth.push(commit, chat);
+        Some(change)
+    }
+
+    /// Takes `accounts`, which have been closed, out of their groups here. Their other conversations
+    /// need new keys, which the store refuses for as long as they are closed.
+    pub(crate) fn unseat(
+        &mut self,
+        accounts: &[AccountId],
+        occasion: Occasion,
+        kv: &mut Kv,
+    ) -> Vec<Change> {
+        accounts.iter().for_each(|account| self.outdate_keys(account, kv));
+        let chats = accounts.iter().flat_map(|it| Listing::load(it, kv).into_chats(it, kv));
+        let mut marked = Vec::new();
+        for chat in BTreeSet::from_iter(chats) {
+            let Some(circle) = self.circles.load(&chat, kv).map(|it| Circle::clone(it)) else {
+                continue;
+            };
+            let going: Vec<_> = accounts.iter().copied().filter(|it| circle.holds(it)).collect();
+            let mut step = Step::new(chat, kv);
+            if let Some(import) = Fact::import(&circle.members).filter(|_| !going.is_empty()) {
+                step.push(import);
+            }
+            step.unseat_closed(&going, occasion, kv);
+            marked.extend(self.mark(step, Some(circle), occasion, kv).map(|it| (it, chat)));
+        }
+        marked.sort_by_key(|((commit, _), _)| *commit);
+        marked.iter().for_each(|((commit, _), chat)| self.growth.push(*commit, *chat));
+        marked.into_iter().map(|((_, change), _)| change).collect()
+    }
+
+    /// Saves the facts of `step` behind a marker, if it has any.
+    fn mark(
+        &mut self,
+        step: Step,
+        circle: Option<Circle>,
+        Occasion { index, restores, at_ms, .. }: Occasion,
+        kv: &mut Kv,
+    ) -> Option<(Commit, Change)> {
+        let (chat, state) = (step.chat, &step.after.state);
+        let members = step.members().filter(|_| !step.facts.is_empty())?;
+        let entry = Arc::new(Entry::marker(chat, state.heads().to_vec()));
+        let before = self.logs.load(&chat, kv).map_or_else(Log::default, |log| **log);
+        let mut log = before.next(&entry, (index, restores), at_ms);
+        if step.outdates_key(circle.as_ref()) {
+            log.key = KeyState::Stale;
+        }
+        self.logs.insert(chat, log);
+
+        let (earlier, screen) = match (circle, members.origin) {
+            (Some(circle), _) => (circle.sorted, circle.screen),
+            (None, Origin::Group { creator, .. }) => (Arc::default(), Screen::founded_by(creator)),
+            (None, Origin::Direct) => Default::default(),
+        };
+        let after = StoredCircle { members, screen }.into();
+        let audience = self.regroup((&chat, &log), earlier, after, |it| state.added_by(it), kv);
+        // Their devices may believe that they are in, and must be able to see why they are not.
+        let joiners = step.facts.iter().flat_map(|fact| fact.change().joiners());
+        let visitors = sorted(joiners.copied().filter(|it| audience.binary_search(it).is_err()));
+        for account in visitors.iter() {
+            Access::edit(account, &chat, kv, |access, _| {
+                access.join(&log);
+                access.leave(&log);
+            });
+        }
+        let audience = sorted(audience.iter().chain(&*visitors).copied());
+        let audience = self.screen((&entry, 0), (index, at_ms), audience, kv);
+
+        let (Log { seq, hash, .. }, bars) = (log, self.bars.among(&audience, index));
+        let (prev_seq, hints, seals) = Default::default();
+        let saved = SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars };
+        record::write(kv, &self.authors, log.shelf, &mut Writer::default(), &saved);
+        step.save(&log, kv);
+        Some((Commit { index, hash }, Change::Entry { saved, audience }))
+    }
+}
+
+impl Step {
+    fn push(&mut self, fact: Fact) {
+        self.facts.extend(self.after.state.push(&fact).is_ok().then_some(fact));
+    }
+
+    fn unseat_closed(&mut self, accounts: &[AccountId], occasion: Occasion, kv: &Kv) {
+        for closing in accounts.iter().filter_map(|account| closure::closing(account, kv)) {
+            let heads = self.after.state.heads().to_vec();
+            self.push(Fact::close(self.chat, heads, occasion.era, occasion.at_ms, closing));
+        }
+    }
+}
+
+/// Those of `facts` that the group lacks, and whose past is held or among them.
+fn connected(chat: ChatId, facts: Vec<Bytes>, circle: Option<&Circle>, kv: &Kv) -> Vec<Fact> {
+    let mut taken = BTreeSet::new();
+    let is_wanted = |fact: &Fact| {
+        let is_held = |id: &_| taken.contains(id) || fact_key(&chat, id).get(kv) == Some(true);
+        let fits = fact.chat() == chat
+            && !is_held(&fact.id())
+            && fact.parents().iter().all(is_held)
+            && (!fact.change().is_root() || may_begin(fact, circle));
+        fits && taken.insert(fact.id())
+    };
+    facts.into_iter().filter_map(|it| Fact::from_trusted(it).ok()).filter(is_wanted).collect()
+}

@@ -1,0 +1,152 @@
+//! A group's facts at the store (S5).
+//!
+//! They are kept beside the group's log, in the order in which entries brought them. What they reduce
+//! to is kept too, so a change costs the same however many came before. A message reads neither.
+
+mod change;
+mod marker;
+mod turns;
+
+use bytes::Bytes;
+use lanternpost_group::{Fact, FactId, Group, State};
+use lanternpost_replica::{History, HistoryError, Kv};
+use lanternpost_wire::cbor::{self, Tagged};
+use lanternpost_wire::limits::PAGE_BYTES;
+use lanternpost_wire::{ChatId, FactCursor, GroupFacts, HeldFact, Member, Members};
+use minicbor::{Decode, Encode};
+
+pub use change::NewFacts;
+pub(crate) use marker::Occasion;
+pub(super) use turns::take_turn;
+
+use super::record::Shelf;
+use super::state::{Circle, Log, sorted};
+use crate::keys::{Key, Space};
+
+/// What a group's facts come to. The default is that of no facts.
+#[derive(Default, Encode, Decode)]
+struct Summary {
+    #[n(0)]
+    state: State,
+    #[n(1)]
+    end: FactCursor,
+    #[n(2)]
+    bytes: u64,
+}
+
+/// A fact in [`Shelf::facts`], where its position is the `count` of `end`.
+#[derive(Encode, Decode)]
+struct Record {
+    #[cbor(n(0), with = "cbor::bytes")]
+    fact: Bytes,
+    #[n(1)]
+    seq: u64,
+    #[n(2)]
+    end: FactCursor,
+}
+
+/// Facts that one entry is about to bring, and the group as it will then be.
+pub(super) struct Step {
+    chat: ChatId,
+    facts: Vec<Fact>,
+    after: Summary,
+    title_before: Option<lanternpost_crypto::Hash>,
+}
+
+impl Summary {
+    fn load(chat: &ChatId, kv: &Kv) -> Self {
+        Space::Group.of(chat).get(kv).map(|Tagged(it)| it).unwrap_or_default()
+    }
+}
+
+impl Step {
+    /// One that brings no facts yet.
+    fn new(chat: ChatId, kv: &Kv) -> Self {
+        let after = Summary::load(&chat, kv);
+        Self { chat, facts: Vec::new(), title_before: after.state.title(), after }
+    }
+
+    /// The members after it. The facts say who is an admin, so none is marked.
+    pub fn members(&self) -> Option<Members> {
+        let list = self.after.state.members().map(|account| Member { account, admin: false });
+        Some(Members { origin: self.after.state.origin()?, list: list.collect() })
+    }
+
+    /// Whether a key that fits the group `before` it must be replaced. A key record holds the title.
+    pub fn outdates_key(&self, before: Option<&Circle>) -> bool {
+        self.title_before != self.after.state.title()
+            || before.is_none_or(|it| it.sorted != sorted(self.after.state.members()))
+    }
+
+    /// Whether someone goes, and no one comes. That can't be repeated, so no limit refuses it.
+    pub fn only_shrinks(&self, before: Option<&Circle>) -> bool {
+        before.is_some_and(|it| self.after.state.members().len() < it.sorted.len())
+            && self.facts.iter().all(|fact| fact.change().is_root() || fact.change().is_departure())
+    }
+
+    /// Stores its facts, which the last entry of `log` has brought.
+    pub fn save(mut self, log: &Log, kv: &mut Kv) {
+        for fact in &self.facts {
+            let end = self.after.end.after(fact.id(), log.seq);
+            let record = Record { fact: fact.bytes().clone(), seq: log.seq, end };
+            kv.append(log.shelf.facts(), end.count, cbor::to_vec(&record).into());
+            fact_key(&self.chat, &fact.id()).put(kv, &true);
+            self.after.end = end;
+            self.after.bytes += fact.bytes().len() as u64;
+        }
+        if !self.facts.is_empty() {
+            Space::Group.of(self.chat).put(kv, &Tagged(self.after));
+        }
+    }
+}
+
+/// Whether facts, and no longer key records, say who is in `chat`.
+pub(super) fn has_facts(chat: &ChatId, kv: &Kv) -> bool {
+    kv.get(Space::Group.of(chat).bytes()).is_some()
+}
+
+/// Whether `root` may be the first fact of a conversation that has these members so far.
+fn may_begin(root: &Fact, circle: Option<&Circle>) -> bool {
+    circle.is_none_or(|old| Fact::import(&old.members).as_ref() == Some(root))
+}
+
+fn fact_key(chat: &ChatId, fact: &FactId) -> Key {
+    Space::GroupFact.of(chat).and(fact)
+}
+
+fn parse(record: &[u8]) -> Record {
+    cbor::from_slice(record).expect("a stored fact parses")
+}
+
+/// Every fact. Only facts that cross need this. `None` if the history can't be read now.
+fn load_group(chat: ChatId, shelf: Shelf, end: FactCursor, kv: &Kv) -> Option<Group> {
+    let records = kv.records(shelf.facts(), 1..end.count + 1, usize::MAX);
+    let facts = records.iter().filter_map(|(_, it)| Fact::from_trusted(parse(it).fact).ok());
+    let mut group = Group::new(chat);
+    group.extend(facts).ok()?;
+    (group.len() as u64 == end.count).then_some(group)
+}
+
+/// The facts `after` a cursor that entries up to `last_seq` have brought, without their receipts.
+pub(super) fn page(
+    history: &History,
+    shelf: Shelf,
+    after: FactCursor,
+    last_seq: u64,
+) -> Result<GroupFacts, HistoryError> {
+    let at_cursor = history.records(shelf.facts(), after.count..after.count.saturating_add(1), 0)?;
+    let mut at_cursor = at_cursor.iter().map(|(_, record)| parse(record));
+    let from_start = !at_cursor.any(|it| it.end == after && it.seq <= last_seq);
+    let next = if from_start { FactCursor::default() } else { after };
+    let records = history.records(shelf.facts(), next.count + 1..u64::MAX, PAGE_BYTES)?;
+    let more = records.iter().map(|(_, record)| record.len()).sum::<usize>() >= PAGE_BYTES;
+    let mut page = GroupFacts { from_start, facts: Vec::new(), next, more };
+    for Record { fact: bytes, seq, end } in records.iter().map(|(_, record)| parse(record)) {
+        if seq > last_seq {
+            return Ok(GroupFacts { more: false, ..page });
+        }
+        page.facts.push(HeldFact { bytes, receipt: Default::default(), seq });
+        page.next = end;
+    }
+    Ok(page)
+}

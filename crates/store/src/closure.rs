@@ -1,0 +1,77 @@
+//! Accounts that the operator has closed. Every shard is told, so none has to ask another.
+
+use bytes::Bytes;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Kv;
+use lanternpost_wire::cbor::{self, Tagged};
+use lanternpost_wire::{Closing, Denial};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::Space;
+use crate::{Claim, Command};
+
+/// The most closures in one command.
+const BATCH: usize = 1024;
+
+/// The operator's decision to close an account, or to open it again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Closure {
+    /// The account.
+    #[n(0)]
+    pub account: AccountId,
+    /// Its name.
+    #[n(1)]
+    pub name: String,
+    /// The Unix time of the decision, and above that of every earlier one. The highest counts.
+    #[n(2)]
+    pub at_ms: u64,
+    /// The operator's signature on [`Closing::digest`] of the account and that time. `None` opens it.
+    #[cbor(n(3), with = "cbor::bytes")]
+    pub signature: Option<Bytes>,
+}
+
+impl Closure {
+    /// What makes `all` hold in a cluster, even one that has lost the accounts. Each is safe to repeat.
+    pub fn commands(all: &[Self], shards: u16, era: u64) -> impl Iterator<Item = Command> {
+        let names = all.iter().map(|it| Command::Reclaim {
+            claim: Claim::Name(it.name.clone()),
+            account: it.account,
+        });
+        let tell = move |some: &[Self], shard| Command::Close { shard, closures: some.into(), era };
+        let batches = all.chunks(BATCH);
+        batches.flat_map(move |some| (0..shards).map(move |shard| tell(some, shard))).chain(names)
+    }
+
+    pub(crate) fn load(account: &AccountId, kv: &Kv) -> Option<Self> {
+        Space::Closure.of(account).get(kv).map(|Tagged(it)| it)
+    }
+
+    /// Stores it unless a later one is held, and says whether that has closed the account.
+    pub(crate) fn apply(&self, kv: &mut Kv) -> bool {
+        let is_news = Self::load(&self.account, kv).is_none_or(|held| held.at_ms < self.at_ms);
+        if is_news {
+            Space::Closure.of(self.account).put(kv, &Tagged(self));
+        }
+        is_news && self.signature.is_some()
+    }
+}
+
+/// What shows the members of a group that `account` is closed, if it is.
+pub(crate) fn closing(account: &AccountId, kv: &Kv) -> Option<Closing> {
+    let Closure { account, at_ms: number, signature, .. } = Closure::load(account, kv)?;
+    Some(Closing { account, number, signature: signature? })
+}
+
+/// Refuses `caller` if any of `accounts` is closed.
+pub(crate) fn check_open(
+    caller: &AccountId,
+    accounts: &[AccountId],
+    kv: &Kv,
+) -> Result<(), Denial> {
+    match accounts.iter().find(|account| closing(account, kv).is_some()) {
+        Some(closed) if closed == caller => Err(Denial::Closed),
+        Some(_) => Err(Denial::PeerClosed),
+        None => Ok(()),
+    }
+}
