@@ -149,6 +149,11 @@ impl Device {
         self.account.cluster()
     }
 
+    /// Sets [`Config::operator_key`].
+    pub fn set_operator_key(&mut self, key: lanternpost_crypto::OperatorKey) {
+        self.cx.config.operator_key = key;
+    }
+
     /// The nodes whose certificates its connections must refuse.
     pub fn retired_nodes(&self) -> &Retired {
         self.account.retired_nodes()

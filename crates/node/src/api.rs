@@ -20,6 +20,8 @@ pub struct Config {
     pub invitation_key: Option<crate::InvitationKeys>,
     /// The key of receipts for facts. It is the same on every node, and outlasts a restore.
     pub receipt_key: Secret,
+    /// What the closing of an account must be signed with.
+    pub operator_key: lanternpost_crypto::OperatorKey,
     /// Bounds on load.
     pub limits: Limits,
 }

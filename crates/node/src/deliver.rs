@@ -60,6 +60,8 @@ impl Node {
                 self.push_entry(at, &saved, &readers, answered)
             }
             Delivery::Standings(all) => all.iter().for_each(|(id, it)| self.heed_standing(id, it)),
+            Delivery::Closed(account) => self.shut_out(&account),
+            Delivery::Several(all) => all.into_iter().for_each(|it| self.deliver(at, it)),
             Delivery::Account(change) => self.push_account(&change),
             Delivery::Restricted(account, quota) => self.learn_quota(&account, *quota),
             Delivery::Registered(account) => {

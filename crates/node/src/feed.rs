@@ -1,6 +1,6 @@
 //! Sends each change once to every node where someone who may read it is online.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeBounds;
 
 use foldhash::HashSet;
@@ -41,6 +41,10 @@ pub(crate) enum Delivery {
     Restricted(#[n(0)] AccountId, #[n(1)] Box<Quota>),
     #[n(4)]
     Standings(#[n(0)] Vec<(AccountId, Standing)>),
+    #[n(80)]
+    Closed(#[n(0)] AccountId),
+    #[n(81)]
+    Several(#[n(0)] Vec<Delivery>),
 }
 
 #[derive(Debug)]
@@ -275,9 +279,14 @@ fn readers_at(presence: &Presence, node: NodeId, change: &Change) -> Option<Vec<
         Change::Entry { audience, .. } => audience,
         Change::Account(AccountChange { account, .. })
         | Change::Registered(account)
+        | Change::Closed(account)
         | Change::Restricted(account, _) => std::slice::from_ref(account),
         // Every node is told, since word of a sign-in there may still be on its way.
         Change::Standings(_) => return Some(Vec::new()),
+        Change::Several(all) => {
+            let readers = all.iter().filter_map(|it| readers_at(presence, node, it)).flatten();
+            return Some(Vec::from_iter(BTreeSet::from_iter(readers))).filter(|it| !it.is_empty());
+        }
     };
     let online = presence.get(&node)?;
     let readers = audience.iter().filter(|account| online.contains(&account_prefix(account)));
@@ -303,6 +312,17 @@ fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery
         Change::Registered(account) => Delivery::Registered(*account),
         Change::Restricted(account, quota) => Delivery::Restricted(*account, quota.clone()),
         Change::Standings(all) => Delivery::Standings(all.clone()),
+        Change::Closed(account) => Delivery::Closed(*account),
+        Change::Several(all) => {
+            let part = |change: &Change| {
+                let mut readers = readers.clone();
+                if let Change::Entry { audience, .. } = change {
+                    readers.retain(|it| audience.binary_search(it).is_ok());
+                }
+                deliver(change, readers, false)
+            };
+            Delivery::Several(all.iter().map(part).collect())
+        }
     }
 }
 
@@ -311,6 +331,7 @@ fn weight(change: &Change) -> usize {
     let saved = match change {
         Change::Entry { saved, .. } => saved,
         Change::Standings(all) => return 300 * all.len(),
+        Change::Several(all) => return 200 + all.iter().map(weight).sum::<usize>(),
         _ => return 200,
     };
     let body = match &saved.entry.body {

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lanternpost_crypto::{Hash, Signature, Verifier};
 use lanternpost_identity::{Fact, MAX_MEMBERS};
 use lanternpost_wire::{
@@ -76,10 +77,8 @@ impl Gate {
             return Ok(None);
         }
         let request = self.well_formed(&request).map(|()| request);
-        let author = match &request {
-            Ok(Request::Append(append)) => Some(self.author_of(&append.entry)),
-            _ => None,
-        };
+        let append = request.as_ref().ok().and_then(Request::append);
+        let author = append.map(|append| self.author_of(&append.entry));
         Ok(Some(Parsed {
             call: Checked { id, request, hash: Hash::default(), bytes: frame.len() as u64 },
             author,
@@ -89,10 +88,10 @@ impl Gate {
     /// Whether this connection may have the call's facts checked, at `per_s` signatures a second. The
     /// node limits the account, but only after the checks, and a refusal there invites the next call.
     pub fn affords(&mut self, parsed: &Parsed, now_ms: u64, per_s: u32) -> bool {
-        let change = parsed.call.request.as_ref().ok().and_then(Change::of);
-        change.is_none_or(|change| {
-            self.signatures.charge(now_ms, change.signatures, per_s, OWN_SLACK_MS)
-        })
+        let Ok(request) = &parsed.call.request else { return true };
+        let signatures =
+            Change::of(request).map_or(group_facts(request).len() as u64, |it| it.signatures);
+        signatures == 0 || self.signatures.charge(now_ms, signatures, per_s, OWN_SLACK_MS)
     }
 
     /// Checks the signatures of calls from any connections together, which costs less.
@@ -145,7 +144,18 @@ impl Gate {
             Request::Register { accounts, .. } if accounts.len() > MAX_GROUP_ACCOUNTS => {
                 Err(Denial::GroupFull)
             }
-            Request::Append(append) => {
+            Request::ReturnFacts { facts, .. } => {
+                Denial::check_limit("the number of facts", facts.len(), MAX_RETURNED_FACTS)
+            }
+            Request::ChangeGroup { append, .. } if append.entry.body.heads().is_empty() => {
+                Err(Denial::Malformed("the entry of a change names no facts".into()))
+            }
+            Request::Append(append) | Request::ChangeGroup { append, .. } => {
+                Denial::check_limit(
+                    "the number of facts",
+                    group_facts(request).len(),
+                    MAX_NEW_GROUP_FACTS,
+                )?;
                 self.supports(append.entry.since())?;
                 append_within_limits(append)
             }
@@ -185,10 +195,7 @@ impl Parsed {
     }
 
     fn append(&self) -> Option<&Append> {
-        match &self.call.request {
-            Ok(Request::Append(append)) => Some(append),
-            _ => None,
-        }
+        self.call.request.as_ref().ok()?.append()
     }
 
     fn signed(&self) -> Option<(&Verifier, &[u8], &Signature)> {
@@ -207,6 +214,12 @@ impl Parsed {
         {
             self.call.request = Err(Denial::BadSignature);
         }
+        if let Ok(request) = &self.call.request
+            && let Err(denial) =
+                group_facts(request).into_iter().try_for_each(well_signed_for_group)
+        {
+            self.call.request = Err(denial);
+        }
         self.call.hash = self.append().map(|append| append.entry.hash()).unwrap_or_default();
     }
 
@@ -222,6 +235,25 @@ impl Parsed {
 fn well_signed(fact: &Fact) -> Result<(), Denial> {
     Denial::check_limit("a fact's bytes", fact.bytes().len(), MAX_FACT_BYTES)?;
     fact.check().map_err(|invalid| Denial::Fact(invalid.to_string()))
+}
+
+fn group_facts(request: &Request) -> Vec<&Bytes> {
+    match request {
+        Request::ChangeGroup { facts, .. } => facts.iter().collect(),
+        Request::ReturnFacts { facts, .. } => facts.iter().map(|it| &it.bytes).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// One fact that members could not read would stop their group, so unknown kinds and fields are refused.
+fn well_signed_for_group(bytes: &Bytes) -> Result<(), Denial> {
+    use lanternpost_group::{Fact, Invalid};
+    match Fact::from_trusted(bytes.clone()) {
+        Ok(fact) if fact.is_forged() => Err(Denial::BadSignature),
+        Ok(fact) if fact.is_canonical() => Ok(()),
+        Ok(_) | Err(Invalid::Unsupported) => Err(Denial::Unsupported),
+        Err(invalid) => Err(invalid.into()),
+    }
 }
 
 fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(), Denial> {

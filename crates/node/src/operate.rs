@@ -3,7 +3,7 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Claim, Command, Outcome, Query, Restriction};
+use lanternpost_store::{Claim, Closure, Command, Outcome, Query, Restriction};
 use lanternpost_wire::{Answer, Failure};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub enum Inquiry {
     Restrict(AccountId, Restriction, u64),
     /// Makes the invitation with this id useless. Denied if an account was made with it.
     Revoke(Hash),
+    /// Closes and opens accounts. Answered `BackedUp`.
+    Close(Vec<Closure>),
 }
 
 impl Node {
@@ -39,6 +41,14 @@ impl Node {
             Inquiry::Restrict(account, restriction, seen) => {
                 Step::Do(Command::Restrict { account, restriction, seen })
             }
+            Inquiry::Close(all) => {
+                let Some(shards) = self.host.map().map(|map| map.placement.len() as u16) else {
+                    return;
+                };
+                let commands = Closure::commands(&all, shards, self.host.era());
+                let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
+                return self.run_unowned(finally(close(commands, shards), Box::new(reply)));
+            }
             Inquiry::Revoke(id) => {
                 let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
                 return self.run_unowned(finally(plan::revoke(id), Box::new(reply)));
@@ -51,13 +61,26 @@ impl Node {
     }
 }
 
+fn close(commands: impl Iterator<Item = Command>, shards: u16) -> Planned {
+    plan::each(commands.map(Step::Do).collect(), move |results| {
+        // Only a name can be denied, if another account took it after a loss of data.
+        let mut failures = results.into_iter().filter_map(Result::err);
+        failures.find(|it| !matches!(it, Failure::Denied(_))).map_or(Ok(()), Err)?;
+        let then = |verdict| Ok(Plan::Answer(Answer::BackedUp(verdict)));
+        Ok(Plan::AwaitBackup((0..shards).collect(), Box::new(then)))
+    })
+}
+
 /// Passes the end of `planned` to `reply`.
 fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Send>) -> Planned {
     match planned {
         Ok(Plan::Steps(steps, then)) => {
             return Ok(Plan::Steps(steps, Box::new(|results| finally(then(results), reply))));
         }
-        Ok(Plan::AwaitBackup(..) | Plan::AwaitRound(_) | Plan::Consult(_) | Plan::Charge(..)) => {
+        Ok(Plan::AwaitBackup(shards, then)) => {
+            return Ok(Plan::AwaitBackup(shards, Box::new(|it| finally(then(it), reply))));
+        }
+        Ok(Plan::AwaitRound(_) | Plan::Consult(_) | Plan::Charge(..)) => {
             unreachable!("only devices' calls need these")
         }
         Ok(Plan::Answer(answer)) => reply(Ok(answer)),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, Fact, FactId};
-use lanternpost_wire::{Denial, EncodedFacts, Receipt};
+use lanternpost_wire::{Denial, EncodedFacts, HeldFact, Receipt};
 
 pub(crate) fn issue(key: &Secret, fact: FactId, invitation: Bytes) -> Receipt {
     Receipt(Hash::of("lanternpost 1 fact receipt", &[key.as_bytes(), &fact.0]).0, invitation)
@@ -24,8 +24,20 @@ pub(crate) fn for_page(
 }
 
 pub(crate) fn check(key: &Secret, fact: &Fact, given: &Receipt) -> Result<(), Denial> {
-    // Comparing digests takes the same time however much of the receipt was right.
-    let digest = |receipt: &Receipt| Hash::of("lanternpost 1 receipt digest", &[&receipt.0]);
-    let right = issue(key, fact.id(), Bytes::new());
-    (digest(given) == digest(&right)).then_some(()).ok_or(Denial::BadSignature)
+    require_equal(&given.0, &issue(key, fact.id(), Bytes::new()).0)
+}
+
+/// For a fact of a group.
+pub(crate) fn for_group(key: &Secret, fact: &[u8]) -> Hash {
+    Hash::of("lanternpost 1 group fact receipt", &[key.as_bytes(), fact])
+}
+
+pub(crate) fn check_for_group(key: &Secret, fact: &HeldFact) -> Result<(), Denial> {
+    require_equal(&fact.receipt.0, &for_group(key, &fact.bytes).0)
+}
+
+/// Comparing digests takes the same time however much of the receipt was right.
+fn require_equal(given: &[u8], right: &[u8]) -> Result<(), Denial> {
+    let digest = |receipt| Hash::of("lanternpost 1 receipt digest", &[receipt]);
+    (digest(given) == digest(right)).then_some(()).ok_or(Denial::BadSignature)
 }

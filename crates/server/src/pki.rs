@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_crypto::{Hash, Secret};
+use lanternpost_crypto::{Hash, OperatorKey, Secret};
 use lanternpost_node::InvitationKeys;
 use lanternpost_wire::{Certified, TLS_SERVER_NAME};
 use rcgen::{
@@ -182,18 +182,19 @@ impl Credentials {
 
     /// What checks the invitations that its authority has signed, in a cluster with this key.
     pub fn invitation_keys(&self, shared: Secret) -> Result<InvitationKeys> {
+        let key = self.operator_key()?;
+        let is_signed = move |digest: &Hash, signature: &[u8]| key.verify(digest, signature);
+        Ok(InvitationKeys { shared, is_signed: Arc::new(is_signed) })
+    }
+
+    /// The public key of its authority.
+    pub fn operator_key(&self) -> Result<OperatorKey> {
         let damaged = || format!("{AUTHORITY_CERT} is damaged");
         let der =
             CertificateDer::from_pem_slice(self.authority.as_bytes()).with_context(damaged)?;
         let (_, cert) = x509_parser::parse_x509_certificate(&der).with_context(damaged)?;
-        let key = cert.public_key().subject_public_key.data.to_vec();
-        let mut schemes = provider().signature_verification_algorithms.mapping.iter();
-        let p256 = schemes.find(|(it, _)| *it == rustls::SignatureScheme::ECDSA_NISTP256_SHA256);
-        let p256 = *p256.and_then(|(_, all)| all.first()).context("P-256 is not built in")?;
-        let is_signed = move |digest: &Hash, signature: &[u8]| {
-            p256.verify_signature(&key, &digest.0, signature).is_ok()
-        };
-        Ok(InvitationKeys { shared, is_signed: Arc::new(is_signed) })
+        let point = cert.public_key().subject_public_key.data[..].try_into();
+        Ok(OperatorKey::P256(point.with_context(damaged)?))
     }
 
     /// The era that a node's certificate names.

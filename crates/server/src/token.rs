@@ -10,6 +10,8 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use lanternpost_crypto::Hash;
 use lanternpost_replica::NodeInfo;
+use lanternpost_store::Closure;
+use lanternpost_wire::cbor;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -18,8 +20,8 @@ use crate::pki::Credentials;
 use crate::settings::{self, Settings};
 
 pub(crate) const PREFIX: &str = "lpnode1-";
-/// The longest token: room for thousands of nodes.
-pub(crate) const MAX_BYTES: u64 = 1 << 20;
+/// The longest token: room for thousands of nodes, and for 300,000 closed accounts.
+pub(crate) const MAX_BYTES: u64 = 64 << 20;
 const CHECK_BYTES: usize = 4;
 const INVITATION_KEY: &str = "invitation.key";
 const HTTP_PORT: u16 = 7401;
@@ -42,6 +44,9 @@ pub(crate) struct Restore {
     /// The id of the backup.
     pub backup: String,
     pub era: u64,
+    /// The accounts that the operator has closed and opened. If there are any, they end the token.
+    #[serde(skip)]
+    pub closures: Vec<Closure>,
 }
 
 impl Token {
@@ -90,6 +95,9 @@ fn check(body: &[u8]) -> [u8; CHECK_BYTES] {
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = lanternpost_wire::to_bytes(self);
+        if let Some(restore) = self.restore.as_ref().filter(|it| !it.closures.is_empty()) {
+            bytes.extend(cbor::to_vec(&restore.closures));
+        }
         bytes.extend(check(&bytes));
         write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -110,7 +118,11 @@ impl FromStr for Token {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok().context(DAMAGED)?;
         let (body, sum) = bytes.split_last_chunk::<CHECK_BYTES>().context(DAMAGED)?;
         ensure!(check(body) == *sum, DAMAGED);
-        postcard::from_bytes(body).context(DAMAGED)
+        let (mut token, rest) = postcard::take_from_bytes::<Self>(body).context(DAMAGED)?;
+        if let Some(restore) = token.restore.as_mut().filter(|_| !rest.is_empty()) {
+            restore.closures = cbor::from_slice(rest).context(DAMAGED)?;
+        }
+        Ok(token)
     }
 }
 

@@ -2,6 +2,7 @@
 //! network between them.
 
 mod backup;
+mod closures;
 mod connections;
 mod currency;
 mod devices;
@@ -111,6 +112,8 @@ pub struct World {
     era: u64,
     /// The latest era that the operator has begun, by a restore or by trusting disks.
     present_era: u64,
+    /// As the operator's folder keeps them.
+    closures: Vec<lanternpost_store::Closure>,
     /// How far all wall clocks have been moved on.
     skipped_ms: u64,
     now_ms: u64,
@@ -146,6 +149,7 @@ impl World {
             setup,
             era: 0,
             present_era: 0,
+            closures: Vec::new(),
             skipped_ms: 0,
             now_ms: 0,
             due: BTreeMap::new(),

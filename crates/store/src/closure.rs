@@ -47,20 +47,27 @@ impl Closure {
         Space::Closure.of(account).get(kv).map(|Tagged(it)| it)
     }
 
-    /// Stores it unless a later one is held, and says whether that has closed the account.
-    pub(crate) fn apply(&self, kv: &mut Kv) -> bool {
+    /// Stores it unless a later one is held, and gives the closing that it then is.
+    pub(crate) fn apply(&self, kv: &mut Kv) -> Option<Closing> {
         let is_news = Self::load(&self.account, kv).is_none_or(|held| held.at_ms < self.at_ms);
         if is_news {
             Space::Closure.of(self.account).put(kv, &Tagged(self));
         }
-        is_news && self.signature.is_some()
+        self.closing().filter(|_| is_news)
+    }
+
+    fn closing(&self) -> Option<Closing> {
+        Some(Closing {
+            account: self.account,
+            number: self.at_ms,
+            signature: self.signature.clone()?,
+        })
     }
 }
 
 /// What shows the members of a group that `account` is closed, if it is.
 pub(crate) fn closing(account: &AccountId, kv: &Kv) -> Option<Closing> {
-    let Closure { account, at_ms: number, signature, .. } = Closure::load(account, kv)?;
-    Some(Closing { account, number, signature: signature? })
+    Closure::load(account, kv)?.closing()
 }
 
 /// Refuses `caller` if any of `accounts` is closed.

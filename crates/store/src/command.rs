@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::migrate::v3_commands;
 use crate::{
-    AccountLimits, Bar, Claim, Consent, GroupRequest, HeldStanding, Placed, Restriction, Standing,
-    Usage,
+    AccountLimits, Bar, Claim, Closure, Consent, GroupRequest, HeldStanding, NewFacts, Placed,
+    Restriction, Standing, Usage,
 };
 
 /// A change to one shard. Unless stated, it is answered `Answer::Done`.
@@ -369,6 +369,42 @@ pub enum Command {
         #[n(2)]
         before: u64,
     },
+    /// As `Append`, for an entry that brings `new` facts into a group.
+    #[n(80)]
+    ChangeGroup {
+        #[n(0)]
+        append: Append,
+        #[n(1)]
+        hash: Hash,
+        #[n(2)]
+        voucher: u64,
+        #[n(3)]
+        at_ms: u64,
+        #[n(4)]
+        new: NewFacts,
+    },
+    /// Takes back lost facts of a group, whose receipts and signers the gateway has checked.
+    #[n(81)]
+    ReturnFacts {
+        #[n(0)]
+        chat: ChatId,
+        #[cbor(n(1), with = "cbor::bytes")]
+        facts: Vec<Bytes>,
+        #[n(2)]
+        era: u64,
+        #[n(3)]
+        at_ms: u64,
+    },
+    /// Closes and opens accounts at `shard`, oldest decision first. Safe to repeat.
+    #[n(82)]
+    Close {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        closures: Vec<Closure>,
+        #[n(2)]
+        era: u64,
+    },
 }
 
 /// A signed-in member device.
@@ -462,11 +498,13 @@ impl Command {
 impl Placed for Command {
     fn shard(&self, shards: u16) -> ShardId {
         match self {
-            Self::Append { append, .. } => append.entry.chat.shard(shards),
+            Self::Append { append, .. } | Self::ChangeGroup { append, .. } => {
+                append.entry.chat.shard(shards)
+            }
             Self::Fence { chat, .. } => chat.shard(shards),
             Self::BeginRun { caller, .. } => caller.account.shard(shards),
-            Self::EndRuns { shard, .. } => *shard,
-            Self::Consent { chat, .. } => chat.shard(shards),
+            Self::EndRuns { shard, .. } | Self::Close { shard, .. } => *shard,
+            Self::Consent { chat, .. } | Self::ReturnFacts { chat, .. } => chat.shard(shards),
             Self::Charge { shard, .. }
             | Self::Leap { shard, .. }
             | Self::Reconciled { shard, .. }

@@ -84,6 +84,14 @@ pub(crate) enum Space {
     Invitation = 61,
     /// A number of commands, divided by 256: part of the running hash after each of those.
     Trail = 52,
+    /// Group: what its facts come to.
+    Group = 80,
+    /// Group, fact: true. The fact is held.
+    GroupFact = 81,
+    /// Group: whose change goes first.
+    GroupTurns = 82,
+    /// Account: the operator's latest closing or opening of it.
+    Closure = 83,
 }
 
 /// A key, or a prefix of keys.

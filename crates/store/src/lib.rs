@@ -8,6 +8,7 @@
 mod account;
 mod cache;
 mod chat;
+mod closure;
 mod command;
 mod debt;
 mod directory;
@@ -26,8 +27,9 @@ mod served;
 mod shard;
 mod strangers;
 
-pub use chat::Consent;
 pub use chat::{Asker, Bar, Commit, ShardCursor};
+pub use chat::{Consent, NewFacts};
+pub use closure::Closure;
 pub use command::{Caller, Command, Origin, Times};
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;

@@ -37,6 +37,12 @@ impl Mend {
                 let claims = facts.iter().filter_map(|(fact, _)| Claim::recovery_in(fact));
                 after(claims.map(|claim| Command::Claim { claim, account }).collect())
             }
+            Command::Close { closures, era, .. } => after(
+                behind
+                    .iter()
+                    .map(|&shard| Command::Close { shard, closures: closures.clone(), era })
+                    .collect(),
+            ),
             Command::Told { at, .. } => dropped(behind.contains(&at)),
             Command::Confirmed { .. } | Command::Reconciled { .. } | Command::Assured { .. } => {
                 dropped(true)
@@ -44,6 +50,8 @@ impl Mend {
             // These rest on nothing elsewhere, or on facts, which only devices can give back.
             Command::Append { .. }
             | Command::Echo { .. }
+            | Command::ChangeGroup { .. }
+            | Command::ReturnFacts { .. }
             | Command::Fence { .. }
             | Command::BeginRun { .. }
             | Command::EndRuns { .. }

@@ -14,7 +14,7 @@ use lanternpost_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Bar, Command, HeldStanding, Leap, Quota, ShardCursor, Verdict};
+use crate::{Bar, Closure, Command, HeldStanding, Leap, Quota, ShardCursor, Verdict};
 
 /// A shard's answer to a gateway.
 pub type Reply = Result<Outcome, Denial>;
@@ -104,6 +104,9 @@ pub enum Outcome {
         /// What it has used and may use.
         #[n(4)]
         quota: Box<Quota>,
+        /// The operator's latest closing or opening of it.
+        #[n(5)]
+        closure: Option<Box<Closure>>,
     },
     /// What comes of a group request, and the name of the account if it has no room.
     #[n(17)]
@@ -114,6 +117,9 @@ pub enum Outcome {
     /// The stance that is now in force, and the groups that the other account has added this one to.
     #[n(19)]
     Stance(#[n(0)] lanternpost_wire::Taken, #[n(1)] Vec<ChatId>),
+    /// Facts of a group.
+    #[n(80)]
+    GroupFactIds(#[n(0)] Vec<lanternpost_wire::GroupFactId>),
 }
 
 /// A key's place in its account.
@@ -276,6 +282,10 @@ pub enum Change {
     Restricted(AccountId, Box<Quota>),
     /// This shard has been told these standings, which a gateway may not have heard from their accounts.
     Standings(Vec<(AccountId, Standing)>),
+    /// An operator has closed the account.
+    Closed(AccountId),
+    /// One command has done all of these.
+    Several(Vec<Self>),
 }
 
 /// A saved entry, with what travels beside it for all its readers.

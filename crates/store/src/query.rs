@@ -4,7 +4,7 @@ use lanternpost_cbor as cbor;
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{AccountId, DeviceId, EpochId, FactId};
 use lanternpost_replica::ShardId;
-use lanternpost_wire::{ChainPlace, ChatId, Checkpoint, OfferId, Read};
+use lanternpost_wire::{ChainPlace, ChatId, Checkpoint, FactCursor, GroupFactId, OfferId, Read};
 use minicbor::{Decode, Encode};
 
 use crate::{Asker, Caller, Claim, GroupRequest, HeldStanding, Placed, ShardCursor, Times};
@@ -244,6 +244,26 @@ pub enum Query {
         #[n(3)]
         index: u64,
     },
+    /// Answered `GroupFacts`, with no receipts.
+    #[n(80)]
+    GroupFacts {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        chat: ChatId,
+        #[n(3)]
+        after: FactCursor,
+    },
+    /// Which of these facts a group lacks. Answered [`Outcome::GroupFactIds`](crate::Outcome::GroupFactIds).
+    #[n(81)]
+    LacksFacts {
+        #[n(0)]
+        chat: ChatId,
+        #[n(1)]
+        ids: Vec<GroupFactId>,
+    },
 }
 
 impl Query {
@@ -254,6 +274,7 @@ impl Query {
             | Self::MayRead { account, asker, .. }
             | Self::Check { account, asker, .. }
             | Self::Open { caller: Caller { account, .. }, asker, .. }
+            | Self::GroupFacts { account, asker, .. }
             | Self::Read { account, asker, .. }
             | Self::Proof { account, asker, .. } => Some((account, *asker)),
             _ => None,
@@ -271,7 +292,9 @@ impl Placed for Query {
             | Self::Astray { shard, .. } => *shard,
             Self::Profile { account } => account.shard(shards),
             Self::GroupRequest(request) => request.account.shard(shards),
-            Self::IsAnswered { chat, .. } => chat.shard(shards),
+            Self::IsAnswered { chat, .. }
+            | Self::GroupFacts { chat, .. }
+            | Self::LacksFacts { chat, .. } => chat.shard(shards),
             Self::GetOffer { id } => id.shard(shards),
             Self::Published { shard, .. }
             | Self::MissingCuts { shard, .. }

@@ -3,16 +3,17 @@
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
-use lanternpost_wire::{Answer, Denial, LogHash, Version};
+use lanternpost_wire::{Answer, Denial, ERA_SHIFT, LogHash, Version};
 
 use crate::account::{self, Accounts};
-use crate::chat::{self, Chats, Proposed};
+use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::keys::Space;
 use crate::log_hash::Trail;
 use crate::served::{Served, Watch};
 use crate::{
-    Applied, Asker, Change, Claim, Command, Commit, HeldStanding, Leap, Moment, Outcome, Query,
-    Telling, Times, Work, directory, hash_command, offers, quota, reconcile, runs, strangers,
+    Applied, Asker, Change, Claim, Closure, Command, Commit, HeldStanding, Leap, Moment, Outcome,
+    Query, Telling, Times, Work, closure, directory, hash_command, offers, quota, reconcile, runs,
+    strangers,
 };
 
 /// The version of the layout of keys, values and history records.
@@ -200,10 +201,22 @@ impl Shard {
             {
                 return Ok((Work::Ready(Ok(Outcome::InDoubt)), None));
             }
-            Command::Append { append, hash, voucher, at_ms } => chats.append(
-                Proposed { bytes, append, hash, voucher, at_ms, index, restores, version },
+            Command::Append { append, hash, voucher, at_ms } => {
+                let new = NewFacts::default();
+                chats.append(
+                    Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
+                    kv,
+                )?
+            }
+            Command::ChangeGroup { append, hash, voucher, at_ms, new } => chats.append(
+                Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
                 kv,
             )?,
+            Command::ReturnFacts { chat, facts, era, at_ms } => {
+                let occasion = Occasion { index, restores, era, at_ms };
+                (Answer::Done, chats.return_facts(chat, facts, occasion, kv))
+            }
+            Command::Close { closures, era, .. } => (Answer::Done, self.close(&closures, era, kv)),
             Command::Fence { chat, caller, voucher, attempt } => {
                 chats.bars.check(
                     &caller.account,
@@ -238,6 +251,9 @@ impl Shard {
                 accounts.submit(&account, facts, None, account_index, kv)?
             }
             Command::Admit { account, facts, times, origin } => {
+                if !origin.has_receipts() {
+                    closure::check_open(&account, &[account], kv)?;
+                }
                 let terms = Some((times, origin));
                 let result = accounts.submit(&account, facts, terms, account_index, kv)?;
                 self.watch_dispute(&account, times, kv);
@@ -359,6 +375,17 @@ impl Shard {
         Ok((Work::Ready(Ok(Outcome::Answer(answer))), change))
     }
 
+    /// A restore runs this before the shard's index is of the new `era`.
+    fn close(&mut self, closures: &[Closure], era: u64, kv: &mut Kv) -> Option<Change> {
+        let closed: Vec<_> = closures.iter().filter_map(|it| it.apply(kv)).collect();
+        let at_ms = closed.iter().map(|it| it.number).max()?;
+        let restores = (self.account_index() >> INDEX_ERA_SHIFT).max(era >> ERA_SHIFT);
+        let occasion = Occasion { index: self.applied, restores, era, at_ms };
+        let markers = self.chats.unseat(&closed, occasion, kv);
+        let own = closed.iter().map(|it| it.account).filter(|it| Accounts::shards(it, kv).is_ok());
+        Some(Change::Several(own.map(Change::Closed).chain(markers).collect()))
+    }
+
     fn answer(&mut self, query: &Query, kv: &Kv) -> Result<Work, Denial> {
         let account_index = self.account_index();
         let (accounts, chats) = (&mut self.accounts, &self.chats);
@@ -420,6 +447,10 @@ impl Shard {
             Query::Check { account, chat, checkpoints, .. } => {
                 return Ok(Work::Job(chats.check(account, chat, checkpoints.clone(), kv)));
             }
+            Query::GroupFacts { account, chat, after, .. } => {
+                return chats.group_facts(account, chat, *after, kv).map(Work::Job);
+            }
+            Query::LacksFacts { chat, ids } => Outcome::GroupFactIds(chat::lacking(chat, ids, kv)),
             Query::Open { chat, caller, .. } => return chats.open(chat, caller, kv).map(Work::Job),
             Query::Read { account, read, .. } => {
                 return chats.read(account, *read, kv).map(Work::Job);

@@ -356,6 +356,14 @@ impl Own {
                 self.role = Some(Role::Out);
                 self.fail(cx, 0);
             }
+            // It keeps trying, since the operator may open the account again.
+            Err(Lost::Failed(Failure::Denied(denial @ Denial::Closed))) => {
+                let closed = Error::refused(denial);
+                if cx.standing.lost.replace(closed.clone()).is_none() {
+                    cx.emit(Event::Warning(Warning::Failed(closed)));
+                }
+                self.fail(cx, 0);
+            }
             Err(Lost::Failed(Failure::Denied(denial))) => {
                 self.forgotten = self.role.is_none()
                     && cx.member().is_some()

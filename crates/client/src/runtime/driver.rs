@@ -286,6 +286,8 @@ impl Driver {
         if self.ca.as_ref() != ca {
             self.ca = ca.cloned();
             self.tls = self.device.cluster().and_then(|cluster| link::trust(cluster).ok());
+            let key = self.device.cluster().and_then(link::operator_key);
+            self.device.set_operator_key(key.unwrap_or_default());
         }
         let (frames, outbound) = mpsc::unbounded_channel();
         let task = tokio::spawn(link::run(

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use lanternpost_crypto::OperatorKey;
 use lanternpost_dial::{Proxies, connect};
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
@@ -144,6 +145,13 @@ pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
             "the cluster file's certificate is unusable ({cause}); get a fresh copy"
         ))
     })
+}
+
+/// The key of the cluster's authority. Its point ends the certificate's description of it.
+pub(super) fn operator_key(cluster: &ClusterFile) -> Option<OperatorKey> {
+    let cert = CertificateDer::from_pem_slice(cluster.ca.as_bytes()).ok()?;
+    let anchor = webpki::anchor_from_trusted_cert(&cert).ok()?;
+    anchor.subject_public_key_info.last_chunk().copied().map(OperatorKey::P256)
 }
 
 /// The authority's signature never expires, so it does not show that a node is still in the cluster.

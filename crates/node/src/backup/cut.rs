@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_replica::{DiskError, Entries, Position, Restore, ShardId};
-use lanternpost_store::{Mend, Moment, Placed, Shard};
+use lanternpost_store::{Closure, Mend, Moment, Placed, Shard};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -46,11 +46,13 @@ pub struct Point {
 }
 
 impl Cut {
-    /// Applies `log` up to this cut, on top of the copies that `restore` has loaded, and finishes.
+    /// Applies `log` up to this cut, on top of the copies that `restore` has loaded. It finishes with
+    /// the operator's `closures`, in the new `era`.
     pub fn replay(
         &self,
         log: impl Iterator<Item = Result<Stretch, DiskError>>,
         mut restore: Restore<Shard>,
+        (closures, era): (&[Closure], u64),
     ) -> Result<(), DiskError> {
         let shards = self.points.len() as u16;
         let mut causes: Vec<(ShardId, Bytes)> = Vec::new();
@@ -72,6 +74,8 @@ impl Cut {
             Ok(())
         })?;
         causes.iter().try_for_each(|(shard, cause)| restore.apply(*shard, cause))?;
+        let mut closing = Closure::commands(closures, shards, era);
+        closing.try_for_each(|it| restore.apply(it.shard(shards), &it.encode()))?;
         restore.finish()
     }
 

@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
+use lanternpost_group::{Change, Fact};
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountLimits, Command, Outcome, Placed, Quota, Usage};
 use lanternpost_wire::{Answer, Body, Denial, Failure, Limit, Outage, Request, Role};
 
 use super::{Caller, Waiter};
-use crate::plan::{Step, StepResult};
+use crate::plan::{Step, StepResult, group};
 use crate::{Checked, ConnId, Node};
 
 /// The most that waits for its shard's turn to be reported. A small limit lowers it to a sixteenth.
@@ -100,6 +101,15 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
             Body::Key(record) if !record.removed.is_empty() => (Class::Exempt, stores(0)),
             _ => (Class::Limited, stores(0)),
         },
+        Request::ChangeGroup { facts, .. } => {
+            let facts: Vec<_> = group::parse(facts).collect();
+            let changes = || facts.iter().map(Fact::change);
+            let adds = changes().any(|it| matches!(it, Change::Add(_) | Change::Create { .. }));
+            // The group's shard applies the limit after all, if no one goes.
+            let is_exempt = !adds && changes().all(|it| it.is_departure() || it.is_root());
+            (if is_exempt { Class::Exempt } else { Class::Limited }, stores(adds.into()))
+        }
+        Request::GroupFacts { .. } => (Class::Exempt, Usage::default()),
         // The account's shard counts these itself.
         Request::Submit(facts) | Request::Resubmit(facts) => {
             let mut changes = facts.iter().filter_map(|(fact, _)| fact.change());

@@ -109,7 +109,7 @@ fn kind(call: &Checked) -> Kind {
     match &call.request {
         Err(_) | Ok(Request::Ping) => Kind::Open,
         Ok(Request::SignIn(_)) => Kind::Session,
-        Ok(Request::Append(_) | Request::Fence { .. }) => Kind::Write,
+        Ok(Request::Append(_) | Request::ChangeGroup { .. } | Request::Fence { .. }) => Kind::Write,
         Ok(_) => Kind::Other,
     }
 }
@@ -151,7 +151,10 @@ impl Node {
         match (user.role, &call.request) {
             _ if user.signing_in => false,
             (Some(Role::Out), _) => true,
-            (Some(Role::Member), Ok(Request::Append(append))) => {
+            (
+                Some(Role::Member),
+                Ok(Request::Append(append) | Request::ChangeGroup { append, .. }),
+            ) => {
                 let epoch = append.entry.epoch;
                 let known = user.epochs.contains(&epoch);
                 if !known {

@@ -1,6 +1,6 @@
 //! Learns from an account's shard what a session's key may do, and keeps that true.
 
-use lanternpost_identity::{DeviceId, EpochId};
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome};
@@ -152,6 +152,15 @@ impl Node {
         }
     }
 
+    /// Ends the connections of an account that has been closed. Its devices hear why when they sign in.
+    pub(crate) fn shut_out(&mut self, account: &AccountId) {
+        for conn in Vec::from_iter(self.sessions.of(account).map(|(conn, _)| conn)) {
+            self.notify(conn, Notice::Closing(Denial::Closed.into()));
+            self.outputs.push_back(Output::Close(conn));
+            self.disconnected(conn);
+        }
+    }
+
     /// Lets the waiting calls go on the answer just had, which lasts only if it was current, and
     /// nothing has been missed since it was asked for.
     fn resume_as_checked(&mut self, conn: ConnId, current: bool) {
@@ -238,6 +247,7 @@ impl Node {
                 self.learn_quota(&whose.0, *session.quota);
                 self.resume_as_checked(conn, current);
             }
+            Err(Failure::Denied(Denial::Closed)) => self.shut_out(&whose.0),
             Err(failure) => {
                 user.trust = Trust::Lapsed;
                 if !matches!(failure, Failure::Denied(_)) {
@@ -282,7 +292,7 @@ impl Node {
                 user.epochs.push(epoch);
             }
             Err(failure) => {
-                let names_it = |call: &Checked| matches!(&call.request, Ok(Request::Append(append)) if append.entry.epoch == epoch);
+                let names_it = |call: &Checked| matches!(&call.request, Ok(Request::Append(append) | Request::ChangeGroup { append, .. }) if append.entry.epoch == epoch);
                 self.fail_waiting(conn, &failure, names_it);
             }
         }

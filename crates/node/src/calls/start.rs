@@ -2,7 +2,7 @@
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_store::{self as store, Claim, Command, Consent, Origin, Placed, Query};
+use lanternpost_store::{self as store, Claim, Command, Consent, NewFacts, Origin, Placed, Query};
 use lanternpost_wire::{Answer, Body, Denial, Failure, Outage, Read, Request, Role};
 
 use super::{Caller, Owner, Waiter, not_allowed};
@@ -222,6 +222,25 @@ impl Node {
                     }
                     _ => step,
                 }
+            }
+            Request::ChangeGroup { append, facts }
+                if (append.entry.account, append.entry.device) == (account, who.device) =>
+            {
+                let adder = Adder { account, chat: append.entry.chat, at_ms };
+                let added = plan::group::added(&facts)?;
+                let new =
+                    NewFacts { facts, era: self.host.era(), limit: self.byte_limit(&account) };
+                let change = Command::ChangeGroup { append, hash, voucher, at_ms, new };
+                return Ok(Start::Plan(adder.add(&added, Step::Do(change))));
+            }
+            Request::GroupFacts { chat, after } => {
+                let query = Query::GroupFacts { account, asker, chat, after };
+                return Ok(Start::Plan(plan::group::list(query, self.config.receipt_key.clone())));
+            }
+            Request::ReturnFacts { chat, facts } => {
+                let (shard, era) = (chat.shard(shards), self.host.era());
+                let call = plan::group::Return { chat, shard, era, at_ms };
+                return Ok(Start::Plan(call.plan(facts, &self.config)));
             }
             Request::Fence { chat, attempt } => {
                 let fence = Step::Do(Command::Fence { chat, caller: who, voucher, attempt });

@@ -33,7 +33,13 @@ fn serving() -> Node {
     };
     let host = Host::open(config, Default::default(), MemoryDisk::new().disk(), 0).unwrap();
     let receipt_key = Secret::from_bytes([7; 32]);
-    let config = Config { me: 1, invitation_key: None, receipt_key, limits: Default::default() };
+    let config = Config {
+        me: 1,
+        invitation_key: None,
+        receipt_key,
+        operator_key: Default::default(),
+        limits: Default::default(),
+    };
     let mut node = Node::new(config, host);
     for steady_ms in 1..10_000 {
         node.advance(Time { steady_ms, unix_ms: steady_ms });

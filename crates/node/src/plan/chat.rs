@@ -32,7 +32,7 @@ pub(crate) fn give_back_leaving(shard: ShardId, account: AccountId, append: Step
 }
 
 /// Gives `shard` the present standings of `accounts`, and then takes the `last` step.
-fn fetch_standings(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Planned {
+pub(super) fn fetch_standings(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Planned {
     let registrations =
         accounts.iter().map(|&account| Step::Do(Command::Register { account, at: shard }));
     all(registrations.collect(), move |outcomes| {

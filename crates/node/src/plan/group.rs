@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use lanternpost_crypto::Secret;
 use lanternpost_group::{Change, Fact, Signer};
+use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Query};
+use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
 use lanternpost_wire::{Answer, ChatId, Denial, Failure, HeldFact};
 
 use super::chat::fetch_standings;
@@ -16,6 +18,13 @@ use crate::{Config, receipt};
 /// Parses facts that have been through the gate.
 pub(crate) fn parse(encoded: &[Bytes]) -> impl Iterator<Item = Fact> {
     encoded.iter().filter_map(|bytes| Fact::from_trusted(bytes.clone()).ok())
+}
+
+/// Those whom new facts add, and who must give their leave.
+pub(crate) fn added(encoded: &[Bytes]) -> Result<Vec<AccountId>, Denial> {
+    let signed = parse(encoded).filter(|fact| fact.signer().is_some());
+    let all: BTreeSet<_> = signed.flat_map(|fact| fact.change().joiners().to_vec()).collect();
+    if all.len() > MAX_GROUP_ACCOUNTS { Err(Denial::GroupFull) } else { Ok(Vec::from_iter(all)) }
 }
 
 /// Answers `query` with a page of facts, and a receipt for each.
@@ -70,7 +79,8 @@ impl Return {
         }
         let Self { chat, shard, era, at_ms } = self;
         let joiners: BTreeSet<_> = facts.iter().flat_map(|it| it.change().joiners()).collect();
-        let published = Query::Published { shard, accounts: joiners.into_iter().copied().collect() };
+        let published =
+            Query::Published { shard, accounts: joiners.into_iter().copied().collect() };
         let facts = facts.iter().map(|fact| fact.bytes().clone()).collect();
         let take = Step::Do(Command::ReturnFacts { chat, facts, era, at_ms });
         Step::current(published).then(move |outcome| {

@@ -3,6 +3,7 @@
 
 mod account;
 mod chat;
+pub(crate) mod group;
 mod moved;
 mod requests;
 

@@ -45,7 +45,11 @@ impl Periods {
         let accounts = match change {
             Change::Entry { audience, .. } => audience,
             Change::Registered(account) => std::slice::from_ref(account),
-            Change::Account(_) | Change::Restricted(..) | Change::Standings(_) => return,
+            Change::Several(all) => return all.iter().for_each(|it| self.note(it)),
+            Change::Closed(_)
+            | Change::Account(_)
+            | Change::Restricted(..)
+            | Change::Standings(_) => return,
         };
         self.open.extend(accounts.iter().map(Tag::of).filter(|tag| self.is_in_open.insert(*tag)));
     }

@@ -1,6 +1,5 @@
 //! `cluster`: the operator's commands.
 
-use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -229,13 +228,8 @@ impl ClusterArgs {
                 let status = operator.status()?;
                 let evidence = status.evidence();
                 say(json, json!({"evidence": evidence}), evidence.join("\n"))?;
-                if !yes && !json && std::io::stdin().is_terminal() {
-                    write!(std::io::stderr(), "Go on from the disks that answer? Type yes: ")?;
-                    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
-                    anyhow::ensure!(
-                        answer.trim().eq_ignore_ascii_case("yes"),
-                        "nothing was changed"
-                    );
+                if !yes && !json {
+                    super::confirm("Go on from the disks that answer?")?;
                 }
                 if let Some(node) = node {
                     operator.trust_disk(&status, node)?;

@@ -8,7 +8,7 @@ mod dev;
 mod join;
 mod node;
 
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 
 pub use cluster::ClusterArgs;
 pub use dev::DevArgs;
@@ -23,6 +23,16 @@ fn say(json: bool, value: serde_json::Value, text: impl std::fmt::Display) -> an
         writeln!(out, "{text}")?
     }
     Ok(out.flush()?)
+}
+
+/// Fails unless a person types yes. It asks only at a terminal.
+fn confirm(question: impl std::fmt::Display) -> anyhow::Result<()> {
+    if std::io::stdin().is_terminal() {
+        write!(std::io::stderr(), "{question} Type yes: ")?;
+        let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+        anyhow::ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was changed");
+    }
+    Ok(())
 }
 
 /// Prints progress or advice for people. The command goes on even if that fails.

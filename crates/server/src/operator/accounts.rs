@@ -29,6 +29,8 @@ pub struct AccountInfo {
     pub stored_bytes: u64,
     /// Whether it is suspended.
     pub suspended: bool,
+    /// Whether it is closed.
+    pub closed: bool,
     /// The limits that apply to it.
     pub limits: AccountLimits,
 }
@@ -84,15 +86,18 @@ impl Desk {
     pub fn describe(&mut self, accounts: Vec<AccountId>) -> Result<Vec<AccountInfo>> {
         let profiles = self.ask_all(accounts.iter().copied().map(Inquiry::Profile))?;
         let info = |(account, profile)| {
-            let Ok(Outcome::Profile { name, devices, quota, .. }) = profile else { return None };
+            let Ok(Outcome::Profile { name, devices, quota, closure, .. }) = profile else {
+                return None;
+            };
             let Quota { stored_bytes, is_suspended: suspended, .. } = *quota;
             let limits = quota.limits(&self.defaults);
-            Some(AccountInfo { name, account, devices, stored_bytes, suspended, limits })
+            let closed = closure.is_some_and(|it| it.signature.is_some());
+            Some(AccountInfo { name, account, devices, stored_bytes, suspended, closed, limits })
         };
         Ok(accounts.into_iter().zip(profiles).filter_map(info).collect())
     }
 
-    fn named(&mut self, name: &str) -> Result<AccountInfo> {
+    pub fn named(&mut self, name: &str) -> Result<AccountInfo> {
         let name = bare(name);
         let owners = self.owners([Claim::Name(name.clone())].into_iter())?;
         let found = self.describe(owners.into_iter().flatten().collect())?.pop();

@@ -3,6 +3,7 @@
 mod accounts;
 mod backup;
 mod backup_status;
+mod closures;
 mod contact;
 mod invitations;
 mod line;
@@ -258,7 +259,7 @@ impl Operator {
         self.save(&roster)?;
         // A backup that can't be written must still restore.
         let is_noted = backup.note_restore(era).is_ok();
-        let restore = Some(Restore { backup: backup.id, era });
+        let restore = Some(Restore { backup: backup.id, era, closures: self.closures()? });
         let issue = |node| {
             let token = self.issue(&roster, node, era, founders.clone())?;
             Ok(Token { restore: restore.clone(), ..token })

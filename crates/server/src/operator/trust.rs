@@ -54,6 +54,7 @@ impl Operator {
             let busy = status.nodes.iter().find(is_busy)?;
             Some(format!("{} has yet to save the change; repeat the command", busy.info.name))
         })?;
+        self.repeat_closures()?;
         // A node answers after a write to its log. The last may have begun too early to hold it all.
         self.status().map(drop)
     }

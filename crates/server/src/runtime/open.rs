@@ -55,6 +55,7 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
             me: settings.node.id,
             invitation_key,
             receipt_key: cluster_key,
+            operator_key: Credentials::load(dir)?.operator_key()?,
             limits,
         },
         host,
@@ -90,7 +91,7 @@ pub(crate) fn restore(
             backup.active_version(),
             chunks,
         )?;
-        backup.cut.replay(backup.log(), loaded)
+        backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era))
     });
     restored.with_context(|| {
         format!("can't restore into {}; empty it before trying again", data.display())

@@ -185,7 +185,13 @@ impl World {
                     backup.catalog.active_version,
                     &mut |shard| Box::new(copy(shard).into_iter().map(Ok)),
                 )
-                .and_then(|restore| cut.replay(backup.log.iter().cloned().map(Ok), restore))
+                .and_then(|restore| {
+                    cut.replay(
+                        backup.log.iter().cloned().map(Ok),
+                        restore,
+                        (&self.closures, self.era),
+                    )
+                })
                 .expect("the backup is whole");
             }
             *self.disk(id) = disk;

@@ -111,7 +111,7 @@ impl World {
         slot.has_stopped = false;
         let opened = Device::open(
             Box::new(slot.storage.clone()),
-            slot.config.clone(),
+            Config { operator_key: super::nodes::operator_key(), ..slot.config.clone() },
             Some(cluster),
             seed,
             now_ms,

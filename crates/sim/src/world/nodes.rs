@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use lanternpost_crypto::{Hash, Signature, SigningKey};
+use lanternpost_crypto::{Hash, OperatorKey, Signature, SigningKey};
 use lanternpost_node::{Host, Invitation, InvitationKeys, Node, Output, Time};
 use lanternpost_replica::{Admin, Disk, Job, MemoryDisk, NodeInfo, Outside};
 use lanternpost_wire::{NodeId, Version};
@@ -61,8 +61,12 @@ fn cluster_key() -> lanternpost_crypto::Secret {
     lanternpost_crypto::Secret::from_bytes([7; 32])
 }
 
-fn operator() -> SigningKey {
+pub(super) fn operator() -> SigningKey {
     SigningKey::from_seed(&lanternpost_crypto::Secret::from_bytes([8; 32]))
+}
+
+pub(super) fn operator_key() -> OperatorKey {
+    OperatorKey::Ed25519(operator().public())
 }
 
 fn invitation_keys() -> InvitationKeys {
@@ -172,6 +176,7 @@ impl World {
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
                 receipt_key: cluster_key(),
+                operator_key: operator_key(),
                 limits: self.setup.limits,
             },
             host,

@@ -3,6 +3,7 @@
 mod backed_up;
 mod backups;
 mod busy;
+mod closing;
 mod crowd;
 mod cut_link;
 mod cut_link_leaders;

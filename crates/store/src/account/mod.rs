@@ -409,7 +409,7 @@ fn note_if_told(outbox: &Outbox, id: &AccountId, kv: &mut Kv) {
 
 /// Creating and abandoning exclude each other at one shard, so no clock decides who has a name.
 pub(crate) fn abandon(id: &AccountId, kv: &mut Kv) -> Result<(), Denial> {
-    if Account::load(id, kv).is_ok() {
+    if Account::load(id, kv).is_ok() || crate::Closure::load(id, kv).is_some() {
         return Err(Denial::NameTaken);
     }
     Space::Abandoned.of(id).put(kv, &true);

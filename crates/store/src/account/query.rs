@@ -22,6 +22,7 @@ impl Accounts {
         kv: &Kv,
     ) -> Result<Session, Denial> {
         let (account, journal) = self.load(id, kv)?;
+        crate::closure::check_open(id, &[*id], kv)?;
         let (dispute, device) = (Dispute::load(id, kv), DeviceId(key.0));
         let role = match require_holder(journal, key) {
             Ok(()) if journal.is_member(device) => {

@@ -7,12 +7,13 @@ use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
-    Append, Body, Denial, Entry, KeyRecord, LogHash, Members, StaleReason, next,
+    Append, Body, Denial, Entry, KeyRecord, LogHash, Members, Origin, StaleReason, next,
 };
 
+use super::group::{NewFacts, Step, has_facts};
 use super::standing::{held, seats};
 use super::state::{Access, Circle, KeyState, Log, Status, Writer};
-use crate::{Caller, runs};
+use crate::{Caller, closure, runs};
 
 /// The conversation as an entry finds it.
 pub(super) struct Scene<'a> {
@@ -22,7 +23,18 @@ pub(super) struct Scene<'a> {
     pub writer: &'a Writer,
     /// The chain that a cut names.
     pub target: Option<&'a Writer>,
+    /// The facts that come with the entry.
+    pub new: &'a NewFacts,
     pub kv: &'a Kv,
+}
+
+/// What an entry changes besides its log.
+#[derive(Default)]
+pub(super) struct Effect {
+    /// The members after it, unless it can't change them.
+    pub members: Option<Members>,
+    /// If it names a group's facts.
+    pub step: Option<Box<Step>>,
 }
 
 pub(super) enum Objection {
@@ -44,14 +56,13 @@ impl From<StaleReason> for Objection {
     }
 }
 
-fn require(holds: bool, otherwise: impl Into<Objection>) -> Result<(), Objection> {
+pub(super) fn require(holds: bool, otherwise: impl Into<Objection>) -> Result<(), Objection> {
     if holds { Ok(()) } else { Err(otherwise.into()) }
 }
 
 impl Scene<'_> {
-    /// If the entry is admitted, gives the members after it, unless it can't change them. Its seals
-    /// are left in the order of their seats.
-    pub fn admit(&self, append: &mut Append) -> Result<Option<Members>, Objection> {
+    /// If the entry is admitted, its seals are left in the order of their seats.
+    pub fn admit(&self, append: &mut Append) -> Result<Effect, Objection> {
         let entry = &*append.entry;
         let (log, writer) = (self.log, self.writer);
         require(writer.status == Status::Unbarred || broken(Rule::S4), Denial::Removed)?;
@@ -63,25 +74,37 @@ impl Scene<'_> {
             require(run >= least, StaleReason::Run { least })?;
         }
         require((entry.n, entry.prev) == (writer.tip.n + 1, writer.tip.hash), StaleReason::Chain)?;
-        let is_unnamed = [append.key_record, log.record].contains(&LogHash::default());
+        let is_unnamed = [append.key_record, log.record].contains(&LogHash::default())
+            || matches!(entry.body, Body::Group { .. });
         require(is_unnamed || append.key_record == log.record, StaleReason::Generation)?;
         if let Body::Key(record) = &entry.body {
-            let members = self.after_key(entry, record)?;
+            require(record.generation == log.generation + 1, StaleReason::Generation)?;
+            let effect = match record.heads.is_empty() {
+                true => Effect { members: Some(self.after_key(entry, record)?), step: None },
+                false => self.admit_facts(entry)?,
+            };
             let others = record.roster.iter().map(|seat| seat.account);
             sort_seals(&mut append.seals, others.filter(|account| *account != entry.account))?;
-            return Ok(Some(members));
+            return Ok(effect);
         }
         let circle = self.circle.ok_or(StaleReason::Generation)?;
         let mut sealed_to = None;
         let mut members = None;
         let is_under_current_key = |generation| {
             require(generation == log.generation, StaleReason::Generation)?;
-            require(log.key == KeyState::Current || broken(Rule::S4), Objection::NeedsKey)
+            if log.key == KeyState::Current || broken(Rule::S4) {
+                return Ok(());
+            }
+            self.check_open(&entry.account, &circle.members)?;
+            Err(Objection::NeedsKey)
         };
         match &entry.body {
             Body::Message { generation, .. } => is_under_current_key(*generation)?,
             body @ Body::Unknown { .. } => {
                 is_under_current_key(next::message(body).ok_or(Denial::Unsupported)?.0)?
+            }
+            body if body.leaves_by().is_some() && has_facts(&entry.chat, self.kv) => {
+                return Err(StaleReason::Heads.into());
             }
             Body::LeaveAt { generation, record_seq }
                 if (*generation, *record_seq) != (log.generation, log.generation_seq) =>
@@ -122,10 +145,16 @@ impl Scene<'_> {
                 sealed_to = Some(*account);
             }
             Body::Key(_) => {}
-            Body::Group { .. } => return Err(Denial::Unsupported.into()),
+            Body::Group { .. } => return self.admit_facts(entry),
         }
         sort_seals(&mut append.seals, sealed_to.into_iter())?;
-        Ok(members)
+        Ok(Effect { members, step: None })
+    }
+
+    /// A one-to-one conversation gets no new key while either account is closed.
+    fn check_open(&self, author: &AccountId, members: &Members) -> Result<(), Denial> {
+        let pair = members.list.iter().take_while(|_| members.origin == Origin::Direct);
+        closure::check_open(author, &Vec::from_iter(pair.map(|it| it.account)), self.kv)
     }
 
     /// Who may found a conversation is for its first key record to show.
@@ -136,13 +165,16 @@ impl Scene<'_> {
     }
 
     fn after_key(&self, entry: &Entry, record: &KeyRecord) -> Result<Members, Objection> {
-        require(record.generation == self.log.generation + 1, StaleReason::Generation)?;
         let before = self.circle.map(|circle| &circle.members);
+        let is_group = before.is_some_and(|it| it.origin != Origin::Direct);
+        let needs_heads = !self.new.facts.is_empty() || is_group && has_facts(&entry.chat, self.kv);
+        require(!needs_heads, StaleReason::Heads)?;
         // A roster that a leaving has overtaken is out of date rather than wrong.
         let expected = match before {
             Some(before) => before.changed(&entry.account, &record.added, &record.removed)?,
             None => Members::after_key(None, &entry.chat, &entry.account, record)?,
         };
+        self.check_open(&entry.account, &expected)?;
         let seats = seats(&expected, self.kv).map_err(StaleReason::Unregistered)?;
         require(seats == record.roster, StaleReason::Roster(seats))?;
         Ok(Members::after_key(before, &entry.chat, &entry.account, record)?)

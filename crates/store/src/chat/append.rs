@@ -11,16 +11,17 @@ use lanternpost_wire::{
 };
 
 use super::Chats;
-use super::admit::{Objection, Scene};
+use super::admit::{Effect, Objection, Scene};
 use super::authors::Authors;
+use super::group::{NewFacts, take_turn};
 use super::moved::Commit;
 use super::pace;
 use super::reader::Reader;
-use super::record::{self, Shelf};
+use super::record;
 use super::requests::{Screen, keep_answer};
 use super::standing::{enrol, newcomer, seats, writer_key};
 use super::state::{
-    Access, Circle, KeyState, Listing, Log, Status, StoredCircle, Writer, fingerprint, sorted,
+    Access, Circle, KeyState, Log, Status, StoredCircle, Writer, fingerprint, sorted,
 };
 use crate::keys::Space;
 use crate::{Asker, Caller, Change, SavedEntry};
@@ -38,6 +39,7 @@ const MAX_LIKE_IDS: usize = 5;
 /// An entry that has been committed to the shard's log.
 pub(crate) struct Proposed {
     pub append: Append,
+    pub new: NewFacts,
     pub hash: Hash,
     pub voucher: u64,
     pub at_ms: u64,
@@ -96,10 +98,11 @@ impl Chats {
             }
         }
 
-        let scene = Scene { log: &before, circle, writer, target: target.as_ref(), kv };
+        let scene =
+            Scene { log: &before, circle, writer, target: target.as_ref(), new: &proposed.new, kv };
         let reason = match scene.admit(&mut proposed.append) {
             Ok(_) if is_hidden => return Err(Denial::NotInChat),
-            Ok(members) => Ok(members),
+            Ok(effect) => Ok(effect),
             Err(Objection::Denied(denial)) => return Err(denial),
             Err(Objection::Stale(reason)) => Err(reason),
             Err(Objection::NeedsKey) => {
@@ -107,14 +110,16 @@ impl Chats {
                 Err(ask_for_key(log.edit(), &circle.members, &who.device, proposed.at_ms, kv))
             }
         };
+        let step = reason.as_ref().ok().and_then(|effect| effect.step.as_ref());
+        let only_shrinks = step.is_some_and(|it| it.only_shrinks(circle));
+        let outdates_key = step
+            .is_some_and(|it| matches!(entry.body, Body::Group { .. }) && it.outdates_key(circle));
         let reason = match circle.filter(|_| proposed.version > 1) {
-            Some(it) => {
-                pace::check(reason, (&entry, proposed.at_ms), (&it.members, before.key), kv)
-            }
+            Some(it) => pace_entry(reason, only_shrinks, &proposed, (&it.members, before.key), kv),
             None => reason,
         };
-        let members = match reason {
-            Ok(members) => members,
+        let Effect { members, step } = match reason {
+            Ok(effect) => effect,
             Err(reason) => {
                 let Log { mut generation, mut generation_seq, .. } = before;
                 // They would tell someone who has left how much has happened since.
@@ -131,7 +136,9 @@ impl Chats {
         };
 
         if let Some(circle) = circle.filter(|_| proposed.version > 1) {
-            circle.check_unanswered(&entry, proposed.at_ms)?;
+            if !only_shrinks {
+                circle.check_unanswered(&entry, proposed.at_ms)?;
+            }
             members.as_ref().map_or(Ok(()), |after| {
                 let reader = Reader::new(kv, &self.authors, chat, before.shelf, who.account);
                 circle.check_returns(&entry, after, proposed.restores, reader, kv)
@@ -139,7 +146,10 @@ impl Chats {
         }
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
-        let after = grown(before, &proposed);
+        let mut after = grown(before, &proposed);
+        if outdates_key {
+            after.key = KeyState::Stale;
+        }
         let Proposed {
             append: Append { hints, seals, .. },
             hash,
@@ -164,23 +174,21 @@ impl Chats {
             SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars: Vec::new() };
         record::write(kv, &self.authors, after.shelf, writer, &saved);
         writer.advance(print, tip, seq);
+        if let Some(step) = step {
+            step.save(&after, kv);
+        }
         self.growth.push(Commit { index, hash }, chat);
 
         let mut audience = circle.map_or_else(Arc::default, |circle| circle.sorted.clone());
-        if let Some(members) = members {
+        is_screened |= members.is_some();
+        if let Some(members) = members.filter(|new| circle.is_none_or(|it| it.members != *new)) {
             let by = (version > 1).then_some(who.account);
             let screen = match circle {
                 Some(circle) => circle.screen.clone(),
                 None => by.map(Screen::founded_by).unwrap_or_default(),
             };
-            audience = self.regroup(
-                &chat,
-                &after,
-                audience,
-                (StoredCircle { members, screen }.into(), by),
-                kv,
-            );
-            is_screened = true;
+            let circle = StoredCircle { members, screen }.into();
+            audience = self.regroup((&chat, &after), &audience, circle, |_| by, kv);
         }
         if is_screened {
             audience = self.screen((&saved.entry, bytes), (index, at_ms), audience, kv);
@@ -220,37 +228,30 @@ impl Chats {
     }
 
     /// Records the members after the log's last entry, and returns all who may read that entry.
-    fn regroup(
+    pub(super) fn regroup(
         &mut self,
-        chat: &ChatId,
-        log: &Log,
-        before: Arc<[AccountId]>,
-        (mut after, by): (Circle, Option<AccountId>),
+        (chat, log): (&ChatId, &Log),
+        before: &[AccountId],
+        mut after: Circle,
+        added_by: impl Fn(&AccountId) -> Option<AccountId>,
         kv: &mut Kv,
     ) -> Arc<[AccountId]> {
-        if after.sorted == before {
-            return before;
-        }
         let audience = sorted(before.iter().chain(&*after.sorted).copied());
         for account in audience.iter() {
             let (was, is) = (before.binary_search(account).is_ok(), after.holds(account));
-            if was != is {
-                let key = Access::key(account, chat);
-                let mut access = key.get::<Access>(kv).unwrap_or_default();
-                if access.is_new() {
-                    Listing::add(account, *chat, kv);
-                }
-                if let Some(by) = by.filter(|_| is && after.members.origin != Origin::Direct) {
+            if was == is {
+                continue;
+            }
+            Access::edit(account, chat, kv, |access, kv| {
+                if is
+                    && after.members.origin != Origin::Direct
+                    && let Some(by) = added_by(account)
+                {
                     access.later.wishes.join_group((account, chat), &by, &after.screen, kv);
                 }
                 after.screen.heed(account, access.later.wishes);
-                if is {
-                    access.join(log)
-                } else {
-                    access.leave(log)
-                }
-                key.put(kv, &access);
-            }
+                if is { access.join(log) } else { access.leave(log) }
+            });
         }
         self.circles.insert(*chat, after);
         audience
@@ -264,21 +265,29 @@ impl Chats {
     }
 }
 
+/// Takes the verdict on an entry, and objects if it must give way to others.
+fn pace_entry(
+    verdict: Result<Effect, StaleReason>,
+    only_shrinks: bool,
+    Proposed { append: Append { entry, .. }, new, at_ms, .. }: &Proposed,
+    before: (&Members, KeyState),
+    kv: &mut Kv,
+) -> Result<Effect, StaleReason> {
+    if !entry.body.heads().is_empty() {
+        take_turn(verdict.as_ref().map(|_| only_shrinks), (entry, new), *at_ms, kv)?;
+    }
+    if new.facts.is_empty() { pace::check(verdict, (entry, *at_ms), before, kv) } else { verdict }
+}
+
 /// `log` once an entry has been added to it.
 fn grown(log: Log, proposed: &Proposed) -> Log {
     let &Proposed { index, at_ms, version, .. } = proposed;
     let entry = &proposed.append.entry;
-    let shelf = if log.seq == 0 { Shelf(index) } else { log.shelf };
-    // Devices may hold entries that a restore lost, so their places are skipped.
-    let seq = log.seq.max(proposed.restores << ERA_SHIFT) + 1;
-    let (hash, key_record) = match version {
-        1 => Default::default(),
-        _ => {
-            let step = LogHash::step(at_ms, &entry.signature);
-            (log.end().next(seq, step).hash, LogHash::of(&proposed.hash))
-        }
+    let log = log.next(entry, (index, proposed.restores), at_ms);
+    let (log, key_record) = match version {
+        1 => (Log { hash: LogHash::default(), ..log }, LogHash::default()),
+        _ => (log, LogHash::of(&proposed.hash)),
     };
-    let log = Log { shelf, seq, at_ms, index, hash, ..log };
     match &entry.body {
         Body::Key(record) => Log {
             generation: record.generation,

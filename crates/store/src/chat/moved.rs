@@ -171,8 +171,11 @@ impl Chats {
         }
         found.sort_unstable_by_key(|(commit, ..)| *commit);
         let are_all_listed = found.iter().filter(|(.., is_muted)| !is_muted).count() == count;
-        let more = found.len() > MAX_HEADS;
-        found.truncate(MAX_HEADS);
+        // A cursor can't tell apart the conversations that one command has added to.
+        let last_index = found.get(MAX_HEADS - 1).map_or(u64::MAX, |(commit, ..)| commit.index);
+        let end = found.partition_point(|(commit, ..)| commit.index <= last_index);
+        let more = found.len() > end;
+        found.truncate(end);
         let (muted, heads): (Vec<_>, Vec<_>) = found.iter().partition(|(.., is_muted)| *is_muted);
         let last = if muted.len() > REPEATED_MUTED { found.last() } else { heads.last().copied() };
         let cursor = ShardCursor {

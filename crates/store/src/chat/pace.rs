@@ -15,9 +15,9 @@ use super::state::{Access, KeyState};
 const BURST: u64 = 8;
 const INTERVAL_MS: u64 = 2_000;
 /// How long others' records stand back for an admin whose change of members was overtaken.
-const PRIORITY_MS: u64 = 2_000;
+pub(super) const PRIORITY_MS: u64 = 2_000;
 /// How soon they ask again. Its record ends their wait sooner.
-const PRIORITY_RETRY_MS: u32 = 200;
+pub(super) const PRIORITY_RETRY_MS: u32 = 200;
 
 /// One account's key records in one conversation. The times are those of the commands, so every
 /// replica judges alike.

@@ -5,14 +5,14 @@ use std::borrow::Cow;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
-    Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, Filter, MissingCut, Proof,
-    Read, Stored, Tip,
+    Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, FactCursor, Filter,
+    MissingCut, Proof, Read, Stored, Tip,
 };
 
-use super::Chats;
 use super::reader::Reader;
 use super::standing::seats;
 use super::state::{Access, KeyState, Log, Status, Writer};
+use super::{Chats, group};
 use crate::keys::Space;
 use crate::{Caller, Outcome, ReadJob};
 
@@ -37,6 +37,21 @@ impl Chats {
         }))
     }
 
+    /// A member is given every fact, and a past member those up to its departure.
+    pub(crate) fn group_facts(
+        &self,
+        account: &AccountId,
+        chat: &ChatId,
+        after: FactCursor,
+        kv: &Kv,
+    ) -> Result<ReadJob, Denial> {
+        let (log, access) = self.authorise(account, chat, kv)?;
+        let (history, (_, head)) = (kv.history(), access.head(*chat, &log));
+        Ok(ReadJob::new(move || {
+            Ok(answer(Answer::GroupFacts(group::page(&history, log.shelf, after, head.seq)?)))
+        }))
+    }
+
     pub(crate) fn open(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> Result<ReadJob, Denial> {
         Ok(self.state(chat, who, Some(self.authorise(&who.account, chat, kv)?), kv))
     }
@@ -58,7 +73,8 @@ impl Chats {
         ReadJob::new(move || {
             let recent = places.iter().rev().map(|seq| reader.receipt(*seq));
             let recent = recent.collect::<Result<_, _>>()?;
-            let key = access.is_member().then(|| reader.entry(log.generation_seq)).transpose()?;
+            let may_read = access.is_member_since(log.generation_seq);
+            let key = may_read.then(|| reader.entry(log.generation_seq)).transpose()?;
             let (head, head_hash) = (head.seq, head.hash);
             let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
             Ok(answer(Answer::Chat(Box::new(state))))

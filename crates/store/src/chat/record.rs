@@ -20,7 +20,7 @@ use crate::keys::{encode, is_default, or_default};
 const SEALS_PER_ENTRY: u64 = 1024;
 const _: () = assert!(MAX_GROUP_ACCOUNTS as u64 <= SEALS_PER_ENTRY);
 
-/// Numbers a conversation's three history logs. It is the shard's index at the first entry.
+/// Numbers a conversation's four history logs. It is the shard's index at the first entry.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Shelf(pub u64);
 
@@ -38,6 +38,11 @@ impl Shelf {
     /// Each seal apart, so that a reader fetches only its own.
     pub fn seals(self) -> u64 {
         self.0 << 2 | 2
+    }
+
+    /// A group's facts.
+    pub fn facts(self) -> u64 {
+        self.0 << 2 | 3
     }
 }
 

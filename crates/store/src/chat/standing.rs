@@ -2,7 +2,7 @@
 
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
-use lanternpost_wire::{Answer, ChatId, Denial, Members, Seat};
+use lanternpost_wire::{Answer, ChatId, Denial, Member, Members, Origin, Seat};
 
 use super::Chats;
 use super::state::{Access, KeyState, Listing, Status, Writer};
@@ -28,14 +28,14 @@ impl Chats {
         }
         Space::Standing.of(account).put(kv, standing);
         self.bars.set(account, bars, kv);
-        if held.is_some_and(|held| held.epoch != standing.epoch) {
+        if held.is_none_or(|held| held.epoch != standing.epoch) {
             self.outdate_keys(account, kv);
         }
         self.bar_writers(account, standing, kv);
         standing.epoch
     }
 
-    fn outdate_keys(&mut self, account: &AccountId, kv: &mut Kv) {
+    pub(super) fn outdate_keys(&mut self, account: &AccountId, kv: &mut Kv) {
         for chat in Listing::load(account, kv).into_chats(account, kv) {
             if Access::key(account, &chat).get(kv).is_some_and(|access: Access| access.is_member())
                 && let Some(log) = self.logs.load(&chat, kv)
@@ -133,13 +133,17 @@ pub(super) fn enrol<'a>(
     writers.insert((chat, device), writer)
 }
 
-/// `members` at their published epochs, or those of them that have no standing here.
+/// `members` at their published epochs. A group goes on without those that have no standing here,
+/// since their accounts are lost. In any other conversation they are the error.
 pub(super) fn seats(members: &Members, kv: &Kv) -> Result<Vec<Seat>, Vec<AccountId>> {
-    let epochs = epochs(members.list.iter().map(|member| member.account), kv)?;
-    let seated = members.list.iter().zip(epochs);
-    Ok(seated
-        .map(|(member, (account, epoch))| Seat { account, epoch, admin: member.admin })
-        .collect())
+    let (mut seats, mut missing) = (Vec::with_capacity(members.list.len()), Vec::new());
+    for &Member { account, admin } in &members.list {
+        match held(&account, kv) {
+            Some(standing) => seats.push(Seat { account, epoch: standing.epoch, admin }),
+            None => missing.push(account),
+        }
+    }
+    if missing.is_empty() || members.origin != Origin::Direct { Ok(seats) } else { Err(missing) }
 }
 
 pub(crate) fn published(accounts: &[AccountId], kv: &Kv) -> Outcome {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{ChatId, Checkpoint, Head, LogHash, Member, Members, MessageId, Tip};
+use lanternpost_wire::{
+    ChatId, Checkpoint, ERA_SHIFT, Entry, Head, LogHash, Member, Members, MessageId, Tip,
+};
 use serde::{Deserialize, Serialize};
 
 use super::pace::Pace;
@@ -45,6 +47,15 @@ impl Log {
     /// The generation and place of a group's key record after which no admin has written one.
     pub fn last_by_admin(&self) -> (u64, u64) {
         if self.by_admin.0 > 0 { self.by_admin } else { (self.generation, self.generation_seq) }
+    }
+
+    /// With `entry` at its end, at the shard's `index` and after so many `restores`.
+    pub fn next(self, entry: &Entry, (index, restores): (u64, u64), at_ms: u64) -> Self {
+        let shelf = if self.seq == 0 { Shelf(index) } else { self.shelf };
+        // Devices may hold entries that a restore lost, so their places are skipped.
+        let seq = self.seq.max(restores << ERA_SHIFT) + 1;
+        let hash = self.end().next(seq, LogHash::step(at_ms, &entry.signature)).hash;
+        Self { shelf, seq, at_ms, index, hash, ..self }
     }
 
     pub fn end(&self) -> Checkpoint {
@@ -226,6 +237,27 @@ struct Stay {
 impl Access {
     pub fn key(account: &AccountId, chat: &ChatId) -> Key {
         Space::Access.of(account).and(chat)
+    }
+
+    /// Changes it, and lists the conversation for an account that has never been in it.
+    pub fn edit(
+        account: &AccountId,
+        chat: &ChatId,
+        kv: &mut Kv,
+        change: impl FnOnce(&mut Self, &Kv),
+    ) {
+        let key = Self::key(account, chat);
+        let mut access = key.get::<Self>(kv).unwrap_or_default();
+        if access.is_new() {
+            Listing::add(account, *chat, kv);
+        }
+        change(&mut access, kv);
+        key.put(kv, &access);
+    }
+
+    /// Whether it has been a member without a break from the entry at `seq` on.
+    pub fn is_member_since(&self, seq: u64) -> bool {
+        self.joined.is_some_and(|joined| joined <= seq)
     }
 
     pub fn is_member(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Picks out the entries that show how a group's admin came to be one.
+//! Picks out the entries that show how a group's admin came to be one, before the group had facts.
 
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{Body, Stored};
@@ -18,6 +18,8 @@ impl Succession {
     pub fn push(&mut self, stored: Stored) {
         let author = stored.entry.account;
         match &stored.entry.body {
+            // The group's first fact states the members that the old entries end with.
+            body if !body.heads().is_empty() => self.entries.append(&mut self.open),
             Body::Key(record)
                 if record.roster.iter().any(|seat| seat.admin && seat.account == author) =>
             {

@@ -4,6 +4,7 @@
 mod accounts;
 mod directory;
 mod forks;
+mod group_facts;
 mod groups;
 mod limits;
 mod load;

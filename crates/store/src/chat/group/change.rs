@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use lanternpost_group::{Change, Fact, Invalid, Signer};
 use lanternpost_wire::limits::MAX_GROUP_HISTORY_BYTES;
-use lanternpost_wire::{Body, Denial, Entry, Limit, StaleReason, cbor, era_rank};
+use lanternpost_wire::{Body, Denial, Entry, Limit, Members, StaleReason, cbor, era_rank};
 use minicbor::{Decode, Encode};
 
 use super::{Step, may_begin};
-use crate::chat::admit::{Objection, Scene, require};
+use crate::chat::admit::{Effect, Objection, Scene, require};
 use crate::chat::standing::{held, seats};
 use crate::closure;
 
@@ -26,7 +26,7 @@ pub struct NewFacts {
 }
 
 impl Scene<'_> {
-    pub(in crate::chat) fn admit_facts(&self, entry: &Entry) -> Result<Step, Objection> {
+    pub(in crate::chat) fn admit_facts(&self, entry: &Entry) -> Result<Effect, Objection> {
         let mut step = Step::new(entry.chat, self.kv);
         let mut bytes = step.after.bytes as usize;
         for encoded in &self.new.facts {
@@ -48,8 +48,9 @@ impl Scene<'_> {
             Denial::check_limit("the size of the group's changes", bytes, MAX_GROUP_HISTORY_BYTES)?;
         }
         require(is_on_heads, Denial::from(Invalid::Malformed))?;
-        self.admit_members(entry, &step)?;
-        Ok(step)
+        let members = step.members().ok_or(StaleReason::Heads)?;
+        self.admit_members(entry, &members)?;
+        Ok(Effect { members: Some(members), step: Some(Box::new(step)) })
     }
 
     fn is_timely(&self, fact: &Fact) -> bool {
@@ -60,10 +61,10 @@ impl Scene<'_> {
         }
     }
 
-    fn admit_members(&self, entry: &Entry, step: &Step) -> Result<(), Objection> {
-        let members = step.members().ok_or(StaleReason::Heads)?;
+    fn admit_members(&self, entry: &Entry, members: &Members) -> Result<(), Objection> {
         let is_new = |account: &_| !self.circle.is_some_and(|it| it.holds(account));
-        let mut newcomers: Vec<_> = step.after.state.members().filter(is_new).collect();
+        let mut newcomers: Vec<_> =
+            members.list.iter().map(|it| it.account).filter(is_new).collect();
         closure::check_open(&entry.account, &newcomers, self.kv)?;
         newcomers.retain(|account| held(account, self.kv).is_none());
         require(newcomers.is_empty(), StaleReason::Unregistered(newcomers))?;
@@ -73,7 +74,7 @@ impl Scene<'_> {
             && lists.iter().all(|list| list.is_empty())
             && members.get(&entry.account).is_some();
         require(is_sound, Denial::BadRoster)?;
-        let seats = seats(&members, self.kv).map_err(StaleReason::Unregistered)?;
+        let seats = seats(members, self.kv).map_err(StaleReason::Unregistered)?;
         let is_seated = seats.iter().any(|seat| seat.account == entry.account);
         require(is_seated, StaleReason::Unregistered(vec![entry.account]))?;
         require(seats == record.roster, StaleReason::Roster(seats))

@@ -6,9 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_group::{Fact, Group};
-use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
-use lanternpost_wire::{ChatId, Entry, Origin};
+use lanternpost_wire::{ChatId, Closing, Entry, Origin};
 
 use super::{Step, fact_key, load_group, may_begin};
 use crate::chat::Chats;
@@ -55,34 +54,37 @@ impl Chats {
             step.after.state = group.state().clone();
         }
         let is_new = |account: &_| !circle.as_ref().is_some_and(|it| it.holds(account));
-        let newcomers: Vec<_> = step.after.state.members().filter(is_new).collect();
-        step.unseat_closed(&newcomers, occasion, kv);
+        let newcomers = step.after.state.members().filter(is_new);
+        let closed = newcomers.filter_map(|it| closure::closing(&it, kv)).collect();
+        step.unseat(closed, occasion);
         let (commit, change) = self.mark(step, circle, occasion, kv)?;
         self.growth.push(commit, chat);
         Some(change)
     }
 
-    /// Takes `accounts`, which have been closed, out of their groups here. Their other conversations
+    /// Takes `closed` accounts out of their groups here. Their other conversations
     /// need new keys, which the store refuses for as long as they are closed.
     pub(crate) fn unseat(
         &mut self,
-        accounts: &[AccountId],
+        closed: &[Closing],
         occasion: Occasion,
         kv: &mut Kv,
     ) -> Vec<Change> {
-        accounts.iter().for_each(|account| self.outdate_keys(account, kv));
-        let chats = accounts.iter().flat_map(|it| Listing::load(it, kv).into_chats(it, kv));
+        let accounts = closed.iter().map(|it| &it.account);
+        accounts.clone().for_each(|account| self.outdate_keys(account, kv));
+        let chats = accounts.flat_map(|it| Listing::load(it, kv).into_chats(it, kv));
         let mut marked = Vec::new();
         for chat in BTreeSet::from_iter(chats) {
             let Some(circle) = self.circles.load(&chat, kv).map(|it| Circle::clone(it)) else {
                 continue;
             };
-            let going: Vec<_> = accounts.iter().copied().filter(|it| circle.holds(it)).collect();
+            let going: Vec<_> =
+                closed.iter().filter(|it| circle.holds(&it.account)).cloned().collect();
             let mut step = Step::new(chat, kv);
             if let Some(import) = Fact::import(&circle.members).filter(|_| !going.is_empty()) {
                 step.push(import);
             }
-            step.unseat_closed(&going, occasion, kv);
+            step.unseat(going, occasion);
             marked.extend(self.mark(step, Some(circle), occasion, kv).map(|it| (it, chat)));
         }
         marked.sort_by_key(|((commit, _), _)| *commit);
@@ -102,6 +104,7 @@ impl Chats {
         let members = step.members().filter(|_| !step.facts.is_empty())?;
         let entry = Arc::new(Entry::marker(chat, state.heads().to_vec()));
         let before = self.logs.load(&chat, kv).map_or_else(Log::default, |log| **log);
+        let at_ms = at_ms.max(before.at_ms);
         let mut log = before.next(&entry, (index, restores), at_ms);
         if step.outdates_key(circle.as_ref()) {
             log.key = KeyState::Stale;
@@ -114,7 +117,7 @@ impl Chats {
             (None, Origin::Direct) => Default::default(),
         };
         let after = StoredCircle { members, screen }.into();
-        let audience = self.regroup((&chat, &log), earlier, after, |it| state.added_by(it), kv);
+        let audience = self.regroup((&chat, &log), &earlier, after, |it| state.added_by(it), kv);
         // Their devices may believe that they are in, and must be able to see why they are not.
         let joiners = step.facts.iter().flat_map(|fact| fact.change().joiners());
         let visitors = sorted(joiners.copied().filter(|it| audience.binary_search(it).is_err()));
@@ -141,8 +144,8 @@ impl Step {
         self.facts.extend(self.after.state.push(&fact).is_ok().then_some(fact));
     }
 
-    fn unseat_closed(&mut self, accounts: &[AccountId], occasion: Occasion, kv: &Kv) {
-        for closing in accounts.iter().filter_map(|account| closure::closing(account, kv)) {
+    fn unseat(&mut self, closed: Vec<Closing>, occasion: Occasion) {
+        for closing in closed {
             let heads = self.after.state.heads().to_vec();
             self.push(Fact::close(self.chat, heads, occasion.era, occasion.at_ms, closing));
         }

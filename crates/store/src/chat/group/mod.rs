@@ -105,6 +105,11 @@ pub(super) fn has_facts(chat: &ChatId, kv: &Kv) -> bool {
     kv.get(Space::Group.of(chat).bytes()).is_some()
 }
 
+/// Those of `facts` that the group does not hold.
+pub(crate) fn lacking(chat: &ChatId, facts: &[FactId], kv: &Kv) -> Vec<FactId> {
+    facts.iter().copied().filter(|fact| fact_key(chat, fact).get(kv) != Some(true)).collect()
+}
+
 /// Whether `root` may be the first fact of a conversation that has these members so far.
 fn may_begin(root: &Fact, circle: Option<&Circle>) -> bool {
     circle.is_none_or(|old| Fact::import(&old.members).as_ref() == Some(root))
@@ -134,7 +139,8 @@ pub(super) fn page(
     after: FactCursor,
     last_seq: u64,
 ) -> Result<GroupFacts, HistoryError> {
-    let at_cursor = history.records(shelf.facts(), after.count..after.count.saturating_add(1), 0)?;
+    let at_cursor =
+        history.records(shelf.facts(), after.count..after.count.saturating_add(1), 0)?;
     let mut at_cursor = at_cursor.iter().map(|(_, record)| parse(record));
     let from_start = !at_cursor.any(|it| it.end == after && it.seq <= last_seq);
     let next = if from_start { FactCursor::default() } else { after };

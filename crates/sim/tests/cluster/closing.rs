@@ -1,0 +1,48 @@
+//! Accounts that the operator closes.
+
+use lanternpost_client::SendStatus;
+use lanternpost_sim::{Who, World};
+use lanternpost_wire::{Answer, Denial, Request};
+
+#[track_caller]
+fn assert_refused(world: &mut World, who: Who, chat: &str, denial: Denial) {
+    let status = world.send(who, chat, "refused").status;
+    let names_it = matches!(&status, SendStatus::Refused(why) if why.contains(&denial.to_string()));
+    assert!(names_it, "{status:?}");
+}
+
+#[test]
+fn a_closed_account_is_shut_out_until_it_is_reopened_with_its_history() {
+    let world = &mut World::new(1, 3);
+    let [ada, bob, cyd] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+    let account = world.keys(ada).0;
+    world.say(bob, "@ada", "before");
+    world.sync(ada);
+    assert!(world.set_closed(account, "ada", true));
+    // A send that is on its way when the connection ends would be unconfirmed.
+    world.run_for(1_000);
+    assert_refused(world, ada, "@bob", Denial::Closed);
+    assert_refused(world, bob, "@ada", Denial::PeerClosed);
+    assert_refused(world, cyd, "@ada", Denial::PeerClosed);
+
+    assert!(world.set_closed(account, "ada", false));
+    world.say(bob, "@ada", "after");
+    world.run_for(60_000);
+    world.say(ada, "@bob", "back");
+    assert_eq!(world.texts(ada, "@bob"), ["before", "after", "back"]);
+}
+
+#[test]
+fn a_restore_from_before_its_sign_up_neither_opens_an_account_nor_frees_its_name() {
+    let world = &mut World::new(2, 3);
+    let bob = world.sign_up("bob").0;
+    let backup = world.back_up();
+    let ada = world.sign_up("ada").0;
+    let ((account, keys), (other, other_keys)) = (world.keys(ada), world.keys(bob));
+    assert!(world.set_closed(account, "ada", true));
+    world.restore(&backup);
+    world.run_for(60_000);
+    let owner = world.ask(1, other, &other_keys, Request::FindName("ada".into()));
+    assert_eq!(owner, Ok(Answer::Account(account)));
+    assert_eq!(world.ask(1, account, &keys, Request::Ping), Err(Denial::Closed.into()));
+}
