@@ -60,7 +60,6 @@ class Site:
         )
         nodes = [first, self._join("n2"), self._join("n3")]
         self._do("wait", "--within", str(WHOLE_S))
-        self.ann.persist("end the first hand-overs", self._is_at_rest)
         for node in nodes:
             self._record.add(node.probe("whole"))
         metrics = first.get("/metrics")[1]
@@ -117,20 +116,6 @@ class Site:
         ids = [before, ann.say(bob.at)[0]]
         got = [line["id"] for line in bob.ask(bob.recover(), "history", ann.at, "--last", "2")]
         bob.expect("history outlasts a change of nodes", got, ids)
-
-    def _is_at_rest(self) -> bool:
-        """Whether each node has heard that every shard is whole, and led by its first home.
-
-        `cluster wait` may end before that, and a node is rightly unsafe to stop until it has.
-        """
-        status = json.loads(operate(self._program, self._operator, "status").stdout or "{}")
-        reports = [node["report"] for node in status.get("nodes", [])]
-        return bool(reports) and all(
-            report
-            and report["status"]["leaders"] == [homes[0] for homes in report["map"]["placement"]]
-            and not report["status"]["any_degraded"]
-            for report in reports
-        )
 
     def _replicas(self) -> dict[str, int]:
         nodes = json.loads(operate(self._program, self._operator, "status").stdout)["nodes"]

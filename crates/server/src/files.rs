@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -11,8 +11,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use walkdir::WalkDir;
 
+/// Leaves out the byte order mark that some editors add.
 pub(crate) fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
+    let text =
+        fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').into())
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -27,7 +30,18 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 /// Writes a file that only its owner can read, durably and all at once. So are the folders that
 /// lead to it.
 pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
-    put(path, text.as_bytes(), File::sync_all)?;
+    write_durably(path, text, File::sync_all)
+}
+
+/// As [`write()`], for a file that anyone may read.
+pub(crate) fn publish(path: &Path, text: &str) -> Result<()> {
+    write_durably(path, text, |file| {
+        file.set_permissions(PermissionsExt::from_mode(0o644)).and_then(|()| file.sync_all())
+    })
+}
+
+fn write_durably(path: &Path, text: &str, sync: fn(&File) -> std::io::Result<()>) -> Result<()> {
+    put(path, text.as_bytes(), sync)?;
     lanternpost_replica::sync_path(parent(path))
         .with_context(|| format!("can't write {}", path.display()))
 }

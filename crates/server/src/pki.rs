@@ -102,7 +102,7 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         files::write(&dir.join(AUTHORITY_KEY), &key.serialize_pem())?;
-        files::write(&dir.join(AUTHORITY_CERT), &params.self_signed(&key)?.pem())?;
+        files::publish(&dir.join(AUTHORITY_CERT), &params.self_signed(&key)?.pem())?;
         Self::load(dir)
     }
 
@@ -157,7 +157,7 @@ fn new_key() -> Result<KeyPair> {
 }
 
 /// A key, its certificate and the authority's certificate, all in PEM.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Credentials {
     pub authority: String,
     cert: String,
@@ -171,7 +171,7 @@ impl Credentials {
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
-        files::write(&dir.join(AUTHORITY_CERT), &self.authority)?;
+        files::publish(&dir.join(AUTHORITY_CERT), &self.authority)?;
         files::write(&dir.join(CERT), &self.cert)?;
         files::write(&dir.join(KEY), &self.key)
     }

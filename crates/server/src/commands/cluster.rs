@@ -173,14 +173,16 @@ impl ClusterArgs {
                 return Ok(if status.is_healthy() { ExitCode::SUCCESS } else { UNHEALTHY.into() });
             }
             Command::Wait(patience) => {
-                let (mut risks, mut cost) = (Vec::new(), Vec::new());
-                open()?.wait(patience.timeout(), |status| {
-                    progress(status);
-                    (risks, cost) = (status.risks.clone(), status.cost_of_a_loss());
-                    status.unsettled(&[])
-                })?;
-                let text = format!("Every shard is in place.\n{}", cost.join("\n"));
-                say(json, json!({"status": "done", "risks": risks}), text.trim_end())?;
+                let status = open()?.wait_at_rest(patience.timeout(), &mut progress)?;
+                let not_joined = status.not_joined();
+                let mut lines = vec!["Every shard is in place.".into()];
+                lines.extend(
+                    not_joined.iter().map(|it| format!("{it} has a token, but has not joined.")),
+                );
+                lines.extend(status.cost_of_a_loss());
+                let result =
+                    json!({"status": "done", "risks": status.risks, "not_joined": not_joined});
+                say(json, result, lines.join("\n"))?;
             }
             Command::Upgrade => {
                 let (before, active) = open()?.upgrade()?;

@@ -83,8 +83,18 @@ fn repeat(dir: &Path, token: &Token, options: &Joining, is_stopped: bool) -> Res
             load_backup(dir, token, &settings, options)?;
         }
     }
-    if !held.names_its_issuers_key()? {
-        token.credentials.save(dir)?;
+    if held == token.credentials { Ok(()) } else { renew(dir, &held, &token.credentials) }
+}
+
+fn renew(dir: &Path, held: &Credentials, given: &Credentials) -> Result<()> {
+    if held.names_its_issuers_key()? && !given.names_its_issuers_key()? {
+        remark("This token is from version 0.2.0, so the node keeps the newer key that it has.");
+    } else {
+        given.save(dir)?;
+        remark(
+            "The node uses this token's key from its next start. Its earlier key still counts; if \
+             that has leaked, retire the node with `lanternpost cluster remove`.",
+        );
     }
     Ok(())
 }

@@ -71,6 +71,12 @@ impl Operator {
                 is_valid_name(name),
                 "a name has up to 64 letters, digits, `.`, `_` and `-`, and starts with a letter or a digit"
             );
+            // A cluster that can't say so now will still refuse the name.
+            let is_taken = self.desk().and_then(|mut desk| desk.named(name)).is_ok();
+            ensure!(
+                !is_taken,
+                "an account is already named {name}, so no one could use this invitation"
+            );
         }
         let now = UNIX_EPOCH.elapsed()?;
         // Rounded down, so that none lasts longer than was asked.

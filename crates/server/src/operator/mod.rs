@@ -11,6 +11,7 @@ mod roster;
 mod status;
 mod trust;
 mod upgrade;
+mod wait;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -41,7 +42,6 @@ const DEFAULT_PORT: u16 = 7400;
 const MAX_SHARDS: u16 = 4096;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL: Duration = Duration::from_millis(200);
 
 /// What a cluster is founded with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -188,9 +188,7 @@ impl Operator {
             ca: self.credentials.authority.clone(),
             nodes,
         };
-        files::write(&self.cluster_file(), &file.to_json())?;
-        let public = std::os::unix::fs::PermissionsExt::from_mode(0o644);
-        Ok(std::fs::set_permissions(self.cluster_file(), public)?)
+        files::publish(&self.cluster_file(), &file.to_json())
     }
 
     /// The path of the file that devices need. It is kept up to date as nodes come and go.
@@ -341,32 +339,6 @@ impl Operator {
         let mut roster = self.roster()?;
         roster.removed.extend(ids);
         self.save(&roster)
-    }
-
-    /// Waits until every shard is where the map wants it, with all its replicas voting.
-    pub fn wait_settled(&self, timeout: Duration) -> Result<()> {
-        self.wait(timeout, |status| status.unsettled(&[]))
-    }
-
-    /// Waits until `obstacle` names none.
-    pub(crate) fn wait(
-        &self,
-        timeout: Duration,
-        mut obstacle: impl FnMut(&ClusterStatus) -> Option<String>,
-    ) -> Result<()> {
-        let started = Instant::now();
-        while let Some(why) = self
-            .status()
-            .map_or_else(|error| Some(format!("{error:#}")), |status| obstacle(&status))
-        {
-            ensure!(
-                started.elapsed() < timeout,
-                "gave up waiting after {} s: {why}",
-                timeout.as_secs()
-            );
-            std::thread::sleep(POLL);
-        }
-        Ok(())
     }
 
     /// Changes a node's state so that no earlier command which is still on its way can undo that.

@@ -18,7 +18,9 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
         Ok(match check {
             "alive" => orders::visit(shared, |_| Some(Vec::new())).await?,
             "ready" => Some(against_devices(shared).await?),
-            "safe-to-stop" => Some(against_stopping(shared).await?),
+            "safe-to-stop" => {
+                Some(Vec::from_iter(against_stopping(&status(shared).await?).map(String::from)))
+            }
             _ => None,
         })
     };
@@ -60,10 +62,10 @@ async fn against_devices(shared: &Shared) -> Result<Vec<String>> {
     Ok(reasons)
 }
 
-async fn against_stopping(shared: &Shared) -> Result<Vec<String>> {
-    let status = status(shared).await?;
+/// Why a node that says this of itself should not be stopped.
+pub(crate) fn against_stopping(status: &Status) -> Option<&'static str> {
     let lone = |shard: &ShardStatus| shard.voters.len() < 3;
-    let reason = match () {
+    match () {
         () if status.leaders.is_empty() => Some("it has not joined, so it knows of no shard"),
         () if status.leaderless > 0 => Some("some shards have no leader in reach"),
         () if status.shards.iter().any(lone) => Some("some shards have no majority without it"),
@@ -73,6 +75,5 @@ async fn against_stopping(shared: &Shared) -> Result<Vec<String>> {
             Some("some shards are short of a replica")
         }
         () => None,
-    };
-    Ok(reason.into_iter().map(String::from).collect())
+    }
 }

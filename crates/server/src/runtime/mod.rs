@@ -50,6 +50,7 @@ use anyhow::Result;
 use tokio::sync::{Semaphore, watch};
 
 use self::driver::{Driver, Input};
+pub(crate) use self::health::against_stopping;
 pub(crate) use self::log::{LAST_WAIT, exit_soon};
 use self::mailbox::Mailbox;
 use self::metrics::Counters;

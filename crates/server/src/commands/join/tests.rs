@@ -113,6 +113,42 @@ fn a_token_that_is_made_again_founds_nothing() {
 }
 
 #[test]
+fn a_repeat_with_a_new_token_installs_its_key() {
+    let (root, operator, first) = init();
+    let (node, again) = (root.path().join("node"), operator.token(&site()).unwrap());
+    assert!(first.credentials != again.credentials);
+    for token in [first, again] {
+        join(&node, &token, &Joining::default()).unwrap();
+        assert!(Credentials::load(&node).unwrap() == token.credentials);
+    }
+}
+
+#[test]
+fn only_the_files_with_no_secret_can_be_read_by_others() {
+    use std::os::unix::fs::MetadataExt;
+    let (root, _, token) = init();
+    join(&root.path().join("node"), &token, &Joining::default()).unwrap();
+    let all = ["node", "operator"].map(|dir| files_in(&root.path().join(dir)).into_keys());
+    let public = all.into_iter().flatten().filter(|it| it.metadata().unwrap().mode() & 0o077 > 0);
+    let expected = ["node/authority.crt", "operator/authority.crt", "operator/cluster.json"];
+    assert_eq!(Vec::from_iter(public), expected.map(|it| root.path().join(it)));
+}
+
+#[test]
+fn every_file_may_be_saved_with_a_byte_order_mark() {
+    let (root, operator, token) = init();
+    let [node, folder] = ["node", "operator"].map(|dir| root.path().join(dir));
+    join(&node, &token, &Joining::default()).unwrap();
+    operator.invite(1, None, None).unwrap();
+    for (path, bytes) in files_in(&node).into_iter().chain(files_in(&folder)) {
+        fs::write(path, ["\u{feff}".as_bytes(), &bytes].concat()).unwrap();
+    }
+    let operator = Operator::open(&folder).unwrap();
+    operator.invite(1, None, None).unwrap();
+    join(&node, &operator.token(&site()).unwrap(), &Joining::default()).unwrap();
+}
+
+#[test]
 fn a_folder_from_0_2_0_founds_nothing_although_its_data_folder_is_empty() {
     let (root, _, token) = init();
     let node = root.path().join("node");
