@@ -83,7 +83,7 @@ pub(super) fn keep_first_receipt(cx: &mut Ctx, answer: Result<Answer, Lost>) {
     }
 }
 
-/// Spends `invitation` on this home's account, if that is lost and has no receipt to return with.
+/// Spends `invitation` on this home's account, if that is lost and can't return by itself.
 /// `then` learns whether it was, once the device has synced.
 pub(super) fn with_invitation(
     env: &mut Env<'_>,
@@ -91,8 +91,7 @@ pub(super) fn with_invitation(
     then: impl FnOnce(&mut Env<'_>, bool) -> Flow + Send + 'static,
 ) -> Flow {
     let first = FactId(env.cx.me().account.0);
-    let is_needed = invitation.is_some() && !env.cx.has_receipt(first);
-    let whole = is_needed.then(|| env.cx.db.get(&whole_key(first))).flatten();
+    let whole = invitation.as_ref().and_then(|_| env.cx.db.get(&whole_key(first)));
     let Some(FullFact { fact, secrets }) = whole else { return synced(|env| then(env, false)) };
     let round = env.own.want_round();
     let has_synced = move |env: &Env<'_>| env.own.has_synced(round) || env.cx.standing.out;

@@ -93,7 +93,7 @@ fn take(claims: Vec<Step>, then: impl FnOnce() -> Planned + Send + 'static) -> P
     })
 }
 
-/// S8. An account that was lost whole needs no second invitation. Soon after the restore it also
+/// S8. An account that was lost whole returns on its own invitation. Soon after the restore it also
 /// gets its name back from anyone who has taken it since, because the name was never really free.
 pub(crate) fn give_back(
     lost: LostFact,
@@ -109,20 +109,26 @@ pub(crate) fn give_back(
         let origin = own.map_or(Origin::Lost, |member| Origin::Vouched(member.device));
         return submit(account, vec![(fact, secrets)], times, origin);
     };
-    let invitation = config.invitation_key.as_ref().and_then(|keys| {
-        let genuine = Invitation::decode(keys, receipt.1.clone())?;
-        genuine.is_for(&keys.shared, name).then_some(genuine)
-    });
+    // A retired node can make a receipt, but only the operator can sign an invitation.
+    let invited = |keys| {
+        let genuine = Invitation::decode(keys, receipt.1.clone()).filter(|it| it.era.is_some());
+        genuine.filter(|it| it.is_for(&keys.shared, name)).ok_or(Denial::Invitation)
+    };
+    let invitation = config.invitation_key.as_ref().map(invited).transpose()?;
     let name = Claim::Name(name.to_owned());
     let receipt =
         Receipt(receipt.0, invitation.as_ref().map(|it| it.code.clone()).unwrap_or_default());
-    // The receipt is enough, although a retired node can make one. An account of version 0.2.0 has
-    // nothing else to show, and any account's invitation may have been used again since.
     let go_on = move || bring_back(name, LostFact { fact, secrets, receipt }, times);
-    let Some(invitation) = invitation else { return go_on() };
-    let claim = Command::Claim { claim: Claim::Invitation(invitation.id), account };
-    Step::Do(claim).with_result(|claimed| match claimed {
-        Ok(_) | Err(Failure::Denied(_)) => go_on(),
+    let Some(claim) = invitation.map(|it| Claim::Invitation(it.id)) else { return go_on() };
+    let take_it = move |claim| Step::Do(Command::Claim { claim, account });
+    // It claims before it looks, since a shard in doubt calls no claim free.
+    take_it(claim.clone()).with_result(move |claimed| match claimed {
+        Ok(_) => go_on(),
+        Err(Failure::Denied(_)) => {
+            vacate(Some(claim.clone()), account, Denial::Invitation, move || {
+                take(vec![take_it(claim)], go_on)
+            })
+        }
         Err(failure) => Err(failure),
     })
 }

@@ -124,33 +124,57 @@ fn assert_returns(world: &mut World, ada: Who) {
 }
 
 #[test]
-fn a_lost_account_of_version_0_2_0_returns_after_a_node_is_removed() {
+fn a_lost_account_takes_its_invitation_again_as_it_returns() {
     let mut world = cluster();
-    let ada = put_back(&mut world, |world| sign_up_and_leave(world, &World::tagged_code(1)));
+    let code = world.invite();
+    let ada = put_back(&mut world, |world| sign_up_and_leave(world, &code));
     remove_a_node(&mut world);
     assert_returns(&mut world, ada);
+    assert_refused(sign_up(&mut world, "bob", &code), "has been used");
+}
+
+fn assert_returns_with_a_new_invitation(world: &mut World, ada: Who) {
+    world.restart(ada);
+    let error = world.call(ada, Command::Sync).expect_err("it has no invitation");
+    assert!(matches!(&error, Error::AccountLost(why) if why.contains("--invitation")), "{error}");
+    let code = world.invite();
+    repeat_sign_up(world, ada, &code).expect("the code is good");
+    world.crash(ada);
+    assert_returns(world, ada);
 }
 
 #[test]
-fn a_lost_account_of_version_0_2_0_returns_long_after_a_restore() {
+fn a_lost_account_whose_invitation_has_made_another_returns_with_a_new_one() {
     let mut world = cluster();
-    let backup = world.back_up();
-    let ada = sign_up_and_leave(&mut world, &World::tagged_code(1));
+    let code = world.invite();
+    let ada = put_back(&mut world, |world| sign_up_and_leave(world, &code));
+    sign_up(&mut world, "bob", &code).unwrap();
+    assert_returns_with_a_new_invitation(&mut world, ada);
+}
+
+#[test]
+fn a_lost_account_of_version_0_2_0_returns_with_a_new_invitation_long_after_a_restore() {
+    let mut world = cluster();
+    let (code, backup) = (world.invite(), world.back_up());
+    // That version kept no record of an account's invitation.
+    world.filter(|_, frame| {
+        match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Receipt(it)), .. }, _) => {
+                it.1.clear()
+            }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) => {
+                page.receipts.iter_mut().for_each(|(_, it)| it.1.clear());
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let ada = sign_up_and_leave(&mut world, &code);
+    world.release();
     world.restore(&backup);
     world.run_for(10_000);
     world.skip(2 * REMOVAL_WAIT_MS);
-    assert_returns(&mut world, ada);
-}
-
-#[test]
-fn a_lost_account_takes_its_invitation_again_as_it_returns() {
-    for is_signed in [true, false] {
-        let mut world = cluster();
-        let code = if is_signed { world.invite() } else { World::tagged_code(1) };
-        let ada = put_back(&mut world, |world| sign_up_and_leave(world, &code));
-        assert_returns(&mut world, ada);
-        assert_refused(sign_up(&mut world, "bob", &code), "has been used");
-    }
+    assert_returns_with_a_new_invitation(&mut world, ada);
 }
 
 #[test]
@@ -163,21 +187,30 @@ fn known_issue_an_invitation_stays_used_after_all_disks_are_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "a removed node's key made an account")]
-fn known_issue_a_removed_nodes_receipt_makes_no_account() {
-    let mut world = cluster();
-    remove_a_node(&mut world);
-    assert!(!forges_an_account(&mut world, "eve", ""), "a removed node's key made an account");
+fn a_removed_nodes_receipt_makes_no_account() {
+    assert_no_account_is_forged(remove_a_node);
 }
 
 #[test]
-#[should_panic(expected = "an old node's key made an account")]
-fn known_issue_an_old_nodes_receipt_makes_no_account_after_a_restore() {
+fn an_old_nodes_receipt_makes_no_account_after_a_restore() {
+    assert_no_account_is_forged(|world| {
+        let backup = world.back_up();
+        world.restore(&backup);
+        world.run_for(10_000);
+    });
+}
+
+/// A retired node's disk has the nodes' key, and the invitations that have been used.
+fn assert_no_account_is_forged(retire: fn(&mut World)) {
     let mut world = cluster();
-    let backup = world.back_up();
-    world.restore(&backup);
-    world.run_for(10_000);
-    assert!(!forges_an_account(&mut world, "eve", ""), "an old node's key made an account");
+    let used = world.invite();
+    sign_up_and_leave(&mut world, &used);
+    retire(&mut world);
+    for code in ["", &used, &World::tagged_code(1)] {
+        assert!(!forges_an_account(&mut world, "eve", code), "a node's key made an account");
+    }
+    let unused = world.invite();
+    assert!(forges_an_account(&mut world, "eve", &unused), "the receipt itself is not right");
 }
 
 /// Makes an account whose devices get no receipts, as from version 0.2.0, and switches them off.
