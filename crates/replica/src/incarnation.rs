@@ -14,6 +14,7 @@ use crate::NodeId;
 
 /// The tag of no process. It stands for "every incarnation of this number is over".
 const ENDED: u32 = u32::MAX;
+const ANY_DISK: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Incarnation {
@@ -35,6 +36,15 @@ impl Incarnation {
     /// Itself, with a number of at least `least`.
     pub(crate) fn raised_to(self, least: u64) -> Self {
         Self { number: self.number.max(least), ..self }
+    }
+
+    /// Ends all up to this one and up to `date`, whichever disks they had.
+    pub(crate) fn given_up(self, date: u64) -> Self {
+        Self { disk: ANY_DISK, ..self.raised_to(date).ended() }
+    }
+
+    pub(crate) fn is_of_disk(self, disk: u32) -> bool {
+        [disk, ANY_DISK].contains(&self.disk)
     }
 
     pub(crate) fn ended(self) -> Self {

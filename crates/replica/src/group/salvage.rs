@@ -17,11 +17,6 @@ impl<M: Machine> Group<M> {
         !self.lost_if(|_| false).is_empty()
     }
 
-    /// The nodes that it would strike out, were these `gone`.
-    pub(crate) fn lost_with(&self, gone: &BTreeSet<NodeId>) -> Vec<NodeId> {
-        self.lost_if(|node| gone.contains(&node)).into_iter().map(node_of).collect()
-    }
-
     /// The voters on nodes that are `gone`, if the replica is in doubt. Going on without their answers
     /// may lose entries that they have applied, and Raft has no way to take those back.
     pub(crate) fn overruled_with(&self, gone: &BTreeSet<NodeId>) -> BTreeSet<ReplicaId> {

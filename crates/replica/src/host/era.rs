@@ -6,7 +6,7 @@ use super::Host;
 use crate::context::Trust;
 use crate::disk::LogOp;
 use crate::group::date_of_word;
-use crate::stored::{self, ERA_KEY, MAP_GROUP, NODE_SLOT, node_of};
+use crate::stored::{self, ERA_KEY, MAP_GROUP, NODE_SLOT};
 use crate::{DiskError, Machine, NodeId};
 
 /// How long an operator's word waits for the answers of the nodes that are there.
@@ -34,11 +34,9 @@ impl<M: Machine> Host<M> {
             })
             .collect();
         // Should they come back after all, they must neither serve nor be a majority of their own.
-        let lost = self.groups.values().flat_map(|group| group.lost_with(&gone));
-        let struck: BTreeSet<_> = lost.chain(overruled.iter().map(|it| node_of(it.1))).collect();
-        for node in struck.intersection(&gone) {
+        for node in &gone {
             let known = self.cx.incarnations.others.get(node).copied().unwrap_or_default();
-            self.learn(*node, known.raised_to(date).ended());
+            self.learn(*node, known.given_up(date));
         }
         for (shard, id) in overruled {
             self.with_group(shard, |group, _| group.note_overruled(id));

@@ -196,7 +196,7 @@ impl<M: Machine> Host<M> {
     /// Starts over, since `other` has done things under this node's name that the disk doesn't show.
     fn supersede(&mut self, other: Incarnation) {
         // An incarnation on another disk began with nothing, and so had other replicas.
-        if other.disk == self.mark.disk {
+        if other.is_of_disk(self.mark.disk) {
             tracing::warn!("this disk is an old one, so its replicas catch up before they vote");
             self.cx.incarnations.old_before = other.number + 1;
             self.identity.ends.clear();

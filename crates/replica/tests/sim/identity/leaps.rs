@@ -193,6 +193,69 @@ fn a_majority_that_no_fence_covers_stops_once_it_hears_the_present_leader() {
     }
 }
 
+/// The lost history moves the shard to nodes 5 to 7, of which the trusted disks know nothing. Those
+/// return, and hear only what one of the others tells a starting node: a `holder` of the shard, or not.
+fn assert_later_nodes_are_shut_out(gone: &[NodeId], holder: bool) {
+    let mut world = resting(1, 4);
+    let old = snapshot(&mut world, &[1, 2, 3, 4]);
+    (5..=7).for_each(|id| world.start(id));
+    world.run(2_000);
+    (1..=4).for_each(|id| drain(&mut world, 1, id));
+    work(&mut world, 5_000);
+    world.settle();
+    rest(&mut world);
+    world.running().into_iter().for_each(|id| world.kill(id));
+    world.checker.give_up(0, old.1);
+    old.0.into_iter().for_each(|(id, disk)| restart_on(&mut world, id, disk));
+    world.run(500);
+    world.trust_disks(gone);
+    world.load = 0.2;
+    assert!(saves(&mut world));
+    rest(&mut world);
+    let homes = world.host(1).map().unwrap().placement[0].clone();
+    let fences = world.host((1..=4).find(|id| homes.contains(id) == holder).unwrap()).fences();
+    (1..=4).for_each(|id| world.kill(id));
+    for id in 5..=7 {
+        world.start(id);
+        world.host(id).hear_fences(&fences);
+    }
+    world.load = 0.2;
+    assert!(!saves(&mut world), "nodes that were given up saved a command");
+}
+
+#[test]
+fn nodes_that_were_given_up_are_shut_out_by_one_that_does_not_hold_their_shard() {
+    assert_later_nodes_are_shut_out(&[5, 6, 7], false);
+}
+
+#[test]
+fn nodes_that_not_even_the_operator_knows_of_are_shut_out_by_one_that_holds_their_shard() {
+    assert_later_nodes_are_shut_out(&[], true);
+}
+
+/// The command dies once it has reached `reached` of the three nodes that are left, and is repeated.
+#[test]
+fn an_interrupted_word_shuts_no_survivor_out() {
+    for (seed, reached) in (0..8).zip([1, 2].into_iter().cycle()) {
+        let mut world = World::serving(seed, 5, 10, 3);
+        rest(&mut world);
+        world.settle();
+        [4, 5].into_iter().for_each(|id| world.kill(id));
+        world.run(500);
+        let era = world.begin_era();
+        (1..=reached).for_each(|id| world.host(id).trust_disk(&[4, 5], era));
+        work(&mut world, 1_000 * seed + 500);
+        assert_eq!(world.host(3).era(), era);
+        assert!(!is_waiting(&mut world, 3), "seed {seed}");
+        world.trust_disks(&[4, 5]);
+        world.run(1_000);
+        world.run_until(5_000, |world| (1..=3).all(|id| world.host(id).status().leaderless == 0));
+        [4, 5].into_iter().for_each(|id| world.start(id));
+        world.run(6_000);
+        assert_holds(&mut world);
+    }
+}
+
 /// Node 3 goes on by a word, and rebuilds node 2. Node 1 misses that, and gets a word later. No clock
 /// says which came first.
 #[test]
