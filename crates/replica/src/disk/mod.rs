@@ -18,6 +18,7 @@ mod spares;
 mod state;
 mod strays;
 mod tree;
+mod turn;
 mod wal;
 
 use std::collections::BTreeMap;

@@ -13,7 +13,7 @@ use super::flushed::{END, Flushed};
 use super::index::Index;
 use super::layout::Layout;
 use super::segments::{self, Batch, Segments};
-use super::state::{State, put_layout};
+use super::state::{Pending, State, put_layout};
 use super::tree::Changes;
 use super::{DiskError, Regrouped, Slot, Tiers};
 
@@ -86,8 +86,21 @@ impl State {
         &self,
         slots: &[Slot],
         tiers: Tiers,
-        mut room_bytes: u64,
+        room_bytes: u64,
     ) -> Result<Regrouped, DiskError> {
+        let (done, gone) = self.transact(|it| self.move_runs(slots, tiers, room_bytes, it))?;
+        gone.into_iter().for_each(|(slot, generation)| self.pins.retire(slot, generation));
+        Ok(done)
+    }
+
+    /// Also gives the generations that it has moved to their ends.
+    fn move_runs(
+        &self,
+        slots: &[Slot],
+        tiers: Tiers,
+        mut room_bytes: u64,
+        pending: &mut Pending,
+    ) -> Result<(Regrouped, Vec<(Slot, u64)>), DiskError> {
         let (mut done, mut due) = (Regrouped::default(), Vec::new());
         for &slot in slots {
             let flushed = self.flushed(slot);
@@ -105,7 +118,7 @@ impl State {
         });
         let bytes = tiers.first_bytes.saturating_mul(STEP_GENERATIONS).max(1);
         let mut budget = Budget { bytes, runs: STEP_RUNS, until: Instant::now() + STEP_TIME };
-        let (mut changes, mut gone) = (Changes::new(), Vec::new());
+        let mut gone = Vec::new();
         for (flushed, mut layout, at) in due {
             let source = layout.generations[at].clone();
             let needed_bytes = if source.moved.is_some() { bytes } else { u64::MAX };
@@ -116,8 +129,9 @@ impl State {
                 break;
             }
             room_bytes = left_bytes;
+            let changes = &mut pending.changes;
             let (mut batch, before) = (Batch::default(), changes.len());
-            let stop = take_runs(&flushed, &mut layout, at, &mut budget, &mut batch, &mut changes);
+            let stop = take_runs(&flushed, &mut layout, at, &mut budget, &mut batch, changes);
             let is_over = stop.unwrap_or_else(|error| {
                 done.failures.push((flushed.slot, error));
                 false
@@ -126,17 +140,15 @@ impl State {
                 continue;
             }
             let to = layout.open_before(at, source.tier + 1);
-            self.append(&flushed, &mut layout.generations[to], batch, &mut changes)?;
+            pending.append(&flushed, &mut layout.generations[to], batch)?;
             if is_over {
                 layout.generations.remove(to + 1);
                 gone.push((flushed.slot, source.number));
             }
-            changes.push(put_layout(flushed.slot, &layout));
+            pending.changes.push(put_layout(flushed.slot, &layout));
             done.has_more = true;
         }
-        self.commit(changes)?;
-        gone.into_iter().for_each(|(slot, generation)| self.pins.retire(slot, generation));
-        Ok(done)
+        Ok((done, gone))
     }
 
     /// Failing to delete loses only space, and is tried again after the next move or start.

@@ -35,6 +35,9 @@ pub(super) struct Batch {
     open: Option<Run>,
 }
 
+/// The segments that a write has added to, each with its length before.
+pub(super) type Appended = Vec<(PathBuf, u64)>;
+
 /// One generation's segments, with the one last read kept open.
 pub(super) struct Segments {
     dir: PathBuf,
@@ -59,6 +62,12 @@ pub(super) fn list(dir: &Path) -> io::Result<Vec<(u64, u32, PathBuf)>> {
     }
     let segment = |entry: fs::DirEntry| parse(entry.file_name().to_str()?);
     fs::read_dir(dir)?.filter_map(|entry| entry.map(segment).transpose()).collect()
+}
+
+/// Takes back what no index names.
+pub(super) fn cut_back(appended: &Appended) -> io::Result<()> {
+    let cut = |(path, end): &(PathBuf, u64)| File::options().write(true).open(path)?.set_len(*end);
+    appended.iter().rev().try_for_each(cut)
 }
 
 /// The checksum covers what the run is, so a right run in the wrong place fails it too.
@@ -119,13 +128,18 @@ impl Segments {
     }
 
     /// Appends and syncs a batch, and says where its runs are.
-    pub(super) fn append(&self, mut batch: Batch) -> Result<Vec<Run>, DiskError> {
+    pub(super) fn append(
+        &self,
+        mut batch: Batch,
+        appended: &mut Appended,
+    ) -> Result<Vec<Run>, DiskError> {
         if batch.close().is_empty() {
             return Ok(Vec::new());
         }
         let (segment, mut file) = self.last_segment()?;
         let end = file.metadata()?.len();
-        file.write_all(&batch.bytes).or_else(|error| file.set_len(end).and(Err(error)))?;
+        appended.push((self.path(segment), end));
+        file.write_all(&batch.bytes)?;
         if FSYNC {
             // After a failed sync nothing is known of the file, whatever the cause.
             file.sync_data().map_err(|error| DiskError::Failed(error.to_string()))?;

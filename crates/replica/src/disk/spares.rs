@@ -18,6 +18,8 @@ use super::log_file::{LogFile, Reader};
 pub(super) const FILE_BYTES: u64 = 8 << 20;
 /// Enough for what is written between two flushes.
 const MOST_SPARES: usize = 5;
+/// A disk that can take fewer new files than this is full.
+const LEAST_INODES: u64 = 16;
 const UNFINISHED: &str = "spare-new";
 
 /// The log's file system. A spare also takes the writes that must go on once the disk is full.
@@ -72,7 +74,9 @@ impl Spares {
     /// Makes a spare if there is none and there is room, and returns the disk's free bytes.
     pub(super) fn restock(&self) -> Result<u64> {
         let stats = rustix::fs::statvfs(&self.dir)?;
-        let free_bytes = stats.f_bavail * stats.f_frsize;
+        // A file system that has no limit on files counts none.
+        let has_inodes = stats.f_files == 0 || stats.f_favail >= LEAST_INODES;
+        let free_bytes = if has_inodes { stats.f_bavail * stats.f_frsize } else { 0 };
         for spare in self.paths() {
             if is_blank(&spare).is_ok_and(|is_blank| !is_blank) {
                 match fs::remove_file(spare) {

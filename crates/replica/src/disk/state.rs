@@ -13,7 +13,7 @@ use super::index::{CHECKPOINT, Index, KEY, LAYOUT, PREFIX_BYTES, key};
 use super::layout::{Generation, Layout};
 use super::recent::RecentRuns;
 use super::regroup::Pins;
-use super::segments::{self, Batch, Segments};
+use super::segments::{self, Appended, Batch, Segments};
 use super::tree::{Change, Changes, Keys, Tree};
 use super::{
     DiskError, Miss, Pairs, Regrouped, Slot, Snapshot, StateStore, StateWrite, Steps, Tiers,
@@ -32,6 +32,31 @@ pub(super) struct State {
     history: PathBuf,
     pub(super) pins: Pins,
     recent: Arc<RecentRuns>,
+}
+
+/// A write that is being put together.
+#[derive(Default)]
+pub(super) struct Pending {
+    pub changes: Changes,
+    appended: Appended,
+}
+
+impl Pending {
+    /// Makes a batch durable in a generation, and adds its runs to the changes.
+    pub(super) fn append(
+        &mut self,
+        flushed: &Flushed,
+        generation: &mut Generation,
+        batch: Batch,
+    ) -> Result<(), DiskError> {
+        let index = Index::of(flushed.slot, generation.number);
+        let segments = Segments::new(&flushed.dir, generation.number);
+        for run in segments.append(batch, &mut self.appended)? {
+            generation.bytes += run.length as u64;
+            self.changes.push(index.put(&run));
+        }
+        Ok(())
+    }
 }
 
 pub(super) fn put_layout(slot: Slot, layout: &Layout) -> (Vec<u8>, Change) {
@@ -56,20 +81,18 @@ impl State {
         Flushed { slot, dir, version, layout: OnceLock::new(), recent: None, _pin }
     }
 
-    /// Makes a batch durable in a generation, and adds its runs to `changes`.
-    pub(super) fn append(
+    /// Commits what `build` puts together. A write that runs out of space is tried again, so it must
+    /// not keep what it has appended.
+    pub(super) fn transact<T>(
         &self,
-        flushed: &Flushed,
-        generation: &mut Generation,
-        batch: Batch,
-        changes: &mut Changes,
-    ) -> Result<(), DiskError> {
-        let index = Index::of(flushed.slot, generation.number);
-        for run in Segments::new(&flushed.dir, generation.number).append(batch)? {
-            generation.bytes += run.length as u64;
-            changes.push(index.put(&run));
+        build: impl FnOnce(&mut Pending) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let mut pending = Pending::default();
+        let outcome = build(&mut pending).and_then(|it| self.commit(pending.changes).map(|()| it));
+        if matches!(outcome, Err(DiskError::Full)) {
+            segments::cut_back(&pending.appended)?;
         }
-        Ok(())
+        outcome
     }
 
     pub(super) fn commit(&self, mut changes: Changes) -> Result<(), DiskError> {
@@ -77,14 +100,20 @@ impl State {
         self.condemn_if_damaged(self.tree.write(changes))
     }
 
-    fn add(&self, writes: &[StateWrite], sorted: bool) -> Result<(), DiskError> {
-        let mut changes = Changes::new();
+    fn add(
+        &self,
+        writes: &[StateWrite],
+        sorted: bool,
+        pending: &mut Pending,
+    ) -> Result<(), DiskError> {
         for writes in writes.chunk_by(|a, b| a.slot == b.slot) {
             let (slot, mut batch) = (writes[0].slot, Batch::default());
             for StateWrite { checkpoint, keys, records, .. } in writes {
                 let checkpoint = checkpoint.clone().map(Change::Put);
-                changes.extend(checkpoint.map(|change| (key(slot, CHECKPOINT, &[]), change)));
-                changes.extend(keys.iter().map(|(name, value)| {
+                pending
+                    .changes
+                    .extend(checkpoint.map(|change| (key(slot, CHECKPOINT, &[]), change)));
+                pending.changes.extend(keys.iter().map(|(name, value)| {
                     (key(slot, KEY, name), value.clone().map_or(Change::Delete, Change::Put))
                 }));
                 records.iter().for_each(|(&(log, pos), record)| batch.push(log, pos, record));
@@ -94,11 +123,11 @@ impl State {
                 let flushed = self.flushed(slot);
                 let mut layout =
                     self.condemn_if_damaged(read_twice(|| flushed.layout().cloned()))?;
-                self.append(&flushed, layout.for_new(sorted), batch, &mut changes)?;
-                changes.push(put_layout(slot, &layout));
+                pending.append(&flushed, layout.for_new(sorted), batch)?;
+                pending.changes.push(put_layout(slot, &layout));
             }
         }
-        self.commit(changes)
+        Ok(())
     }
 
     fn folder(&self, slot: Slot) -> PathBuf {
@@ -178,11 +207,11 @@ impl super::StateCache for State {
 
 impl StateStore for State {
     fn write(&self, writes: &[StateWrite]) -> Result<(), DiskError> {
-        self.add(writes, false)
+        self.transact(|pending| self.add(writes, false, pending))
     }
 
     fn load(&self, writes: &[StateWrite]) -> Result<(), DiskError> {
-        self.add(writes, true)
+        self.transact(|pending| self.add(writes, true, pending))
     }
 
     fn compact(&self) -> Result<bool, DiskError> {
@@ -267,9 +296,8 @@ impl StateStore for State {
             old.is_some_and(|old| old.is_ok_and(|old| old.length == new.length))
         };
         let Some(generation) = layout.generations.iter().find(has_it) else { return Ok(false) };
-        let mut changes = Changes::new();
-        self.append(&flushed, &mut generation.clone(), batch, &mut changes)?;
-        self.commit(changes).map(|()| true)
+        self.transact(|pending| pending.append(&flushed, &mut generation.clone(), batch))
+            .map(|()| true)
     }
 
     fn is_cut_short(&self, slot: Slot) -> Result<bool, DiskError> {

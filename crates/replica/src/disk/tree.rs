@@ -8,7 +8,6 @@ use std::fs;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use bytes::Bytes;
@@ -24,6 +23,7 @@ use lsm_tree::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::cached::{CachedTables, Opener};
+use super::turn::Turn;
 use super::{DiskError, Pairs, read_twice, strays};
 
 const OPEN_FILES: usize = 256;
@@ -52,12 +52,10 @@ pub(super) struct Tree {
     version: RwLock<Arc<Version>>,
     /// Held during a compaction. A second one beside it would find the fresh tables taken, and do nothing.
     compacting: Mutex<()>,
-    /// Held while a table is added. It is taken after `compacting`.
-    adding: Mutex<()>,
+    /// It is taken after `compacting`.
+    turn: Turn,
     /// The tables that a reader may have been given, and perhaps some that are gone.
     published: Mutex<BTreeSet<u64>>,
-    /// The manifest on the disk is not the one in memory, so another write could destroy it.
-    is_astray: AtomicBool,
     /// Holds nothing.
     no_cache: Arc<Cache>,
     opener: Arc<Opener>,
@@ -177,7 +175,7 @@ impl Tree {
             let is_number = |name: &str| name.parse().is_ok_and(|id: u64| id.to_string() == name);
             entry.path().is_dir() || !entry.file_name().to_str().is_some_and(is_number)
         })?;
-        let seqno = SequenceNumberCounter::default();
+        let (seqno, turn) = (SequenceNumberCounter::default(), Turn::default());
         let open = || {
             lsm_tree::Config::new(dir, seqno.clone(), seqno.clone())
                 .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
@@ -188,6 +186,7 @@ impl Tree {
                 .filter_block_pinning_policy(PinningPolicy::all(false))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .with_compaction_filter_factory(Some(Arc::new(turn.clone())))
                 .open()
         };
         let tree = catch_unwind(open).map_err(DiskError::from_recovery)??;
@@ -200,9 +199,8 @@ impl Tree {
             version: RwLock::new(version),
             opener,
             compacting: Mutex::default(),
-            adding: Mutex::default(),
+            turn,
             published: Mutex::new(tree.current_version().iter_tables().map(Table::id).collect()),
-            is_astray: AtomicBool::new(false),
             no_cache,
             tree,
         })
@@ -221,12 +219,10 @@ impl Tree {
                 return Err(DiskError::Failed("the tree can't be compacted".into()));
             }
         }
-        self.tidy_after(self.add_table(sorted).map_err(DiskError::in_write))
+        self.tidy_after(self.in_turn(|| self.add_table(sorted)).map_err(DiskError::in_write))
     }
 
     fn add_table(&self, sorted: Changes) -> Result<(), DiskError> {
-        let _turn = self.adding.lock().unwrap_or_else(PoisonError::into_inner);
-        self.check_writable()?;
         let mut table = self.tree.ingestion()?;
         for (key, change) in sorted {
             match change {
@@ -247,13 +243,12 @@ impl Tree {
 
     fn merge_tables(&self) -> Result<bool, DiskError> {
         let _turn = self.compacting.lock().unwrap_or_else(PoisonError::into_inner);
-        self.check_writable()?;
         let before = self.tree.current_version().id();
         let strategy = Leveled::default()
             .with_table_target_size(TABLE_BYTES)
             .with_l0_threshold(FRESH_TABLES.0);
         let strategy = Arc::new(strategy);
-        read_twice(|| Ok(self.tree.compact(strategy.clone(), SeqNo::MAX)?))?;
+        read_twice(|| self.in_turn(|| Ok(self.tree.compact(strategy.clone(), SeqNo::MAX)?)))?;
         self.publish();
         Ok(self.tree.current_version().id() != before)
     }
@@ -262,8 +257,7 @@ impl Tree {
     pub(super) fn drop_tables(&self, keys: std::ops::Range<Vec<u8>>) -> Result<(), DiskError> {
         let drop = || {
             let _turn = self.compacting.lock().unwrap_or_else(PoisonError::into_inner);
-            self.check_writable()?;
-            self.tree.drop_range(keys)?;
+            self.in_turn(|| Ok(self.tree.drop_range(keys)?))?;
             // The earlier versions would keep the files until the next compaction.
             let dir = &self.tree.tree_config().path;
             self.tree.get_version_history_lock().maintenance(dir, SeqNo::MAX)?;
@@ -281,27 +275,29 @@ impl Tree {
         })
     }
 
-    fn check_writable(&self) -> Result<(), DiskError> {
-        match self.is_astray.load(Ordering::Acquire) {
-            true => Err(DiskError::Failed("the tree's manifest could not be synced".into())),
-            false => Ok(()),
-        }
+    /// If `change` fails, and leaves another manifest on the disk than in memory, no other follows.
+    fn in_turn(&self, change: impl FnOnce() -> Result<(), DiskError>) -> Result<(), DiskError> {
+        self.turn.during(|| {
+            change().map_err(|error| {
+                let id = self.tree.current_version().id().to_le_bytes();
+                let current = fs::read(self.tree.tree_config().path.join("current"));
+                if current.is_ok_and(|it| it.starts_with(&id)) { error } else { self.turn.close() }
+            })
+        })
     }
 
     /// A node goes on after a write that ran out of space, so that must have changed nothing, and must
     /// not keep the space that it took.
     fn tidy_after<T>(&self, outcome: Result<T, DiskError>) -> Result<T, DiskError> {
-        if !matches!(outcome, Err(DiskError::Full)) {
-            return outcome;
+        if matches!(outcome, Err(DiskError::Full)) {
+            let _no_merge = self.compacting.lock();
+            self.turn.during(|| self.delete_unpublished())?;
         }
-        let _turns = [&self.compacting, &self.adding].map(Mutex::lock);
+        outcome
+    }
+
+    fn delete_unpublished(&self) -> Result<(), DiskError> {
         let dir = &self.tree.tree_config().path;
-        // `lsm-tree` syncs a new manifest after switching to it, and forgets it if that fails.
-        let id = self.tree.current_version().id().to_le_bytes();
-        if !fs::read(dir.join("current")).is_ok_and(|current| current.starts_with(&id)) {
-            self.is_astray.store(true, Ordering::Release);
-        }
-        self.check_writable()?;
         // The error may have come after the new version was in place.
         self.publish();
         let published = self.published.lock().unwrap_or_else(PoisonError::into_inner);
@@ -312,7 +308,7 @@ impl Tree {
                 fs::remove_file(entry.path())?;
             }
         }
-        outcome
+        Ok(())
     }
 
     /// The tree as it is now, however long that is kept.

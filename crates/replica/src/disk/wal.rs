@@ -5,7 +5,8 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
 use raft::eraftpb::Entry;
 use raft_engine::internals::{EventListener, FileBlockHandle, FileId, FileNameExt, LogQueue};
@@ -16,6 +17,16 @@ use super::spares::{FILE_BYTES, Spares};
 use super::{DiskError, FSYNC, LogOp, LogStore, Slot, Space, strays};
 
 pub(super) struct Wal {
+    dir: PathBuf,
+    /// `None` only once it has failed to open again.
+    files: RwLock<Option<Files>>,
+    /// `raft-engine` forgets which slots were removed if a purge fails to write that down, and its
+    /// next purge would delete the only record of it. Opening the log again recalls them.
+    has_failed_a_purge: AtomicBool,
+}
+
+/// The log, as it is open.
+struct Files {
     engine: Engine<Spares>,
     spares: Arc<Spares>,
     dir: PathBuf,
@@ -69,6 +80,26 @@ impl From<raft_engine::Error> for DiskError {
 
 impl Wal {
     pub(super) fn open(dir: &Path) -> Result<Self, DiskError> {
+        let files = RwLock::new(Some(Files::open(dir)?));
+        Ok(Self { dir: dir.into(), files, has_failed_a_purge: false.into() })
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&Files) -> T) -> T {
+        let files = self.files.read().unwrap_or_else(PoisonError::into_inner);
+        work(files.as_ref().expect("the log could not be opened again"))
+    }
+
+    fn open_again(&self) -> Result<(), DiskError> {
+        let mut files = self.files.write().unwrap_or_else(PoisonError::into_inner);
+        // It holds the folder's lock.
+        *files = None;
+        *files = Some(Files::open(&self.dir).map_err(|it| DiskError::Failed(it.to_string()))?);
+        Ok(())
+    }
+}
+
+impl Files {
+    fn open(dir: &Path) -> Result<Self, DiskError> {
         let (spares, rewritten) = (Arc::new(Spares::new(dir)), Arc::<Rewritten>::default());
         strays::move_out(dir, |entry| {
             let name = entry.file_name();
@@ -118,6 +149,38 @@ impl Wal {
     /// Changes whenever a purge lets go of a file.
     fn first_files(&self) -> [u64; 2] {
         [LogQueue::Append, LogQueue::Rewrite].map(|queue| self.engine.file_span(queue).0)
+    }
+
+    fn entries(
+        &self,
+        slot: Slot,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, DiskError> {
+        loop {
+            let (mut entries, files) = (Vec::new(), self.first_files());
+            match self.engine.fetch_entries_to::<Entries>(
+                slot.into(),
+                indexes.start,
+                indexes.end,
+                Some(max_bytes),
+                &mut entries,
+            ) {
+                // A purge has moved the entries since they were looked up.
+                Err(_) if self.first_files() != files => {}
+                outcome => return Ok(outcome.map(|_| entries)?),
+            }
+        }
+    }
+
+    fn purge(&self) -> Result<(), DiskError> {
+        let outcome = self.writing(LogQueue::Rewrite, || self.engine.purge_expired_files());
+        // A purge that ran out of space may still have let go of some files.
+        if matches!(outcome, Ok(()) | Err(DiskError::Full)) && self.spares.has_purged() {
+            self.save_manifest()?;
+            self.spares.release_purged()?;
+        }
+        outcome
     }
 
     /// `raft-engine` reports a failed fsync by panicking.
@@ -197,22 +260,23 @@ impl LogStore for Wal {
                 LogOp::Remove(slot) => batch.add_command((*slot).into(), Command::Clean),
             }
         }
-        self.writing(LogQueue::Append, || self.engine.write(&mut batch, FSYNC))
+        self.with(|it| it.writing(LogQueue::Append, || it.engine.write(&mut batch, FSYNC)))
     }
 
     fn slots(&self) -> Vec<Slot> {
-        let mut slots: Vec<_> =
-            self.engine.raft_groups().into_iter().filter_map(|id| id.try_into().ok()).collect();
+        let groups = self.with(|files| files.engine.raft_groups());
+        let mut slots: Vec<_> = groups.into_iter().filter_map(|id| id.try_into().ok()).collect();
         slots.sort_unstable();
         slots
     }
 
     fn get(&self, slot: Slot, key: u8) -> Option<Vec<u8>> {
-        self.engine.get(slot.into(), &[key])
+        self.with(|files| files.engine.get(slot.into(), &[key]))
     }
 
     fn span(&self, slot: Slot) -> Option<Range<u64>> {
-        Some(self.engine.first_index(slot.into())?..self.engine.last_index(slot.into())? + 1)
+        let id = slot.into();
+        self.with(|files| Some(files.engine.first_index(id)?..files.engine.last_index(id)? + 1))
     }
 
     fn entries(
@@ -221,37 +285,19 @@ impl LogStore for Wal {
         indexes: Range<u64>,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, DiskError> {
-        loop {
-            let (mut entries, files) = (Vec::new(), self.first_files());
-            match self.engine.fetch_entries_to::<Entries>(
-                slot.into(),
-                indexes.start,
-                indexes.end,
-                Some(max_bytes),
-                &mut entries,
-            ) {
-                // A purge has moved the entries since they were looked up.
-                Err(_) if self.first_files() != files => {}
-                outcome => return Ok(outcome.map(|_| entries)?),
-            }
-        }
+        self.with(|files| files.entries(slot, indexes, max_bytes))
     }
 
     fn purge(&self) -> Result<(), DiskError> {
-        let outcome = self.writing(LogQueue::Rewrite, || self.engine.purge_expired_files());
-        // A purge that ran out of space may still have let go of some files.
-        if matches!(outcome, Ok(()) | Err(DiskError::Full)) && self.spares.has_purged() {
-            self.save_manifest()?;
-            self.spares.release_purged()?;
+        if self.has_failed_a_purge.swap(false, Relaxed) {
+            self.open_again()?;
         }
-        outcome
+        self.with(Files::purge).inspect_err(|_| self.has_failed_a_purge.store(true, Relaxed))
     }
 
     fn space(&self) -> Result<Space, DiskError> {
-        Ok(Space {
-            free_bytes: self.spares.restock()?,
-            log_bytes: self.engine.get_used_size() as u64,
-        })
+        let log_bytes = self.with(|files| files.engine.get_used_size()) as u64;
+        Ok(Space { free_bytes: self.with(|files| files.spares.restock())?, log_bytes })
     }
 }
 

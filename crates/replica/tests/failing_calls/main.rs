@@ -138,8 +138,7 @@ fn no_failing_call_costs_any_data() {
 }
 
 #[test]
-#[should_panic(expected = "data was set aside")]
-fn known_issue_a_disk_that_fills_during_a_flush_and_a_compaction_costs_no_data() {
+fn a_disk_that_fills_during_a_flush_and_a_compaction_costs_no_data() {
     let _turn = TURN.lock();
     let (dir, mut world) = lived_in();
     // Regrouping would wait for the compaction.
@@ -172,6 +171,29 @@ fn known_issue_a_disk_that_fills_during_a_flush_and_a_compaction_costs_no_data()
     });
     Disk::open(dir.path()).unwrap();
     assert!(!dir.path().join("damaged").exists(), "data was set aside");
+}
+
+#[test]
+fn a_flush_that_is_tried_again_and_again_takes_no_more_space() {
+    let _turn = TURN.lock();
+    let (dir, mut world) = lived_in();
+    world.start_on(1, Disk::open(dir.path()).unwrap());
+    world.run(500);
+    let history_bytes = || -> u64 {
+        let slots = dir.path().join("state/history").read_dir().unwrap();
+        let files = slots.flat_map(|slot| slot.unwrap().path().read_dir().unwrap());
+        files.map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    };
+    let (before, saved) = (history_bytes(), world.checker.saved);
+    world.load = 0.5;
+    // As under a quota, the disk goes on showing free space.
+    let tries = calls::failing(0..u64::MAX, libc::EDQUOT, Kind::TableWrite, || world.run(3_000));
+    assert!(tries > 5 && world.checker.saved > saved);
+    assert!(history_bytes() <= before, "{before} bytes have become {}", history_bytes());
+    world.run(1_000);
+    world.kill(1);
+    world.start_on(1, Disk::open(dir.path()).unwrap());
+    world.settle();
 }
 
 #[test]

@@ -80,7 +80,8 @@ impl Rig {
     fn flush_as_before(&mut self) {
         let mut batch = Batch::default();
         self.draw(8).iter().for_each(|(&(log, pos), record)| batch.push(log, pos, record));
-        let runs = Segments::new(&self.state.flushed(SLOT).dir, 0).append(batch).unwrap();
+        let runs =
+            Segments::new(&self.state.flushed(SLOT).dir, 0).append(batch, &mut Vec::new()).unwrap();
         let entry = |run: Run| {
             let place = postcard::to_stdvec(&(run.segment, run.offset, run.length)).unwrap();
             (Index::of(SLOT, 0).put(&run).0, Change::Put(place.into()))

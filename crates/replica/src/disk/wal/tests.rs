@@ -14,7 +14,7 @@ fn a_file_that_could_not_be_started_does_not_spoil_the_log() {
         fs::write(live.path().join("0000000000000002.raftlog"), [])?;
         Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
     };
-    assert_eq!(wal.writing(LogQueue::Append, out_of_space), Err(DiskError::Full));
+    assert_eq!(wal.with(|it| it.writing(LogQueue::Append, out_of_space)), Err(DiskError::Full));
     put(&wal, vec![7]);
     for file in fs::read_dir(live.path()).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), crashed.path().join(file.file_name())).unwrap();
@@ -32,7 +32,7 @@ fn no_spare_can_bring_old_writes_back() {
     let wal = Wal::open(dir.path()).unwrap();
     (1..=20).for_each(|number| put(&wal, vec![number; 1 << 20]));
     wal.purge().unwrap();
-    let next = wal.engine.file_span(LogQueue::Append).1 + 1;
+    let next = wal.with(|it| it.engine.file_span(LogQueue::Append)).1 + 1;
     drop(wal);
     fs::rename(dir.path().join("spare-1"), file(next)).unwrap();
     assert_eq!(Wal::open(dir.path()).unwrap().get(1, 0).unwrap()[0], 20);
@@ -63,6 +63,24 @@ fn rewritten_votes() -> tempfile::TempDir {
         wal.purge().unwrap();
     }
     dir
+}
+
+#[test]
+fn a_removed_slot_stays_removed_although_a_purge_has_failed() {
+    let dir = tempfile::tempdir().unwrap();
+    let wal = Wal::open(dir.path()).unwrap();
+    // It fills a file of the rewrite queue, so that the next write there needs another.
+    put(&wal, vec![7; FILE_BYTES as usize]);
+    fill(&wal, 2);
+    wal.purge().unwrap();
+    wal.write(&[LogOp::Remove(1)]).unwrap();
+    fill(&wal, 2);
+    let next = wal.with(|it| it.engine.file_span(LogQueue::Rewrite)).1 + 1;
+    fs::write(file(dir.path(), LogQueue::Rewrite, next), []).unwrap();
+    wal.purge().unwrap_err();
+    wal.purge().unwrap();
+    drop(wal);
+    assert_eq!(Wal::open(dir.path()).unwrap().slots(), [9]);
 }
 
 fn file(dir: &Path, queue: LogQueue, seq: u64) -> PathBuf {
@@ -109,8 +127,8 @@ fn a_missing_file_is_damage() {
         assert!(is_damaged(dir.path()), "{queue:?} {seq}");
     };
     lose(|_| (LogQueue::Rewrite, 1));
-    lose(|wal| (LogQueue::Append, wal.first_files()[0]));
-    lose(|wal| (LogQueue::Append, wal.first_files()[0] + 1));
+    lose(|wal| (LogQueue::Append, wal.with(|it| it.first_files())[0]));
+    lose(|wal| (LogQueue::Append, wal.with(|it| it.first_files())[0] + 1));
 }
 
 #[test]
