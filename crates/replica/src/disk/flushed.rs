@@ -1,11 +1,12 @@
 //! Reading one slot on a real disk, as it was at one moment.
 
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
+use super::gap::Gap;
 use super::index::{Index, KEY, LAYOUT, PREFIX_BYTES, key};
 use super::layout::{Generation, Layout};
 use super::recent::RecentRuns;
@@ -21,6 +22,7 @@ pub(super) struct Flushed {
     /// The slot's segments.
     pub dir: PathBuf,
     pub version: Arc<Version>,
+    pub gap: Option<Gap>,
     /// It is read when first needed, so that taking a snapshot reads no disk.
     pub layout: OnceLock<Layout>,
     /// Copies and the scrub go without, and so see what the disk really holds.
@@ -91,7 +93,10 @@ impl Flushed {
 
 impl Snapshot for Flushed {
     fn keys(&self, from: &[u8]) -> Pairs {
-        let pairs = self.version.sweep(&key(self.slot, KEY, from), &key(self.slot, KEY + 1, &[]));
+        let (from, end) = (key(self.slot, KEY, from), key(self.slot, KEY + 1, &[]));
+        let pairs = self.version.sweep(&from, &end);
+        let keys = (Bound::Included(from), Bound::Excluded(end));
+        let pairs = Gap::guard(self.gap.as_ref(), &keys, pairs);
         Box::new(pairs.map(|pair| pair.map(|(key, value)| (key.slice(PREFIX_BYTES..), value))))
     }
 

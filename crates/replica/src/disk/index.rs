@@ -14,6 +14,8 @@ const FIRST_RUNS: u8 = 2;
 pub(super) const LAYOUT: u8 = 3;
 /// Other runs, by generation, log and last position.
 const RUNS: u8 = 4;
+/// It sorts last, so that it is the last to be erased.
+pub(super) const GAP: u8 = 5;
 pub(super) const PREFIX_BYTES: usize = 5;
 
 pub(super) fn key(slot: Slot, space: u8, rest: &[u8]) -> Vec<u8> {

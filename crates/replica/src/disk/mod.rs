@@ -4,6 +4,7 @@ mod cached;
 mod flushed;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
+mod gap;
 mod halves;
 mod index;
 mod layout;
@@ -173,10 +174,7 @@ impl Disk {
         fs::create_dir_all(dir)?;
         halves::check(dir)?;
         let log = Arc::new(read_twice(|| wal::Wal::open(&dir.join("log")))?);
-        let open_state = || {
-            let state = state::State::open(&dir.join("state"), cache_bytes)?;
-            state.slots().map(|_| Arc::new(state))
-        };
+        let open_state = || state::State::open(&dir.join("state"), cache_bytes).map(Arc::new);
         let slots = Vec::from_iter(log.slots().into_iter().filter(|slot| *slot != NODE_SLOT));
         let state = match read_twice(open_state) {
             // No log names the slots of a restored backup yet, so they would be lost without a sign.
@@ -311,6 +309,10 @@ pub(crate) trait StateStore: Send + Sync {
     /// Whether the files of a slot's history hold less than was written to them. It reads no record.
     fn is_cut_short(&self, _: Slot) -> Result<bool, DiskError> {
         Ok(false)
+    }
+    /// Whether a salvage has lost some of a slot's keys, and kept the others.
+    fn has_gap(&self, _: Slot) -> bool {
+        false
     }
     /// Gives the unused slot `to` the keys and history that `from` has at the first step.
     fn duplicate(self: Arc<Self>, from: Slot, to: Slot) -> Steps;

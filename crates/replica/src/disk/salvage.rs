@@ -1,16 +1,19 @@
 //! Making a new tree from a damaged one, so that a bad block costs only the keys near it.
 //!
-//! A slot that can't be read whole loses its checkpoint and its keys, so it is no replica any more.
-//! It keeps its history if the index of that is whole, and a copy then has only the keys to bring.
+//! A slot that is damaged only among its keys keeps all but a [`Gap`]. Any other loses its checkpoint
+//! and its keys, so it is no replica any more. It keeps its history if the index of that is whole, and
+//! a copy then has only the keys to bring.
 
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::Arc;
 
-use super::index::{CHECKPOINT, KEY, key};
+use super::gap::Gap;
+use super::index::{CHECKPOINT, GAP, KEY, key};
 use super::state::CONDEMNED;
-use super::tree::{Change, Changes, Tree};
-use super::{DiskError, Slot, read_twice, sync_folder};
+use super::tree::{Change, Changes, Tree, Version};
+use super::{DiskError, Pairs, Slot, read_twice, sync_folder};
 use crate::stored::NO_CHECKPOINT;
 
 const STEP_BYTES: usize = 8 << 20;
@@ -31,38 +34,10 @@ pub(super) fn salvage(dir: &Path, slots: &[Slot], aside: &Path) -> Result<(), Di
     let copy_all = || {
         let (old, new) = (Tree::open_unverified(&old_dir, 0)?, Tree::open(&new_dir, 0)?);
         for &slot in slots {
-            let end = key(slot + 1, 0, &[]);
-            let pairs = |space| old.version().sweep(&key(slot, space, &[]), &end);
-            let if_whole = |space| match read_twice(|| pairs(space).try_for_each(|it| it.map(drop)))
-            {
-                Err(DiskError::Damaged(_)) => None,
-                outcome => Some(outcome.map(|()| space)),
-            };
-            let first = [CHECKPOINT, KEY + 1].into_iter().find_map(if_whole).transpose()?;
-            let mut changes = Changes::new();
-            if first != Some(CHECKPOINT) {
-                tracing::error!(
-                    slot,
-                    keeps_history = first.is_some(),
-                    "a replica has lost its keys"
-                );
-                changes.push((key(slot, CHECKPOINT, &[]), Change::Put(NO_CHECKPOINT.into())));
-            }
             let history = dir.join("history").join(slot.to_string());
-            if first.is_none() && history.try_exists()? {
+            if !copy_slot(&old.version(), &new, slot)? && history.try_exists()? {
                 fs::rename(history, aside.join(slot.to_string()))?;
             }
-            let mut bytes = 0;
-            for pair in first.into_iter().flat_map(pairs) {
-                let (name, value) = pair?;
-                bytes += name.len() + value.len();
-                changes.push((name.into(), Change::Put(value)));
-                if bytes >= STEP_BYTES {
-                    new.write(std::mem::take(&mut changes))?;
-                    bytes = 0;
-                }
-            }
-            new.write(changes)?;
         }
         Ok::<_, DiskError>(())
     };
@@ -73,9 +48,57 @@ pub(super) fn salvage(dir: &Path, slots: &[Slot], aside: &Path) -> Result<(), Di
     Ok(sync_folder(dir)?)
 }
 
+/// Says whether the slot keeps its history.
+fn copy_slot(old: &Arc<Version>, new: &Tree, slot: Slot) -> Result<bool, DiskError> {
+    let [start, keys, index, gap_key, end] =
+        [CHECKPOINT, KEY, KEY + 1, GAP, GAP + 1].map(|space| key(slot, space, &[]));
+    let is_whole = |from: &[u8], to: &[u8]| match read_twice(|| {
+        old.sweep(from, to).try_for_each(|pair| pair.map(drop))
+    }) {
+        Err(DiskError::Damaged(_)) => Ok(false),
+        outcome => outcome.map(|()| true),
+    };
+    if is_whole(&start, &end)? {
+        return copy(old.sweep(&start, &end), new).map(|()| true);
+    }
+    let keeps_history = is_whole(&index, &end)?;
+    if keeps_history && is_whole(&start, &keys)? {
+        let mut gap = Gap::find(old, slot)?;
+        if let Some(earlier) = Gap::load(old, slot)? {
+            gap = Gap { from: gap.from.min(earlier.from), until: gap.until.max(earlier.until) };
+        }
+        if is_whole(&start, &gap.from)? && is_whole(&gap.until, &gap_key)? {
+            tracing::error!(slot, "a replica has lost some of its keys");
+            new.write(vec![gap.put(slot)])?;
+            let sound = old.sweep(&start, &gap.from).chain(old.sweep(&gap.until, &gap_key));
+            return copy(Box::new(sound), new).map(|()| true);
+        }
+    }
+    tracing::error!(slot, keeps_history, "a replica has lost its keys");
+    new.write(vec![(start, Change::Put(NO_CHECKPOINT.into()))])?;
+    if keeps_history {
+        copy(old.sweep(&index, &gap_key), new)?;
+    }
+    Ok(keeps_history)
+}
+
+fn copy(pairs: Pairs, new: &Tree) -> Result<(), DiskError> {
+    let (mut changes, mut bytes) = (Changes::new(), 0);
+    for pair in pairs {
+        let (name, value) = pair?;
+        bytes += name.len() + value.len();
+        changes.push((name.into(), Change::Put(value)));
+        if bytes >= STEP_BYTES {
+            new.write(std::mem::take(&mut changes))?;
+            bytes = 0;
+        }
+    }
+    new.write(changes)
+}
+
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::ops::Bound;
 
     use bytes::Bytes;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -135,31 +158,92 @@ mod tests {
         }
     }
 
+    fn flip(dir: &Path, tenth: usize) {
+        let tables = dir.join("state/tree/tables").read_dir().unwrap();
+        let table =
+            tables.map(|it| it.unwrap().path()).max_by_key(|it| it.metadata().unwrap().len());
+        let mut bytes = fs::read(table.as_ref().unwrap()).unwrap();
+        let at = 100 + bytes.len() * tenth / 10;
+        bytes[at] ^= 1;
+        fs::write(table.unwrap(), bytes).unwrap();
+    }
+
+    fn keys_of(disk: &Disk, slot: Slot) -> Vec<(Bytes, Bytes)> {
+        disk.state.snapshot(slot).keys(&[]).map(Result::unwrap).collect()
+    }
+
+    /// Checks that every way to read each key gives its value or fails, and counts those that fail.
+    fn count_lost(disk: &Disk, slot: Slot, keys: &[(Bytes, Bytes)]) -> usize {
+        let state = &disk.state;
+        let is_lost = |(nth, (name, value)): &(usize, &(Bytes, Bytes))| {
+            let (mut next, got) = (None, state.get(slot, name));
+            let after = nth
+                .checked_sub(1)
+                .map_or(Bound::Included(&[][..]), |it| Bound::Excluded(&keys[it].0[..]));
+            let scanned = state.scan(slot, &[], after, &mut |_, it| next.replace(it).is_some());
+            let swept = state.snapshot(slot).keys(name).next().transpose();
+            let reads = [got.clone(), scanned.map(|()| next), swept.map(|it| Some(it?.1))];
+            let cached = state.cache().get(slot, name).ok();
+            assert!(reads.into_iter().flatten().chain(cached).all(|it| it.as_ref() == Some(value)));
+            got.is_err()
+        };
+        keys.iter().enumerate().filter(is_lost).count()
+    }
+
     #[test]
-    fn a_slot_comes_out_whole_or_with_only_its_history_or_empty() {
-        let (mut rng, mut outcomes) = (StdRng::seed_from_u64(1), [0; 3]);
+    fn a_slot_comes_out_whole_or_with_a_gap_or_with_only_its_history_or_empty() {
+        let (mut rng, mut outcomes) = (StdRng::seed_from_u64(1), [0; 4]);
         for tenth in 0..9 {
             let dir = tempfile::tempdir().unwrap();
             let disk = filled(dir.path(), &mut rng);
-            let before = contents(&disk);
+            let (before, keys) = (contents(&disk), [1, 2, 3].map(|slot| keys_of(&disk, slot)));
             drop(disk);
-            let mut tables = dir.path().join("state/tree/tables").read_dir().unwrap();
-            let table = tables.next().unwrap().unwrap().path();
-            let mut bytes = fs::read(&table).unwrap();
-            let at = 100 + bytes.len() * tenth / 10;
-            bytes[at] ^= 1;
-            fs::write(table, bytes).unwrap();
+            flip(dir.path(), tenth);
 
-            let after = contents(&Disk::open(dir.path()).unwrap());
-            let hit: Vec<_> = before.iter().zip(&after).filter(|(old, new)| old != new).collect();
-            assert!((1..=2).contains(&hit.len()), "at {tenth} tenths");
-            outcomes[0] += 3 - hit.len();
-            for ((_, [_, history]), (checkpoint, [all, _])) in hit {
-                assert_eq!(checkpoint, NO_CHECKPOINT);
-                assert!(all == history || all.is_empty(), "at {tenth} tenths");
-                outcomes[1 + usize::from(all.is_empty())] += 1;
+            let (disk, whole) = (Disk::open(dir.path()).unwrap(), outcomes[0]);
+            for ((slot, (checkpoint, [all, history])), keys) in (1..).zip(before).zip(keys) {
+                let from = |at| Part::whole(&*disk.state.snapshot(slot), at).map(|it| it.pieces);
+                let found = disk.state.checkpoint(slot).unwrap().unwrap();
+                let outcome = match from(Cursor::START) {
+                    Ok(left) if left == all => 0,
+                    Err(_) => {
+                        assert!((1..500).contains(&count_lost(&disk, slot, &keys)));
+                        assert!(
+                            disk.state.has_gap(slot) && from(Cursor::Record(0, 0)) == Ok(history)
+                        );
+                        1
+                    }
+                    Ok(left) if left == history => 2,
+                    Ok(left) if left.is_empty() => 3,
+                    Ok(_) => panic!("a part passes for the whole, at {tenth} tenths"),
+                };
+                assert_eq!(found, if outcome < 2 { checkpoint } else { NO_CHECKPOINT.into() });
+                outcomes[outcome] += 1;
             }
+            assert!((1..=2).contains(&(outcomes[0] - whole)), "at {tenth} tenths");
         }
         assert!(outcomes.iter().all(|count| *count > 0), "{outcomes:?}");
+    }
+
+    #[test]
+    fn a_gap_outlasts_further_salvages_and_hides_older_values() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(dir.path()).unwrap();
+        disk.log.write(&[LogOp::Put(1, 0, Vec::new())]).unwrap();
+        for bytes in [10, 100] {
+            let pair = |n: u32| (n.to_be_bytes().to_vec().into(), Some(vec![7; bytes].into()));
+            let keys = Arc::new((0..2_000).map(pair).collect());
+            disk.state
+                .write(&[StateWrite { keys, ..StateWrite::of_checkpoint(1, "c".into()) }])
+                .unwrap();
+        }
+        let (keys, mut lost) = (keys_of(&disk, 1), 0);
+        drop(disk);
+        for tenth in [3, 5] {
+            flip(dir.path(), tenth);
+            let now = count_lost(&Disk::open(dir.path()).unwrap(), 1, &keys);
+            assert!((lost + 1..1_000).contains(&now), "{lost} keys were lost, and then {now}");
+            lost = now;
+        }
     }
 }

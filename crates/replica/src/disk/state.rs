@@ -9,12 +9,13 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use super::flushed::Flushed;
-use super::index::{CHECKPOINT, Index, KEY, LAYOUT, PREFIX_BYTES, key};
+use super::gap::Gap;
+use super::index::{CHECKPOINT, GAP, Index, KEY, LAYOUT, PREFIX_BYTES, key};
 use super::layout::{Generation, Layout};
 use super::recent::RecentRuns;
 use super::regroup::Pins;
 use super::segments::{self, Appended, Batch, Segments};
-use super::tree::{Change, Changes, Keys, Tree};
+use super::tree::{Change, Changes, Keys, Tree, Version};
 use super::{
     DiskError, Miss, Pairs, Regrouped, Slot, Snapshot, StateStore, StateWrite, Steps, Tiers,
     read_twice, sync_folder,
@@ -32,6 +33,7 @@ pub(super) struct State {
     history: PathBuf,
     pub(super) pins: Pins,
     recent: Arc<RecentRuns>,
+    gaps: BTreeMap<Slot, Gap>,
 }
 
 /// A write that is being put together.
@@ -72,13 +74,19 @@ impl State {
         fs::create_dir_all(&history)?;
         let tree = Tree::open(&dir.join("tree"), cache_bytes)?;
         sync_folder(dir)?;
-        Ok(Self { tree, dir: dir.into(), history, pins: Pins::default(), recent: Arc::default() })
+        let (pins, recent, gaps) = Default::default();
+        let mut state = Self { tree, dir: dir.into(), history, pins, recent, gaps };
+        for slot in state.slots()? {
+            state.gaps.extend(Gap::load(&state.tree.version(), slot)?.map(|gap| (slot, gap)));
+        }
+        Ok(state)
     }
 
     pub(super) fn flushed(&self, slot: Slot) -> Flushed {
         let _pin = self.pins.pin(slot);
         let (dir, version) = (self.folder(slot), self.tree.version());
-        Flushed { slot, dir, version, layout: OnceLock::new(), recent: None, _pin }
+        let gap = self.gaps.get(&slot).cloned();
+        Flushed { slot, dir, version, gap, layout: OnceLock::new(), recent: None, _pin }
     }
 
     /// Commits what `build` puts together. A write that runs out of space is tried again, so it must
@@ -130,6 +138,11 @@ impl State {
         Ok(())
     }
 
+    /// The cache knows of no gap.
+    fn cached_version(&self, slot: Slot) -> Result<Arc<Version>, Miss> {
+        if self.has_gap(slot) { Err(Miss) } else { Ok(self.tree.version()) }
+    }
+
     fn folder(&self, slot: Slot) -> PathBuf {
         self.history.join(slot.to_string())
     }
@@ -168,7 +181,8 @@ impl State {
         }
         let synced = folder.ancestors().take(2).try_for_each(sync_folder);
         synced.map_err(|error| DiskError::from(error).in_write())?;
-        Ok(self.tree.version().sweep(&key(from, KEY, &[]), &key(from + 1, 0, &[])))
+        // A copy brings whatever keys its slot lacks, so that has no gap.
+        Ok(self.tree.version().sweep(&key(from, KEY, &[]), &key(from, GAP, &[])))
     }
 }
 
@@ -180,7 +194,7 @@ fn under(slot: Slot, prefix: &[u8], from: Bound<&[u8]>) -> Keys {
 
 impl super::StateCache for State {
     fn get(&self, slot: Slot, name: &[u8]) -> Result<Option<Bytes>, Miss> {
-        self.tree.version().cached.get(&key(slot, KEY, name))
+        self.cached_version(slot)?.cached.get(&key(slot, KEY, name))
     }
 
     fn scan(
@@ -191,7 +205,7 @@ impl super::StateCache for State {
         visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
     ) -> Result<(), Miss> {
         let visit = &mut |key: Bytes, value| visit(key.slice(PREFIX_BYTES..), value);
-        self.tree.version().cached.range(under(slot, prefix, from), visit)
+        self.cached_version(slot)?.cached.range(under(slot, prefix, from), visit)
     }
 
     fn records(
@@ -245,7 +259,9 @@ impl StateStore for State {
     }
 
     fn get(&self, slot: Slot, name: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.tree.version().get(&key(slot, KEY, name))
+        let key = key(slot, KEY, name);
+        self.gaps.get(&slot).map_or(Ok(()), |gap| gap.check(&key))?;
+        self.tree.version().get(&key)
     }
 
     fn scan(
@@ -255,7 +271,9 @@ impl StateStore for State {
         from: Bound<&[u8]>,
         visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
     ) -> Result<(), DiskError> {
-        for pair in self.tree.version().range(under(slot, prefix, from)) {
+        let keys = under(slot, prefix, from);
+        let pairs = self.tree.version().range(keys.clone());
+        for pair in Gap::guard(self.gaps.get(&slot), &keys, pairs) {
             let (key, value) = pair?;
             if !visit(key.slice(PREFIX_BYTES..), value) {
                 break;
@@ -310,6 +328,10 @@ impl StateStore for State {
             }
         }
         Ok(missing.values().any(|bytes| *bytes > 0))
+    }
+
+    fn has_gap(&self, slot: Slot) -> bool {
+        self.gaps.contains_key(&slot)
     }
 
     fn duplicate(self: Arc<Self>, from: Slot, to: Slot) -> Steps {

@@ -42,6 +42,10 @@ impl<M: Machine> Group<M> {
         let voters = self.applied.members.voters.len();
         let leader = cx.directory.get(&self.shard()).filter(|(_, claim)| claim.serving);
         let Some(&(leader, _)) = leader.filter(|_| self.limping) else { return };
+        // One that has just come back replays its log, and may still count on a voter that is gone.
+        if !self.proposed_members().is_empty() {
+            return;
+        }
         // If several are damaged, they go one at a time, in the order of their nodes. A leader goes
         // last, and only if it has no one to hand over to.
         let turn = |node| (node == leader, node);

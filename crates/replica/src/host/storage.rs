@@ -88,7 +88,7 @@ pub struct DiskProbe(u64);
 pub(super) struct Retired {
     id: ReplicaId,
     slot: Slot,
-    /// It is sound, or has lost only its checkpoint and its keys, so a copy can build on it.
+    /// It is sound, or has lost only keys, or those and its checkpoint, so a copy can build on it.
     is_salvaged: bool,
     /// It is no longer a member, so no one needs its vote.
     is_removed: bool,
@@ -172,6 +172,10 @@ impl<M: Machine> Host<M> {
                 self.open_group(slot, stored::decode(&record)?);
             }
         }
+        let gapped = self.groups.values().filter(|it| self.cx.disk.state.has_gap(it.kv.slot()));
+        for shard in Vec::from_iter(gapped.map(|group| group.shard())) {
+            self.close_group(shard);
+        }
         for &slot in logged.iter().filter(|slot| **slot != NODE_SLOT) {
             let stored = |key| self.cx.disk.log.get(slot, key);
             if let (None, Some(shard)) = (stored(REPLICA_KEY), stored(PARTIAL_KEY)) {
@@ -229,7 +233,8 @@ impl<M: Machine> Host<M> {
             Err(error) => {
                 tracing::error!(shard, %error, "a replica can't be opened; it will be rebuilt");
                 let checkpoint = self.cx.disk.state.checkpoint(slot).ok().flatten();
-                let is_salvaged = checkpoint.is_some_and(|it| it == stored::NO_CHECKPOINT);
+                let is_salvaged = checkpoint.is_some_and(|it| it == stored::NO_CHECKPOINT)
+                    || self.cx.disk.state.has_gap(slot);
                 let (is_removed, led_ms) = (false, self.cx.now_ms);
                 self.retired.insert(shard, Retired { id, slot, is_salvaged, is_removed, led_ms });
             }
@@ -249,7 +254,8 @@ impl<M: Machine> Host<M> {
         let retired = Retired {
             id: group.record.id,
             slot: group.kv.slot(),
-            is_salvaged: group.removed && !group.limping && !group.kv.is_lost(),
+            is_salvaged: group.removed && !group.limping && !group.kv.is_lost()
+                || self.cx.disk.state.has_gap(group.kv.slot()),
             is_removed: group.removed,
             led_ms: self.cx.now_ms,
         };
@@ -331,7 +337,7 @@ impl<M: Machine> Host<M> {
             }
             if retired.is_removed {
                 if self.cx.is_whole(shard) {
-                    match retired.is_salvaged {
+                    match retired.is_salvaged && !self.cx.disk.state.has_gap(retired.slot) {
                         true => self.keep_as_partial(shard, retired.slot),
                         false => self.discard(retired.slot),
                     }

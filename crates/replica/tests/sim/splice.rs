@@ -209,8 +209,7 @@ fn a_copy_is_pieced_together_from_two_real_trees() {
 }
 
 #[test]
-#[should_panic(expected = "the shard has stopped")]
-fn known_issue_a_copy_is_pieced_together_from_two_trees_that_were_salvaged() {
+fn a_copy_is_pieced_together_from_two_trees_that_were_salvaged() {
     let root = TempDir::new().unwrap();
     let mut world = damaged_tables(&root);
     (1..=2).for_each(|id| world.kill(id));
@@ -220,6 +219,7 @@ fn known_issue_a_copy_is_pieced_together_from_two_trees_that_were_salvaged() {
         assert!(folder(&root, id).join("damaged/0/tree").exists(), "the old tree is gone");
     }
     assert!(world.host(3).leader(0).is_some(), "the shard has stopped");
+    heal(&mut world);
 }
 
 #[test]
