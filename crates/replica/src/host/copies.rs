@@ -2,7 +2,8 @@
 //!
 //! The leader offers a copy, and then answers each [`Summary`] with the [`Part`] that the receiver
 //! lacks. One is in flight at a time, so memory is bounded whatever the shard's size. A copy that is
-//! broken off is simply offered again, since the receiver keeps what it has.
+//! broken off is simply offered again, since the receiver keeps what it has. If the offer is of the
+//! same state, the receiver need not even compare that again.
 //!
 //! A sender that meets damage sends what comes before it. If its fellows are damaged too, the shard
 //! holds still, and each sender goes on from where the last one stopped.
@@ -30,11 +31,20 @@ const PATIENCE_MS: u64 = 30_000;
 #[derive(Default)]
 pub(super) struct Copies {
     sending: BTreeMap<u64, Sending>,
+    /// For each shard, the state that a copy has been made of lately.
+    resumable: BTreeMap<ShardId, Resumable>,
     /// What may still be sent under the rate limit.
     allowance_bytes: i64,
     pub sent_bytes: u64,
     /// The shards whose replicas here met damage while they were being sent.
     pub failed: BTreeSet<ShardId>,
+}
+
+struct Resumable {
+    to: ReplicaId,
+    term: u64,
+    state: (Checkpoint, Pinned),
+    until_ms: u64,
 }
 
 struct Sending {
@@ -60,6 +70,11 @@ impl Copies {
     pub(super) fn is_sending(&self, shard: ShardId) -> bool {
         self.sending.values().any(|copy| copy.shard == shard)
     }
+
+    /// Whether a copy will need the shard's log from where it began.
+    pub(super) fn needs_log(&self, shard: ShardId) -> bool {
+        self.is_sending(shard) || self.resumable.contains_key(&shard)
+    }
 }
 
 impl<M: Machine> Host<M> {
@@ -75,6 +90,10 @@ impl<M: Machine> Host<M> {
         });
         let (cx, copies) = (&mut self.cx, &mut self.copies);
         copies.sending = sending;
+        copies.resumable.retain(|shard, it| {
+            let leader = self.groups.get(shard).filter(|group| group.is_leader());
+            cx.now_ms < it.until_ms && leader.is_some_and(|group| group.term() == it.term)
+        });
         let refill_bytes = cx.config.tuning.copy_bytes_per_s.saturating_mul(cx.tick_ms()) / 1_000;
         let refill_bytes = refill_bytes.max(1) as i64;
         copies.allowance_bytes =
@@ -86,8 +105,11 @@ impl<M: Machine> Host<M> {
                 && group.kv.damage().is_none()
             {
                 let (copy, term, active_ms) = (cx.rng.random(), group.term(), cx.now_ms);
-                let (state, asked, unsent) = (None, None, None);
-                let offered = group.holds_still(cx).then_some(group.applied.commands);
+                let earlier =
+                    copies.resumable.get(&shard).filter(|it| it.to == to && !group.limping);
+                let (state, asked, unsent) = (earlier.map(|it| it.state.clone()), None, None);
+                let still = group.holds_still(cx).then_some(group.applied.commands);
+                let offered = earlier.map(|it| it.state.0.commands).or(still);
                 let sending = Sending { shard, to, term, offered, state, asked, unsent, active_ms };
                 copies.sending.insert(copy, sending);
                 let body = offered.map_or(ChunkBody::Offer, ChunkBody::OfferOf);
@@ -123,7 +145,11 @@ impl<M: Machine> Host<M> {
         if self.groups.get(&sending.shard).is_none_or(|group| group.kv.is_lost()) {
             self.copies.failed.insert(sending.shard);
         }
-        let Ok(part) = result else { return };
+        let Ok(part) = result else {
+            // A repair would not show in that state.
+            self.copies.resumable.remove(&sending.shard);
+            return;
+        };
         self.copies.allowance_bytes -= part.as_ref().map_or(0, |part| part.pieces.len() as i64);
         self.send_part(copy, sending, part);
     }
@@ -155,7 +181,11 @@ impl<M: Machine> Host<M> {
             (_, None) if sending.offered.is_some_and(|it| it != group.applied.commands) => {}
             (ChunkAnswer::Wants(summary), _) => {
                 self.copies.sent_bytes += summary.bytes();
-                sending.state.get_or_insert_with(|| group.pin());
+                let state = sending.state.get_or_insert_with(|| group.pin()).clone();
+                let (to, term, until_ms) = (sending.to, sending.term, self.cx.now_ms + PATIENCE_MS);
+                self.copies
+                    .resumable
+                    .insert(sending.shard, Resumable { to, term, state, until_ms });
                 (sending.asked, sending.active_ms) = (Some(summary), self.cx.now_ms);
                 self.copies.sending.insert(copy, sending);
             }
@@ -170,6 +200,7 @@ impl<M: Machine> Host<M> {
             }
             (ChunkAnswer::Whole, Some((checkpoint, _))) => {
                 group.copied(sending.to, checkpoint.at.index);
+                self.copies.resumable.remove(&sending.shard);
                 self.enqueue(sending.shard);
             }
             _ => {}

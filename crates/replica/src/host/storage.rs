@@ -629,7 +629,7 @@ impl<M: Machine> Host<M> {
                 > limit_bytes.saturating_mul(if group.feeds_laggard(&self.cx) { 8 } else { 1 });
             group.trim(
                 &mut self.cx,
-                (is_over || self.storage.low_on_space) && !self.copies.is_sending(group.shard()),
+                (is_over || self.storage.low_on_space) && !self.copies.needs_log(group.shard()),
             );
         }
         self.storage.chores.push_back(Work::Free(writes));

@@ -118,8 +118,7 @@ fn is_copied_over_breaking_links(keys: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the copy does not end")]
-fn known_issue_a_copy_ends_although_its_link_breaks_before_all_that_it_has_is_compared() {
+fn a_copy_ends_although_its_link_breaks_before_all_that_it_has_is_compared() {
     assert!(is_copied_over_breaking_links(5_000), "a small copy does not resume either");
     assert!(is_copied_over_breaking_links(20_000), "the copy does not end");
 }
