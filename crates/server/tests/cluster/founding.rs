@@ -218,6 +218,48 @@ fn known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_re
 }
 
 #[test]
+fn a_restore_from_an_old_folder_counts_the_trusted_disks_in_its_backup() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    let old = copy_operator(&cluster, &shell.path("old"));
+    back_up(&cluster, &shell.path("kept"));
+    cluster.operator().trust_disks(&cluster.status().unwrap()).unwrap();
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    let restoring = old.restore(&shell.path("kept"), &[site("a", &cluster.nodes()[0].addr)]);
+    let _node = join(&shell, &restoring.unwrap().tokens[0], "new", "--backup kept");
+    old.wait_settled(PATIENCE).unwrap();
+    assert_eq!(old.status().unwrap().era >> lanternpost_wire::ERA_SHIFT, 2);
+    People::sign_up(&old.cluster_file(), 2).all_send();
+}
+
+#[test]
+fn a_wait_gives_a_new_node_time_to_join_and_names_one_that_does_not() {
+    let (cluster, shell) = (Cluster::with(1, |options| options.replicas = 1), Shell::new());
+    let (operator, late) = (cluster.operator(), site("late", &free_addr()));
+    let (token, mut node) = (operator.token(&late).unwrap(), None);
+    wait_until("a wait names it", || {
+        let status = operator.wait_at_rest(Duration::ZERO, &mut |_| ());
+        status.is_ok_and(|it| it.not_joined() == ["late"])
+    });
+    let mut start_it = |_: &_| {
+        node.get_or_insert_with(|| join(&shell, &token, "late", ""));
+        wait_until("it listens", || operator.report(&late.addr).is_ok());
+    };
+    let status = operator.wait_at_rest(PATIENCE, &mut start_it).unwrap();
+    assert!(status.node("late").unwrap().replicas > 0 && status.moving == 0);
+}
+
+#[test]
+fn no_invitation_is_made_for_a_name_that_is_taken() {
+    let cluster = Cluster::new(1);
+    let _people = People::sign_up(&cluster.cluster_file(), 2);
+    let name = cluster.operator().accounts(1).unwrap().0.remove(0).name;
+    let error = cluster.operator().invite(1, Some(&name), None).unwrap_err().to_string();
+    assert!(error.contains("already named"), "{error}");
+    cluster.operator().invite(1, Some("newcomer"), None).unwrap();
+}
+
+#[test]
 fn a_removed_node_can_make_no_invitation() {
     let (cluster, shell) = (Cluster::with(1, |options| options.invitations = true), Shell::new());
     let token = cluster.operator().token(&site("leaked", &free_addr())).unwrap();
