@@ -14,7 +14,7 @@ use super::{Cut, Pin, Point, hash_commands};
 pub struct Catalog {
     /// Drawn when the folder was made.
     pub folder: u64,
-    /// The era of the cluster.
+    /// The era in which the cluster was founded.
     pub era: u64,
     /// How many copies have been begun.
     pub copies: u64,
@@ -28,6 +28,9 @@ pub struct Catalog {
     /// The highest active version that a node has named. Nothing in the cut is newer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub active_version: Option<Version>,
+    /// The highest era that `trust-disk` has begun since. A restore counts on from there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trusted_era: Option<u64>,
 }
 
 /// A copy of one shard, and its log.
@@ -70,7 +73,16 @@ impl Catalog {
     /// An empty folder's.
     pub fn new(folder: u64, era: u64, shards: u16) -> Self {
         let heads = vec![Vec::new(); shards.into()];
-        Self { folder, era, copies: 0, heads, log_bytes: 0, cut: None, active_version: None }
+        Self {
+            folder,
+            era,
+            copies: 0,
+            heads,
+            log_bytes: 0,
+            cut: None,
+            active_version: None,
+            trusted_era: None,
+        }
     }
 
     /// How many shards have a whole copy.

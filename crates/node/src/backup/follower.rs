@@ -322,6 +322,8 @@ impl Follower {
         {
             self.catalog.active_version =
                 self.catalog.active_version.max(Some(cluster.active_version));
+            let trusted = Some(cluster.present_era).filter(|era| *era != cluster.era);
+            self.catalog.trusted_era = self.catalog.trusted_era.max(trusted);
             if cluster.version > self.nodes_version {
                 (self.nodes, self.nodes_version) =
                     (cluster.nodes.into_iter().collect(), cluster.version);

@@ -149,6 +149,8 @@ struct Cluster {
     nodes: Vec<(NodeId, String)>,
     #[n(3)]
     active_version: Version,
+    #[n(4)]
+    present_era: u64,
 }
 
 /// Entries, as many of those that were wanted as fit in an answer.

@@ -183,6 +183,7 @@ impl Node {
                 era: map.era,
                 version: map.version,
                 nodes,
+                present_era: self.host.era(),
                 active_version: self.host.active_version(),
             }
         });

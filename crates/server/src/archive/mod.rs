@@ -229,10 +229,11 @@ impl Backup {
         self.manifest.catalog.era
     }
 
-    /// Its era, with the count of the last restore that has been noted in its folder.
+    /// The latest era that it holds, with the count of the last restore that has been noted in its folder.
     pub fn latest_era(&self) -> u64 {
-        let eras = (1..=MOST_NOTED).map(|later| self.era().saturating_add(later << ERA_SHIFT));
-        eras.rev().find(|era| self.note_of(*era).exists()).unwrap_or(self.era())
+        let held = self.manifest.catalog.trusted_era.unwrap_or(self.era());
+        let eras = (1..=MOST_NOTED).map(|later| held.saturating_add(later << ERA_SHIFT));
+        eras.rev().find(|era| self.note_of(*era).exists()).unwrap_or(held)
     }
 
     /// Notes a restore, for a later one whose operator's folder has not heard of it.

@@ -51,7 +51,8 @@ fn a_follower_that_lacks_a_leader_learns_of_nodes_from_a_map_that_went_back() {
     let mut follower = Follower::new(1, Goal::Follow, catalog(&[1]), BTreeMap::new());
     let hear = |follower: &mut Follower, version, nodes: &[NodeId]| {
         let nodes = nodes.iter().map(|node| (*node, String::new())).collect();
-        let cluster = Some(Cluster { active_version: VERSION, era: 7, version, nodes });
+        let cluster =
+            Some(Cluster { active_version: VERSION, era: 7, present_era: 7, version, nodes });
         let round = follower.round.number;
         follower.take_note(1, Note { node: 1, round, commits: Vec::new(), cluster });
         Vec::from_iter(follower.nodes.keys().copied())
@@ -82,8 +83,13 @@ fn round_of(
     while let Some(action) = follower.next_action(now_ms) {
         match action {
             Action::Ask(node, Ask::Mark(Marker { round, .. })) => {
-                let cluster =
-                    Some(Cluster { active_version: VERSION, era, version: 0, nodes: Vec::new() });
+                let cluster = Some(Cluster {
+                    active_version: VERSION,
+                    era,
+                    present_era: era,
+                    version: 0,
+                    nodes: Vec::new(),
+                });
                 let commits = (0..shards).map(|shard| Commit { shard, ..commit(5, node == 1) });
                 let note = Note { node, round, commits: commits.collect(), cluster };
                 follower.answered(node, Answer::Marked(note));
