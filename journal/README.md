@@ -57,6 +57,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Failover without Raft's timers](failover-without-ticks.md)
 - [Coming back with a disk that may be an old one](old-disks.md)
 - [Proving that a disk is current](incarnations.md)
+- [The operator's word begins an era](eras.md)
 - [A log that lost writes](a-log-that-lost-writes.md)
 - [No answer rests on one clock](clocks.md)
 - [Moving devices off a silent node](moving-off-a-silent-node.md)
@@ -356,6 +357,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md)
 - [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md)
 - [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
+- [Writes that ran out of space were not undone](bug-new-retries-on-a-full-disk.md)
+- [The operator's commands said "done" too soon](bug-new-operator-says-done.md)
 - [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md)
 - [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md)
 - [`trust-disk` passed over a learner that had the saved messages](bug-new-trust-disk-passes-over-a-learner.md)

@@ -46,11 +46,6 @@ rebuilt months later from stored secrets, all founders rebuilt at once, and the 
 The time follows the token's other fields, so tokens from 0.2.0 still read, and count as old. The cost is that a first
 founder which is set up over a day after `init` or `restore`, or whose clock is a day off, needs `--found`.
 
-## Still open
-In its first day, or with `--found`, a copy of the first token founds a second cluster on a new machine, which serves
-until a node of the real one reaches it. Nothing on that machine can tell the second use from the first.
-`known_issue_a_first_token_that_is_used_twice_in_its_first_day_founds_once` shows it.
-
 ## Attempts to break it
 The kept token above was the one way that we found. The message of a node that stops for a second founding told the
 operator to empty its data folder, which may be the one with the users' data. It now says to move a folder aside.
@@ -66,5 +61,8 @@ was harmed.
 token. It is now kept as `first-token` in the operator's folder, and deleted once that folder has seen the cluster.
 `a_token_that_is_made_again_leaves_the_first_in_the_folder_until_the_founders_have_met` shows it.
 
-A later model review asked whether the open form is beyond any fix. It is so only while a token alone can found a cluster, as the documented set-up has it. The limit on a token's age was the attempt within that set-up, and it narrowed the bug.
-An order from the operator's folder would close it for a copied token, though not for a copied folder. That changes how every cluster is set up, and was not built.
+## Only the operator founds
+
+In its first day, or with `--found`, a copy of the first token still founded a second cluster. We had rejected an order from the operator's folder as a further step, which was wrong: the set-up already ends with `cluster wait`.
+[That command now gives the order](eras.md). The token's age, `--found`, the 500 ms, the rewritten token file and `first-token` are gone, with their tests.
+`a_first_token_that_is_used_twice_founds_once` was expected to fail until then. A copy of the folder from before the founding can still found again, since it holds just what it did on the first day.

@@ -53,18 +53,22 @@ The tests are in `crates/replica/tests/sim/splice.rs`, on memory disks and on re
 the comparison of counts taken out, 37 of the 40 random stories end with replicas that differ. The cost is one more message between
 nodes, and refused sends during such a copy. If the same key is damaged on both nodes, those last until a backup is restored.
 
+## Two trees that were salvaged
+
+A compaction or a start that meets a bad block [salvages the tree](salvaging-the-tree.md), which gave up all of that replica's keys. If that happened on both nodes, there was no sender. In a small tree that is the likely course.
+
+A salvage now reads the keys from each end as far as the damage, keeps both sides, and stores the *gap* between them. Every read that reaches the gap fails as the bad block did, so the piecing together needs no change.
+We had feared a read that misses the gap, and takes a lost key for an absent one. There are only four ways to read a key, and the salvage's tests try each on every key. They caught the cache missing it.
+`a_copy_is_pieced_together_from_two_trees_that_were_salvaged` was expected to fail until then. Two bad blocks in one replica make one gap, with all that lies between.
+
+That test still failed once the copy was whole. A damaged voter came back, replayed its log from a time when the shard had three voters, found all three in reach, and gave up its vote again, for ever. It now first applies every change of members in its log.
+
 ## What is left
 
-A compaction or a start that meets a bad block [salvages the tree](salvaging-the-tree.md), which gives up all of that replica's keys. If
-that has happened on both nodes, there is no sender, and the shard needs a backup. Both old trees stay in `damaged/`.
-`known_issue_a_copy_is_pieced_together_from_two_trees_that_were_salvaged` shows it. Small trees are compacted and checked whole, so there
-this is the likely course. The shard also stays down if a command that is already committed needs a damaged key, which
-`known_issue_a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key` shows. With the damage in another key, that story heals.
-
-The piecing together was the attempt at all of this, and it does not reach those two forms. For the first, a salvage would have to keep
-the keys on both sides of the bad block, and every read of the tree would have to fail within the gap. One read that missed the gap would
-take a lost key for an absent one, which is worse than the wait. That was designed and not built. For the second, the two replicas stop at
-different commands, and each has the other's missing keys only as of its own.
+The shard stays down if a command that is already committed needs a damaged key, which
+`known_issue_a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key` shows. The two replicas then stop at
+different commands, and each has the other's missing keys only as of its own. The one that is ahead would have to show that no command in between wrote to its bad block, and the one behind can't run those commands to find out.
+Neither the piecing together nor the gap reaches that form, and nothing else was built. It takes a fault on all three disks.
 
 ## Attempts to break it
 

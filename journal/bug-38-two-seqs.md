@@ -94,7 +94,7 @@ It was not kept, for two reasons.
 
 A fix that holds under load needs a `seq` that is wider than a JSON number, such as a pair of a start time and a place. That changes every interface. Data from 0.2.0 was not tried, since the attempt had already failed.
 
-An operator avoids all of it by restoring a backup in place of putting disks back.
+None of this follows a restore, or `trust-disk`, which [begins an era](eras.md) too. It takes a rollback that no one notices.
 
 ### What no design can do
 

@@ -45,6 +45,13 @@ After that no one can tell it from a forgery. The store keeps each account's inv
 
 A code now has about 195 characters in place of 48, a sign-up takes one more command and one more signature check, and a receipt is one byte longer.
 
+## A removed node's key could make accounts
+It could forge the receipt of a lost account. We once made such an account bring its signed invitation, which [stranded real accounts](bug-new-lost-account-cannot-return.md), and undid that.
+Since then, [a home can bring its account back with a new invitation](bug-new-old-account-does-not-return.md), so the rule strands no one, and it is back with no exceptions. An invitation that another account holds does not count, since the old disk has those too.
+`a_removed_nodes_receipt_makes_no_account` and `an_old_nodes_receipt_makes_no_account_after_a_restore` were expected to fail until then.
+
+The cost is a step for the operator if a backup lacks an account that was made with a code of 0.2.0. Whoever has an old node's key can still use a genuine invitation that no account holds, even one that has expired or whose account has yet to return.
+
 ## Still open
 **A node that is in the cluster can change its list of nodes.** We tried having the map's leader refuse every request
 from a peer but its own `Join`. In the simulator, three nodes of four could then remove no one, and the fourth, which led
@@ -57,9 +64,6 @@ No check at the receiver can close that. Take three keepers of the map, A, B and
 Let B's key be stolen, and the link between A and C be slow. A then sees just what it would see if C were dead and B honest, so it must agree to give C up. C sees the same of A, and the thief has two maps, each without an honest node.
 To tolerate one liar takes four replicas and another consensus, for every shard. An operator's signature on removals alone would only change the word in the map from `removed` to `dead`.
 
-**A removed or old node's key can make accounts,** by forging receipts. We tried making a lost account bring its signed invitation once a node had been retired. That
-[stranded real accounts](bug-new-lost-account-cannot-return.md), and we undid it. An account that was made under 0.2.0, with one of its codes, or while sign-up was open has nothing but a receipt to return with, and every old node
-could have issued that. The cluster can't tell the two apart, and we would rather admit an account, which can be suspended, than lose one.
-`known_issue_a_removed_nodes_receipt_makes_no_account` and `known_issue_an_old_nodes_receipt_makes_no_account_after_a_restore` show it. The authority and the operator's credentials can't be replaced.
+The authority and the operator's credentials can't be replaced.
 
 A device that has not connected since a removal can't know of it.

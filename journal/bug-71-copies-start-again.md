@@ -26,10 +26,12 @@ shows the form that was left.
 
 ## Cost
 
-A copy that resumes first compares what the receiver has, at 4,096 keys or 128 logs a round trip. A link that breaks more
-often than that comparison takes still keeps a copy from ending. In
-`known_issue_a_copy_ends_although_its_link_breaks_before_all_that_it_has_is_compared`, a link with a round trip of 140 ms breaks each second.
-A shard of 5,000 keys is copied in 4 s. One of 20,000 had not been after 120 s, and the test gives it 30.
+A copy that resumes first compares what the receiver has, at 4,096 keys or 128 logs a round trip. A link that broke more
+often than that comparison takes still kept a copy from ending. Over a link with a round trip of 140 ms that broke each second,
+a shard of 5,000 keys was copied in 4 s, and one of 20,000 had not been after 120 s.
+
+A receiver could already go on from where it stopped, if it was offered the very same state. So the sender now keeps that state for 30 s, and offers it again, with no new message.
+`a_copy_ends_although_its_link_breaks_before_all_that_it_has_is_compared` shows it. The cost is that the state's files and the log since then stay for that long. A new leader still compares from the start.
 
 ## Attempts to break it
 

@@ -69,17 +69,9 @@ After `trust-disk`, a shard that needed it has a term of 19 digits in the JSON o
 double holds exactly. Its terms and ids take up to 8 bytes more each in frames and in the log. A shard that had a leader, and
 a replica that waited, holds one more election. No stored format has changed. The answer to a starting node grows by some 40 bytes for each shard that has leapt.
 
-## What is left
+## The era
 
-If the trusted disks missed an earlier `trust-disk`, and the clocks have gone back since, the earlier word has the later date. A
-node that holds its history is then never rebuilt, and can replace the present history. Nothing but time orders two words that never met, as
-with [the map](bug-new-trust-disk-ends-too-soon.md#what-is-left).
-`known_issue_no_history_returns_although_the_clocks_went_back_between_two_words` shows it.
+Two forms stayed open. A history returned if the clocks had gone back between two words. And a node that returned stopped a trusted disk from before its last reboot, since it knew a later incarnation of it.
+[Each word now begins an era](eras.md), which dates the term in place of a clock, and the incarnation too. `cluster status` shortens such a term, so that a double holds it.
 
-A replica that hears no present replica of its shard still can't know that it was given up. That is
-[an issue of its own](bug-new-given-up-majority-serves.md).
-
-Another independent model tester lost no saved message in about 90 random rounds, and found one wait. If the trusted disk is from before its machine's last reboot, a node that returns knows a later incarnation of it.
-The trusted node then calls its disk old and stops, until a second `trust-disk`, after which nothing was missing. Before this fix, that case lost the message.
-Incarnations would have to leap as terms do. That changes the rule by which twins end each other, and was not built.
-`known_issue_nodes_that_return_do_not_stop_a_trusted_disk_from_before_its_last_reboot` shows it.
+A replica that hears no present node still can't know that it was given up. That is [a limit of its own](bug-new-given-up-majority-serves.md).

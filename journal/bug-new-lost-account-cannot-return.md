@@ -21,3 +21,7 @@ We undid that rule, since a lost account is worse than a forged one. A receipt i
 
 ## What it cost
 A removed node's key can again pass a new account off as a lost one. `a_removed_nodes_receipt_makes_no_account` is now a `known_issue_` test. That key still makes no invitation.
+
+## Later
+The last of those options was built for another bug, so [the rule is back](bug-48-removed-nodes-get-back-in.md#a-removed-nodes-key-could-make-accounts). Such an account is told to ask for an invitation, and returns with it.
+`a_lost_account_of_version_0_2_0_returns_with_a_new_invitation_long_after_a_restore` replaces the two tests.

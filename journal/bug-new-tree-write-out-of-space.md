@@ -40,11 +40,10 @@ Before the fix, 75 of its runs failed, two of them with data set aside.
 
 None in format or speed.
 
-## What is left
+## A compaction beside the flush
 
-A compaction that is already merging when a flush fails that sync goes on, and begins manifest N + 1 again. If the disk is still full, the next start sets the node's data aside.
-We first called this a moment, but it lasts as long as the compaction. `known_issue_a_disk_that_fills_during_a_flush_and_a_compaction_costs_no_data` holds a compaction at its first write, and shows it.
-It takes a file system that reports a full disk from a sync, and costs one replica, which the other nodes rebuild.
+A compaction that was already merging when a flush failed that sync went on, and began manifest N + 1 again. We first called this a moment, but it lasts as long as the compaction.
+`a_disk_that_fills_during_a_flush_and_a_compaction_costs_no_data` holds a compaction at its first write, and was expected to fail until the last of these.
 
 | Option | Outcome |
 |---|---|
@@ -52,6 +51,7 @@ It takes a file system that reports a full disk from a sync, and costs one repli
 | Let no flush run during a compaction | Not built. Every flush would wait for the longest compaction. |
 | Have a start fall back to manifest N | Not built. It can't tell this from damage to a manifest whose flush was acknowledged, without a new mark on the full disk. |
 | Have `lsm-tree` never use a number twice | That would end it, but needs a changed library. |
+| **Take turns to switch the manifest** | Chosen. The library tells a compaction filter when a merge begins and ends, which we had overlooked. A compaction gives its turn back in between, and stops if a flush has gone astray meanwhile. |
 
 ## Attempts to break it
 

@@ -35,9 +35,6 @@ The word now comes with the time that the nodes agree on. The leap starts from 1
 An independent model tester broke that with right clocks. A leap of 2^24 stood for 16 s, and leaps add up, so three words in a row outranked any word of the next minute. The leap is now 2^16, which stands for 64 ms.
 `no_old_map_returns_although_the_word_that_was_missed_had_been_repeated` shows it. The cost is that where the clock is no help, nodes that were given up may have made only 65,535 changes of their own.
 
-## What is left
-If the clocks at the second word are behind those at the first, the old map still returns. `known_issue_no_old_map_returns_although_the_clocks_went_back_between_two_words` shows it.
-The trusted disks hold no trace of the first word, so only a clock can say which came later. For the same reason, a clock that was far ahead at a lost word now outranks any number of later ones.
-
-An invitation that was used under 0.2.0 is freed if its claim is lost. `known_issue_an_invitation_that_was_used_under_0_2_0_stays_used_although_its_claim_was_lost` shows it, by blanking the account's record of its invitation.
-Nothing that is left links that account to its code. The only cure would be to end all invitations of 0.2.0 at `trust-disk`. That was not built, since removing a node that was given up already ends them.
+## The era
+The old map still returned if the clocks had gone back between two words, and an invitation that was used under 0.2.0 was still freed. We had called the first impossible, and overlooked the operator's folder, which has seen both words.
+[Each word now begins an era](eras.md), which dates the map and ends all invitations. The map's own leap is gone.

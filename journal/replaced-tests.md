@@ -112,3 +112,17 @@ That wait is one more call, which moved the simulator's dice. No assertion was c
 | `a_gateway_that_has_not_heard_of_a_bar_saves_no_send_and_pushes_nothing`, `a_sign_in_at_a_stale_replica_lets_a_barred_device_read_nothing` | The thief's node was out of reach for 15 s while the owner was placed. If the thief pinged then, it left that node, and the scene could not begin. | The owner is placed first, and is offline while the thief is. |
 | `a_return_asks_only_the_shards_that_have_news` | A shard whose last news is a registration is asked until it has another entry. With 100 groups that depended on the dice. | 400 groups |
 | `a_change_to_a_group_is_not_confirmed_by_a_cluster_that_was_restored_meanwhile` | It made the group after the follower had stopped, which now uses the 8 s up. | The follower stops after that. The backup that is restored still lacks the group. |
+
+## Eras, founding and disks
+
+| Test | Change, and why |
+|---|---|
+| `known_issue_no_history_returns_although_the_clocks_went_back_between_two_words`, `known_issue_no_old_map_returns_although_the_clocks_went_back_between_two_words` | Merged with their ordinary twins, since a word no longer takes a node's clock. `no_era_is_given_out_again_although_disks_and_clocks_go_back` sets the operator's clock back. |
+| `a_first_token_that_was_kept_founds_only_on_the_operators_word`, `a_token_that_is_made_again_leaves_the_first_in_the_folder_until_the_founders_have_met` | Deleted with a token's age and `first-token`. `a_first_token_that_is_used_twice_founds_once` asks more. |
+| `a_founder_on_a_new_machine_never_keeps_a_cluster_of_its_own` | The second founding now takes an old copy of the operator's folder. |
+| `a_removal_after_its_accounts_shard_went_back_holds_on_other_shards` | It skips the era's three days before the removal. |
+| `a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards` | The device that asked is off at first, since it now asks again. The test also checks that it does. |
+| The tests of invitations whose claims were lost | The refusal now names the era. |
+| The simulator's check for gaps in a log | It allows the step to an era that `trust-disk` began, as it did for a restore. |
+| `a_lost_account_of_version_0_2_0_returns_after_a_node_is_removed`, `a_lost_account_of_version_0_2_0_returns_long_after_a_restore` | **The promise has changed:** such an account needs a new invitation. Their replacement checks that it is told so, and returns. `a_lost_account_takes_its_invitation_again_as_it_returns` drops its code of 0.2.0, and removes a node. |
+| `a_slot_comes_out_whole_or_with_only_its_history_or_empty` | It has a fourth outcome, a gap, in which every key must read right or fail. |

@@ -46,7 +46,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 4 | [One passing I/O error made a node set all its data aside](bug-04-passing-write-error.md) | fixed |  |
 | 5 | [Old nodes that outlived a restore went on saying `saved`](bug-05-old-nodes-outlive-a-restore.md) | partly fixed | An old majority that reaches no new node goes on saving: *impossible*. |
 | 6 | [A repeated restore founded a healthy, empty cluster](bug-06-repeated-restore-founds-an-empty-cluster.md) | fixed |  |
-| 7 | [A new disk in the only founder founded a second cluster](bug-07-second-founding.md) | partly fixed | The first token founds a second cluster in its first day, or with `--found`. Only another way to set up a cluster could close that: *not reached*. |
+| 7 | [A new disk in the only founder founded a second cluster](bug-07-second-founding.md) | partly fixed | A copy of the operator's folder from before the founding founds again: *impossible*. |
 | 8 | [Tokens that were made at the same time shared one node number](bug-08-tokens-share-a-number.md) | fixed |  |
 | 9 | [A restart made a node forget that its disk was old](bug-09-restart-forgets-old-disk.md) | fixed |  |
 | 10 | [Shares were erased, or the old ones died, before the owner had the new ones](bug-10-shares-lost-before-shown.md) | fixed |  |
@@ -57,7 +57,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 15 | [A past member's new device could not read a long group](bug-15-long-proof.md) | fixed |  |
 | 16 | [`node join` and `cluster init` overwrote keys that can't be replaced](bug-16-keys-overwritten.md) | fixed |  |
 | 17 | [One account could write a value too large to copy](bug-17-value-too-large-to-copy.md) | fixed |  |
-| 18 | [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md) | partly fixed | No copy is pieced together from two salvaged trees, or if a committed command needs a damaged key: *not reached*. |
+| 18 | [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md) | partly fixed | No copy is pieced together if a committed command needs a damaged key: *not reached*. |
 | 19 | [New folders and a node's first log file were never synced](bug-19-unsynced-folders.md) | fixed |  |
 | 20 | [A removal is called confirmed from a count of facts](bug-20-confirmed-from-a-count.md) | fixed |  |
 | 21 | [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md) | partly fixed | A removal from 0.2.0 stays lost if it misses today's threshold, and waits if only its author has it: *impossible*. A late removal that would only void a policy stays lost: *not reached*. |
@@ -87,7 +87,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 45 | [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md) | fixed |  |
 | 46 | [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md) | fixed |  |
 | 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | A contact who was offline first offers a message under the old key, which a node's log keeps. So does any contact if the shares were replaced under a suspension: *not reached*. |
-| 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A removed or old node's key can pass a new account off as a lost one: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
+| 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
 | 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A thief who adds public facts faster than the owner's line brings them holds off its removal: *not reached*. |
@@ -110,7 +110,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 68 | [An unfinished removal of the admin's device stops a group](bug-68-unfinished-removal-stops-a-group.md) | partly fixed | A device that hears of the removal before it has verified the change can't send: *tried and failed*. A change that was verified under 0.2.0 still waits: *not reached*. |
 | 69 | [A hand-over or a drain never ended](bug-69-hand-over-never-ends.md) | fixed |  |
 | 70 | [An old cluster file cut a working device off, and a sleeper could not be given a new one](bug-70-old-cluster-file.md) | fixed |  |
-| 71 | [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md) | partly fixed | A link that breaks more often than the comparison takes keeps a copy from ending: *not reached*. |
+| 71 | [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md) | fixed |  |
 | 72 | [One bit in a finished log file failed every start](bug-72-bad-bit-in-a-finished-log-file.md) | fixed |  |
 | 73 | [A backup needed the operator close to every node](bug-73-distant-backup.md) | partly fixed | A node that takes over 5 s to answer can't be backed up from: *not reached*. |
 | 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | Dozens of silent addresses keep a device away for minutes: *tried and failed*. The backlog after an overload can take minutes to clear: *not reached*. |
@@ -163,7 +163,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md) | fixed |  |
 | [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md) | fixed |  |
 | [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md) | fixed |  |
-| [A node that `trust-disk` gave up could replace the shard's history](bug-new-given-up-history-returns.md) | partly fixed | A history returns if the clocks went back between two runs of `trust-disk`, and the disks that are kept missed the first: *impossible*. A returning node stops a trusted disk from before its last reboot, until a second `trust-disk`: *not reached*. |
+| [A node that `trust-disk` gave up could replace the shard's history](bug-new-given-up-history-returns.md) | fixed |  |
 | [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was given up, and reaches no node that was left, goes on saving: *impossible*. |
 | [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md) | fixed |  |
 | [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md) | fixed |  |
@@ -181,7 +181,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md) | fixed |  |
 | [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
 | [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md) | fixed |  |
-| [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | The fix undid a part of bug 48's. |
+| [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | Such an account needs a new invitation. |
 | [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md) | partly fixed | If a restore lost a crowd of a group's accounts and a departure, the admin's leaving has to be repeated: *tried and failed*. |
 | [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | fixed | |
 | [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
@@ -259,8 +259,10 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [On a slow line, `sync` never got anywhere](bug-new-sync-on-a-slow-line.md) | partly fixed | A removal's answer waits behind a backlog: *not reached*. |
 | [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md) | fixed † |  |
 | [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md) | fixed † |  |
-| [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | partly fixed | A compaction that is under way when a flush fails to sync the manifest can still destroy it: *tried and failed*. |
-| [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | partly fixed | An old map returns if the clocks went back between two runs of `trust-disk`, and the disks that are kept missed the first: *impossible*. An invitation that was used under 0.2.0 can be freed: *not reached*. |
+| [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | fixed |  |
+| [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md) | fixed |  |
+| [Writes that ran out of space were not undone](bug-new-retries-on-a-full-disk.md) | fixed |  |
+| [The operator's commands said "done" too soon](bug-new-operator-says-done.md) | fixed |  |
 | [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md) | fixed |  |
 | [`trust-disk` passed over a learner that had the saved messages](bug-new-trust-disk-passes-over-a-learner.md) | fixed |  |
 | [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
