@@ -17,14 +17,17 @@ export class Unreachable extends Error {}
 /** The cluster, or the process that runs the device, did not answer in time. */
 export class NoAnswer extends Error {}
 
-/** The exit code of a command that got no answer. */
-const UNCONFIRMED = 4;
+/** The device found fault with the command, or could not run it. */
+export class Failed extends Error {}
+
+/** @type {Record<number, typeof Error | typeof Failed>} By exit code. */
+const ERRORS = { 1: Failed, 4: NoAnswer };
 
 /**
  * How many commands of each kind all tabs may have under way. In an outage each holds a connection
  * until it times out. A browser opens six, `follow` has one, and the device's own answers need one.
  */
-const LANES = { read: 1, proposals: 1, save: 2 };
+const LANES = { proposals: 1, save: 2 };
 
 /**
  * Runs `work` once a lane of its kind is free.
@@ -80,7 +83,7 @@ export async function stream(command, onLine, signal) {
     const lines = (rest + chunk.value).split("\n");
     rest = lines.pop() ?? "";
     for (const line of lines.map((text) => JSON.parse(text))) {
-      if (line.error) throw new (line.exit === UNCONFIRMED ? NoAnswer : Error)(line.error);
+      if (line.error) throw new (ERRORS[line.exit] ?? Error)(line.error);
       if (!("exit" in line)) onLine(line);
     }
   }
@@ -115,7 +118,7 @@ export async function warnings(command) {
 }
 
 /**
- * The line of a command that prints one.
+ * The line of a command that prints one. Throws if that says that something was not saved.
  * @template T
  * @param {unknown} command
  * @returns {Promise<T>}
@@ -124,7 +127,15 @@ export async function one(command) {
   /** @type {T[]} */
   const [line] = await all(command);
   if (line === undefined) throw new Error("The device gave no answer.");
+  checkSaved(/** @type {{}} */ (line));
   return line;
+}
+
+/** @param {Partial<import("./types").Sent>} line */
+function checkSaved({ status, reason }) {
+  if (status === "refused" || status === "unconfirmed") {
+    throw new Error(reason ?? "Not confirmed yet. It may still arrive.");
+  }
 }
 
 /** @returns {Promise<import("./types").Proposal[]>} */
@@ -143,28 +154,25 @@ export async function save(command) {
   const lines = [];
   const keep = (/** @type {(typeof lines)[0]} */ line) => lines.push(line);
   await inLane("save", () => stream(command, keep));
-  const sent = lines.find((line) => line.event !== "warning");
-  if (sent?.status !== "saved")
-    throw new Error(sent?.reason ?? "Not confirmed yet. It may still arrive.");
+  checkSaved(lines.find((line) => line.event !== "warning") ?? { status: "unconfirmed" });
   return lines.filter((line) => line.event === "warning").map((line) => line.message);
 }
 
-/** @type {Map<string, Promise<unknown>>} The last command about each message, until it ends. */
-const amending = new Map();
+/** @type {Map<string, Promise<unknown>>} The last reaction to each message, until it ends. */
+const reacting = new Map();
 
 /**
- * Edits a message or reacts to it. The last such change wins, and requests may overtake each other,
- * so those about one message go one at a time.
- * @param {"edit" | "react"} how
+ * The last reaction wins, and requests may overtake each other, so those to one message go one at
+ * a time.
  * @param {{chat: string, id: string}} to
- * @param {{text: string} | {emoji: string}} what
+ * @param {string} emoji
  */
-export function amend(how, to, what) {
-  const send = () => save({ [how]: { to, ...what } });
-  const ended = (amending.get(to.id)?.then(send, send) ?? send()).finally(() => {
-    if (amending.get(to.id) === ended) amending.delete(to.id);
+export function sendReaction(to, emoji) {
+  const send = () => save({ react: { to, emoji } });
+  const ended = (reacting.get(to.id)?.then(send, send) ?? send()).finally(() => {
+    if (reacting.get(to.id) === ended) reacting.delete(to.id);
   });
-  amending.set(to.id, ended);
+  reacting.set(to.id, ended);
   return ended;
 }
 

@@ -1,9 +1,10 @@
 // One conversation: its messages, and the box to write in.
 
-import { all, inLane, one } from "./api.js";
+import { all, one } from "./api.js";
 import { composer } from "./composer.js";
-import { details } from "./details.js";
+import { personDetails } from "./details.js";
 import { avatar, button, coalesce, fill, h } from "./dom.js";
+import { changeGroup, groupDetails } from "./group.js";
 import { canWriteIn, chatNamed, model } from "./model.js";
 import { outbox } from "./outbox.js";
 import { Timeline } from "./timeline.js";
@@ -18,9 +19,7 @@ export function backLink() {
 
 /** @param {import("./types").Chat} chat */
 function requestBar({ chat, title, group }) {
-  /** @param {unknown} command */
-  const decline = async (command) => {
-    await one(command);
+  const close = () => {
     location.hash = "#/";
   };
   return [
@@ -33,8 +32,8 @@ function requestBar({ chat, title, group }) {
     ),
     button("Accept", () => one({ accept: { chat } }), "primary"),
     group
-      ? button("Leave", () => decline({ group: { leave: { chat } } }), "danger")
-      : button("Block", () => decline({ block: { name: title } }), "danger"),
+      ? button("Leave", () => changeGroup({ leave: { chat } }).then(close), "danger")
+      : button("Block", () => one({ block: { name: title } }).then(close), "danger"),
   ];
 }
 
@@ -48,7 +47,8 @@ function noticeOf(name) {
     const unblock = button("Unblock", () => one({ unblock: { name } }), "primary");
     return [h("span", "", `You have blocked ${name}. What they write is hidden.`), unblock];
   }
-  return chat?.request ? requestBar(chat) : [chat?.left && "You are no longer in this group."];
+  if (!chat?.left) return chat?.request ? requestBar(chat) : [];
+  return ["You are no longer in this group."];
 }
 
 /**
@@ -60,12 +60,10 @@ function readMarker(chat) {
   let [seen, marked] = [0, 0];
   const mark = coalesce(async () => {
     const seq = seen;
-    // A mark stops short of a message that has yet to be shown, so it may need repeating.
-    if ((seq <= marked && !chatNamed(chat)?.unread) || model.me.removed) return;
-    marked = await inLane("read", () => all({ read: { chat, seq } })).then(
-      () => seq,
-      () => marked,
-    );
+    if (seq <= marked || model.me.removed) return;
+    await all({ seen: { chat, seq } });
+    marked = seq;
+    await loadChats();
     await new Promise((resolve) => setTimeout(resolve, READ_EVERY_MS));
   });
   return (/** @type {number} */ seq) => {
@@ -93,10 +91,10 @@ export function chatPane(name, seq) {
   const markRead = readMarker(name);
   const moved = () => {
     latest.hidden = timeline.atEnd;
-    const newest = timeline.messages.at(-1);
-    const looking = node.isConnected && !document.hidden && timeline.atEnd;
-    const hasNews = newest?.from !== model.me.name || chatNamed(name)?.unread;
-    if (looking && newest && hasNews) markRead(newest.seq);
+    const seq = node.isConnected && !document.hidden && timeline.newestInSight;
+    const firstUnread = chatNamed(name)?.first_unread;
+    const hasNews = timeline.atEnd && timeline.messages.at(-1)?.from !== model.me.name;
+    if (seq && (hasNews || (firstUnread && firstUnread <= seq))) markRead(seq);
   };
   /** @type {Timeline} */
   const timeline = new Timeline(
@@ -120,17 +118,14 @@ export function chatPane(name, seq) {
       h("div", "lines", h("h2", { dir: "auto" }, title), h("small", "", under)),
     );
     fill(notice, ...noticeOf(name));
-    write.node.hidden = !canWriteIn(name);
     node.classList.toggle("direct", !group);
   };
 
-  const header = h(
-    "header",
-    "",
-    backLink(),
-    heading,
-    button("Details", () => details(name), "quiet"),
-  );
+  const details = () => {
+    const chat = chatNamed(name);
+    return chat?.group ? groupDetails(chat) : personDetails(name);
+  };
+  const header = h("header", "", backLink(), heading, button("Details", details, "quiet"));
   const node = h(
     "section",
     "chat",

@@ -1,15 +1,38 @@
 // The box to write in. All that it shows is its chat's draft.
 
-import { amend } from "./api.js";
-import { button, dialog, failedMeanwhile, fill, form, h } from "./dom.js";
-import { drafts, keepDraft, NO_DRAFT, sendDraft } from "./unsent.js";
+import { Failed } from "./api.js";
+import { button, dialog, fill, form, h } from "./dom.js";
+import { canWriteIn } from "./model.js";
+import { drafts, keepDraft, NO_DRAFT, sendDraft, takeBack } from "./unsent.js";
 
 /** @typedef {import("./types").Draft} Draft */
 /** @typedef {import("./types").Message} Message */
 
 /** @param {Message} message */
 function quoteOf({ id, seq, from, text = "" }) {
-  return { id, seq, from, excerpt: text.slice(0, 120) };
+  return { id, seq, from, excerpt: [...text].slice(0, 120).join("") };
+}
+
+/** @type {(draft: Draft, text: string) => Draft} */
+const withText = (draft, text) => ({
+  ...draft,
+  text: [text, draft.text].filter(Boolean).join("\n"),
+});
+
+/**
+ * Says that the message which was being edited has been deleted.
+ * @param {{chat: string, text: string}} edit
+ */
+export function tellOfDroppedEdit({ chat, text }) {
+  dialog("The message that you were editing was deleted", (close) => {
+    const keep = () => {
+      keepDraft(chat, withText(drafts.get(chat) ?? NO_DRAFT, text));
+      close();
+    };
+    // The user may still be typing, and a space would press a button that had the focus.
+    const typed = h("p", { className: "text", tabIndex: -1, autofocus: true }, text);
+    return [typed, button("Keep this text as a draft", keep)];
+  });
 }
 
 /**
@@ -20,7 +43,9 @@ function quoteOf({ id, seq, from, text = "" }) {
 export function composer(name, onSend, textOf) {
   const box = h("textarea", { rows: 1, placeholder: "Message", ariaLabel: "Message", dir: "auto" });
   const context = h("div", "context");
-  const node = h("form", "composer", context, box, h("button", "primary", "Send"));
+  const send = h("button", "primary", "Send");
+  const clear = button("Discard the draft", () => change(NO_DRAFT));
+  const node = h("form", "composer", context, box, send, clear);
   const draft = () => drafts.get(name) ?? NO_DRAFT;
 
   let drawn = "";
@@ -28,6 +53,10 @@ export function composer(name, onSend, textOf) {
     const { text, reply_to, edit } = draft();
     const value = edit ? edit[1] : text;
     if (box.value !== value) box.value = value;
+    // A draft that can no longer be sent can still be read, copied and discarded.
+    clear.hidden = canWriteIn(name);
+    send.hidden = box.readOnly = !clear.hidden;
+    node.hidden = box.readOnly && !value && !text;
     const about = edit ? edit[0] : reply_to;
     const label = edit ? "Editing" : `Replying to ${about?.from || "an earlier message"}`;
     const state = JSON.stringify([label, about]);
@@ -42,15 +71,12 @@ export function composer(name, onSend, textOf) {
     draw();
     box.focus();
   };
-  const cancel = () => change(draft().edit ? { edit: null } : { reply_to: null });
+  const cancel = () => (draft().edit ? replaceEdit({ edit: null }) : change({ reply_to: null }));
 
-  /** @type {Draft["edit"]} The latest edit that was sent, unless it has failed. */
-  let sent = null;
   /** Whether the box holds the only copy of an edit. */
   const hasTypedEdit = () => {
     const { edit } = draft();
-    if (!edit || (sent?.[0].id === edit[0].id && sent[1] === edit[1])) return false;
-    return edit[1] !== textOf(edit[0].id);
+    return edit !== null && edit[1] !== textOf(edit[0].id);
   };
   /** @param {Partial<Draft>} changes */
   const replaceEdit = (changes) => {
@@ -66,53 +92,43 @@ export function composer(name, onSend, textOf) {
     });
   };
 
+  /** @param {import("./types").Unsent} item */
+  const rewrite = (item) => {
+    if (hasTypedEdit()) throw new Failed("First send or cancel the edit that is in the box.");
+    const { text, reply_to, edit } = item;
+    return takeBack(item, () =>
+      change(edit ? { edit: [edit, text] } : { ...withText(draft(), text), reply_to, edit }),
+    );
+  };
+
   box.oninput = () => {
     const { edit } = draft();
     change(edit ? { edit: [edit[0], box.value] } : { text: box.value });
   };
   box.onkeydown = (event) => {
+    if (event.isComposing) return;
     if (event.key === "Escape") cancel();
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    else if (event.key === "Enter" && !event.shiftKey) node.requestSubmit();
+    else return;
     event.preventDefault();
-    node.requestSubmit();
   };
   node.onsubmit = (event) => {
     event.preventDefault();
-    if (box.value.trim() === "") return;
+    if (box.readOnly || box.value.trim() === "") return;
     const { edit } = draft();
-    if (edit) {
-      const [{ id }, text] = edit;
-      // The user may have gone on to another edit by the time that this one is saved.
-      const saved = () => {
-        const now = draft().edit;
-        if (now?.[0].id === id && now[1] === text) change({ edit: null });
-      };
-      const failed = (/** @type {unknown} */ error) => {
-        if (sent === edit) sent = null;
-        failedMeanwhile("An edit", error);
-      };
-      sent = edit;
-      amend("edit", { chat: name, id }, { text }).then(saved, failed);
-      return;
-    }
     sendDraft(name);
     box.focus();
-    onSend();
+    if (!edit) onSend();
   };
   draw();
   return {
     node,
     box,
     draw,
+    rewrite,
     reply: (/** @type {Message} */ message) =>
       replaceEdit({ reply_to: quoteOf(message), edit: null }),
     edit: (/** @type {Message} */ message) =>
       replaceEdit({ edit: [quoteOf(message), message.text ?? ""] }),
-    rewrite: (/** @type {import("./types").Unsent} */ { text, reply_to }) =>
-      change({
-        text: [text, draft().text].filter(Boolean).join("\n"),
-        reply_to,
-        edit: hasTypedEdit() ? draft().edit : null,
-      }),
   };
 }

@@ -1,14 +1,14 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
-import { all, listProposals, one } from "./api.js";
+import { all, Failed, listProposals, one } from "./api.js";
 import {
   ask,
   button,
   coalesce,
-  dayAndTime,
   describe,
   field,
   fill,
+  folded,
   form,
   h,
   input,
@@ -17,6 +17,7 @@ import {
 import { loadStatus, model } from "./model.js";
 import { page, section } from "./people.js";
 import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.js";
+import { dayAndTime } from "./time.js";
 
 /** @typedef {import("./types").Device} Device */
 /** @typedef {import("./types").Change} Change */
@@ -26,6 +27,7 @@ import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.j
  * @property {string} what
  * @property {Device} [removes]
  * @property {Change["status"] | "asked" | "failed"} status
+ * @property {boolean} [isRemoval]
  */
 
 const RECHECK_MS = 1000;
@@ -33,49 +35,76 @@ const ADD = "Add a device";
 const NOT_BACKED_UP = " But the cluster’s backup has stopped, so a restore could undo it.";
 const PROGRESS = {
   asked: "Waiting for the cluster…",
-  failed: "Not confirmed. ",
   done: "Done.",
   confirmed: "Removal confirmed, so nothing sent from now on can be read there.",
   removing: "Removing… The removal is stored, and is on its way to every conversation.",
   pending: "This has to wait. What you can do about it is shown above.",
 };
 const OUT = "This device is out. Only your others can tell when that is confirmed.";
-const UNDONE = "The device is still in the account. Remove it again.";
+const UNDONE = "Not confirmed. The device is still in the account. Remove it again.";
 const OTHER_REMOVAL = "A removal is stored, and is still on its way to every conversation.";
 const ANSWERED = "This device's vote is in. Open Devices on your others, and sign there too.";
+
+const SETTLED = "This no longer waits. If it was made, it is under “Latest changes”.";
+
+/** @type {Action | undefined} It outlasts the pane, since its answer may come after the user has left. */
+let latest;
+const progress = h("p", { className: "progress", role: "status" });
+
+/**
+ * @param {Action} action
+ * @param {Action["status"]} status
+ * @param {string} words
+ */
+function report(action, status, words) {
+  action.status = status;
+  if (action === latest) fill(progress, h("bdi", "", action.what), `: ${words}`);
+}
+
+/**
+ * @param {Action} action
+ * @param {Change} answer
+ */
+function reportAnswer(action, { status = "done", backed_up }) {
+  const words = status === "confirmed" && !action.isRemoval ? PROGRESS.done : PROGRESS[status];
+  report(action, status, words + (backed_up === false ? NOT_BACKED_UP : ""));
+}
+
+/**
+ * A device's label, with the start of its id if another has that label too.
+ * @param {string} id
+ * @param {Map<string, string>} labels
+ */
+export function deviceName(id, labels) {
+  const label = labels.get(id)?.trim();
+  if (!label) return id.slice(0, 8);
+  const isShared = [...labels].some(
+    ([other, it]) => other !== id && folded(it.trim()) === folded(label),
+  );
+  return isShared ? `${label} (${id.slice(0, 8)})` : label;
+}
 
 /** @returns {import("./types").Pane} */
 export function devicesPane() {
   const [list, proposals, log] = [h("ul", "list"), h("ul", "list"), h("ul", "list log")];
-  const progress = h("p", { className: "progress", role: "status" });
-  const withShares = button("Use my shares", () => useShares(refresh));
+  const withShares = button("Use my shares", () =>
+    useShares((command) => change("Remove all other devices", command)),
+  );
   const toSign = section("Waiting for a signature", proposals, h("div", "row", withShares));
   const [stale, unfinished] = [h("p", "progress"), h("p", "progress")];
   const entrusted = h("ul", "list");
   const code = input();
   /** @type {Map<string, string>} */
   const labels = new Map([["recovery", "the recovery shares"]]);
-  const called = (/** @type {string} */ id) => labels.get(id) || id.slice(0, 8);
+  const called = (/** @type {string} */ id) => deviceName(id, labels);
   const inWords = (/** @type {string} */ change) =>
-    change.replace(/^add \w+ \((.*)\)$/s, "add $1").replace(/\b[0-9a-f]{64}\b/g, called);
+    change
+      .replace(/^add \w+ \((.*)\)$/s, "add $1")
+      .replace(
+        /\b[0-9a-f]{64}\b/g,
+        (id) => called(id) + (id === model.me.device ? " (this device)" : ""),
+      );
 
-  /** @type {Action | undefined} */
-  let latest;
-  /**
-   * @param {Action} action
-   * @param {Action["status"]} status
-   * @param {string} [words]
-   */
-  const report = (action, status, words = PROGRESS[status]) => {
-    action.status = status;
-    if (action === latest) fill(progress, h("bdi", "", action.what), `: ${words}`);
-  };
-  /**
-   * @param {Action} action
-   * @param {Change} answer
-   */
-  const reportAnswer = (action, { status, backed_up }) =>
-    report(action, status, PROGRESS[status] + (backed_up === false ? NOT_BACKED_UP : ""));
   /**
    * @param {string} what
    * @param {unknown} command
@@ -84,15 +113,16 @@ export function devicesPane() {
   const change = async (what, command, removes) => {
     const isAnswer = model.me.removed;
     /** @type {Action} */
-    const action = { what, removes, status: "asked" };
+    const action = { what, removes, isRemoval: /^(Sign “)?remove/i.test(what), status: "asked" };
     latest = action;
-    report(action, "asked");
+    report(action, "asked", PROGRESS.asked);
     try {
       const answer = /** @type {Change} */ (await one(command));
       if (isAnswer) report(action, "done", ANSWERED);
       else reportAnswer(action, answer);
     } catch (error) {
-      report(action, "failed", PROGRESS.failed + describe(error));
+      const fate = error instanceof Failed ? "Failed" : "Not confirmed";
+      report(action, "failed", `${fate}. ${describe(error)}`);
       throw error;
     } finally {
       refresh();
@@ -101,10 +131,15 @@ export function devicesPane() {
 
   /** @param {Device} it */
   const remove = async (it) => {
-    const { device, label, this: own } = it;
+    const { device, this: own } = it;
+    const label = called(device);
     /** @type {import("./types").RemovalPreview} */
     const { approved, voided } = await one({
       device: { remove: { devices: [device], dry_run: true } },
+    }).catch((error) => {
+      latest = { what: `Remove ${label}`, status: "failed" };
+      report(latest, "failed", `Not removed. ${describe(error)}`);
+      throw new Failed(describe(error));
     });
     /** @type {(lead: string, devices: typeof approved) => HTMLElement | false} */
     const also = (lead, devices) =>
@@ -145,7 +180,7 @@ export function devicesPane() {
     );
     const removal = Object.assign(
       button("Remove", () => remove(device), "quiet danger"),
-      { ariaLabel: `Remove ${device.label}` },
+      { ariaLabel: `Remove ${called(device.device)}` },
     );
     return h(
       "li",
@@ -166,7 +201,7 @@ export function devicesPane() {
     const text = h("span", "grow lines", h("bdi", "", inWords(what)), by, help);
     const decline = button(
       "Decline",
-      () => one({ proposal: { decline: { id } } }).then(refresh),
+      () => change(`Decline “${inWords(what)}”`, { proposal: { decline: { id } } }),
       "quiet",
     );
     // Signing is how a device agrees to go, which is not what one that is barred came here for.
@@ -216,7 +251,11 @@ export function devicesPane() {
     }
     reconcile(
       list,
-      devices.map((it) => ({ ...it, removed: model.me.removed, by: it.approved_by.map(called) })),
+      devices.map((it) => ({
+        ...it,
+        removed: model.me.removed,
+        names: [it.device, ...it.approved_by].map(called),
+      })),
       deviceNode,
     );
     reconcile(log, notices.reverse().slice(0, 20), noticeNode);
@@ -235,7 +274,7 @@ export function devicesPane() {
     const isUnfinished = me.removing || (awaited && !me.account_current);
     if (awaited && !isUnfinished) {
       const isUndone = devices.some((it) => it.device === awaited.removes?.device);
-      if (isUndone) report(awaited, "failed", PROGRESS.failed + UNDONE);
+      if (isUndone) report(awaited, "failed", UNDONE);
       // A status does not say whether the backup has it.
       else reportAnswer(awaited, await one({ device: "confirm" }));
     }
@@ -254,9 +293,10 @@ export function devicesPane() {
     const pending = latest?.status === "pending" && latest;
     /** @type {import("./types").Proposal[]} */
     const waiting = await listProposals();
-    reconcile(proposals, waiting, proposalNode);
+    const named = waiting.map((it) => ({ ...it, words: inWords(it.change) }));
+    reconcile(proposals, named, proposalNode);
     toSign.hidden = waiting.length === 0;
-    if (toSign.hidden && pending === latest) fill(progress);
+    if (toSign.hidden && pending) report(pending, "done", SETTLED);
   });
 
   const redraw = coalesce(async () => void (await drawDevices()));

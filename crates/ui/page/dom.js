@@ -1,11 +1,12 @@
 // Building blocks. Text only ever enters the page as text nodes.
 
-import { NoAnswer } from "./api.js";
+import { Failed, NoAnswer } from "./api.js";
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
 const READ_AGAIN_MS = 2000;
 const TOAST_MS = 6000;
+const LETTERS = new Intl.Segmenter();
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -15,6 +16,8 @@ const TOAST_MS = 6000;
  */
 export function h(tag, props, ...children) {
   const node = document.createElement(tag);
+  // A browser writes any other field to its disk in the clear, in order to restore the tab.
+  if (tag === "input" || tag === "textarea") node.setAttribute("autocomplete", "off");
   Object.assign(node, typeof props === "string" ? { className: props } : props);
   fill(node, ...children);
   return node;
@@ -103,25 +106,38 @@ export function describe(problem) {
   return text.charAt(0).toUpperCase() + text.slice(1);
 }
 
-/** @param {unknown} message */
-export function toast(message) {
-  const node = h("div", "toast", describe(message));
+/** @param {HTMLElement} node */
+function addToast(node) {
   const toasts = document.getElementById("toasts");
   [...(toasts?.children ?? [])].find((it) => it.textContent === node.textContent)?.remove();
   toasts?.append(node);
+  return node;
+}
+
+/** @param {unknown} message */
+export function toast(message) {
+  const node = addToast(h("div", "toast", describe(message)));
   setTimeout(() => node.remove(), TOAST_MS);
 }
 
 /**
- * Tells of a failure that the user has stopped waiting for. It stays until it is dismissed.
+ * Tells how an action ended. It stays until it is dismissed.
+ * @param {...Child} words
+ */
+export function notice(...words) {
+  const node = h("div", "toast lasting", h("span", "", ...words));
+  node.append(button("Dismiss", () => node.remove()));
+  return addToast(node);
+}
+
+/**
  * @param {string} action
  * @param {unknown} problem
+ * @returns {HTMLElement}
  */
-export function failedMeanwhile(action, problem) {
-  const text = h("span", "", h("bdi", "", action), ` was not confirmed. ${describe(problem)}`);
-  const node = h("div", "toast failed", text);
-  node.append(button("Dismiss", () => node.remove()));
-  document.getElementById("toasts")?.append(node);
+function tellOfFailure(action, problem) {
+  const fate = problem instanceof Failed ? "failed" : "was not confirmed";
+  return notice(h("bdi", "", `“${action}”`), ` ${fate}. ${describe(problem)}`);
 }
 
 /**
@@ -131,12 +147,15 @@ export function failedMeanwhile(action, problem) {
  */
 export function button(label, act, className = "") {
   const node = h("button", { type: "button", className }, label);
+  /** @type {HTMLElement | undefined} */
+  let failure;
   node.onclick = async () => {
     if (node.ariaBusy) return;
     node.ariaBusy = "true";
-    await (async () => act())().catch((error) =>
-      node.checkVisibility() ? toast(error) : failedMeanwhile(`“${label}”`, error),
-    );
+    failure?.remove();
+    await (async () => act())().catch((error) => {
+      failure = tellOfFailure(node.ariaLabel ?? label, error);
+    });
     node.ariaBusy = null;
   };
   return node;
@@ -159,12 +178,12 @@ export function field(label, input, hint) {
 /** @param {Partial<HTMLInputElement>} [props] */
 export function input(props) {
   const plain = { required: true, spellcheck: false, autocapitalize: "off" };
-  return h("input", { ...plain, autocomplete: "off", ...props });
+  return h("input", { ...plain, ...props });
 }
 
-/** A box for recovery shares, kept from spelling services and form history. */
+/** A box for recovery shares, kept from spelling services. */
 export function sharesInput() {
-  return h("textarea", { required: true, rows: 6, spellcheck: false, autocomplete: "off" });
+  return h("textarea", { required: true, rows: 6, spellcheck: false });
 }
 
 /**
@@ -185,7 +204,7 @@ export function form(label, act, ...children) {
     const place = node.closest("dialog, section[aria-label]")?.ariaLabel ?? label;
     await act().catch((error) => {
       if (node.checkVisibility()) fill(problem, describe(error));
-      else failedMeanwhile(`“${place.replace(/\?$/, "")}”`, error);
+      else tellOfFailure(place.replace(/\?$/, ""), error);
     });
     submit.ariaBusy = null;
   };
@@ -202,6 +221,7 @@ export function dialog(title, content) {
   fill(node, h("h2", "", title), ...content(close), button("Close", close, "quiet close"));
   document.body.append(node);
   node.showModal();
+  return node;
 }
 
 /**
@@ -220,7 +240,7 @@ export function ask(title, label, act, ...children) {
  * @param {boolean} [group]
  */
 export function avatar(title, group = false) {
-  const letters = [...title.replace(/^@/, "")];
+  const letters = Array.from(LETTERS.segment(title.replace(/^@/, "")), (it) => it.segment);
   const hue = letters.reduce((sum, letter) => (sum * 47 + (letter.codePointAt(0) ?? 0)) % 360, 0);
   const className = group ? "avatar group" : "avatar";
   const node = h("span", { className, ariaHidden: "true" }, letters[0]?.toUpperCase());
@@ -228,26 +248,22 @@ export function avatar(title, group = false) {
   return node;
 }
 
-export const clock = new Intl.DateTimeFormat([], { timeStyle: "short" });
-export const calendar = new Intl.DateTimeFormat([], { dateStyle: "medium" });
+/**
+ * A key as shortcuts name it. Under a layout of another script, that is the Latin letter in its place.
+ * @param {KeyboardEvent} event
+ */
+export function shortcut({ key, code }) {
+  if (key.length > 1) return key;
+  const isOtherScript = /[^\p{ASCII}\p{Script=Latin}]/u.test(key) && code.startsWith("Key");
+  return (isOtherScript ? code.slice(3) : key).toLowerCase();
+}
 
 /**
- * The time if it is today, or else the day. The cluster's word for it is not trusted to be sane.
- * @param {number} ms
+ * Text as a search compares it.
+ * @param {string} text
  */
-export function when(ms) {
-  const today = day(ms) === day(Date.now());
-  return today ? clock.format(ms) : day(ms);
-}
-
-/** @param {number} ms */
-export function dayAndTime(ms) {
-  return `${day(ms)}, ${clock.format(Math.min(ms, 8e15))}`;
-}
-
-/** @param {number} ms */
-export function day(ms) {
-  return calendar.format(Math.min(ms, 8e15));
+export function folded(text) {
+  return text.normalize("NFKC").toLowerCase().toUpperCase().replaceAll("I\u0307", "I");
 }
 
 /**

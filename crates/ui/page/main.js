@@ -2,15 +2,17 @@
 
 import { all, request, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
-import { devicesPane } from "./devices.js";
+import { tellOfDroppedEdit } from "./composer.js";
+import { deviceName, devicesPane } from "./devices.js";
 import { button, coalesce, fill, h, toast } from "./dom.js";
 import { follow } from "./follow.js";
 import { drawHeld } from "./held.js";
-import { loadChats, loadStatus, model } from "./model.js";
+import { linkTo, loadChats, loadStatus, model, modelEvents, nameAt } from "./model.js";
 import { notify } from "./notify.js";
 import { peoplePane } from "./people.js";
 import { showNewShares, unconfirmedShares } from "./shares.js";
 import { sidebar } from "./sidebar.js";
+import { onNewDayOrZone } from "./time.js";
 import { loadUnsent, quotesMessages, unsentEvents } from "./unsent.js";
 import { card, firstShares, welcome } from "./welcome.js";
 
@@ -36,10 +38,10 @@ function emptyPane() {
 async function nameRemovers() {
   /** @type {import("./types").Notice[]} */
   const log = await all({ device: "log" });
-  const labels = Object.assign({}, ...log.map((notice) => notice.labels));
+  const labels = new Map(log.flatMap((notice) => Object.entries(notice.labels)));
   const { barred_by, removed_by } = model.me;
   return (barred_by ? [barred_by] : removed_by)
-    .map((signer) => labels[signer] || signer.slice(0, 8))
+    .map((signer) => deviceName(signer, labels))
     .join(" and ");
 }
 
@@ -57,8 +59,10 @@ async function shell(root) {
   let pane = emptyPane();
 
   const route = () => {
-    const [, kind = "", name = "", seq] = location.hash.split("/");
-    if (kind === "chat") pane = chatPane(decodeURIComponent(name), seq ? Number(seq) : undefined);
+    const [, kind = "", id = "", seq] = location.hash.split("/");
+    model.open = (kind === "chat" && nameAt(id)) || "";
+    if (kind === "chat" && !model.open) return location.replace("#/");
+    if (kind === "chat") pane = chatPane(model.open, seq ? Number(seq) : undefined);
     else if (kind === "devices") pane = devicesPane();
     else pane = kind === "people" ? peoplePane() : emptyPane();
     root.dataset.pane = kind;
@@ -72,6 +76,11 @@ async function shell(root) {
     side.draw();
     pane.refresh("unsent");
   });
+  unsentEvents.addEventListener("dropped", (event) =>
+    tellOfDroppedEdit(/** @type {CustomEvent} */ (event).detail),
+  );
+  modelEvents.addEventListener("chats", side.draw);
+  onNewDayOrZone(() => refreshChats());
   route();
 
   let offline = false;
@@ -90,12 +99,20 @@ async function shell(root) {
     if (out) fill(banner, removed, ...(byOne ? answer : []));
     else fill(banner, ...(barred_by ? [barred, ...answer] : [waiting]));
   };
+  let notified = model.chats;
   const refreshChats = coalesce(async () => {
-    const before = model.chats;
     await loadChats();
-    notify(before);
+    // A person's alias gives way to the id of their chat, which outlasts a reload.
+    const link = model.open && linkTo(model.open);
+    if (
+      !location.hash.startsWith(link) &&
+      nameAt(location.hash.split("/")[2] ?? "") === model.open
+    ) {
+      history.replaceState(null, "", link);
+    }
+    notify(notified);
+    notified = model.chats;
     drawHeld(heldBanner, seen?.held ?? []);
-    side.draw();
     await pane.refresh("chats");
   });
   const refreshAccount = coalesce(async () => {

@@ -1,17 +1,17 @@
 // How one message looks, and what can be done with it.
 
-import { amend, save } from "./api.js";
-import { ask, button, clock, day, dialog, h } from "./dom.js";
+import { save, sendReaction } from "./api.js";
+import { ask, button, dialog, h, shortcut } from "./dom.js";
 import { model } from "./model.js";
+import { isSameEmoji, linked } from "./text.js";
+import { clock, day } from "./time.js";
 
 /** @typedef {import("./types").Message} Message */
 /** @typedef {import("./types").MemberChange} MemberChange */
 /** @typedef {{reply(message: Message): void, edit(message: Message): void, jump(seq: number): void}} Actions */
-/** @typedef {{message: Message, newDay: boolean, opens: boolean, firstNew: boolean, canWrite: boolean, changes: MemberChange[]}} Row */
+/** @typedef {{message: Message, time: string, newDay: string | false, opens: boolean, firstNew: boolean, canWrite: boolean, changes: MemberChange[]}} Row */
 
 const EMOJI = ["👍", "❤️", "😂", "😮", "😢", "🙏", "🎉"];
-/** Direction marks end a link, so that none can make its address read as another. */
-const LINK = /(\bhttps?:\/\/[^\s<>"\p{C}、。，！？（）「」]+)/iu;
 const RUN_MS = 5 * 60_000;
 const PLACEHOLDERS = {
   deleted: "This message was deleted.",
@@ -47,14 +47,15 @@ export function rows(messages, memberChanges, firstNew, canWrite) {
   const days = messages.map((message) => day(message.at_ms));
   return messages.map((message, at) => {
     const before = messages[at - 1];
-    const newDay = days[at] !== days[at - 1];
+    const newDay = days[at] !== days[at - 1] && day(message.at_ms);
     const changes = memberChanges.filter((it) => it.seq > place(before) && it.seq < place(message));
     const opens =
-      newDay ||
+      newDay !== false ||
       changes.length > 0 ||
       before?.from !== message.from ||
       message.at_ms - before.at_ms > RUN_MS;
-    return { message, newDay, opens, firstNew: message.seq === firstNew, canWrite, changes };
+    const time = clock(message.at_ms);
+    return { message, time, newDay, opens, firstNew: message.seq === firstNew, canWrite, changes };
   });
 }
 
@@ -63,8 +64,8 @@ export function rows(messages, memberChanges, firstNew, canWrite) {
  * @param {string} emoji
  */
 function react({ chat, id, reactions }, emoji) {
-  const again = reactions?.some((it) => it.from === model.me.name && it.emoji === emoji);
-  return amend("react", { chat, id }, { emoji: again ? "" : emoji });
+  const again = reactions?.some((it) => it.from === model.me.name && isSameEmoji(it.emoji, emoji));
+  return sendReaction({ chat, id }, again ? "" : emoji);
 }
 
 /** @param {Message} message */
@@ -92,29 +93,6 @@ on their devices, and anyone may already have read or copied it.`;
   );
 }
 
-/**
- * Text, with its web addresses as links that show exactly where they lead.
- * @param {string} text
- */
-function linked(text) {
-  return text.split(LINK).flatMap((part, at) => {
-    if (at % 2 === 0) return [part];
-    let href = part.replace(/[.,;:!?'’”\]]+$/, "");
-    if (!href.includes("(")) href = href.replace(/[).,;:!?]+$/, "");
-    const url = URL.parse(href);
-    // In https://bank.example@evil.example, the first name is not the host.
-    if (!url || url.username || url.password) return [part];
-    const props = {
-      href,
-      title: url.href,
-      target: "_blank",
-      rel: "noopener noreferrer",
-      dir: "ltr",
-    };
-    return [h("a", props, href), part.slice(href.length)];
-  });
-}
-
 /** @param {import("./types").Quote} quote */
 export function quoteNode({ from, excerpt }) {
   return h("blockquote", "", h("b", "", from), h("bdi", "", from ? excerpt : "An earlier message"));
@@ -126,8 +104,9 @@ export function quoteNode({ from, excerpt }) {
  */
 function reactionsNode(message, canWrite) {
   const all = message.reactions ?? [];
-  const chips = [...new Set(all.map((it) => it.emoji))].map((emoji) => {
-    const who = all.filter((it) => it.emoji === emoji).map((it) => it.from);
+  const firsts = all.filter((one) => one === all.find((it) => isSameEmoji(it.emoji, one.emoji)));
+  const chips = firsts.map(({ emoji }) => {
+    const who = all.filter((it) => isSameEmoji(it.emoji, emoji)).map((it) => it.from);
     const chip = button(`${emoji} ${who.length}`, () => react(message, emoji), "chip");
     const ariaPressed = String(who.includes(model.me.name));
     return Object.assign(chip, {
@@ -144,7 +123,8 @@ function reactionsNode(message, canWrite) {
  * @param {Row} row
  * @param {Actions} actions
  */
-export function messageNode({ message, newDay, opens, firstNew, canWrite, changes }, actions) {
+export function messageNode(row, actions) {
+  const { message, time, newDay, opens, firstNew, canWrite, changes } = row;
   const { from, text, event, reply_to: quote } = message;
   const mine = from === model.me.name;
   /** @type {[label: string, key: string, act: () => void][]} */
@@ -155,9 +135,8 @@ export function messageNode({ message, newDay, opens, firstNew, canWrite, change
     ["Delete", "Delete", () => remove(message)],
   ];
   const offered = event || !canWrite ? [] : tools.slice(0, mine ? 4 : 2);
-  const quoted =
-    quote && Object.assign(quoteNode(quote), { onclick: () => actions.jump(quote.seq) });
-  const time = h("time", "", clock.format(Math.min(message.at_ms, 8e15)));
+  const quoted = quote && quoteNode(quote);
+  if (quoted && quote.from) quoted.onclick = () => actions.jump(quote.seq);
   const saved = mine && h("span", { title: "Saved", ariaLabel: "Saved", role: "img" }, " ✓");
   const bubble = h(
     "div",
@@ -167,11 +146,11 @@ export function messageNode({ message, newDay, opens, firstNew, canWrite, change
     event
       ? h("i", "text muted", PLACEHOLDERS[event])
       : h("span", { className: "text", dir: "auto" }, ...linked(text ?? "")),
-    h("small", "meta", message.edited && "edited ", time, saved),
+    h("small", "meta", message.edited && "edited ", h("time", "", time), saved),
     h("div", "actions", ...offered.map(([label, , act]) => button(label, act, "quiet"))),
   );
   const className = ["message", mine && "mine", opens && "opens"].filter(Boolean).join(" ");
-  const dayNode = newDay && h("div", "day", day(message.at_ms));
+  const dayNode = newDay && h("div", "day", newDay);
   const node = h(
     "article",
     { className, tabIndex: -1 },
@@ -183,7 +162,7 @@ export function messageNode({ message, newDay, opens, firstNew, canWrite, change
   );
   node.dataset.key = String(message.seq);
   node.onkeydown = (pressed) => {
-    const tool = offered.find(([, key]) => key === pressed.key);
+    const tool = offered.find(([, key]) => key === shortcut(pressed));
     if (!tool || pressed.ctrlKey || pressed.metaKey || pressed.altKey) return;
     pressed.preventDefault();
     tool[2]();

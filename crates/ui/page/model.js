@@ -10,8 +10,13 @@ export const model = {
   chats: [],
   /** @type {string[]} As `@name`. */
   blocked: [],
+  /** The name of the chat that is open, or an empty one. */
+  open: "",
   about: /** @type {import("./types").About} */ ({ command: "lanternpost ui" }),
 };
+
+/** Fires `chats` when the list of chats has been read. */
+export const modelEvents = new EventTarget();
 
 export async function loadStatus() {
   model.me = await one("status");
@@ -23,6 +28,7 @@ export async function loadChats() {
   const [chats, people] = await Promise.all([all("chats"), all({ contact: "list" })]);
   model.chats = chats;
   model.blocked = people.filter((it) => it.standing === "blocked").map((it) => `@${it.name}`);
+  modelEvents.dispatchEvent(new Event("chats"));
 }
 
 /**
@@ -43,12 +49,30 @@ export function canWriteIn(name) {
   return !(model.me.removed || chatNamed(name)?.left || model.blocked.includes(name));
 }
 
+/** @type {Map<string, string>} What stands in an address for each person who has no chat yet. */
+const aliases = new Map();
+
 /**
+ * A browser keeps addresses in the clear, so they name no one.
  * @param {string} name
  * @param {number} [seq] A message to go to.
  */
 export function linkTo(name, seq) {
-  return `#/chat/${encodeURIComponent(name)}${seq === undefined ? "" : `/${seq}`}`;
+  let id = name.startsWith("@") ? (chatNamed(name)?.chat ?? aliases.get(name)) : name;
+  if (id === undefined) {
+    id = crypto.randomUUID();
+    aliases.set(name, id);
+  }
+  return `#/chat/${id}${seq === undefined ? "" : `/${seq}`}`;
+}
+
+/**
+ * The name of the chat that an address leads to.
+ * @param {string} id
+ */
+export function nameAt(id) {
+  const chat = model.chats.find((it) => it.chat === id);
+  return chat ? nameOf(chat) : [...aliases].find(([, alias]) => alias === id)?.[0];
 }
 
 /** @param {string} typed */

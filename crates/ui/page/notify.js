@@ -45,8 +45,8 @@ export function notify(before) {
   }
   for (const chat of isOn() ? unread : []) {
     const { last, title, group } = chat;
-    const link = linkTo(nameOf(chat));
-    const looking = document.hasFocus() && `${location.hash}/`.startsWith(`${link}/`);
+    const link = linkTo(chat.chat);
+    const looking = document.hasFocus() && model.open === nameOf(chat);
     if (!last || looking) continue;
     // A message of the user's that had to wait can come after those that are new.
     const [was, isMine] = [earlier.get(chat.chat), last.from === model.me.name];

@@ -2,6 +2,7 @@
 
 import { ask, button, h, reconcile } from "./dom.js";
 import { quoteNode } from "./message.js";
+import { canWriteIn } from "./model.js";
 import { discard, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Unsent} Unsent */
@@ -22,24 +23,25 @@ function stopTrying(item) {
 }
 
 /**
- * @param {Unsent} item
- * @param {(item: Unsent) => void} rewrite
+ * @param {Unsent & {canWrite: boolean}} item
+ * @param {(item: Unsent) => Promise<void>} rewrite
  */
 function itemNode(item, rewrite) {
   const { status, reason } = item;
   const text = h("span", { className: "text", dir: "auto" }, item.text);
+  const quote = item.edit ? { ...item.edit, from: "An edit of" } : item.reply_to;
   const why = (status === "refused" || status === "unkept") && ` (${reason})`;
   const choices =
     status === "unconfirmed"
       ? [button("Stop trying", () => stopTrying(item))]
       : [
-          button("Edit", () => discard(item).then(() => rewrite(item))),
+          item.canWrite && button("Edit", () => rewrite(item)),
           button("Discard", () => discard(item)),
         ];
   return h(
     "div",
     `message mine outgoing ${status}`,
-    h("div", "bubble", item.reply_to && quoteNode(item.reply_to), text),
+    h("div", "bubble", quote && quoteNode(quote), text),
     h("small", { className: "state", title: reason ?? "" }, LABELS[status], why),
     status !== "sending" && h("div", "row", ...choices),
   );
@@ -47,7 +49,7 @@ function itemNode(item, rewrite) {
 
 /**
  * @param {string} chat
- * @param {(item: Unsent) => void} rewrite Puts a message back in the box.
+ * @param {(item: Unsent) => Promise<void>} rewrite Puts a message back in the box.
  */
 export function outbox(chat, rewrite) {
   const node = h("div", { role: "status" });
@@ -57,7 +59,8 @@ export function outbox(chat, rewrite) {
     const items = unsent().filter(
       (it) => it.chat === chat && !shown.some(({ id }) => id === it.id),
     );
-    reconcile(node, items, (item) => itemNode(item, rewrite));
+    const rows = items.map((it) => ({ ...it, canWrite: canWriteIn(chat) }));
+    reconcile(node, rows, (item) => itemNode(item, rewrite));
   };
   return { node, draw };
 }

@@ -1,7 +1,19 @@
 // Recovery shares: showing new ones until they are saved, replacing them, and leaving one with a friend.
 
 import { all, one, save, warnings } from "./api.js";
-import { ask, button, dialog, download, field, form, h, input, sharesInput, toast } from "./dom.js";
+import {
+  ask,
+  button,
+  describe,
+  dialog,
+  download,
+  field,
+  form,
+  h,
+  input,
+  notice,
+  sharesInput,
+} from "./dom.js";
 
 /** @typedef {import("./types").Shares} Shares */
 
@@ -48,7 +60,9 @@ export async function sharesView({ shares, need, state }, done) {
       throw error;
     });
     current = "";
-    said.forEach(toast);
+    if (state !== "in_force")
+      notice("Your new shares are in force, and the old ones no longer work.");
+    for (const warning of said) notice(describe(warning));
     done();
   };
   const abandon = async () => {
@@ -116,10 +130,10 @@ export function replaceShares() {
   );
 }
 
-/** @param {() => void} done */
-export function useShares(done) {
+/** @param {(command: unknown) => Promise<void>} run */
+export function useShares(run) {
   const shares = sharesInput();
-  const act = () => one({ shares: { use: { shares: shares.value } } }).then(done);
+  const act = () => run({ shares: { use: { shares: shares.value } } });
   const hint = "This device stays. All your others are removed at once.";
   ask("Use your shares", "Remove the others", act, field("Recovery shares", shares, hint));
 }
@@ -128,8 +142,8 @@ export function entrustShare() {
   const [name, share] = [input(), sharesInput()];
   const act = async () => {
     const warned = await save({ shares: { entrust: { name: name.value, share: share.value } } });
-    for (const warning of warned) toast(warning);
-    toast("They now keep that share, on all their devices.");
+    for (const warning of warned) notice(describe(warning));
+    notice("They now keep that share, on all their devices.");
   };
   const hint = "Only they can read it. Your own devices cannot.";
   ask(

@@ -1,13 +1,27 @@
 // The list of chats, the search box, and the ways to start a chat.
 
 import { all, listProposals, one } from "./api.js";
-import { ask, avatar, button, coalesce, field, fill, h, input, reconcile, when } from "./dom.js";
-import { chatNamed, linkTo, model, nameOf, names } from "./model.js";
+import {
+  ask,
+  avatar,
+  button,
+  coalesce,
+  field,
+  fill,
+  folded,
+  h,
+  input,
+  reconcile,
+  shortcut,
+} from "./dom.js";
+import { changeGroup } from "./group.js";
+import { chatNamed, linkTo, loadChats, model, names } from "./model.js";
 import { notificationsButton } from "./notify.js";
+import { when } from "./time.js";
 import { drafts, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Chat} Chat */
-/** @typedef {{href: string, title: string, group: boolean, line: string, at_ms: number, badge: string, open: boolean, flag: string}} Entry */
+/** @typedef {{href: string, title: string, group: boolean, line: string, time: string, badge: string, open: boolean, flag: string}} Entry */
 
 const RESULTS = 50;
 const FLAGS = {
@@ -19,13 +33,16 @@ const FLAGS = {
 };
 
 /** @param {Entry} entry */
-function entryNode({ href, title, group, line, at_ms, badge, open, flag }) {
-  const top = h("span", "line", h("bdi", "title", title), at_ms > 0 && h("time", "", when(at_ms)));
+function entryNode({ href, title, group, line, time, badge, open, flag }) {
+  const top = h("span", "line", h("bdi", "title", title), time && h("time", "", time));
   const preview = h("span", "preview", flag && h("b", "danger", `${flag}: `), h("bdi", "", line));
   const bottom = h("span", "line", preview, badge && h("span", "badge", badge));
   const props = { href, className: "entry", ariaCurrent: open ? "page" : null };
   const node = h("a", props, avatar(title, group), h("span", "lines", top, bottom));
   node.dataset.key = href;
+  // A link to the present address changes nothing, but a found message should be shown again.
+  node.onclick = () =>
+    void (!open && location.hash === href && dispatchEvent(new Event("hashchange")));
   return node;
 }
 
@@ -37,7 +54,7 @@ function entryNode({ href, title, group, line, at_ms, badge, open, flag }) {
 function unfinished(name, open) {
   const stuck = unsent().findLast((item) => item.chat === name && FLAGS[item.status]);
   if (stuck) return { flag: FLAGS[stuck.status], line: stuck.text.slice(0, 200) };
-  const draft = drafts.get(name)?.text;
+  const draft = drafts.get(name)?.edit?.[1] || drafts.get(name)?.text;
   return draft && !open ? { flag: "Draft", line: draft.slice(0, 200) } : {};
 }
 
@@ -47,13 +64,14 @@ function unfinished(name, open) {
  */
 function chatEntry({ chat = "", title, group = false, last, unread = 0, request, last_at_ms = 0 }) {
   const name = group ? chat : title;
-  const href = linkTo(name);
+  const href = linkTo(chat || name);
   const from = last?.from === model.me.name ? "You" : group && last?.from;
   const line = last ? `${from ? `${from}: ` : ""}${last.excerpt}` : "No messages yet";
   const count = unread > 999 ? "999+" : String(unread || "");
   const badge = request ? `request ${count}`.trim() : count;
-  const open = `${location.hash}/`.startsWith(`${href}/`);
-  const entry = { href, title, group, line, at_ms: last_at_ms, badge, open, flag: "" };
+  const open = model.open === name;
+  const time = last_at_ms > 0 ? when(last_at_ms) : "";
+  const entry = { href, title, group, line, time, badge, open, flag: "" };
   return { ...entry, ...unfinished(name, open) };
 }
 
@@ -63,11 +81,6 @@ function chatEntries() {
   const begun = [...written].filter((name) => name.startsWith("@") && !chatNamed(name));
   const flagged = begun.map((title) => chatEntry({ title })).filter((entry) => entry.flag);
   return [...flagged, ...model.chats.map(chatEntry)];
-}
-
-/** @param {string} text */
-function folded(text) {
-  return text.normalize("NFKC").toLowerCase().toUpperCase().replaceAll("I\u0307", "I");
 }
 
 /**
@@ -81,8 +94,10 @@ async function search(query, limit) {
   const found = hits.slice(0, limit).flatMap((hit) => {
     const chat = model.chats.find((chat) => chat.chat === hit.chat);
     if (!chat) return [];
-    const [href, line] = [linkTo(nameOf(chat), hit.seq), `${hit.from}: ${hit.excerpt}`];
-    return [{ ...chatEntry(chat), href, line, at_ms: hit.at_ms, badge: "", open: false, flag: "" }];
+    const [href, line] = [linkTo(chat.chat, hit.seq), `${hit.from}: ${hit.excerpt}`];
+    return [
+      { ...chatEntry(chat), href, line, time: when(hit.at_ms), badge: "", open: false, flag: "" },
+    ];
   });
   return { entries: [...titled.map(chatEntry), ...found], hasMore: hits.length > limit };
 }
@@ -100,11 +115,9 @@ function newChat() {
 function newGroup() {
   const [name, people] = [input({ spellcheck: true }), input({ placeholder: "bob, carol" })];
   const act = async () => {
-    /** @type {{chat: string}} */
-    const made = await one({
-      group: { create: { name: name.value, people: names(people.value) } },
-    });
-    location.hash = linkTo(made.chat);
+    const chat = await changeGroup({ create: { name: name.value, people: names(people.value) } });
+    await loadChats();
+    location.hash = linkTo(chat);
   };
   ask("New group", "Create", act, field("Group name", name), field("Members", people));
 }
@@ -133,7 +146,7 @@ export function sidebar() {
     const { entries, hasMore } = words ? await search(words, limit) : { entries: chatEntries() };
     more.hidden = !hasMore;
     reconcile(list, entries, entryNode);
-    fill(none, entries.length === 0 && (words ? "Nothing found." : "No chats yet."));
+    fill(none, entries.length === 0 && !hasMore && (words ? "Nothing found." : "No chats yet."));
     const unread = model.chats.reduce((sum, chat) => sum + (chat.request ? 0 : chat.unread), 0);
     document.title = unread ? `(${unread}) Lanternpost` : "Lanternpost";
   });
@@ -178,7 +191,7 @@ export function sidebar() {
     if (document.querySelector("dialog")) return;
     const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
     const links = [...list.querySelectorAll("a")];
-    if (event.key === "k" && (event.ctrlKey || event.metaKey)) {
+    if (shortcut(event) === "k" && (event.ctrlKey || event.metaKey)) {
       if (node.offsetWidth === 0) location.hash = "#/";
       setTimeout(() => query.select());
     } else if (step && event.altKey) {

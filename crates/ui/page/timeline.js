@@ -73,6 +73,19 @@ export class Timeline {
     return !this.#opening && !this.#hasNewer && this.#follows;
   }
 
+  /** The `seq` of the last message that has come wholly into sight. */
+  get newestInSight() {
+    if (this.#opening) return undefined;
+    if (this.atEnd) return this.messages.at(-1)?.seq;
+    const { bottom } = this.node.getBoundingClientRect();
+    const nodes = [...this.list.children];
+    const seq =
+      this.messages[nodes.findLastIndex((it) => it.getBoundingClientRect().bottom <= bottom)]?.seq;
+    // A jump to a found message passes over the unread ones before it.
+    const firstUnread = chatNamed(this.chat)?.first_unread ?? 0;
+    return (this.messages[0]?.seq ?? 0) <= firstUnread ? seq : undefined;
+  }
+
   get #below() {
     return this.node.scrollHeight - this.node.scrollTop - this.node.clientHeight;
   }

@@ -23,7 +23,10 @@ const changed = new Set();
 let turn = Promise.resolve();
 let retry = 0;
 
-/** Fires `change` when drafts or unsent messages have changed. */
+/**
+ * Fires `change` when drafts or unsent messages have changed, and `dropped` with an edit that was
+ * being typed when its message was deleted.
+ */
 export const unsentEvents = new EventTarget();
 const announce = () => unsentEvents.dispatchEvent(new Event("change"));
 
@@ -47,21 +50,41 @@ export function unsent() {
 /** Whether a draft or an unsent message shows another message's text, which may change. */
 export function quotesMessages() {
   return (
-    [...drafts.values()].some((it) => it.edit || it.reply_to) || kept.some((it) => it.reply_to)
+    [...drafts.values()].some((it) => it.edit || it.reply_to) ||
+    kept.some((it) => it.edit || it.reply_to)
   );
+}
+
+/**
+ * The chats whose edit the device has dropped because its message was deleted.
+ * @param {Map<string, Draft>} stored
+ */
+async function deletedUnderEdit(stored) {
+  const chats = new Set();
+  for (const [chat, { edit }] of [...drafts]) {
+    if (!edit || stored.get(chat)?.edit || changed.has(chat)) continue;
+    /** @type {import("./types").Message[]} */
+    const found = await all({ history: { chat, after: edit[0].seq - 1, first: 1 } });
+    if (found[0]?.event === "deleted") chats.add(chat);
+  }
+  return chats;
 }
 
 export function loadUnsent() {
   return inTurn(async () => {
     /** @type {[Unsent[], (Draft & {chat: string})[]]} */
     const [items, listed] = await Promise.all([all("unsent"), all("drafts")]);
-    kept = items;
     const stored = new Map(listed.map(({ chat, ...draft }) => [chat, draft]));
+    const deleted = await deletedUnderEdit(stored);
+    kept = items;
     for (const chat of new Set([...drafts.keys(), ...stored.keys()])) {
       // The device's draft is older if this tab has changed or sent it since.
       const isSent = handing.some((item) => item.chat === chat);
       if (isSent || changed.has(chat)) continue;
-      const draft = stored.get(chat);
+      const [draft, text] = [stored.get(chat), drafts.get(chat)?.edit?.[1]];
+      if (text && deleted.has(chat)) {
+        unsentEvents.dispatchEvent(new CustomEvent("dropped", { detail: { chat, text } }));
+      }
       if (draft) drafts.set(chat, draft);
       else drafts.delete(chat);
     }
@@ -81,7 +104,12 @@ function storeDrafts() {
       await all(keepCommand(chat));
       if (drafts.get(chat) === draft) changed.delete(chat);
     }
-  }).catch(() => {});
+  });
+}
+
+function tryAgainSoon() {
+  clearTimeout(retry);
+  retry = window.setTimeout(handOver, RETRY_MS);
 }
 
 /**
@@ -91,7 +119,7 @@ function storeDrafts() {
 export function keepDraft(chat, draft) {
   drafts.set(chat, draft);
   changed.add(chat);
-  storeDrafts();
+  storeDrafts().catch(tryAgainSoon);
 }
 
 addEventListener("pagehide", () => {
@@ -116,13 +144,16 @@ function newId() {
 }
 
 /**
- * Sends a chat's draft.
+ * Sends what is in a chat's box: its edit, or else its draft.
  * @param {string} chat
  */
 export function sendDraft(chat) {
-  const { text, reply_to } = drafts.get(chat) ?? NO_DRAFT;
-  handing.push({ id: newId(), chat, text, reply_to, status: "sending", reason: null });
-  drafts.delete(chat);
+  const { edit, ...rest } = drafts.get(chat) ?? NO_DRAFT;
+  const draft = { ...rest, edit: null };
+  const what = edit ? { text: edit[1], reply_to: null, edit: edit[0] } : draft;
+  handing.push({ id: newId(), chat, ...what, status: "sending", reason: null });
+  if (edit) drafts.set(chat, draft);
+  else drafts.delete(chat);
   changed.delete(chat);
   announce();
   handOver();
@@ -148,9 +179,8 @@ async function handOver() {
     }
     announce();
   });
-  clearTimeout(retry);
-  if (handing.length > 0) retry = window.setTimeout(handOver, RETRY_MS);
-  await storeDrafts();
+  if (handing.length > 0) tryAgainSoon();
+  await storeDrafts().catch(tryAgainSoon);
 }
 
 /**
@@ -191,4 +221,17 @@ export async function discard(item) {
   });
   if (isKept) await all(command);
   await loadUnsent();
+}
+
+/**
+ * Moves an unsent message into its chat's draft. The device keeps the one until it has the other.
+ * @param {Unsent} item
+ * @param {() => void} putInDraft
+ */
+export async function takeBack(item, putInDraft) {
+  if (handing.some((it) => it.id === item.id)) return discard(item).then(putInDraft);
+  await all({ withdraw: { id: item.id } });
+  putInDraft();
+  await storeDrafts();
+  await discard(item);
 }

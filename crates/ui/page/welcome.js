@@ -43,7 +43,7 @@ export async function firstShares(root) {
 export async function welcome(root, joined) {
   const offered = model.about.cluster;
   const file = input({ type: "file", accept: ".json,application/json" });
-  const label = input({ value: model.about.label });
+  const label = input({ value: model.about.label, pattern: ".*\\S.*" });
   const name = input();
   const joining = async () => ({
     cluster_json: offered || (await file.files?.[0]?.text()),

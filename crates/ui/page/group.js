@@ -1,0 +1,132 @@
+// About one group: its members and admins, and the changes that the user may make to them.
+
+import { NOT_BACKED_UP, one } from "./api.js";
+import { exportButtons, personDetails } from "./details.js";
+import {
+  ask,
+  button,
+  dialog,
+  field,
+  fill,
+  folded,
+  form,
+  h,
+  input,
+  notice,
+  reconcile,
+} from "./dom.js";
+import { chatNamed, model, modelEvents, names } from "./model.js";
+
+/** More would make the dialog slow to draw. The search finds the rest. */
+const MOST_ROWS = 100;
+
+/** @param {unknown} group */
+export async function changeGroup(group) {
+  /** @type {{chat: string} & Partial<import("./types").Change>} */
+  const { chat, status, backed_up } = await one({ group });
+  if (backed_up === false) notice(NOT_BACKED_UP);
+  if (status === "removing") notice("That is done, but the cluster’s backup lacks it so far.");
+  return chat;
+}
+
+/** @type {(question: string, label: string, what: string, group: unknown) => () => void} */
+const confirmed = (question, label, what, group) => () =>
+  ask(question, label, () => changeGroup(group), h("p", "", what));
+
+/**
+ * @param {string} chat
+ * @param {string} name
+ */
+function appoint(chat, name) {
+  const handsOver = h("input", { type: "checkbox" });
+  const act = () =>
+    changeGroup(
+      handsOver.checked
+        ? { hand_over: { chat, name } }
+        : { admin: { add: { chat, people: [name] } } },
+    );
+  ask(
+    `Make @${name} an admin?`,
+    "Make admin",
+    act,
+    h("p", "", "They can then add and remove members, appoint admins and rename the group."),
+    h("label", "choice", handsOver, "Hand over: I stop being an admin"),
+  );
+}
+
+/** @param {{chat: string, name: string, admin: boolean, mayChange: boolean}} member */
+function memberNode({ chat, name, admin, mayChange }) {
+  const [other, them] = [name !== model.me.name, { chat, people: [name] }];
+  const keeps = "They keep what they have, and get nothing new.";
+  const remove = confirmed(`Remove @${name}?`, "Remove", keeps, { remove: them });
+  const [label, question, stays] = other
+    ? ["Dismiss as admin", `Dismiss @${name} as an admin?`, "They stay in the group."]
+    : ["Step down", "Step down as an admin?", "You stay in the group."];
+  const demote = confirmed(question, label, stays, { admin: { remove: them } });
+  return h(
+    "li",
+    "",
+    h("span", "grow", `@${name}`, admin && h("small", "", " admin")),
+    other && button("Verify", () => personDetails(name), "quiet"),
+    mayChange && admin && button(label, demote, "quiet"),
+    mayChange && !admin && button("Make admin", () => appoint(chat, name), "quiet"),
+    mayChange && other && button("Remove", remove, "quiet danger"),
+  );
+}
+
+/** @param {import("./types").Chat} group */
+export function groupDetails(group) {
+  const { chat } = group;
+  const now = () => chatNamed(chat) ?? group;
+  const rename = () => {
+    const name = input({ value: now().title });
+    const act = () => changeGroup({ rename: { chat, name: name.value } });
+    ask("Rename the group", "Rename", act, field("Group name", name));
+  };
+  const kept = "You keep its history. Only an admin can add you again.";
+  const leave = confirmed("Leave this group?", "Leave", kept, { leave: { chat } });
+  const [renaming, leaving] = [
+    button("Rename", rename),
+    button("Leave the group", leave, "danger"),
+  ];
+
+  const people = input();
+  const add = async () => {
+    await changeGroup({ add: { chat, people: names(people.value) } });
+    people.value = "";
+  };
+  const adding = form("Add", add, field("Add people", people, "They read from here on."));
+
+  const hint = "Search members";
+  const query = input({ type: "search", placeholder: hint, ariaLabel: hint, required: false });
+  const [list, rest] = [h("ul", "list members"), h("small", "")];
+  const node = dialog(group.title, () => [
+    h("div", "row", renaming, leaving),
+    exportButtons(chat),
+    adding,
+    query,
+    list,
+    rest,
+  ]);
+
+  const draw = () => {
+    const { title, members, left } = now();
+    leaving.hidden = left || model.me.removed;
+    const mayChange =
+      !leaving.hidden && members.some((it) => it.admin && it.name === model.me.name);
+    renaming.hidden = adding.hidden = !mayChange;
+    node.ariaLabel = title;
+    node.querySelector("h2")?.replaceChildren(title);
+    const wanted = folded(query.value.trim().replace(/^@/, ""));
+    const found = members.filter((it) => folded(it.name).includes(wanted));
+    found.sort((a, b) => Number(b.admin) - Number(a.admin) || a.name.localeCompare(b.name));
+    const rows = found.slice(0, MOST_ROWS).map((it) => ({ ...it, chat, mayChange }));
+    reconcile(list, rows, memberNode);
+    const more = found.length - rows.length;
+    fill(rest, more > 0 && `And ${more} more. Search to find them.`);
+  };
+  query.oninput = draw;
+  modelEvents.addEventListener("chats", draw);
+  node.addEventListener("close", () => modelEvents.removeEventListener("chats", draw));
+  draw();
+}
