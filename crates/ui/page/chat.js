@@ -5,7 +5,7 @@ import { composer } from "./composer.js";
 import { personDetails } from "./details.js";
 import { avatar, button, coalesce, fill, h } from "./dom.js";
 import { changeGroup, groupDetails } from "./group.js";
-import { canWriteIn, chatNamed, model } from "./model.js";
+import { canWriteIn, chatNamed, loadChats, model } from "./model.js";
 import { outbox } from "./outbox.js";
 import { Timeline } from "./timeline.js";
 

@@ -73,6 +73,8 @@ export interface Unsent {
   chat: string;
   text: string;
   reply_to: Quote | null;
+  /** The message whose text it replaces. */
+  edit: Quote | null;
   /** `unkept` is the page's own: the device has not taken the message. */
   status: "sending" | "waiting" | "unconfirmed" | "refused" | "unkept";
   reason: string | null;

@@ -6,12 +6,12 @@
 //! on the host, and so to other users' servers.
 
 mod assets;
+mod origin;
 mod strangers;
 
 use std::convert::Infallible;
 use std::future::ready;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use axum::Router;
@@ -27,6 +27,7 @@ use lanternpost_app::{App, Command, Error, Line, Out, Outcome};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 
+use crate::origin::Origin;
 use crate::strangers::{Connection, Door};
 
 const LINES_PER_CHUNK: usize = 256;
@@ -50,7 +51,7 @@ pub struct Server {
 
 struct Site {
     app: App,
-    address: SocketAddr,
+    origin: Origin,
     token: String,
     /// What the page needs to know of how it was started, as JSON.
     about: String,
@@ -69,10 +70,10 @@ impl Server {
     ) -> io::Result<Self> {
         let label = lanternpost_app::default_label();
         let about = serde_json::json!({"cluster": cluster_json, "command": command, "protect": protect, "label": label});
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
+        let (origin, listener) = Origin::bind(port).await?;
         let site = Site {
             app,
-            address: listener.local_addr()?,
+            origin,
             token: hex::encode(rand::random::<[u8; 24]>()),
             about: about.to_string(),
         };
@@ -81,7 +82,7 @@ impl Server {
 
     /// The link that opens the page. Whoever has it, on this machine, can use the device.
     pub fn url(&self) -> String {
-        format!("http://{}/#{}", self.site.address, self.site.token)
+        format!("http://{}/#{}", self.site.origin.host, self.site.token)
     }
 
     /// Answers requests, and sends what the page has queued, until it is dropped.
@@ -105,7 +106,7 @@ impl Server {
 impl Site {
     fn admits(&self, path: &str, headers: &HeaderMap, connection: &Connection) -> bool {
         let get = |name| headers.get(name).map(HeaderValue::as_bytes);
-        let (host, bearer) = (self.address.to_string(), format!("Bearer {}", self.token));
+        let (host, bearer) = (&self.origin.host, format!("Bearer {}", self.token));
         // Another host name here would be a foreign site that resolves to loopback.
         let own_host = get(header::HOST) == Some(host.as_bytes());
         let own_origin =

@@ -1,11 +1,11 @@
-// The order of changes to one message, against a model of the device. It needs no browser.
+// The order of reactions to one message, against a model of the device. It needs no browser.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { amend } from "../page/api.js";
+import { sendReaction } from "../page/api.js";
 
-/** @type {{text: string, end: (status: string) => void}[]} The edits that the device has yet to answer. */
+/** @type {{text: string, end: (status: string) => void}[]} The reactions that the device has yet to answer. */
 const open = [];
 
 /** @type {Map<string, Promise<unknown>>} The last to ask for each lock. */
@@ -25,17 +25,17 @@ Object.assign(globalThis, {
     new Promise((resolve) => {
       const end = (/** @type {string} */ status) =>
         resolve(new Response(`${JSON.stringify({ status })}\n`));
-      open.push({ text: JSON.parse(body).edit.text, end });
+      open.push({ text: JSON.parse(body).react.emoji, end });
     }),
 });
 
 /** @type {(id: string, text: string) => Promise<unknown>} */
-const edit = (id, text) => amend("edit", { chat: "club", id }, { text });
+const react = (id, text) => sendReaction({ chat: "club", id }, text);
 
-test("an edit leaves only once the one before it has ended, however that ends", async () => {
-  const first = assert.rejects(edit("1", "first"), /Not confirmed/);
-  const others = [edit("1", "second"), edit("1", "third"), edit("2", "elsewhere")];
-  /** @type {() => Promise<string[]>} Answers the edits that have left. */
+test("a reaction leaves only once the one before it has ended, however that ends", async () => {
+  const first = assert.rejects(react("1", "first"), /Not confirmed/);
+  const others = [react("1", "second"), react("1", "third"), react("2", "elsewhere")];
+  /** @type {() => Promise<string[]>} Answers the reactions that have left. */
   const answer = async () => {
     await setImmediate();
     const left = open.splice(0);

@@ -160,9 +160,10 @@ test("a long chat opens, pages and searches with a bounded page", async (context
   const timed = (/** @type {"open" | "search"} */ action) =>
     page.evaluate(async (action) => {
       const [box, start] = [document.querySelector("input"), performance.now()];
-      if (action === "open") location.hash = "#/chat/%40dave";
+      const link = document.querySelector('nav a[href^="#/chat/"]')?.getAttribute("href") ?? "";
+      if (action === "open") location.hash = link;
       else if (box) Object.assign(box, { value: "needle" }).dispatchEvent(new Event("input"));
-      const result = action === "open" ? "article" : 'nav a[href^="#/chat/%40dave/"]';
+      const result = action === "open" ? "article" : `nav a[href^="${link}/"]`;
       while (!document.querySelector(result)) await new Promise(requestAnimationFrame);
       await new Promise((drawn) => setTimeout(drawn));
       return Math.round(performance.now() - start);

@@ -42,6 +42,26 @@ function leaveChat(page) {
   return page.getByRole("link", { name: "People" }).click();
 }
 
+/**
+ * The `seq` of each message that ends above the window's lower edge.
+ * @param {Page} page
+ */
+function inSight(page) {
+  return page
+    .locator(".timeline")
+    .evaluate((window) =>
+      [...window.querySelectorAll("article")]
+        .filter((it) => it.getBoundingClientRect().bottom <= window.getBoundingClientRect().bottom)
+        .map((it) => Number(it.dataset.key)),
+    );
+}
+
+/** @param {Page} page */
+async function newInSight(page) {
+  const first = Number(await page.locator("article:has(.new)").getAttribute("data-key"));
+  return (await inSight(page)).filter((seq) => seq >= first).length;
+}
+
 /** @type {(word: string, count: number) => string} */
 const numbered = (word, count) =>
   Array.from({ length: count }, (_, at) => `${word} ${at}`).join("\n");
@@ -65,7 +85,8 @@ test("a draft keeps what it replies to, and what can't be sent is refused and ed
   await entry(page, "@ben").getByText("Not sent:").waitFor();
   await shot(page, "refused");
   await press(page.locator(".outgoing"), "Edit");
-  await press(page, "Cancel");
+  await until(async () => (await box(page).inputValue()) === "who is this?");
+  assert.equal(await page.getByText("Replying to").count(), 0);
   await press(page, "Send");
   await message(page, "who is this?").waitFor();
 
@@ -232,6 +253,7 @@ test("text that is edited away or deleted elsewhere leaves the reply bar and the
   await box(page).fill("no secret at all");
   stage.run("ned", ["delete", "@oli", id]);
   await bar.waitFor({ state: "detached" });
+  await press(page.getByLabel("The message that you were editing was deleted"), "Close");
   assert.equal(await box(page).inputValue(), "");
 });
 
@@ -259,8 +281,8 @@ test("a chat that opens at its first unread message does not mark the rest as re
   /** @type {number[]} */
   const marks = [];
   await page.route("**/api/run", async (route) => {
-    const { read, history } = route.request().postDataJSON();
-    if (read) marks.push(read.seq);
+    const { seen, history } = route.request().postDataJSON();
+    if (seen) marks.push(seen.seq);
     // The end has been drawn, and two frames let its scrolling be heard of.
     for (let frame = 0; history?.before && frame < 2; frame++) {
       await page.evaluate(() => new Promise(requestAnimationFrame));
@@ -269,7 +291,8 @@ test("a chat that opens at its first unread message does not mark the rest as re
   });
   await entry(page, "@vic").click();
   await page.getByText("unread 0", { exact: true }).waitFor();
-  assert.deepEqual(marks, []);
+  await until(() => marks.length > 0);
+  assert.deepEqual([...new Set(marks)], [(await inSight(page)).at(-1)]);
   await page.unrouteAll({ behavior: "wait" });
 });
 
@@ -293,7 +316,7 @@ test("a message that had to wait does not mark what came meanwhile as read", asy
 
   await entry(page, "@xia").getByText("100", { exact: true }).click();
   await message(page, "cancelled 0").getByText("New messages").waitFor();
-  assert.equal(unread(), 100);
+  await until(async () => unread() === 100 - (await newInSight(page)));
   await press(page, "Latest ↓");
   await until(() => unread() === 0);
 });
@@ -313,10 +336,11 @@ test("a tab that comes back from the background is at its first unread message",
   await page.getByRole("button", { name: "Latest ↓" }).waitFor();
   await hide(false);
   await message(page, "away 0").getByText("New messages").waitFor();
-  assert.equal(JSON.parse(stage.run("yan", ["chats"])).unread, 100);
+  const unseen = 100 - (await newInSight(page));
+  await until(() => JSON.parse(stage.run("yan", ["chats"])).unread === unseen);
 });
 
-test("Reply and Edit ask before they drop an edit that is being typed", async () => {
+test("Reply, Edit and Esc ask before they drop an edit that is being typed", async () => {
   const { page } = await pair("abe", "bea");
   for (const text of ["one", "two"]) await say(page, text);
   await message(page, "two").press("e");
@@ -326,9 +350,24 @@ test("Reply and Edit ask before they drop an edit that is being typed", async ()
   await message(page, "two").press("e");
   await press(dialog, "Close");
   await dialog.waitFor({ state: "detached" });
+  await box(page).press("Escape");
+  await press(dialog, "Close");
+  await dialog.waitFor({ state: "detached" });
   assert.equal(await box(page).inputValue(), "one, with care");
   await message(page, "hello").press("r");
   await press(dialog, "Discard");
   await page.getByText("Replying to bea").waitFor();
   assert.equal(await box(page).inputValue(), "");
+});
+
+test("a long backlog opens at its first message, and what is seen of it is read", async () => {
+  const { page, tell } = await pair("cal", "dot");
+  const chat = () => JSON.parse(stage.run("cal", ["chats"]));
+  await until(() => chat().unread === 0);
+  await leaveChat(page);
+  await page.getByRole("heading", { name: "People" }).waitFor();
+  tell(numbered("backlog", 1500));
+  await entry(page, "@dot").getByText("backlog 1499").click();
+  await message(page, "backlog 0").getByText("New messages").waitFor();
+  await until(async () => chat().first_unread - 1 === (await inSight(page)).at(-1));
 });

@@ -111,3 +111,16 @@ async function useShares(page, shares) {
   await page.getByLabel("Recovery shares").fill(shares.slice(1).join("\n"));
   await press(page, "Remove the others");
 }
+
+test("devices that share a label are told apart by their ids", async () => {
+  stage.signUp("eve", "--device", "vm");
+  const link = ["link", "eve", "--cluster", stage.clusterFile, "--device", "vm", "--no-wait"];
+  const { code, device } = JSON.parse(stage.run("eve-twin", link));
+  stage.run("eve", ["device", "approve", code]);
+  const page = await stage.open("eve");
+  await page.getByRole("link", { name: "Devices" }).click();
+  const twin = `vm (${device.slice(0, 8)})`;
+  await remove(page, twin);
+  await page.getByLabel("Latest changes").getByText(`remove ${twin}`).waitFor();
+  assert(!stage.run("eve", ["device", "list"]).includes(`"device":"${device}"`));
+});

@@ -241,12 +241,12 @@ test("an edit that is saved late leaves the next one's text alone", async () => 
   const page = await stage.open("lou");
   await fillDialog(page, "New chat", { "Their name": "lou" });
   for (const text of ["one", "two"]) await say(page, text);
-  const release = await holdBack(page, (command) => command.edit?.text === "one, edited");
+  const release = await holdBack(page, (command) => command.queue?.text === "one, edited");
   await message(page, "one").press("e");
   await type(page, "one, edited");
   await message(page, "two").press("e");
   await box(page).fill("two, half");
-  const answered = page.waitForResponse((it) => !!it.request().postDataJSON()?.edit);
+  const answered = page.waitForResponse((it) => !!it.request().postDataJSON()?.queue);
   release();
   await answered;
   stage.run("lou", ["send", "@lou", "later"]);
@@ -290,7 +290,7 @@ test("read marks and reactions that wait for the cluster leave the device a conn
       await entry(page, group).click();
       const id = JSON.parse(stage.run("nia", ["history", group, "--no-sync"])).id;
       await message(page, `news in ${group}`).waitFor();
-      const react = `it.amend("react", {chat: location.hash.split("/")[2], id: "${id}"}, {emoji: "+"})`;
+      const react = `it.sendReaction({chat: location.hash.split("/")[2], id: "${id}"}, "+")`;
       await page.evaluate(`import("/api.js").then((it) => void ${react}.catch(() => {}))`);
     }
     await type(page, "see you at eight");
@@ -322,4 +322,93 @@ test("a tab asks before it leaves messages that only it has, and hands them over
   await message(page, "two").getByLabel("Saved").waitFor();
   await until(async () => (await box(page).inputValue()) === "half a thought");
   assert.deepEqual([asked, history("oda")], [["beforeunload"], ["before", "one", "two"]]);
+});
+
+test("a waiting message that is taken back to be edited outlasts a reload", async () => {
+  stage.signUp("pam");
+  const page = await stage.open("pam", {}, ["--timeout", "1"]);
+  await fillDialog(page, "New chat", { "Their name": "pam" });
+  await say(page, "before");
+  stage.signalNodes("SIGSTOP", 2);
+  try {
+    for (const text of ["one", "precious"]) await type(page, text);
+    const waiting = page.locator(".outgoing.waiting", { hasText: "precious" });
+    await waiting.waitFor();
+    // The device hears the first request, but the page ends before it hears the answer.
+    await page.evaluate(() => {
+      const fetch = window.fetch;
+      window.fetch = async (path, init) => {
+        const response = await fetch(path, init);
+        if (!/^{"(withdraw|discard)"/.test(String(init?.body))) return response;
+        document.body.dataset.answer = await response.text();
+        return new Promise(() => {});
+      };
+    });
+    await press(waiting, "Edit");
+    await page.locator("body[data-answer]").waitFor();
+    await page.reload();
+    await press(page.locator(".outgoing", { hasText: "precious" }), "Edit");
+    await until(async () => (await box(page).inputValue()) === "precious");
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+  await say(page, "precious indeed");
+  assert.deepEqual(history("pam"), ["before", "one", "precious indeed"]);
+});
+
+test("an edit in an outage is shown as waiting, outlasts Reply and a reload, and is saved", async () => {
+  stage.signUp("quin");
+  const page = await stage.open("quin", {}, ["--timeout", "1"]);
+  await fillDialog(page, "New chat", { "Their name": "quin" });
+  for (const text of ["teh tea", "other"]) await say(page, text);
+  stage.signalNodes("SIGSTOP", 2);
+  try {
+    await message(page, "teh tea").press("e");
+    await type(page, "the tea");
+    await message(page, "other").press("r");
+    await until(() => stage.run("quin", ["unsent"]).includes("the tea"));
+    await page.reload();
+    await page.locator(".outgoing", { hasText: "the tea" }).getByText("An edit of").waitFor();
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+  await message(page, "the tea").getByText("edited").waitFor();
+  await page.locator(".outgoing").waitFor({ state: "detached" });
+  assert.deepEqual(history("quin"), ["the tea", "other"]);
+});
+
+test("a removal that can't even be previewed leaves a line that names it", async () => {
+  stage.signUp("ray", "--device", "desk");
+  stage.link("ray", "ray-old");
+  const page = await stage.open("ray", {}, ["--timeout", "2"]);
+  await page.getByRole("link", { name: "Devices" }).click();
+  await page.getByLabel("Remove ray-old").waitFor();
+  stage.signalNodes("SIGSTOP");
+  try {
+    await press(page, "Remove ray-old");
+    await page.getByLabel("Your devices").getByText("Remove ray-old: Not removed.").waitFor();
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+});
+
+test("what is read in an outage is read on every device once that ends", async () => {
+  for (const name of ["sam", "sue"]) stage.signUp(name);
+  stage.link("sam", "sam-phone");
+  stage.run("sam", ["contact", "add", "sue"]);
+  stage.run("sue", ["send", "@sam", "--lines"], "one\ntwo");
+  const page = await stage.open("sam", {}, ["--timeout", "1"]);
+  const badge = entry(page, "@sue").getByText("2", { exact: true });
+  await badge.waitFor();
+  stage.signalNodes("SIGSTOP");
+  try {
+    await badge.click();
+    await badge.waitFor({ state: "detached" });
+    await page.getByRole("link", { name: "People" }).click();
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+  await until(() =>
+    /"@sue".*"unread":0/.test(stage.run("sam-phone", ["chats", "--timeout", "60"])),
+  );
 });
