@@ -38,3 +38,17 @@ too careful when the process died with no connection at all, but the app can't t
 **Notifications** have the same trouble as the browser's storage, since permission belongs to a port. Reusing
 the last port would mend that. But another user of the machine could take a known port while `ui` is stopped,
 and leave a service worker there to catch the next token. The port stays random, and the cost is a click.
+
+## Text is always in at least one row
+
+A model review found four ways to lose typed text. In each, the text was for a moment only in the tab.
+
+- **Edit on a waiting message** discarded it on the device, and then wrote the draft from the page. A reload between the two lost it.
+  One command that moves the text was the first idea, but the tab may hold a newer draft than the device, and would overwrite the result.
+  Writing the draft first can send the text twice, since a try may succeed meanwhile. So there are three steps: `withdraw` stops the
+  tries and keeps the row, the page stores the draft, and only then is the row discarded. An interruption leaves the text twice, and sends it never.
+- **Edits** went straight to the cluster, with retries and notices of their own. They now wait in the same queue as messages, and that code is gone.
+  The row gained a field, so `migrate` moves the rows of 0.3.0.
+- **A chat that takes no more writing** hid its box, and the draft with it. The box now stays, read-only, while it has text.
+- **A deletion under an edit** emptied the box, so the rest of the typing became a new message. A dialog now takes the focus. Its text has
+  the focus and not its button, or the next space would press that.

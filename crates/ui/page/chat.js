@@ -60,7 +60,9 @@ function readMarker(chat) {
   let [seen, marked] = [0, 0];
   const mark = coalesce(async () => {
     const seq = seen;
-    if (seq <= marked || model.me.removed) return;
+    // A message that was held back can turn up below the last mark.
+    const isMarked = seq <= marked && seq < (chatNamed(chat)?.first_unread ?? Infinity);
+    if (isMarked || model.me.removed) return;
     await all({ seen: { chat, seq } });
     marked = seq;
     await loadChats();
