@@ -126,3 +126,11 @@ That wait is one more call, which moved the simulator's dice. No assertion was c
 | The simulator's check for gaps in a log | It allows the step to an era that `trust-disk` began, as it did for a restore. |
 | `a_lost_account_of_version_0_2_0_returns_after_a_node_is_removed`, `a_lost_account_of_version_0_2_0_returns_long_after_a_restore` | **The promise has changed:** such an account needs a new invitation. Their replacement checks that it is told so, and returns. `a_lost_account_takes_its_invitation_again_as_it_returns` drops its code of 0.2.0, and removes a node. |
 | `a_slot_comes_out_whole_or_with_only_its_history_or_empty` | It has a fourth outcome, a gap, in which every key must read right or fail. |
+
+## The page in 0.4.0
+
+| Test | Change, and why |
+|---|---|
+| Three tests of opening a backlog, in `chat.test.js` | They asked that nothing be marked as read, since only a chat's end could be. Now what is in sight counts, so they ask that exactly that be marked. |
+| "a draft keeps what it replies to…" | It cancelled the quote of a deleted message by hand. It now asks that the quote be gone. |
+| "an edit leaves only once the one before it has ended…" | Edits now wait in the device's queue, whose order `outage.test.js` checks. The test goes on for reactions, which still take the old path. |
