@@ -23,7 +23,6 @@ const MAX_STEPS: usize = 200;
 const START_MS: u64 = 2_000_000_000_000;
 
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "most steps are answers")]
 enum Step {
     /// To the oldest open call.
     Answer(Result<Answer, Failure>),
@@ -106,6 +105,7 @@ pub(crate) fn welcome() -> Answer {
         facts: 1,
         root: Hash::default(),
         proposals: 0,
+        ballots: None,
         removing: false,
         run: Default::default(),
         now_ms: 0,

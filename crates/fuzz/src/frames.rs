@@ -2,8 +2,8 @@
 
 use lanternpost_node::Gate;
 use lanternpost_wire::{
-    Answer, Call, ChatId, ClusterFile, End, Facts, Filter, FromNode, Notice, Page, Read, Request,
-    SignIn, SignUp, Stored, decode, encode,
+    Act, Answer, Call, Cast, ChatId, ClusterFile, End, Facts, Filter, FromNode, Notice, Page, Read,
+    Request, SignIn, SignUp, Stored, decode, encode,
 };
 
 use crate::{device, entries, facts};
@@ -14,8 +14,11 @@ pub fn check(input: &[u8]) -> bool {
     assert_eq!(Gate::new([0; 32]).check(input).is_ok(), call.is_ok());
     if let Ok(call) = &call {
         assert_eq!(decode::<Call>(&encode(call)).as_ref(), Ok(call));
-        if let Request::Propose(proposal) = &call.request {
-            _ = facts::FIXTURE.journal.signatures_missing(proposal, None);
+        if let Request::Cast(cast) = &call.request {
+            _ = cast.signed.check(cast.signed.ballot.account);
+            if let Act::Sign(proposal) = &cast.act {
+                _ = facts::FIXTURE.journal.signatures_missing(proposal, None);
+            }
         }
     }
     let from_node = decode::<FromNode>(input);
@@ -62,7 +65,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let up = appends.iter().cloned().map(Request::Append).chain([
         Request::FindName("ada".into()),
         Request::SignIn(SignIn::new(account, facts::FIXTURE.signers[0].signing(), &[0; 32])),
-        Request::Propose(Box::new(facts::FIXTURE.proposal.clone())),
+        Request::Cast(Box::new(Cast::next(
+            account,
+            facts::FIXTURE.signers[0].signing(),
+            &[],
+            |it| it.approve(&facts::FIXTURE.proposal, 0, 0),
+        ))),
         Request::Secrets(vec![epoch]),
         Request::Register { chat, accounts: vec![account] },
         Request::Moved { cursor: vec![1, 2, 3].into(), backlog_after_ms: Some(4) },

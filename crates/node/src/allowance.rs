@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{AccountId, Fact, FactSecrets};
-use lanternpost_wire::Request;
+use lanternpost_wire::{Act, Request};
 
 use crate::{rate::Bucket, sessions::Session};
 
@@ -34,9 +34,12 @@ impl Change {
             Request::Submit(facts) | Request::Resubmit(facts) => {
                 return Some(Self::of_batch(facts));
             }
-            Request::Propose(proposal) => (proposal.signers().count(), 1),
+            Request::Cast(cast) => match &cast.act {
+                Act::Sign(proposal) => (1 + proposal.signers().count(), 1),
+                _ => (1, 1),
+            },
             Request::GiveBack(lost) => (lost.fact.signers().count(), 1),
-            Request::Vote { .. } => (1, 1),
+            Request::ReturnBallots(ballots) => (ballots.len(), 1),
             _ => return None,
         };
         Some(Self { signatures: signatures.max(1) as u64, facts })

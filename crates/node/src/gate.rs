@@ -7,8 +7,8 @@ use bytes::Bytes;
 use lanternpost_crypto::{Hash, Signature, Verifier};
 use lanternpost_identity::{Fact, MAX_MEMBERS};
 use lanternpost_wire::{
-    Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request, VERSION,
-    Version, Vote, decode, limits::*, next,
+    Act, Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request,
+    VERSION, Version, decode, limits::*, next,
 };
 
 use crate::{
@@ -116,11 +116,14 @@ impl Gate {
         match request {
             Request::SignIn(proof) if !proof.is_signed(&self.binding) => Err(Denial::BadSignature),
             Request::SignUp(sign_up) => well_signed(&sign_up.fact),
-            Request::Vote { devices, vote } => {
-                if let Vote::Withdraw { facts, .. } = vote {
-                    Denial::check_limit("the number of facts", facts.len(), MAX_WITHDRAWN_FACTS)?;
-                }
+            Request::GiveUpLink(word) if !word.is_signed() => Err(Denial::BadSignature),
+            Request::Cast(cast) if let Act::Ask(devices) = &cast.act => {
                 Denial::check_limit("the number of devices", devices.len(), MAX_MEMBERS)
+            }
+            Request::ReturnBallots(ballots) => {
+                let votes = ballots.iter().map(|held| held.votes.len()).max().unwrap_or(0);
+                Denial::check_limit("the number of votes", votes, MAX_MEMBERS)?;
+                Denial::check_limit("the number of ballots", ballots.len(), MAX_BALLOTS)
             }
             Request::FindName(name) => Denial::check_limit("a name's bytes", name.len(), 1024),
             Request::PutOffer { ciphertext, .. } => {

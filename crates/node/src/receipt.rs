@@ -1,9 +1,9 @@
-//! Receipts for facts (S8). With one, a fact that a restore lost can be told from a new one.
+//! Receipts for facts (S8) and ballots (S9). They tell what a restore has lost from what is new.
 
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, Fact, FactId};
-use lanternpost_wire::{Denial, EncodedFacts, HeldFact, Receipt};
+use lanternpost_wire::{Denial, EncodedFacts, HeldBallot, HeldFact, Receipt, cbor};
 
 pub(crate) fn issue(key: &Secret, fact: FactId, invitation: Bytes) -> Receipt {
     Receipt(Hash::of("lanternpost 1 fact receipt", &[key.as_bytes(), &fact.0]).0, invitation)
@@ -34,6 +34,15 @@ pub(crate) fn for_group(key: &Secret, fact: &[u8]) -> Hash {
 
 pub(crate) fn check_for_group(key: &Secret, fact: &HeldFact) -> Result<(), Denial> {
     require_equal(&fact.receipt.0, &for_group(key, &fact.bytes).0)
+}
+
+pub(crate) fn for_ballot(key: &Secret, held: &HeldBallot) -> Receipt {
+    let content = cbor::to_vec(&(&held.signed, &held.votes));
+    Receipt(Hash::of("lanternpost 1 ballot receipt", &[key.as_bytes(), &content]).0, Bytes::new())
+}
+
+pub(crate) fn check_ballot(key: &Secret, held: &HeldBallot) -> Result<(), Denial> {
+    require_equal(&held.receipt.0, &for_ballot(key, held).0)
 }
 
 /// Comparing digests takes the same time however much of the receipt was right.

@@ -10,7 +10,7 @@ use lanternpost_identity::{AccountId, DeviceId, Fact, FactSecrets, Proposal, Pro
 use lanternpost_replica::ShardId;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{
-    Append, ChatId, Denial, OfferId, Run, Taken, Version, Vote, encode_as, next,
+    Append, Cast, ChatId, Denial, HeldBallot, OfferId, Run, Taken, Version, Vote, encode_as, next,
 };
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,7 @@ pub enum Command {
         #[n(1)]
         facts: Vec<(Fact, FactSecrets)>,
     },
-    /// Stores or merges a proposal, if `by` is a holder. Answered `Proposals`.
+    /// Stores or merges a proposal, if `by` is a holder. Only earlier versions logged it.
     #[n(5)]
     Propose {
         #[n(0)]
@@ -96,7 +96,7 @@ pub enum Command {
         #[n(2)]
         proposal: Box<Proposal>,
     },
-    /// Forgets a proposal, if `by` is a holder.
+    /// Forgets a proposal, if `by` is a holder. Only version 0.2.0 logged it.
     #[n(6)]
     Withdraw {
         #[n(0)]
@@ -199,7 +199,7 @@ pub enum Command {
         #[n(3)]
         origin: Origin,
     },
-    /// Signs the removal of `devices`, or takes a signature back. Answered `Pending`.
+    /// Signs the removal of `devices`, or takes a signature back. Only version 0.3.0 logged it.
     #[n(17)]
     Vote {
         #[n(0)]
@@ -322,7 +322,7 @@ pub enum Command {
         #[n(0)]
         account: AccountId,
     },
-    /// As `Withdraw`, which version 0.2.0 logged, and a signature that is on its way is refused.
+    /// As `Withdraw`, in version 0.3.0: a signature that is on its way is refused.
     /// A proposal that has another `mark` stays.
     #[n(30)]
     Decline {
@@ -368,6 +368,30 @@ pub enum Command {
         caller: Caller,
         #[n(2)]
         before: u64,
+    },
+    /// Takes a device's next ballot, which the gateway has checked. Answered `Pending`.
+    #[n(40)]
+    Cast {
+        #[n(0)]
+        cast: Box<Cast>,
+        #[n(1)]
+        times: Times,
+    },
+    /// Takes back lost ballots, whose receipts the gateway has checked too. Answered `Pending`.
+    #[n(41)]
+    ReturnBallots {
+        #[n(0)]
+        caller: Caller,
+        #[n(1)]
+        ballots: Vec<HeldBallot>,
+        #[n(2)]
+        times: Times,
+    },
+    /// Has the account refuse that key. Answered `Account` if it has been added already.
+    #[n(42)]
+    GiveUpLink {
+        #[n(0)]
+        caller: Caller,
     },
     /// As `Append`, for an entry that brings `new` facts into a group.
     #[n(80)]
@@ -502,7 +526,10 @@ impl Placed for Command {
                 append.entry.chat.shard(shards)
             }
             Self::Fence { chat, .. } => chat.shard(shards),
-            Self::BeginRun { caller, .. } => caller.account.shard(shards),
+            Self::Cast { cast, .. } => cast.signed.ballot.account.shard(shards),
+            Self::BeginRun { caller, .. }
+            | Self::ReturnBallots { caller, .. }
+            | Self::GiveUpLink { caller } => caller.account.shard(shards),
             Self::EndRuns { shard, .. } | Self::Close { shard, .. } => *shard,
             Self::Consent { chat, .. } | Self::ReturnFacts { chat, .. } => chat.shard(shards),
             Self::Charge { shard, .. }

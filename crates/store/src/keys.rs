@@ -62,6 +62,12 @@ pub(crate) enum Space {
     Bars = 31,
     /// Nothing: how far the running time had come, for disputes.
     Served = 32,
+    /// Account: the latest ballot of each of its devices.
+    Ballots = 33,
+    /// Account: the votes from before a loss of data that their devices have not renewed.
+    Doubts = 34,
+    /// Account: the latest keys that have given up joining it.
+    GivenUp = 35,
     /// Account: what it has used, and its own limits.
     Quota = 40,
     /// Account, another account: its stance on that one, and that one's open group requests.

@@ -58,6 +58,9 @@ impl Mend {
             | Command::Claim { .. }
             | Command::Propose { .. }
             | Command::Vote { .. }
+            | Command::Cast { .. }
+            | Command::ReturnBallots { .. }
+            | Command::GiveUpLink { .. }
             | Command::Withdraw { .. }
             | Command::Decline { .. }
             | Command::PutOffer { .. }

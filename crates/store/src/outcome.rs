@@ -155,6 +155,9 @@ pub struct Session {
     /// What the account has used and may use.
     #[n(9)]
     pub quota: Box<Quota>,
+    /// The digest of the account's ballots.
+    #[n(10)]
+    pub ballots: Option<Hash>,
 }
 
 /// How far an account's own shard has taken its removals.

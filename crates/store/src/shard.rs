@@ -5,7 +5,7 @@ use lanternpost_identity::{AccountId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
 use lanternpost_wire::{Answer, Denial, ERA_SHIFT, LogHash, Version};
 
-use crate::account::{self, Accounts};
+use crate::account::{self, Accounts, Terms};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::keys::Space;
 use crate::log_hash::Trail;
@@ -196,6 +196,8 @@ impl Shard {
         let (answer, change) = match command {
             Command::Admit { times, .. }
             | Command::Vote { times, .. }
+            | Command::Cast { times, .. }
+            | Command::ReturnBallots { times, .. }
             | Command::Tick { times, .. }
                 if self.leap.outdates(times, index) =>
             {
@@ -254,7 +256,7 @@ impl Shard {
                 if !origin.has_receipts() {
                     closure::check_open(&account, &[account], kv)?;
                 }
-                let terms = Some((times, origin));
+                let terms = Some(Terms { times, origin, has_ballots: version > 3 });
                 let result = accounts.submit(&account, facts, terms, account_index, kv)?;
                 self.watch_dispute(&account, times, kv);
                 result
@@ -265,6 +267,20 @@ impl Shard {
                 self.watch_dispute(&caller.account, times, kv);
                 result
             }
+            Command::Cast { cast, times } => {
+                let account = cast.signed.ballot.account;
+                closure::check_open(&account, &[account], kv)?;
+                let result = accounts.cast(*cast, (times, account_index), kv)?;
+                self.watch_dispute(&account, times, kv);
+                result
+            }
+            Command::ReturnBallots { caller, ballots, times } => {
+                let result =
+                    accounts.return_ballots(&caller, ballots, (times, account_index), kv)?;
+                self.watch_dispute(&caller.account, times, kv);
+                result
+            }
+            Command::GiveUpLink { caller } => accounts.give_up_link(caller, kv)?,
             Command::Tick { times, .. } => {
                 self.watch = Served::note(times, 0, kv);
                 (Answer::Done, None)

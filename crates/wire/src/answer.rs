@@ -206,7 +206,7 @@ pub struct Welcome {
     pub nodes_version: u64,
     /// The node list, unless the device has this version.
     #[n(6)]
-    pub nodes: NodeList,
+    pub nodes: Box<NodeList>,
     /// How many facts the account has.
     #[n(7)]
     pub facts: u64,
@@ -228,6 +228,9 @@ pub struct Welcome {
     /// The cluster's active version. It takes no call or entry of a later one.
     #[n(13)]
     pub active: Version,
+    /// The [digest](crate::Ballots::digest) of the account's ballots.
+    #[n(14)]
+    pub ballots: Option<Hash>,
 }
 
 /// A run of an account's facts.

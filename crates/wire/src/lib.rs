@@ -4,6 +4,7 @@
 //! going up, or a [`FromNode`] coming down. See [`encode`] for the bytes.
 
 mod answer;
+mod ballot;
 mod cluster;
 mod encoded_facts;
 mod entry;
@@ -25,6 +26,7 @@ mod tests;
 mod version;
 
 pub use answer::*;
+pub use ballot::*;
 pub use cluster::*;
 pub use encoded_facts::*;
 pub use entry::*;

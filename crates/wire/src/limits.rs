@@ -46,8 +46,10 @@ pub const MAX_SUBMITTED_SIGNATURES: usize = 128;
 pub const MAX_SECRETS_ASKED: usize = 512;
 /// The most proposals of one author that wait at an account. A further one replaces its oldest.
 pub const MAX_PROPOSALS: usize = 16;
-/// How many facts a device can name when it takes a vote back, and how many the store keeps of them.
-pub const MAX_WITHDRAWN_FACTS: usize = 32;
+/// The most ballots that an account keeps, and the most devices that one names: twice its members.
+pub const MAX_BALLOTS: usize = 2 * lanternpost_identity::MAX_MEMBERS;
+/// How many approvals a ballot lists, and how many declines. A further one replaces the oldest.
+pub const MAX_BALLOT_PROPOSALS: usize = 64;
 /// The largest link offer.
 pub const MAX_OFFER_BYTES: usize = 8 * 1024;
 /// How long the other devices of an account have to answer one that acts alone: three days.

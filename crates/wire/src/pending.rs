@@ -18,9 +18,12 @@ pub struct Pending {
     /// The devices whose signatures count meanwhile. Empty if there is no dispute, when all do.
     #[n(2)]
     pub voters: Vec<DeviceId>,
-    /// How often the device that is answered has voted.
+    /// The latest ballot of each device.
     #[n(3)]
-    pub turn: u64,
+    pub ballots: Vec<crate::HeldBallot>,
+    /// The devices with a listed vote from before a loss of data, which they have not renewed.
+    #[n(4)]
+    pub in_doubt: Vec<DeviceId>,
 }
 
 /// A member whose removal has been asked for. No key has changed.
@@ -43,7 +46,7 @@ pub struct PendingRemoval {
     pub wait_ms: Option<u64>,
 }
 
-/// What a device does about pending removals, other than by writing a fact.
+/// What a device of version 0.3.0 did about pending removals. It is found only in logs written then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Vote {
     /// Signs them. This is for a device that is out, and so can write no fact.
@@ -52,7 +55,7 @@ pub enum Vote {
     /// Takes its signature back.
     #[n(1)]
     Withdraw {
-        /// As in [`Pending`]. If the device has voted since, its signature stays.
+        /// How often it had voted. If it has voted since, its signature stays.
         #[n(0)]
         turn: u64,
         /// Its facts that ask for these removals. They no longer count, however late they come.
@@ -61,7 +64,7 @@ pub enum Vote {
     },
 }
 
-/// The cluster's word that it once held a fact. Only its nodes can make or check one (S8).
+/// The cluster's word that it once held a fact or a ballot. Only its nodes can make or check one (S8).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Receipt(
     /// The tag.

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_cbor as cbor;
-use lanternpost_crypto::{Hash, PublicKey, Seal, Signature, SigningKey};
-use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets, Proposal, ProposalId};
+use lanternpost_crypto::{PublicKey, Seal, Signature, SigningKey};
+use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainPlace, ChatId, Checkpoint, Entry, FactCursor, HeldFact, Hint, LogHash, LostFact, NodeId,
-    OfferId, Run, Stance, Vote,
+    Cast, ChainPlace, ChatId, Checkpoint, Entry, FactCursor, HeldBallot, HeldFact, Hint, LogHash,
+    LostFact, NodeId, OfferId, Run, Stance,
 };
 
 /// A frame from a device.
@@ -79,23 +79,9 @@ pub enum Request {
     /// or `Pending`.
     #[n(9)]
     Submit(#[n(0)] Vec<(Fact, FactSecrets)>),
-    /// Stores a proposal, or merges its attestations into the stored one. Answered `Proposals`.
-    #[n(10)]
-    Propose(#[n(0)] Box<Proposal>),
     /// Answered `Proposals`.
     #[n(11)]
     Proposals,
-    /// Forgets a proposal, unless another device made it to remove the caller, or it has been made
-    /// again since. Answered `Done`.
-    #[n(12)]
-    Decline {
-        /// The proposal.
-        #[n(0)]
-        proposal: ProposalId,
-        /// Its [`Proposal::mark`].
-        #[n(1)]
-        mark: Hash,
-    },
     /// How far the account's removals have come. Answered `Removal`.
     #[n(13)]
     Removal,
@@ -191,19 +177,9 @@ pub enum Request {
         run: Run,
     },
 
-    /// The account's pending removals. Answered `Pending`.
+    /// The account's pending removals and ballots. Answered `Pending`.
     #[n(25)]
     Pending,
-    /// Signs pending removals, or takes a signature back. Answered `Pending`.
-    #[n(26)]
-    Vote {
-        /// The devices to be removed.
-        #[n(0)]
-        devices: Vec<DeviceId>,
-        /// Which of the two.
-        #[n(1)]
-        vote: Vote,
-    },
     /// Returns a fact that a restore lost, even an account's first. It is open to guests, and
     /// answered as `Submit` or `SignUp` is.
     #[n(27)]
@@ -288,6 +264,16 @@ pub enum Request {
         #[n(1)]
         facts: Vec<HeldFact>,
     },
+    /// Replaces the caller's ballot. Safe to repeat. Answered `Pending`, with the ballot that stands.
+    #[n(50)]
+    Cast(#[n(0)] Box<Cast>),
+    /// Returns ballots of the caller's account that the cluster has lost. Answered `Pending`.
+    #[n(51)]
+    ReturnBallots(#[n(0)] Vec<HeldBallot>),
+    /// Has an account refuse a key that asked to join it. It is open to guests, and answered `Done`,
+    /// or `Account` if the key has been added already.
+    #[n(52)]
+    GiveUpLink(#[n(0)] GiveUpLink),
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),
@@ -337,6 +323,35 @@ impl SignIn {
     /// Whether this was signed for the connection with this binding.
     pub fn is_signed(&self, binding: &Binding) -> bool {
         self.key.verify(SIGN_IN_CONTEXT, &[&binding[..], &self.account.0].concat(), &self.signature)
+    }
+}
+
+/// A key's word that it no longer wants to join an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct GiveUpLink {
+    /// The account.
+    #[n(0)]
+    pub account: AccountId,
+    /// The key.
+    #[n(1)]
+    pub device: DeviceId,
+    /// On the account.
+    #[n(2)]
+    pub signature: Signature,
+}
+
+const GIVE_UP_CONTEXT: &str = "lanternpost 1 link given up";
+
+impl GiveUpLink {
+    /// Gives up the link of `key` to `account`.
+    pub fn new(account: AccountId, key: &SigningKey) -> Self {
+        let signature = key.sign(GIVE_UP_CONTEXT, &account.0);
+        Self { account, device: DeviceId(key.public().0), signature }
+    }
+
+    /// Whether that key has signed it.
+    pub fn is_signed(&self) -> bool {
+        self.device.key().verify(GIVE_UP_CONTEXT, &self.account.0, &self.signature)
     }
 }
 

@@ -5,13 +5,16 @@ mod decline;
 use lanternpost_identity::{
     Change, DeviceId, FullFact, Invalid, Journal, MAX_MEMBERS, Policy, Proposal, ProposalId,
 };
-use lanternpost_wire::{Answer, Denial, Pending, Request, restored_ms};
+use lanternpost_wire::{Act, Answer, Ballot, Denial, Pending, Request, restored_ms};
 
-pub(super) use self::decline::decline;
+pub(super) use self::decline::{decline, is_declining};
 use super::code::{Ends, LinkCode, Note};
-use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
+use super::flow::{
+    Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when, when_if_soon,
+    with_facts_of,
+};
 use super::submit::{Verdict, confirm_removals, submit};
-use super::{approvals, describe, link_note, pending, votes};
+use super::{ballots, describe, link_note, pending};
 use crate::storage::Table;
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
@@ -54,7 +57,7 @@ fn fetch_offer(code: LinkCode, retries: u32) -> Flow {
 }
 
 pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {
-    synced_facts(move |env| {
+    with_facts_or_bars(devices.clone(), move |env| {
         check_targets(env, &devices)?;
         let me = env.cx.me().device;
         if devices.contains(&me) && devices.iter().any(|it| *it != me) {
@@ -63,6 +66,29 @@ pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {
             ));
         }
         remove_now(env, devices)
+    })
+}
+
+/// As [`synced_facts`]. A thief can write facts faster than this device fetches them, so if many are
+/// still to come after a while, it first bars `devices`, which takes none.
+fn with_facts_or_bars(
+    devices: Vec<DeviceId>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    sleep(0, |env| {
+        let (round, me) = (env.own.want_urgent_round(), env.cx.me().device);
+        let has_facts =
+            move |env: &Env<'_>| env.has_facts_of(round) || env.cx.standing.lost.is_some();
+        let go_on = move |env: &mut Env<'_>| match has_facts(env)
+            || devices.contains(&me)
+            || check_targets(env, &devices).is_err()
+        {
+            true => with_facts_of(round, then),
+            false => pending::vote(devices, |_, _| synced_facts(then)),
+        };
+        when_if_soon(has_facts, move |_| {
+            when(move |it| has_facts(it) || it.own.is_far_behind, go_on)
+        })
     })
 }
 
@@ -75,10 +101,7 @@ fn remove_now(env: &mut Env<'_>, devices: Vec<DeviceId>) -> Flow {
     match env.cx.standing.out {
         false => make(env, Change::remove(devices), String::new(), 0),
         true if devices == [env.cx.me().device] => changed(ChangeStatus::Done),
-        true => {
-            votes::forget_withdrawals(env.cx, &devices);
-            pending::answer(devices)
-        }
+        true => pending::answer(devices),
     }
 }
 
@@ -98,7 +121,7 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
         }
         // An earlier change may yet arrive: one that was given up, or one that a restore has lost. So the
         // policy is written again. Other devices are asked to sign that only if there is cause to fear one.
-        pending::fetch(move |env, pending| {
+        ballots::fetch(move |env, pending| {
             let cx = &mut *env.cx;
             let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
             let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
@@ -133,22 +156,26 @@ pub(super) fn sign(id: ProposalId) -> Flow {
                 remove_known(env, stale.change.removed().to_vec())
             }
             Some(proposal) => advance(env, proposal, None),
-            None => synced(move |env| {
-                let journal = env.journal()?;
-                let latest =
-                    journal.ids().rev().take(256).filter_map(|fact| journal.fact(&env.cx.db, fact));
-                let fact = { latest }.find(|fact| {
-                    let removed = fact.change().map(Change::removed).unwrap_or_default();
-                    fact.proposal_id() == Some(id) || pending::id_of(fact.account(), removed) == id
-                });
-                let Some(fact) = fact else {
+            None => synced(move |env| match completion(env, id)? {
+                Some(removes) => conclude(env, removes),
+                None => {
                     let devices = pending::regrouped(env, &pending, id);
-                    return remove_known(env, devices.ok_or_else(|| not_waiting(env, id))?);
-                };
-                conclude(env, fact.change().is_some_and(|change| !change.removed().is_empty()))
+                    remove_known(env, devices.ok_or_else(|| not_waiting(env, id))?)
+                }
             }),
         }
     })
+}
+
+/// If a recent fact has completed the proposal `id`, whether that is a removal.
+fn completion(env: &Env<'_>, id: ProposalId) -> Result<Option<bool>, Error> {
+    let journal = env.journal()?;
+    let mut latest = journal.ids().rev().take(256).filter_map(|it| journal.fact(&env.cx.db, it));
+    Ok(latest.find_map(|fact| {
+        let removed = fact.change().map(Change::removed).unwrap_or_default();
+        let is_it = fact.proposal_id() == Some(id) || pending::id_of(fact.account(), removed) == id;
+        is_it.then_some(!removed.is_empty())
+    }))
 }
 
 fn not_waiting(env: &Env<'_>, id: ProposalId) -> Error {
@@ -169,11 +196,7 @@ fn is_spent(env: &Env<'_>, proposal: &Proposal) -> bool {
 }
 
 pub(super) fn list_proposals() -> Flow {
-    let reply = |_: &mut Env<'_>, waiting| done(Reply::Proposals(waiting));
-    list_waiting(move |env, waiting| match votes::are_in_doubt(env.cx) {
-        true => votes::review(env, move |_| list_waiting(reply)),
-        false => reply(env, waiting),
-    })
+    list_waiting(|_, waiting| done(Reply::Proposals(waiting)))
 }
 
 pub(super) fn list_waiting(
@@ -198,12 +221,9 @@ pub(super) fn list_waiting(
 pub(super) fn all_waiting(
     then: impl FnOnce(&mut Env<'_>, Vec<Proposal>, Pending) -> Flow + Send + 'static,
 ) -> Flow {
-    pending::fetch(|env, pending| {
-        votes::note_listed(env, &pending);
-        match env.cx.standing.out {
-            true => then(env, Vec::new(), pending),
-            false => live_proposals(|env, proposals| then(env, proposals, pending)),
-        }
+    ballots::fetch(|env, pending| match env.cx.standing.out {
+        true => then(env, Vec::new(), pending),
+        false => live_proposals(|env, proposals| then(env, proposals, pending)),
     })
 }
 
@@ -328,16 +348,30 @@ fn advance(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow 
 
 /// Leaves `proposal` with this device's signature. The cluster has found `too_few` signers wanting.
 fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
-    let me = env.cx.me().device;
     proposal.attest(env.cx.keyring().keys());
-    call(Request::Propose(Box::new(proposal.clone())), move |env, answer| {
+    ballots::fetch(move |env, pending| {
+        let (id, seen, signed) = (proposal.id(), ballots::all(env.cx), proposal.clone());
+        let round = seen.signed_round(id).max(seen.open_round(id, &proposal.change));
+        let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
+            let journal = env.journal()?;
+            ballot.approvals.retain(|it| it.adds.is_none_or(|new| journal.device(new).is_none()));
+            Ok(ballot.approve(&signed, round, env.cx.standing.cluster_era))
+        };
+        decline::forget(env.cx, id);
+        ballots::cast(env, &pending, edit, move |_, cast| match cast {
+            Ok(_) => complete_if_signed(proposal, too_few),
+            Err(denial) => synced_facts(move |env| match completion(env, id)? {
+                Some(removes) => conclude(env, removes),
+                None => Err(env.denied(denial)),
+            }),
+        })
+    })
+}
+
+fn complete_if_signed(mut proposal: Proposal, too_few: usize) -> Flow {
+    call(Request::Proposals, move |env, answer| {
         let Answer::Proposals(stored) = answer else { return Err(unexpected()) };
-        stored
-            .iter()
-            .filter(|it| it.id() == proposal.id())
-            .for_each(|it| approvals::note(env.cx, it));
-        // A proposal bars no one, and any device can decline it, so it is not made again.
-        votes::forget(env.cx, proposal.change.removed());
+        let me = env.cx.me().device;
         // Others may have signed meanwhile, each as short of the threshold as this device was.
         stored.iter().filter(|other| other.check().is_ok()).for_each(|other| proposal.merge(other));
         match env.journal()?.signatures_missing(&proposal, Some(me))? {
@@ -377,8 +411,7 @@ fn author_now(
     let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     let bytes = note.encode_with_ends(cx.now_ms, &ends);
-    let era = cx.standing.cluster_era;
-    let restored = restored_ms(era);
+    let restored = restored_ms(cx.standing.cluster_era);
     let full =
         me.keyring.author_after(restored, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
@@ -386,7 +419,7 @@ fn author_now(
     // A device that is out can't learn how its removal ends. The others see it through.
     let removes = !proposal.change.removed().is_empty() && !leaves;
     let stored = if removes { ChangeStatus::Removing } else { ChangeStatus::Done };
-    votes::note_request(env.cx, &full.fact);
+    let declines = env.own.spared.len();
     submit(env, full, Ok(Reply::Change(stored)), move |env, verdict| {
         let journal = env.journal()?;
         let moved = journal.heads() != proposal.parents;
@@ -400,8 +433,9 @@ fn author_now(
             (Verdict::Admitted, _) => conclude(env, removes),
             _ if added => conclude(env, false),
             (Verdict::Pending(pending), _) if !proposal.change.removed().is_empty() => {
-                votes::note(env, &pending, proposal.change.removed(), era);
-                pending::report(env, &pending, proposal.change.removed())
+                ballots::exchange(env, pending, move |env, pending| {
+                    put_on_ballot(env, &pending, proposal, remakes, declines)
+                })
             }
             (Verdict::Pending(_), _) => {
                 join_waiting(proposal, move |env, proposal| post(env, proposal, signers))
@@ -412,6 +446,34 @@ fn author_now(
             _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
             (Verdict::Denied(denial), _) => Err(env.denied(denial)),
         }
+    })
+}
+
+/// Lists the votes of a removal that has to wait. If the device's ballot spares a target, the fact
+/// has counted for nothing, so it lifts that and begins again. It does neither over a later decline
+/// than the first `declines`.
+fn put_on_ballot(
+    env: &mut Env<'_>,
+    pending: &Pending,
+    proposal: Proposal,
+    remakes: Option<u32>,
+    declines: usize,
+) -> Flow {
+    let targets = proposal.change.removed().to_vec();
+    let was_spared = ballots::own(env.cx).spares.iter().any(|it| targets.contains(it));
+    let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
+        if env.own.spared[declines..].iter().any(|it| targets.contains(it)) {
+            return Err(Error::refused("another command has declined this removal meanwhile"));
+        }
+        ballot.spares.retain(|it| !targets.contains(it));
+        Ok(if was_spared { Act::Renew } else { ballot.ask(&targets) })
+    };
+    ballots::cast(env, pending, edit, move |env, cast| match cast {
+        Ok(_) if was_spared => complete(env, proposal, remakes),
+        Ok(pending) => {
+            synced_facts(move |env| pending::report(env, &pending, proposal.change.removed()))
+        }
+        Err(denial) => Err(env.denied(denial)),
     })
 }
 

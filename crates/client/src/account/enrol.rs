@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_crypto::RecoverySecret;
 use lanternpost_identity::{AccountId, FullFact, HolderKeys, Policy, create_account};
-use lanternpost_wire::{self as wire, Answer, Denial, Facts, Request};
+use lanternpost_wire::{self as wire, Answer, Denial, Facts, GiveUpLink, Request};
 use rand::RngExt;
 
 use super::code::{LinkCode, Note, Offer, checked_label};
@@ -55,9 +55,13 @@ pub(super) fn sign_up(env: &mut Env<'_>, request: SignUp) -> Flow {
         Stage::SigningUp(full) if full.fact.name() == Some(&name) => (**full).clone(),
         Stage::SigningUp(_) => return after_sign_up(env, |env| sign_up(env, request)),
         _ => {
-            let (full, shares) = draw_first_fact(env, &name, &request)?;
+            let (mut full, mut shares) = draw_first_fact(env, &name, &request)?;
             // With the cluster out of reach, the home stays free for another name or cluster.
             let begin = move |env: &mut Env<'_>| {
+                // A home that has given up a link has new keys.
+                if full.fact.author() != env.own.profile.keys.id() {
+                    (full, shares) = draw_first_fact(env, &name, &request)?;
+                }
                 if matches!(env.own.profile.stage, Stage::Fresh | Stage::Joining { .. }) {
                     env.cx.db.put(Table::Unshown.key(), &shares);
                     env.own.profile.set_stage(env.cx, Stage::SigningUp(Box::new(full)));
@@ -102,30 +106,58 @@ pub(super) fn after_sign_up(
     })
 }
 
-/// If this home has asked to join an account other than `next`, goes on only once the cluster has
-/// said that it was not added. That account would otherwise keep a member that can never act.
+/// If this home has asked to join an account other than `next`, or has begun to give a link up, goes
+/// on only once that account can't add it. It would otherwise keep a member that can never act.
 pub(super) fn after_link(
     env: &mut Env<'_>,
     next: Option<AccountId>,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    let is_joining_other = move |env: &Env<'_>| matches!(env.own.profile.stage, Stage::Joining { account, .. } if Some(account) != next);
-    if !is_joining_other(env) {
+    let Stage::Joining { account, .. } = env.own.profile.stage else { return then(env) };
+    if Some(account) == next && !is_giving_up(env) {
         return then(env);
     }
     let why = "this home has asked to join an account, and that cluster does not say whether it was approved; try again, or use another home folder";
     let before = std::mem::replace(env.at_deadline, Err(Error::Unavailable(why.into())));
-    withdraw_code(env, move |env| {
-        let round = env.own.want_round();
-        env.own.hurry();
-        when(
-            move |env| !is_joining_other(env) || env.own.unknown_round >= round,
-            move |env| {
-                *env.at_deadline = before;
-                if env.cx.member().is_some() { Err(Error::HasAccount) } else { then(env) }
-            },
-        )
-    })
+    let word = GiveUpLink::new(account, env.own.profile.keys.signing());
+    let device = word.device;
+    env.cx.db.put(giving_up_key(), &device);
+    let finish = move |env: &mut Env<'_>, answer| match answer {
+        _ if env.cx.member().is_some() => Err(Error::HasAccount),
+        Ok(Answer::Done) | Err(Denial::NoSuchAccount) => {
+            if env.own.profile.keys.id() == device {
+                start_afresh(env);
+            }
+            *env.at_deadline = before;
+            after_link(env, next, then)
+        }
+        Ok(Answer::Account(_)) => {
+            env.cx.db.delete(giving_up_key());
+            env.own.hurry();
+            when(|env| env.cx.member().is_some(), |_| Err(Error::HasAccount))
+        }
+        Ok(_) => Err(unexpected()),
+        Err(denial) => Err(env.denied(denial)),
+    };
+    withdraw_code(env, |_| try_call(Request::GiveUpLink(word), finish))
+}
+
+/// Where a home notes the key that it has begun to give up, which the cluster may refuse by now.
+fn giving_up_key() -> Key {
+    Table::Offer.key().bytes(b"giving up")
+}
+
+fn is_giving_up(env: &Env<'_>) -> bool {
+    env.cx.db.get(&giving_up_key()) == Some(env.own.profile.keys.id())
+}
+
+/// With new keys, no approval of the old ones can put one device in two accounts.
+fn start_afresh(env: &mut Env<'_>) {
+    env.cx.db.delete(giving_up_key());
+    env.cx.db.delete(Table::Offer.key());
+    env.own.profile.keys = HolderKeys::generate(&mut env.cx.rng);
+    env.own.profile.set_stage(env.cx, Stage::Fresh);
+    env.own.sign_out(env.cx);
 }
 
 /// Tells whoever is yet to approve this home's code that it has been given up.
@@ -308,6 +340,9 @@ fn leave_offer(env: &mut Env<'_>, account: AccountId, label: String, may_reuse: 
 /// Posts the offer again if the cluster has lost it, to a flood of others or to a restore.
 pub(super) fn keep_offer(_: &mut Env<'_>) -> Flow {
     sleep(OFFER_CHECK_MS, |env| {
+        if is_giving_up(env) {
+            return after_link(env, None, |_| done(Reply::Done));
+        }
         let (&Stage::Joining { code: Some(code), account }, Some(ciphertext)) =
             (&env.own.profile.stage, env.cx.db.get(&Table::Offer.key()))
         else {

@@ -6,7 +6,7 @@
 //! after a crash, what is left to do is found again from the facts.
 
 use lanternpost_identity::{AccountId, Journal};
-use lanternpost_wire::{Answer, Denial, Failure, Request};
+use lanternpost_wire::{Act, Answer, Denial, Failure, Request};
 
 use super::own::Own;
 use super::{ChatsState, Tag};
@@ -145,21 +145,21 @@ pub(super) fn synced(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -
 
 /// As [`synced`], but does not wait for a backlog of the facts' secrets.
 pub(super) fn synced_facts(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
-    sleep(0, |env| {
-        let round = env.own.want_urgent_round();
-        let is_ready = move |env: &Env<'_>| {
-            (env.own.has_synced(round) && env.own.has_all_secrets(env.cx))
-                || env.own.is_backlogged_since(round)
-                || env.cx.standing.out
-        };
-        when(
-            move |env| is_ready(env) || env.cx.standing.lost.is_some(),
-            move |env| if is_ready(env) { then(env) } else { synced(then) },
-        )
-    })
+    sleep(0, |env| with_facts_of(env.own.want_urgent_round(), then))
 }
 
-/// As [`synced`], but goes on without if the cluster is out of reach.
+/// As [`synced_facts`], for a round that has been asked for.
+pub(super) fn with_facts_of(
+    round: u64,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    when(
+        move |env| env.has_facts_of(round) || env.cx.standing.lost.is_some(),
+        move |env| if env.has_facts_of(round) { then(env) } else { synced(then) },
+    )
+}
+
+/// As [`synced`], but goes on without if the cluster is out of reach, or has too many facts to fetch soon.
 pub(super) fn synced_if_possible(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
     Ok(Step::Sync { must: false, then: plain(then) })
 }
@@ -207,6 +207,13 @@ impl Env<'_> {
     /// This account's journal.
     pub(super) fn journal(&self) -> Result<&Journal, Error> {
         self.own.journal(self.cx).ok_or(Error::NotCurrent)
+    }
+
+    /// Whether `round` has brought all its facts, if not yet their secrets.
+    pub(super) fn has_facts_of(&self, round: u64) -> bool {
+        (self.own.has_synced(round) && self.own.has_all_secrets(self.cx))
+            || self.own.is_backlogged_since(round)
+            || self.cx.standing.out
     }
 
     pub(super) fn denied(&self, denial: Denial) -> Error {
@@ -353,8 +360,8 @@ impl Wait {
 
     fn check(self, env: &mut Env<'_>, id: u64, expired: bool) -> Next {
         let now_ms = env.cx.now_ms;
-        let gives_up =
-            |give_up_ms| expired || (now_ms >= give_up_ms && env.own.looks_unreachable(env.cx));
+        let is_stuck = env.own.looks_unreachable(env.cx) || env.own.is_far_behind;
+        let gives_up = |give_up_ms| expired || (now_ms >= give_up_ms && is_stuck);
         match self {
             Self::Until(at_ms, then) if at_ms <= now_ms => Next::Run(then(env, ())),
             Self::Round(round, give_up_ms, then)
@@ -416,8 +423,10 @@ impl Call {
     }
 
     fn is_change(&self) -> bool {
-        use Request::{Decline, Propose, SignUp, Submit, Vote};
-        matches!(*self.request, Submit(_) | Propose(_) | Decline { .. } | SignUp(_) | Vote { .. })
+        match &*self.request {
+            Request::Cast(cast) => cast.act != Act::Renew,
+            request => matches!(request, Request::Submit(_) | Request::SignUp(_)),
+        }
     }
 
     /// Whether the copy that got `answer` has changed the account, or may have.

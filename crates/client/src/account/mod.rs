@@ -1,13 +1,14 @@
 //! The device's own account: joining it, staying in step with it, and changing it.
 
 mod acting;
-mod approvals;
 mod backup;
+mod ballots;
 mod change;
 mod code;
 mod declined;
 mod describe;
 mod enrol;
+mod finishing;
 mod flow;
 mod give_back;
 mod link_note;
@@ -22,7 +23,7 @@ mod shares;
 mod submit;
 mod syncing;
 mod upkeep;
-mod votes;
+mod v3_votes;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -196,6 +197,7 @@ impl Account {
             Notice::Account { facts } => {
                 let held = self.own.profile.account().map_or(0, |account| cx.fact_cursor(account));
                 if facts > held {
+                    self.own.note_unfetched(facts - held);
                     self.want_facts();
                 }
                 self.own.due.proposals = true;

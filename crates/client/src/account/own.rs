@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::{
-    AccountId, DeviceState, EpochId, Fact, FactSecrets, FullFact, HolderKeys, Journal, Keyring,
-    OwnSecrets, ProposalId,
+    AccountId, DeviceId, DeviceState, EpochId, Fact, FactSecrets, FullFact, HolderKeys, Journal,
+    Keyring, OwnSecrets, ProposalId,
 };
 use lanternpost_wire::limits::MAX_SECRETS_ASKED;
 use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome};
@@ -27,6 +27,8 @@ use crate::{Ctx, Error, Event, Lost, Membership, Signer, Warning};
 
 /// After this many failed sign-ins in a row, another node is tried.
 const SIGN_INS_PER_NODE: u32 = 4;
+/// A device that lacks more facts than this may be unable to keep up with whoever writes them.
+const MANY_FACTS: u64 = 16;
 
 /// What the last sign-in said.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -78,8 +80,14 @@ pub(super) struct Own {
     pub(super) due: Due,
     /// The latest round at whose start the cluster said that this device had not been added.
     pub(super) unapproved_round: u64,
-    /// The same, or that it has no such account.
-    pub(super) unknown_round: u64,
+    /// Whether the last sign-in left it open that ballots are to be exchanged or renewed.
+    pub(super) reviews_ballots: bool,
+    /// The targets of the votes that the user has taken back since the device was opened, in order.
+    pub(super) spared: Vec<DeviceId>,
+    /// The approved devices of which the user has been told that they found no place.
+    pub(super) crowded_out: BTreeSet<DeviceId>,
+    /// Whether the cluster has many facts that are yet to be fetched.
+    pub(super) is_far_behind: bool,
     /// Whether the account has declined to add this device.
     pub(super) declined: bool,
     /// The proposals that the user has been told of.
@@ -128,7 +136,10 @@ impl Own {
             waiting: false,
             due: Due::default(),
             unapproved_round: 0,
-            unknown_round: 0,
+            reviews_ballots: false,
+            spared: Vec::new(),
+            crowded_out: BTreeSet::new(),
+            is_far_behind: false,
             declined: false,
             announced: Vec::new(),
             returned: BTreeSet::new(),
@@ -202,6 +213,10 @@ impl Own {
         self.backlogged >= round && self.backlogged > self.synced
     }
 
+    pub(super) fn note_unfetched(&mut self, facts: u64) {
+        self.is_far_behind = facts > MANY_FACTS;
+    }
+
     pub(super) fn has_synced(&self, round: u64) -> bool {
         self.synced >= round
     }
@@ -244,10 +259,16 @@ impl Own {
     }
 
     pub(super) fn can_ask(&self, cx: &Ctx, request: &Request) -> bool {
-        use Request::{FindName, FindRecovery, GetOffer, GiveBack, PutOffer, SignUp};
+        use Request::{FindName, FindRecovery, GetOffer, GiveBack, GiveUpLink, PutOffer, SignUp};
         let open_to_guests = matches!(
             request,
-            SignUp(_) | FindName(_) | FindRecovery(_) | PutOffer { .. } | GetOffer(_) | GiveBack(_)
+            SignUp(_)
+                | FindName(_)
+                | FindRecovery(_)
+                | PutOffer { .. }
+                | GetOffer(_)
+                | GiveBack(_)
+                | GiveUpLink(_)
         ) || (self.forgotten && matches!(request, Request::Submit(_)));
         self.role.is_some() || (open_to_guests && cx.session.link().is_some())
     }
@@ -338,11 +359,6 @@ impl Own {
     pub(super) fn on_answer(&mut self, cx: &mut Ctx, turn: u64, answer: Result<Answer, Lost>) {
         let Some(account) = self.profile.account().filter(|_| turn == self.turn) else { return };
         self.asking = false;
-        if let Err(Lost::Failed(Failure::Denied(Denial::NotAMember | Denial::NoSuchAccount))) =
-            answer
-        {
-            self.unknown_round = self.begun;
-        }
         match answer {
             Ok(Answer::Welcome(welcome)) => self.on_welcome(cx, account, welcome),
             Ok(Answer::Facts(page)) => self.on_facts(cx, account, page),
@@ -436,11 +452,12 @@ impl Own {
         });
         self.welcomed = welcome.facts;
         let may_wait = welcome.proposals > 0 || is_stale;
-        self.due.proposals |=
-            may_wait || !self.announced.is_empty() || !super::votes::load(cx).is_empty();
-        self.waiting = may_wait || !super::approvals::load(cx).is_empty();
+        self.reviews_ballots = may_wait || super::ballots::differ(cx, welcome.ballots);
+        self.due.proposals |= self.reviews_ballots || !self.announced.is_empty();
+        self.waiting = may_wait;
+        self.note_unfetched(welcome.facts.saturating_sub(cx.fact_cursor(account)));
         Self::take_role(cx, welcome.role);
-        self.profile.learn_nodes(cx, welcome.nodes_version, welcome.nodes);
+        self.profile.learn_nodes(cx, welcome.nodes_version, *welcome.nodes);
         let last = cx.db.get::<LastSession>(&Table::Session.key());
         let was = last.unwrap_or(LastSession { era: welcome.era, ..LastSession::default() });
         // With as many facts as before, only their reduction shows that some are others now.
@@ -492,6 +509,7 @@ impl Own {
 
     fn on_facts(&mut self, cx: &mut Ctx, account: AccountId, page: Facts) {
         let (more, current) = (page.more && !page.facts.is_empty(), page.current);
+        self.is_far_behind = more;
         let out_before = cx.journal(&account).map_or(0, |journal| journal.out_devices().len());
         // A removal that the cluster has got back is no news here, but its cuts may be lost.
         let removes = |fact: &Fact| fact.change().is_some_and(|it| !it.removed().is_empty());
@@ -618,6 +636,7 @@ impl Own {
         if cx.member().is_none() {
             return;
         }
+        self.waiting |= !super::finishing::crowded_out(cx).is_empty();
         cx.standing.out = out;
         cx.standing.barred_by.take_if(|_| out);
         cx.standing.unvouched = !self.vouched;

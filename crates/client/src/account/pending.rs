@@ -1,34 +1,20 @@
-//! Removals that wait because one device has asked for them alone (S7): showing them, answering
-//! them, and finishing them and the links that they held up.
+//! Removals that wait because one device has asked for them alone (S7): showing and answering them.
 //!
 //! The user sees those that were asked for together as one proposal.
 
 use std::collections::BTreeSet;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{AccountId, Change, DeviceId, MAX_MEMBERS, Proposal, ProposalId};
-use lanternpost_wire::{Answer, Pending, PendingRemoval, Request, Vote};
+use lanternpost_identity::{AccountId, Change, DeviceId, MAX_MEMBERS, ProposalId};
+use lanternpost_wire::{Ballot, Denial, Pending, PendingRemoval};
 
 use super::backup::report_pending;
-use super::change::{all_waiting, changed, conclude, make};
-use super::code::Note;
-use super::flow::{Env, Flow, after, call, sleep, synced, try_call, unexpected};
+use super::ballots::{self, fetch};
+use super::change::{changed, conclude};
+use super::flow::{Env, Flow, sleep, when};
 use super::give_back::resubmit_latest;
 use super::submit::{FIRST_POLL_MS, LAST_POLL_MS};
-use super::{approvals, votes};
 use crate::{ChangeInfo, ChangeStatus, Error, ProposalInfo};
-
-/// A device that waits asks again this often, since its own clock may stop or jump.
-const RECHECK_MS: u64 = 3_600_000;
-
-pub(super) fn fetch(then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static) -> Flow {
-    call(Request::Pending, |env, answer| then(env, take(answer)?))
-}
-
-fn take(answer: Answer) -> Result<Pending, Error> {
-    let Answer::Pending(pending) = answer else { return Err(unexpected()) };
-    Ok(pending)
-}
 
 /// The id of the proposal to remove just `devices`, which are ascending.
 pub(super) fn id_of(account: AccountId, devices: &[DeviceId]) -> ProposalId {
@@ -88,8 +74,19 @@ pub(super) fn regrouped(env: &Env<'_>, pending: &Pending, id: ProposalId) -> Opt
     find_among(journal.account(), all, id)
 }
 
+/// As [`regrouped`], among this device's open votes. One that waits for a lost bar is not listed.
+pub(super) fn among_own_votes(
+    env: &Env<'_>,
+    pending: &Pending,
+    id: ProposalId,
+) -> Option<Vec<DeviceId>> {
+    let me = env.cx.me();
+    let own = pending.ballots.iter().find(|it| it.signed.ballot.device == me.device)?;
+    find_among(me.account, own.votes.iter().map(|(target, _)| *target), id)
+}
+
 /// Those of `all` whose removal `id` stands for.
-pub(super) fn find_among(
+fn find_among(
     account: AccountId,
     all: impl IntoIterator<Item = DeviceId>,
     id: ProposalId,
@@ -137,7 +134,7 @@ fn report_once_barred(
             report_pending(env, id_of(account, asked.removed()))
         }
         Some(info) => report_pending(env, info.proposal),
-        None if env.cx.standing.out => Err(env.denied(lanternpost_wire::Denial::Removed)),
+        None if env.cx.standing.out => Err(env.denied(Denial::Removed)),
         None => {
             Err(Error::refused("the account changed meanwhile; list its devices, and try again"))
         }
@@ -146,13 +143,25 @@ fn report_once_barred(
 
 /// A device that one other has just removed can write no fact, but it still has a vote.
 pub(super) fn answer(devices: Vec<DeviceId>) -> Flow {
-    let vote = Request::Vote { devices: devices.clone(), vote: Vote::Sign };
-    let finish = move |env: &mut Env<'_>, answer| report(env, &take(answer)?, &devices);
-    try_call(vote.clone(), |env, answer| match answer {
-        Ok(answer) => finish(env, answer),
-        // A restore has lost this device's own removal, so the cluster expects a fact of it.
-        Err(_) if env.own.is_out_only_here(env.cx) => resubmit_latest(env, |_| call(vote, finish)),
-        Err(denial) => Err(env.denied(denial)),
+    let vote = |_: &mut Env<'_>| vote(devices.clone(), move |env, it| report(env, &it, &devices));
+    when(
+        |env| env.own.is_signed_in(),
+        // If a restore has lost this device's own removal, its vote would bar.
+        |env| if env.own.is_out_only_here(env.cx) { resubmit_latest(env, vote) } else { vote(env) },
+    )
+}
+
+/// Votes against `devices` without a fact.
+pub(super) fn vote(
+    devices: Vec<DeviceId>,
+    then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static,
+) -> Flow {
+    let edit = move |_: &Env<'_>, ballot: &mut Ballot| Ok(ballot.ask(&devices));
+    fetch(|env, pending| {
+        ballots::cast(env, &pending, edit, |env, cast| {
+            let pending = cast.map_err(|denial| env.denied(denial))?;
+            then(env, pending)
+        })
     })
 }
 
@@ -184,105 +193,13 @@ pub(super) fn check_leaving(
     fetch(move |env, pending| {
         let others = pending.removals.iter().map(|it| it.device).filter(|it| *it != me);
         let voted = others.filter(|it| has_voted(env, &pending, &[*it]));
-        let listed: BTreeSet<_> = voted.collect();
-        let (voted, state) = match listed.is_empty() {
-            true => {
-                (votes::bars_in_doubt(env), "was lost in a restore, and a sync asks for it again")
-            }
-            false => (Vec::from_iter(listed), "is still pending"),
-        };
-        let voted: Vec<_> = voted.iter().map(|it| format!("{it:.8}")).collect();
+        let voted: Vec<_> = voted.map(|it| format!("{it:.8}")).collect();
         if voted.is_empty() {
             return then(env);
         }
         Err(Error::refused(format!(
-            "this device's removal of {} {state}; leaving would drop it and lift its bars, so first see it confirmed, by another device's signature, by your shares or by a sync when its wait is over, or else decline it",
+            "this device's removal of {} is still pending; leaving would drop it and lift its bars, so first see it confirmed, by another device's signature, by your shares or by a sync when its wait is over, or else decline it",
             voted.join(", ")
         )))
-    })
-}
-
-/// Takes back this device's vote against `devices`. The cluster has last named `turn`.
-pub(super) fn withdraw(
-    env: &Env<'_>,
-    devices: Vec<DeviceId>,
-    turn: u64,
-    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
-) -> Flow {
-    let vote = Vote::Withdraw { turn, facts: votes::requests(env.cx, &devices) };
-    call(Request::Vote { devices: devices.clone(), vote }, move |env, answer| {
-        let pending = take(answer)?;
-        match has_voted(env, &pending, &devices) {
-            true if pending.turn > turn => withdraw(env, devices, pending.turn, then),
-            true => Err(Error::refused("enough devices have signed this removal, so it is final")),
-            false => {
-                votes::note_withdrawal(env.cx, &devices, pending.turn);
-                then(env)
-            }
-        }
-    })
-}
-
-/// Makes the changes that this device has signed and that need wait no longer, and notes when to
-/// look again.
-pub(super) fn finish_all(
-    env: &mut Env<'_>,
-    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
-) -> Flow {
-    finish_untried(env, Vec::new(), Box::new(then))
-}
-
-type Then = Box<dyn FnOnce(&mut Env<'_>) -> Flow + Send>;
-
-fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow {
-    if !env.own.waiting || env.cx.standing.out {
-        return then(env);
-    }
-    let approved = approvals::load(env.cx);
-    all_waiting(|_, mut links, pending| {
-        synced(move |env| {
-            let me = env.cx.me().device;
-            links.retain(|it| {
-                it.change.device().is_some() && it.signers().any(|signer| signer == me)
-            });
-            approvals::review(env, approved, &links)?;
-            let mut signed = pending.removals;
-            signed.retain(|removal| removal.signed_by.contains(&me) && removal.device != me);
-
-            let due = signed.iter().filter(|removal| removal.wait_ms == Some(0));
-            let removal = Change::remove(due.map(|removal| removal.device));
-            let removal = (!removal.removed().is_empty()).then_some((removal, String::new()));
-            let may_link = pending.grants_wait_ms.is_none();
-            let alone = links.iter().filter(|link| may_link && can_sign_alone(env, link));
-            let (alone, in_doubt): (Vec<_>, Vec<_>) =
-                alone.partition(|link| approvals::stands(env.cx, link));
-            let label = |link| Note::decode(env.cx.keyring().proposal_note(&env.cx.db, link)).label;
-            let mut changes = removal
-                .into_iter()
-                .chain(alone.into_iter().map(|link| (link.change.clone(), label(link))));
-            if let Some((change, label)) = changes.find(|(change, _)| !tried.contains(change)) {
-                tried.push(change.clone());
-                let first = move |env: &mut Env<'_>| make(env, change, label, 0);
-                return after(first, |env| finish_untried(env, tried, then));
-            }
-            in_doubt.into_iter().for_each(|link| approvals::warn_of_doubt(env.cx, link));
-            let waits = signed.iter().filter_map(|removal| removal.wait_ms);
-            let waits = waits.chain(pending.grants_wait_ms.filter(|_| !links.is_empty()));
-            let wait_ms = waits.filter(|wait_ms| *wait_ms > 0).fold(RECHECK_MS, u64::min);
-            env.own.waiting = !signed.is_empty() || !links.is_empty();
-            // News of another vote may have come since the cluster answered, and asked for a look now.
-            let next_ms = env.own.waiting.then_some(env.cx.now_ms + wait_ms);
-            env.own.due.waiting_ms = env.own.due.waiting_ms.into_iter().chain(next_ms).min();
-            then(env)
-        })
-    })
-}
-
-/// A proposal stays on the heads that it was made on, where more devices may have had to sign.
-fn can_sign_alone(env: &Env<'_>, link: &Proposal) -> bool {
-    env.journal().is_ok_and(|journal| {
-        let afresh =
-            Proposal { parents: journal.heads(), attestations: Vec::new(), ..link.clone() };
-        journal.signatures_missing(&afresh, Some(env.cx.me().device)) == Ok(0)
     })
 }

@@ -9,9 +9,9 @@ use lanternpost_wire::{Answer, Denial, Request};
 use super::acting::{self, Acting, View};
 use super::code::{Note, checked_label};
 use super::enrol::{after_link, after_sign_up};
+use super::finishing;
 use super::flow::{Env, Flow, done, synced, synced_facts, try_call, unexpected, when};
 use super::give_back::resubmit;
-use super::pending;
 use super::submit::{Verdict, confirm_removals, submit};
 use crate::{ChangeStatus, Error, Recovered, Reply};
 
@@ -143,7 +143,7 @@ fn finish(env: &mut Env<'_>, keyring: &Keyring) -> Flow {
         move |_| {
             confirm_removals(move |env, status| {
                 *env.at_deadline = Ok(recovered(status));
-                pending::finish_all(env, move |_| done(recovered(status)))
+                finishing::finish_all(env, move |_| done(recovered(status)))
             })
         },
     )

@@ -3,10 +3,10 @@
 use lanternpost_wire::{Answer, Denial, Limit, Request};
 
 use super::flow::{
-    Env, Flow, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon,
+    Env, Flow, after, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon,
 };
 use super::own::Removals;
-use super::{describe, give_back, pending, submit, votes};
+use super::{ballots, describe, finishing, give_back, submit};
 use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Status, Warning};
 
@@ -17,7 +17,7 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     synced(|env| {
         give_back::after_resubmitting(env, |env| {
             warn_of_lost_facts(env);
-            votes::review(env, |_| {
+            review_ballots(env, |_| {
                 when(has_caught_up, |env| match env.cx.removed() {
                     true => settle_and_end(),
                     false => finish_changes(env),
@@ -27,15 +27,24 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     })
 }
 
-/// A device that is out may have a decline to repeat. Only its sign-in tells it of a restore.
+/// A device that is out is refused once it has no vote, and then has nothing to review.
+fn review_ballots(env: &mut Env<'_>, then: fn(&mut Env<'_>) -> Flow) -> Flow {
+    match env.own.reviews_ballots {
+        true => after(|_| ballots::fetch(|_, _| done(Reply::Done)), then),
+        false => then(env),
+    }
+}
+
+/// A device that is out may have a vote or a decline to give back. Only its sign-in tells it of a restore.
 pub(super) fn sync_when_out(env: &mut Env<'_>) -> Flow {
-    if !votes::has_withdrawn(env.cx) {
+    let ballot = ballots::own(env.cx);
+    if ballot.against.is_empty() && ballot.spares.is_empty() {
         return settle_and_end();
     }
     *env.at_deadline = Err(env.denied(Denial::Removed));
     let is_signed_in = |env: &Env<'_>| env.own.can_ask(env.cx, &Request::Pending);
     when_if_soon(is_signed_in, move |env| match is_signed_in(env) {
-        true => votes::review(env, |_| settle_and_end()),
+        true => review_ballots(env, |_| settle_and_end()),
         false => settle_and_end(),
     })
 }
@@ -109,7 +118,7 @@ fn finish_changes(env: &mut Env<'_>) -> Flow {
     check_admitted(env)?;
     let was_current = env.cx.chats_are_current;
     *env.at_deadline = verdict(env, was_current);
-    pending::finish_all(env, move |env| match env.own.removals != Removals::Confirmed {
+    finishing::finish_all(env, move |env| match env.own.removals != Removals::Confirmed {
         true => submit::confirm_removals(move |env, _| {
             if was_current {
                 return done(verdict(env, true)?);

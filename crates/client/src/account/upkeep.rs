@@ -3,12 +3,11 @@
 use lanternpost_wire::{Answer, ChatId, Request};
 use rand::RngExt;
 
-use super::approvals;
 use super::change::list_waiting;
 use super::flow::{Env, Flow, done, sleep, synced, try_call};
 use super::own::Removals;
 use super::submit::{Verdict, confirm_removals, submit};
-use super::{describe, pending, votes};
+use super::{describe, finishing};
 use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Signer, Warning};
 
@@ -60,17 +59,13 @@ pub(super) fn finish_removal(env: &mut Env<'_>) -> Flow {
 }
 
 /// Tells the user of proposals that this device could sign, and of those that have ended.
-pub(super) fn announce_proposals(env: &mut Env<'_>) -> Flow {
-    votes::review(env, |_| announce())
-}
-
-fn announce() -> Flow {
+pub(super) fn announce_proposals(_: &mut Env<'_>) -> Flow {
     list_waiting(|env, waiting| {
         let me = env.cx.me().device;
         let before = std::mem::take(&mut env.own.announced);
         env.own.announced = waiting.iter().map(|info| info.proposal).collect();
         env.own.waiting = waiting.iter().any(|info| info.signed_by.contains(&me))
-            || !approvals::load(env.cx).is_empty();
+            || !finishing::crowded_out(env.cx).is_empty();
         env.own.due.waiting_ms = env.own.waiting.then_some(0);
         let ended = before.iter().filter(|id| !env.own.announced.contains(id));
         ended.for_each(|id| env.cx.emit(Event::ProposalEnded(*id)));
@@ -85,7 +80,7 @@ fn announce() -> Flow {
 /// Finishes the removals and links that have waited long enough.
 pub(super) fn finish_waiting(env: &mut Env<'_>) -> Flow {
     env.own.waiting = true;
-    pending::finish_all(env, |_| done(Reply::Done))
+    finishing::finish_all(env, |_| done(Reply::Done))
 }
 
 /// D6, for a device that is out. Its removal does what a fence would, so it raises no attempt.

@@ -76,9 +76,7 @@ pub(crate) enum Table {
     Receipts = 9,
     /// One row or none: the cluster has lost data, and may have facts back without their secrets.
     Refill = 11,
-    // 12 has been used.
-    /// The devices that this one has approved, and that still wait for another signature.
-    Approvals = 30,
+    // 12 and 30 have been used.
     /// By proposal: a decline that has had no answer.
     Declining = 27,
     /// The account that each name was first seen with. The cluster can't be trusted to give it back.
@@ -97,8 +95,10 @@ pub(crate) enum Table {
     Accepted = 21,
     /// By chat: a leaving that this device has made, and has not yet called confirmed.
     Leaving = 22,
-    /// The devices whose pending removal this one has asked for.
+    /// The votes and declines that version 0.3.0 noted.
     Votes = 29,
+    /// One row: the latest ballot of each of the account's devices, with its receipt.
+    Ballots = 170,
 }
 
 impl Table {
@@ -115,6 +115,7 @@ impl Table {
                 | Self::AppVault
                 | Self::Declines
                 | Self::Votes
+                | Self::Ballots
         );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }

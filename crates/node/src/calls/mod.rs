@@ -247,9 +247,9 @@ impl Node {
             Ok(
                 Request::Submit(_)
                 | Request::Resubmit(_)
-                | Request::Propose(_)
+                | Request::Cast(_)
                 | Request::GiveBack(_)
-                | Request::Vote { .. },
+                | Request::ReturnBallots(_),
             ) if guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s) => {
                 return Ok(());
             }
@@ -273,7 +273,12 @@ impl Node {
         if fits { Ok(()) } else { Err(Outage::RateLimited) }
     }
 
-    fn answer(&mut self, caller: Caller, result: Result<Answer, Failure>) {
+    fn answer(&mut self, caller: Caller, mut result: Result<Answer, Failure>) {
+        if let Ok(Answer::Pending(pending)) = &mut result {
+            for held in &mut pending.ballots {
+                held.receipt = crate::receipt::for_ballot(&self.config.receipt_key, held);
+            }
+        }
         if let Some(bill) = caller.bill {
             self.settle_bill(bill, &result);
         }

@@ -116,10 +116,15 @@ impl Node {
             home: self.host.leader(account.shard(map.placement.len() as u16)),
             era: self.host.era(),
             nodes_version: *version,
-            nodes: if *version == nodes_version { Default::default() } else { nodes.clone() },
+            nodes: if *version == nodes_version {
+                Default::default()
+            } else {
+                nodes.clone().into()
+            },
             facts: session.facts,
             root: session.root,
             proposals: session.proposals,
+            ballots: session.ballots,
             removing: session.removing,
             run: session.run,
             now_ms: self.clocks.unix_ms(self.now),

@@ -128,6 +128,10 @@ impl Node {
             Request::PutOffer { id, ciphertext } => {
                 Start::Step(Step::Do(Command::PutOffer { id, ciphertext }))
             }
+            Request::GiveUpLink(word) => {
+                let caller = store::Caller { account: word.account, device: word.device };
+                Start::Step(Step::Do(Command::GiveUpLink { caller }))
+            }
             Request::GetOffer(id) => {
                 Start::Plan(plan::get_offer(id, self.member(caller).map(|it| it.account)))
             }
@@ -184,16 +188,12 @@ impl Node {
                 let origin = Origin::Claimed(who.device);
                 return Ok(Start::Plan(plan::submit(account, facts, times?, origin)));
             }
-            Request::Propose(proposal) if holder => {
-                Step::Do(Command::Propose { account, by: key, proposal })
-            }
             Request::Proposals if holder => Step::current(Query::Proposals { account }),
-            Request::Decline { proposal, mark } if holder => {
-                Step::Do(Command::Decline { account, by: key, proposal, mark })
-            }
             Request::Pending => Step::current(Query::Pending { caller: who, times: times? }),
-            Request::Vote { devices, vote } => {
-                Step::Do(Command::Vote { caller: who, devices, vote, times: times? })
+            Request::Cast(cast) => return Ok(Start::Plan(plan::cast(who, cast, times?))),
+            Request::ReturnBallots(ballots) => {
+                let key = &self.config.receipt_key;
+                return Ok(Start::Plan(plan::return_ballots(who, ballots, times?, key)));
             }
             Request::Fence { chat, .. } if user.role == Some(Role::Out) => {
                 return Ok(Start::Plan(plan::last_entries(chat, who)));

@@ -2,12 +2,14 @@
 //! what follows from its results.
 
 mod account;
+mod ballots;
 mod chat;
 pub(crate) mod group;
 mod moved;
 mod requests;
 
 pub(crate) use account::{get_offer, give_back, removal, revoke, sign_up, submit, submit_as_guest};
+pub(crate) use ballots::{cast, return_ballots};
 pub(crate) use chat::{
     backed_up, end_runs, fence_if_joined, give_back_leaving, last_entries, register,
 };

@@ -13,7 +13,7 @@ use lanternpost_identity::{
     Change, FullFact, HolderKeys, Journal, Keyring, MAX_MEMBERS, MemoryKv, Policy, Proposal,
 };
 use lanternpost_wire::limits::{MAX_PROPOSALS, MAX_SUBMITTED_FACTS, MAX_TEXT_BYTES, PAGE_ENTRIES};
-use lanternpost_wire::{Answer, ClusterFile, End, Failure, Filter, Read, Request};
+use lanternpost_wire::{Answer, Cast, ClusterFile, End, Failure, Filter, Read, Request};
 
 use crate::world::{Cluster, PATIENCE, read_cluster_file};
 
@@ -192,9 +192,19 @@ async fn latency_beside_a_busy_account() {
     let mut probe = crowded.connect(&cluster, 0, 0).await;
     for device in 0..MAX_MEMBERS {
         let mut own = crowded.connect(&cluster, device, device).await;
+        let mut after = 0;
         for _ in 0..MAX_PROPOSALS {
             crowded.commit(&mut probe, [Change::EpochRotated].into_iter()).await;
-            patiently(&mut own, Request::Propose(crowded.propose(policy(0)).into())).await;
+            let signed = crowded.propose(policy(0));
+            for copy in [Proposal { attestations: Vec::new(), ..signed.clone() }, signed] {
+                let key = crowded.devices[device].keys().signing();
+                let cast = Cast::next(account, key, &[], |it| {
+                    it.number = after + 1;
+                    it.approve(&copy, 0, 0)
+                });
+                patiently(&mut own, Request::Cast(Cast { after, ..cast }.into())).await;
+                after += 1;
+            }
         }
     }
     let rotations = (0..2_000).map(|_| submission(&[crowded.write(Change::EpochRotated)]));

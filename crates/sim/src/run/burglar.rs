@@ -4,7 +4,7 @@ use lanternpost_client::Command;
 use lanternpost_identity::{
     AccountId, Change, DeviceId, Fact, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy,
 };
-use lanternpost_wire::{Answer, LostFact, Request, Vote};
+use lanternpost_wire::{Answer, HeldBallot, LostFact, Request};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -18,12 +18,21 @@ pub(super) struct Burglar {
     device: Who,
     /// Its facts that were admitted, to be given back after a restore.
     admitted: Vec<LostFact>,
+    /// Every ballot that it has seen, to be given back whenever that may do harm.
+    ballots: Vec<HeldBallot>,
     pub marks: Marks,
 }
 
 impl Burglar {
     pub fn new(account: AccountId, keys: HolderKeys, device: Who) -> Self {
-        Self { account, gang: vec![keys], device, admitted: Vec::new(), marks: Marks::new() }
+        Self {
+            account,
+            gang: vec![keys],
+            device,
+            admitted: Vec::new(),
+            ballots: Vec::new(),
+            marks: Marks::new(),
+        }
     }
 
     pub fn keys(&self) -> &HolderKeys {
@@ -39,16 +48,19 @@ impl Burglar {
         owned.retain(|member| self.gang.iter().all(|keys| keys.id() != *member));
         let count = world.rng.random_range(1..=owned.len().max(1));
         let devices: Vec<_> = owned.sample(&mut world.rng, count).copied().collect();
-        let request = match world.rng.random_range(0..12) {
+        if let Ok(Answer::Pending(pending)) = world.ask(1, self.account, &actor, Request::Pending) {
+            self.ballots.extend(pending.ballots);
+        }
+        let request = match world.rng.random_range(0..15) {
             0 if world.is_up(self.device) => {
                 world.start(self.device, Command::Remove(devices));
                 return;
             }
-            1 => Request::Vote { devices, vote: Vote::Sign },
-            2 => Request::Vote {
-                devices,
-                vote: Vote::Withdraw { turn: u64::MAX, facts: Vec::new() },
-            },
+            1 | 12 => return drop(world.cast(self.account, &actor, |ballot| ballot.ask(&devices))),
+            2 => return drop(world.cast(self.account, &actor, |ballot| ballot.spare(&devices))),
+            13 | 14 => Request::ReturnBallots(
+                self.ballots.sample(&mut world.rng, count).cloned().collect(),
+            ),
             3 => match self.admitted.choose(&mut world.rng) {
                 Some(lost) => Request::GiveBack(Box::new(lost.clone())),
                 None => return,

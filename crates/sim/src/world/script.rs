@@ -7,6 +7,7 @@ use lanternpost_client::{
 };
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, HolderKeys};
+use lanternpost_wire::{Act, Answer, Ballot, Cast, Failure, Request};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -114,6 +115,20 @@ impl World {
         let secrets =
             self.with_device(who, |device, _| device.secrets()).unwrap_or(Err(Error::Closed));
         expect!(secrets, secrets => (secrets.account, secrets.keyring.keys().clone()))
+    }
+
+    /// Casts the next ballot of `keys` as `edit` leaves it, without their device.
+    pub fn cast(
+        &mut self,
+        account: AccountId,
+        keys: &HolderKeys,
+        edit: impl FnOnce(&mut Ballot) -> Act,
+    ) -> Result<Answer, Failure> {
+        let Answer::Pending(pending) = self.ask(1, account, keys, Request::Pending)? else {
+            return Err(Failure::Unknown);
+        };
+        let cast = Cast::next(account, keys.signing(), &pending.ballots, edit);
+        self.ask(1, account, keys, Request::Cast(Box::new(cast)))
     }
 
     /// Runs a command about conversations.

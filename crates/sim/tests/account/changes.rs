@@ -248,7 +248,7 @@ fn a_change_that_the_cluster_has_taken_is_not_called_unreachable() {
         let mut is_cut = false;
         world.filter(move |who, frame| {
             let Frame::Down(_, request) = frame else { return Verdict::Pass };
-            is_cut |= matches!(request, Some(Request::Decline { .. }));
+            is_cut |= request.is_some_and(crate::is_decline);
             let verdict = if is_cut && who == ada { Verdict::Drop } else { Verdict::Pass };
             is_cut |= matches!(request, Some(Request::Submit(_)));
             verdict

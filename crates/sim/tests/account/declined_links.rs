@@ -5,7 +5,6 @@ use std::sync::mpsc;
 use lanternpost_client::{ChangeStatus, Command, Error, Event, Warning};
 use lanternpost_identity::ProposalId;
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::Request;
 
 use crate::lost_votes::signers;
 use crate::restores::restore;
@@ -56,8 +55,7 @@ fn a_link_whose_decline_a_restore_has_lost_does_not_complete_by_itself() {
 }
 
 #[test]
-#[should_panic(expected = "it is listed again")]
-fn known_issue_a_proposal_whose_decline_a_restore_has_lost_is_not_listed_again() {
+fn a_proposal_whose_decline_a_restore_has_lost_is_not_listed_again() {
     let (mut world, [phone, _], _) = lose_a_decline(true);
     world.sync(phone);
     assert!(signers(&mut world, phone).is_empty(), "it is listed again");
@@ -84,7 +82,7 @@ fn approve_late(is_own: bool) -> (World, [Who; 2], Vec<String>) {
     let (new, code) = world.offer("ada");
     let (late, seen) = mpsc::channel();
     world.filter(move |_, frame| match frame {
-        Frame::Up(call) if matches!(call.request, Request::Propose(_)) => {
+        Frame::Up(call) if crate::is_signature(&call.request) => {
             late.send(call.request.clone()).expect("it is heard");
             Verdict::Drop
         }
@@ -114,8 +112,7 @@ fn a_late_approval_does_not_complete_a_declined_link() {
 }
 
 #[test]
-#[should_panic(expected = "it is listed again")]
-fn known_issue_a_late_first_attempt_does_not_list_a_declined_proposal() {
+fn a_late_first_attempt_does_not_list_a_declined_proposal() {
     let (mut world, [phone, _], _) = approve_late(true);
     assert!(signers(&mut world, phone).is_empty(), "it is listed again");
 }
@@ -144,7 +141,6 @@ fn a_link_that_its_approver_declined_does_not_complete_after_a_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "the declined device has joined")]
-fn known_issue_a_link_that_another_device_declined_does_not_complete_after_a_rollback() {
+fn a_link_that_another_device_declined_does_not_complete_after_a_rollback() {
     roll_back_a_decline(false);
 }

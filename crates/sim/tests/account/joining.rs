@@ -408,8 +408,7 @@ fn a_wait_for_approval_ends_when_its_home_turns_to_another_account() {
 }
 
 #[test]
-#[should_panic(expected = "it still waits")]
-fn known_issue_a_wait_for_approval_ends_when_its_home_turns_to_another_cluster() {
+fn a_wait_for_approval_ends_when_its_home_turns_to_another_cluster() {
     let (mut world, [ada], _) = ada_with(9);
     let elsewhere = ClusterFile { ca: "another".into(), ..held(&mut world, ada) };
     let (new, _) = world.offer("ada");
@@ -440,8 +439,7 @@ fn a_home_that_has_withdrawn_its_code_can_be_linked_with_a_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "a device that will never act was added")]
-fn known_issue_an_approval_that_began_before_its_code_was_given_up_adds_no_device() {
+fn an_approval_that_began_before_its_code_was_given_up_adds_no_device() {
     let (mut world, [phone, laptop, _], _) = ada_with(9);
     let (new, code) = world.offer("ada");
     let ChangeStatus::Pending(proposal) = world.change(&[phone], Command::Approve { code }) else {
@@ -451,6 +449,50 @@ fn known_issue_an_approval_that_began_before_its_code_was_given_up_adds_no_devic
     let signed = world.call(laptop, Command::Sign(proposal));
     let is_added = matches!(signed, Ok(Reply::Change(ChangeStatus::Done)));
     assert!(!is_added, "a device that will never act was added");
+}
+
+#[test]
+fn a_fact_that_is_on_its_way_adds_no_device_that_has_given_up_its_link() {
+    let (mut world, [ada], _) = ada_with(9);
+    let new = world.add_device();
+    let link = Command::Link { name: "ada".into(), label: String::new() };
+    let Ok(Reply::Linking(asked)) = world.call(new, link) else { panic!("no code") };
+    crate::hold_submissions(&mut world);
+    let approving = world.start(ada, Command::Approve { code: asked.code });
+    world.run_for(500);
+    world.call(new, sign_up("cyd")).unwrap();
+    world.release();
+    let approved = world.finish(approving);
+    assert!(
+        matches!(&approved, Err(Error::Refused(why)) if why.contains("given up")),
+        "{approved:?}"
+    );
+    assert_agree(&mut world, &[ada]);
+    assert_ne!(crate::id(&mut world, new), asked.device);
+}
+
+#[test]
+fn a_wait_for_approval_ends_although_the_command_that_gave_it_up_was_cut_short() {
+    let (mut world, [_], _) = ada_with(9);
+    let (new, _) = world.offer("ada");
+    world.filter(|_, frame| match frame {
+        Frame::Down(_, Some(Request::GiveUpLink(_))) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    assert!(world.call(new, sign_up("cyd")).is_err());
+    world.release();
+    let ended = world.call(new, Command::Joined);
+    assert!(matches!(&ended, Err(Error::Refused(why)) if why.contains("given up")), "{ended:?}");
+}
+
+#[test]
+fn only_its_own_key_gives_a_link_up() {
+    let (mut world, [ada], _) = ada_with(9);
+    let (account, keys) = world.keys(ada);
+    let mut word = lanternpost_wire::GiveUpLink::new(account, keys.signing());
+    word.device = lanternpost_identity::HolderKeys::generate(&mut world.rng).id();
+    let answer = world.ask(1, account, &keys, Request::GiveUpLink(word));
+    assert_eq!(answer, Err(lanternpost_wire::Denial::BadSignature.into()));
 }
 
 /// A restore loses an approval before the new device has connected. Returns the approver, which is

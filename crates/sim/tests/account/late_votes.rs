@@ -18,11 +18,7 @@ fn keep_a_copy(world: &mut World, who: Who, arrives: bool) -> impl FnOnce(&mut W
     let kept = copy.clone();
     world.filter(move |from, frame| match frame {
         Frame::Up(call)
-            if from == who
-                && matches!(
-                    call.request,
-                    Request::Submit(_) | Request::Vote { .. } | Request::Decline { .. }
-                ) =>
+            if from == who && matches!(call.request, Request::Submit(_) | Request::Cast(_)) =>
         {
             kept.borrow_mut().get_or_insert_with(|| call.request.clone());
             if arrives { Verdict::Pass } else { Verdict::Drop }
@@ -67,7 +63,7 @@ fn a_withdrawal_that_is_repeated_after_a_restore_lifts_no_later_bar() {
         let (copies, seen) = std::sync::mpsc::channel();
         world.filter(move |_, frame| {
             if let Frame::Up(call) = frame
-                && matches!(call.request, Request::Vote { .. })
+                && matches!(call.request, Request::Cast(_) | Request::ReturnBallots(_))
             {
                 copies.send(call.request.clone()).unwrap();
             }
@@ -111,7 +107,7 @@ fn a_decline_goes_through_although_a_copy_of_its_request_overtakes_it() {
     let pass_on = keep_a_copy(&mut world, phone, true);
     let proposal = ask(&mut world, phone, &[laptop, tablet]);
     world.filter(|_, frame| match frame {
-        Frame::Up(call) if matches!(call.request, Request::Vote { .. }) => Verdict::Hold,
+        Frame::Up(call) if crate::is_decline(&call.request) => Verdict::Hold,
         _ => Verdict::Pass,
     });
     let declining = world.start(phone, Command::Decline(proposal));
@@ -145,8 +141,7 @@ fn a_device_that_has_been_outvoted_carries_no_removal() {
 }
 
 #[test]
-#[should_panic(expected = "the vote is back")]
-fn known_issue_a_removed_devices_late_vote_does_not_undo_its_decline() {
+fn a_removed_devices_late_vote_does_not_undo_its_decline() {
     let (mut world, [phone, laptop, tablet], _) = ada_with(5);
     let command = removal(&mut world, phone);
     world.change(&[tablet], command);

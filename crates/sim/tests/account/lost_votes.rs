@@ -144,7 +144,7 @@ fn a_barred_device_repeats_its_answer() {
 }
 
 #[test]
-fn an_answer_is_repeated_only_once_what_it_answered_is_back() {
+fn an_answer_comes_back_as_an_answer_with_the_bar_that_it_answered() {
     let (mut world, [phone, lost, stolen], _) = ada_with(8);
     let backup = world.back_up();
     ask(&mut world, phone, &[lost, stolen]);
@@ -152,8 +152,13 @@ fn an_answer_is_repeated_only_once_what_it_answered_is_back() {
     let before = signers(&mut world, phone);
     world.crash(phone);
     restore(&mut world, &backup);
-    world.sync(stolen);
-    assert!(signers(&mut world, stolen).is_empty(), "the answer has become a request");
+    assert!(!can_send(&mut world, stolen), "the bar is gone");
+    let Ok(Reply::Proposals(all)) = world.call(stolen, Command::Proposals) else { panic!() };
+    let thief = id(&mut world, stolen);
+    assert!(
+        all.iter().all(|it| it.bars != (it.signed_by == [thief])),
+        "the answer has become a request"
+    );
     world.restart(phone);
     world.sync(phone);
     assert!(can_send(&mut world, phone) && !can_send(&mut world, stolen));
@@ -176,8 +181,7 @@ fn a_removal_can_be_declined_before_it_has_been_asked_for_again() {
 }
 
 #[test]
-#[should_panic(expected = "the bar is gone")]
-fn known_issue_a_bar_outlasts_a_restore_while_the_device_that_set_it_is_away() {
+fn a_bar_outlasts_a_restore_while_the_device_that_set_it_is_away() {
     let (mut world, [phone, lost, stolen], _) = ada_with(6);
     let backup = world.back_up();
     ask(&mut world, phone, &[lost, stolen]);
@@ -187,20 +191,28 @@ fn known_issue_a_bar_outlasts_a_restore_while_the_device_that_set_it_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "the vote is gone")]
-fn known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost() {
-    let (mut world, [phone, laptop, stolen], _) = ada_with(7);
-    let command = removal(&mut world, phone);
-    world.change(&[stolen], command);
-    let backup = world.back_up();
-    ask(&mut world, phone, &[stolen]);
-    restore(&mut world, &backup);
-    assert!(signers(&mut world, laptop) == [1], "the vote is gone");
+fn a_removed_devices_vote_comes_back_from_that_device_or_from_another() {
+    for is_from_itself in [true, false] {
+        let (mut world, [phone, laptop, stolen], _) = ada_with(7);
+        let command = removal(&mut world, phone);
+        world.change(&[stolen], command);
+        world.set_online(laptop, !is_from_itself);
+        let backup = world.back_up();
+        ask(&mut world, phone, &[stolen]);
+        world.run_for(1_000);
+        [phone, stolen].into_iter().for_each(|who| world.stop(who));
+        restore(&mut world, &backup);
+        if is_from_itself {
+            world.restart(phone);
+            assert!(matches!(world.call(phone, Command::Sync), Err(Error::Removed { .. })));
+        }
+        world.set_online(laptop, true);
+        assert!(signers(&mut world, laptop) == [1], "the vote is gone");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the bar is gone")]
-fn known_issue_a_device_asks_again_for_a_removal_that_a_rollback_has_lost() {
+fn a_device_asks_again_for_a_removal_that_a_rollback_has_lost() {
     let (mut world, [phone, lost, stolen], _) = ada_with(10);
     let disks = world.copy_disks();
     ask(&mut world, phone, &[lost, stolen]);
@@ -276,7 +288,7 @@ fn a_device_cannot_leave_before_it_has_asked_again() {
     });
     let left = world.call(phone, Command::Remove(vec![own]));
     assert!(matches!(&left, Err(Error::Refused(why)) if why.contains("lift")), "{left:?}");
-    assert!(format!("{left:?}").contains("lost in a restore"), "{left:?}");
+    assert!(format!("{left:?}").contains("still pending"), "{left:?}");
     world.release();
     world.sync(phone);
     assert!(!can_send(&mut world, stolen), "the bar is gone");
@@ -316,14 +328,17 @@ fn lose_an_answer(seed: u64) -> (World, [Who; 3], ProposalId) {
 
 #[test]
 fn a_lost_answer_is_not_cast_under_another_devices_bar() {
-    let (mut world, [phone, laptop, stolen], _) = lose_an_answer(17);
-    ask(&mut world, stolen, &[phone, laptop]);
-    world.run_for(5_000);
-    assert_eq!(signers(&mut world, laptop), [1], "the laptop has voted with the thief");
-    ask(&mut world, phone, &[stolen]);
-    let command = removal(&mut world, stolen);
-    world.change(&[laptop], command);
-    assert_agree(&mut world, &[phone, laptop]);
+    // The seed decides whether the bar comes back before its decline.
+    for seed in 17..25 {
+        let (mut world, [phone, laptop, stolen], _) = lose_an_answer(seed);
+        ask(&mut world, stolen, &[phone, laptop]);
+        world.run_for(5_000);
+        assert_eq!(signers(&mut world, laptop), [1], "the laptop has voted with the thief");
+        ask(&mut world, phone, &[stolen]);
+        let command = removal(&mut world, stolen);
+        world.change(&[laptop], command);
+        assert_agree(&mut world, &[phone, laptop]);
+    }
 }
 
 #[test]
@@ -433,14 +448,12 @@ fn a_declined_vote_does_not_count_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "a declined vote was counted")]
-fn known_issue_a_declined_vote_does_not_count_after_a_restore_although_its_device_is_away() {
+fn a_declined_vote_does_not_count_after_a_restore_although_its_device_is_away() {
     revive_a_declined_vote(true);
 }
 
 #[test]
-#[should_panic(expected = "the bar is gone")]
-fn known_issue_a_bar_comes_back_although_its_device_is_barred_first() {
+fn a_bar_comes_back_although_its_device_is_barred_first() {
     let (mut world, [phone, laptop, stolen, old], _) = ada_with(22);
     let command = removal(&mut world, old);
     world.change(&[phone], command);

@@ -1,5 +1,6 @@
 //! A device's account and connection, on real nodes in virtual time.
 
+mod ballots;
 mod bars;
 mod changes;
 mod clocks;
@@ -23,7 +24,7 @@ mod thieves;
 
 use lanternpost_client::{ChangeStatus, Command, DeviceId, Error, Event, Reply, Status};
 use lanternpost_sim::{Frame, Verdict, Who, World};
-use lanternpost_wire::Request;
+use lanternpost_wire::{Act, Request};
 
 /// A world in which `ada` has `N` devices, with her recovery shares.
 fn ada_with<const N: usize>(seed: u64) -> (World, [Who; N], Vec<String>) {
@@ -53,6 +54,14 @@ fn change_status(outcome: Result<Reply, Error>) -> Result<ChangeStatus, Error> {
 
 fn count_events(world: &World, who: Who, kind: fn(&Event) -> bool) -> usize {
     world.events(who).iter().filter(|event| kind(event)).count()
+}
+
+fn is_decline(request: &Request) -> bool {
+    matches!(request, Request::Cast(cast) if matches!(cast.act, Act::Decline(_) | Act::Spare))
+}
+
+fn is_signature(request: &Request) -> bool {
+    matches!(request, Request::Cast(cast) if matches!(cast.act, Act::Sign(_)))
 }
 
 /// Holds back every submission of facts until [`World::release`], so that changes cross.

@@ -33,8 +33,8 @@ fn secrets(world: &mut World, who: Who) -> Secrets {
 /// What a thief can build from one device's keys and all that the store gives that device.
 pub struct Loot {
     pub keyring: Keyring,
-    journal: Journal,
-    kv: MemoryKv,
+    pub journal: Journal,
+    pub kv: MemoryKv,
 }
 
 impl Loot {
@@ -266,7 +266,7 @@ fn a_thief_cannot_steer_its_own_removal_onto_an_old_view() {
     let (account, keys) = world.keys(stolen);
     let change = Change::remove([keys.id()]);
     let trap = loot.keyring.propose(&loot.kv, &loot.journal, change, &[], &mut world.rng);
-    world.ask(1, account, &keys, Request::Propose(Box::new(trap))).unwrap();
+    world.cast(account, &keys, |it| it.approve(&trap, 0, 0)).unwrap();
 
     let Ok(Reply::Proposals(waiting)) = world.call(a, Command::Proposals) else { panic!() };
     assert_eq!(waiting[0].voids, [id(&mut world, late)]);
@@ -350,7 +350,7 @@ fn a_thief_cannot_plant_a_removal_of_itself_that_undoes_the_policy() {
     let Loot { keyring, journal, kv } = Loot::take(&mut world, stolen);
     world.change(&[a, stolen], Command::SetPolicy { grant: None, revoke: Some(2) });
     let trap = keyring.propose(&kv, &journal, Change::remove([keyring.id()]), &[], &mut world.rng);
-    world.ask(1, keyring.account(), keyring.keys(), Request::Propose(Box::new(trap))).unwrap();
+    world.cast(keyring.account(), keyring.keys(), |it| it.approve(&trap, 0, 0)).unwrap();
     world.remove(&[a, b], stolen);
     assert_eq!(assert_agree(&mut world, &[a, b, c]).revoke, 2);
 }
@@ -451,7 +451,7 @@ fn sign_and_decline(is_signed_first: bool) -> (Result<ChangeStatus, Error>, u8) 
             late.send(call.request.clone()).expect("it listens");
             Verdict::Drop
         }
-        Frame::Up(call) if matches!(call.request, Request::Decline { .. }) => Verdict::Hold,
+        Frame::Up(call) if crate::is_decline(&call.request) => Verdict::Hold,
         _ => Verdict::Pass,
     });
     assert_eq!(world.call(tablet, Command::Sign(proposal)).err(), Some(Error::Unconfirmed));
@@ -488,7 +488,7 @@ fn a_signature_that_was_given_up_does_not_bring_back_a_declined_proposal() {
     let ChangeStatus::Pending(proposal) = world.change(&[phone], set_grant(1)) else { panic!() };
     let (late, seen) = std::sync::mpsc::channel();
     world.filter(move |_, frame| match frame {
-        Frame::Up(call) if matches!(call.request, Request::Propose(_)) => {
+        Frame::Up(call) if crate::is_signature(&call.request) => {
             late.send(call.request.clone()).expect("it listens");
             Verdict::Drop
         }
@@ -508,7 +508,7 @@ fn a_signature_that_was_given_up_does_not_bring_back_a_declined_proposal() {
 fn give_up_a_signature(world: &mut World, who: Who, command: Command) -> Request {
     let (late, seen) = std::sync::mpsc::channel();
     world.filter(move |_, frame| match frame {
-        Frame::Up(call) if matches!(call.request, Request::Propose(_)) => {
+        Frame::Up(call) if crate::is_signature(&call.request) => {
             late.send(call.request.clone()).expect("it listens");
             Verdict::Drop
         }
@@ -538,8 +538,7 @@ fn a_late_signature_does_not_list_a_removal_that_has_been_made() {
 }
 
 #[test]
-#[should_panic(expected = "it is listed again")]
-fn known_issue_a_late_signature_does_not_list_a_declined_proposal_however_many_follow_it() {
+fn a_late_signature_does_not_list_a_declined_proposal_however_many_follow_it() {
     let (mut world, [phone, tablet, laptop, _], _) = ada_with(63);
     world.change(&[phone, tablet], set_grant(3));
     let ChangeStatus::Pending(first) = world.change(&[phone], set_grant(1)) else { panic!() };
@@ -571,9 +570,13 @@ fn a_late_signature_does_not_list_a_proposal_that_has_been_declined_twice() {
 fn decline_unconfirmed(world: &mut World, who: Who, proposal: ProposalId, is_heard: bool) {
     let mut is_cut = false;
     world.filter(move |whose, frame| {
-        let declines = matches!(frame, Frame::Up(call) if matches!(call.request, Request::Decline { .. } | Request::Vote { .. }));
+        let declines = matches!(frame, Frame::Up(call) if crate::is_decline(&call.request));
         is_cut |= declines;
-        if is_cut && whose == who && !(declines && is_heard) { Verdict::Drop } else { Verdict::Pass }
+        if is_cut && whose == who && !(declines && is_heard) {
+            Verdict::Drop
+        } else {
+            Verdict::Pass
+        }
     });
     assert_eq!(world.call(who, Command::Decline(proposal)).err(), Some(Error::Unconfirmed));
     world.release();

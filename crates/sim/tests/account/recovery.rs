@@ -509,7 +509,7 @@ fn long_notes_delay_no_removal_and_a_repeated_recovery_gets_through_them() {
     assert_agree(&mut world, &[heir]);
 }
 
-/// Whether the owner's removal gets the thief out in 20 turns. In each, the thief adds `added` facts,
+/// Whether the owner's removal gets the thief out in 20 turns. In each, the thief tries to add `added` facts,
 /// and the owner's line brings eight.
 fn outruns_a_thief(added: usize) -> bool {
     let (mut world, [ada, stolen], _) = ada_with(12);
@@ -541,17 +541,14 @@ fn outruns_a_thief(added: usize) -> bool {
         world.call(ada, removal.clone()).ok();
         world.crash(ada);
         world.release();
-        if !add(&mut world, added) {
-            world.restart(stolen);
-            return world.status(stolen).removed;
-        }
+        assert!(!add(&mut world, added), "the thief is not shut out");
     }
-    false
+    world.restart(stolen);
+    world.status(stolen).removed
 }
 
 #[test]
-#[should_panic(expected = "the thief is still in")]
-fn known_issue_a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them() {
+fn a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them() {
     assert!(outruns_a_thief(4), "a slower thief holds off its removal too");
     assert!(outruns_a_thief(12), "the thief is still in");
 }

@@ -598,9 +598,7 @@ fn lifting_a_bar_does_not_erase_the_answer_to_it() {
     let answer = pending(&mut world, a, &[stolen]);
     let targets = vec![id(&mut world, a), id(&mut world, b)];
     let (account, keys) = world.keys(stolen);
-    let vote = lanternpost_wire::Vote::Withdraw { turn: 1, facts: Vec::new() };
-    let withdraw = Request::Vote { devices: targets, vote };
-    world.ask(1, account, &keys, withdraw).expect("they are its own votes");
+    world.cast(account, &keys, |ballot| ballot.spare(&targets)).expect("they are its own votes");
     assert_ne!(pending(&mut world, stolen, &[b]), bars);
     world.change(&[b], Command::Sign(answer));
     assert_agree(&mut world, &[a, b]);

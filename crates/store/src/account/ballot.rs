@@ -1,40 +1,161 @@
-//! Puts one device's votes and withdrawals in order, since either can arrive late (S7).
+//! Keeps each device's latest ballot, and counts it (S9).
 
-use lanternpost_identity::{AccountId, DeviceId, FactId};
+use lanternpost_identity::{AccountId, Change as Asked, DeviceId, Journal, Proposal};
 use lanternpost_replica::Kv;
-use lanternpost_wire::limits::MAX_WITHDRAWN_FACTS;
-use serde::{Deserialize, Serialize};
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::limits::MAX_BALLOTS;
+use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, SignedBallot};
 
-use crate::keys::{Key, Space};
+use super::dispute::Dispute;
+use super::proposals::Proposals;
+use super::{Account, Accounts, require_holder};
+use crate::keys::Space;
+use crate::{Caller, Change, Times};
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Ballot {
-    /// How often the device has voted. A withdrawal that names fewer is older than a vote.
-    pub turn: u64,
-    /// The latest of its facts that it has taken back. They are no votes, however late they come.
-    pub withdrawn: Vec<FactId>,
+pub(super) fn load(account: &AccountId, kv: &Kv) -> Ballots {
+    Space::Ballots.of(account).get::<Tagged<_>>(kv).unwrap_or_default().0
 }
 
-impl Ballot {
-    fn key(account: &AccountId, device: DeviceId) -> Key {
-        Space::Dispute.of(account).and(device.0)
+/// All that ballots change. Nothing is stored before it is closed, so a denial changes nothing.
+struct Poll {
+    ballots: Ballots,
+    dispute: Dispute,
+    proposals: Proposals,
+}
+
+impl Accounts {
+    /// Takes a device's next ballot, unless that follows another than its latest.
+    pub(crate) fn cast(
+        &mut self,
+        Cast { signed, after, act }: Cast,
+        (times, index): (Times, u64),
+        kv: &mut Kv,
+    ) -> Result<(Answer, Option<Change>), Denial> {
+        let Ballot { account, device, number, .. } = signed.ballot;
+        let (_, journal) = self.load(&account, kv)?;
+        let mut poll = Poll::open(device, times, journal, kv)?;
+        if poll.ballots.number(device) == after && number > after {
+            poll.count(&signed.ballot, act, times, journal, kv)?;
+            poll.keep(signed, journal);
+        }
+        self.close(&account, poll, (times, index), kv)
     }
 
-    pub fn load(account: &AccountId, device: DeviceId, kv: &Kv) -> Self {
-        Self::key(account, device).get(kv).unwrap_or_default()
+    /// Takes back those of `lost` that are later than their devices' latest.
+    pub(crate) fn return_ballots(
+        &mut self,
+        who: &Caller,
+        lost: Vec<HeldBallot>,
+        (times, index): (Times, u64),
+        kv: &mut Kv,
+    ) -> Result<(Answer, Option<Change>), Denial> {
+        let (_, journal) = self.load(&who.account, kv)?;
+        let mut poll = Poll::open(who.device, times, journal, kv)?;
+        let (holders, mut all_votes) = (journal.holders_today(), Vec::new());
+        for HeldBallot { signed, votes, .. } in lost {
+            let Ballot { device, number, .. } = signed.ballot;
+            // A ballot is taken once, so it waits for the facts that add its devices.
+            let mut named = votes.iter().map(|(target, _)| *target).chain([device]);
+            if number > poll.ballots.number(device) && named.all(|it| journal.device(it).is_some())
+            {
+                poll.dispute.take_back_withdrawal(&signed.ballot.spares, device, &holders);
+                all_votes.extend(votes.into_iter().map(|(target, how)| (device, target, how)));
+                poll.keep(signed, journal);
+            }
+        }
+        poll.dispute.take_back(&all_votes, &holders, times.now_ms);
+        // A later round may have come back too, but what is listed has the earlier one's signatures.
+        poll.proposals.drop_declined(&load(&who.account, kv), &poll.ballots);
+        self.close(&who.account, poll, (times, index), kv)
     }
 
-    pub fn count_vote(account: &AccountId, device: DeviceId, kv: &mut Kv) {
-        let mut ballot = Self::load(account, device, kv);
-        ballot.turn += 1;
-        Self::key(account, device).put(kv, &ballot);
+    fn close(
+        &mut self,
+        id: &AccountId,
+        Poll { ballots, dispute, mut proposals }: Poll,
+        when: (Times, u64),
+        kv: &mut Kv,
+    ) -> Result<(Answer, Option<Change>), Denial> {
+        let is_news = ballots != load(id, kv);
+        if is_news {
+            let mut account = Account::load(id, kv)?;
+            proposals.drop_declined(&ballots, &ballots);
+            account.proposals = proposals.save(id, kv);
+            account.save(id, kv);
+            Space::Ballots.of(id).put(kv, &Tagged(ballots));
+        }
+        self.save_dispute(id, dispute, is_news, when, kv)
+    }
+}
+
+impl Poll {
+    fn open(asker: DeviceId, times: Times, journal: &Journal, kv: &Kv) -> Result<Self, Denial> {
+        let (account, dispute) = (journal.account(), Dispute::at(times, journal, kv));
+        if !dispute.has_voter(asker) {
+            require_holder(journal, &asker.key())?;
+        }
+        Ok(Self { ballots: load(&account, kv), dispute, proposals: Proposals::load(&account, kv) })
     }
 
-    pub fn withdraw(account: &AccountId, device: DeviceId, facts: &[FactId], kv: &mut Kv) {
-        let mut ballot = Self::load(account, device, kv);
-        ballot.withdrawn.retain(|fact| !facts.contains(fact));
-        ballot.withdrawn.extend(facts);
-        ballot.withdrawn.drain(..ballot.withdrawn.len().saturating_sub(MAX_WITHDRAWN_FACTS));
-        Self::key(account, device).put(kv, &ballot);
+    fn count(
+        &mut self,
+        ballot: &Ballot,
+        act: Act,
+        times: Times,
+        journal: &Journal,
+        kv: &Kv,
+    ) -> Result<(), Denial> {
+        let (device, holders) = (ballot.device, journal.holders_today());
+        if !journal.is_member(device) && !self.only_votes(ballot, &act) {
+            return Err(Denial::Removed);
+        }
+        self.dispute.withdraw(&ballot.spares, device, &holders);
+        self.dispute.renew(device, &holders, times.now_ms);
+        match act {
+            Act::Ask(mut targets) => {
+                targets.retain(|it| *it != device && ballot.against.contains(it));
+                targets.retain(|it| journal.is_member(*it));
+                if journal.is_out(device) || may_remove_alone(device, &targets, journal) {
+                    self.dispute.sign(&targets, &[device], &holders, times.now_ms);
+                }
+                Ok(())
+            }
+            Act::Sign(new) => self.proposals.sign(ballot, *new, &self.ballots, journal, kv),
+            Act::Decline(round) => {
+                self.proposals.decline(device, round, &self.ballots, journal, kv)
+            }
+            Act::Renew | Act::Spare => Ok(()),
+        }
     }
+
+    /// Whether `ballot` says nothing new of proposals.
+    fn only_votes(&self, ballot: &Ballot, act: &Act) -> bool {
+        let last = self.ballots.of(ballot.device).cloned().unwrap_or_default();
+        !matches!(act, Act::Sign(_) | Act::Decline(_))
+            && ballot.approvals.iter().all(|it| last.approvals.contains(it))
+            && ballot.declines.iter().all(|it| last.declines.contains(it))
+    }
+
+    /// A former device's declines still count, until its ballot is the oldest and there is no room.
+    fn keep(&mut self, signed: SignedBallot, journal: &Journal) {
+        let Ballots(all) = &mut self.ballots;
+        all.retain(|it| it.ballot.device != signed.ballot.device);
+        all.push(signed);
+        let is_former = |device| !journal.is_member(device) && !self.dispute.has_voter(device);
+        if all.len() > MAX_BALLOTS {
+            all.remove(all.iter().position(|it| is_former(it.ballot.device)).unwrap_or(0));
+        }
+    }
+}
+
+/// Whether the policy lets `member` remove `targets` with no other signature.
+fn may_remove_alone(member: DeviceId, targets: &[DeviceId], journal: &Journal) -> bool {
+    let proposal = Proposal {
+        account: journal.account(),
+        parents: journal.heads(),
+        change: Asked::remove(targets.iter().copied()),
+        attestations: Vec::new(),
+        note: Vec::new(),
+    };
+    journal.is_member(member) && journal.signatures_missing(&proposal, Some(member)) == Ok(0)
 }

@@ -4,13 +4,18 @@
 //! victims can answer. So after one device has acted alone, the account keeps its voters for a
 //! while, and whatever else that device would do alone has to wait.
 
+mod doubts;
+
+use std::collections::BTreeSet;
+
 use lanternpost_identity::{AccountId, DeviceId, Holders, Journal};
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Pending, PendingRemoval};
 use serde::{Deserialize, Serialize};
 
-use super::Bars;
+use self::doubts::Vote;
+use super::{Bars, Terms, ballot};
 use crate::keys::Space;
 use crate::served::Served;
 use crate::{Leap, Times};
@@ -29,6 +34,9 @@ pub(super) struct Dispute {
     restored_ms: u64,
     /// Whether facts that this restore lost may yet come back (S8).
     awaits_lost_facts: bool,
+    /// The votes that may have been taken back in what was lost (S9). They have a row of their own.
+    #[serde(skip)]
+    doubts: BTreeSet<Vote>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,7 +64,18 @@ pub(super) fn takes_two(grant: u8, devices: usize) -> bool {
 impl Dispute {
     /// As stored. Who is barred does not depend on the time.
     pub fn load(account: &AccountId, kv: &Kv) -> Self {
-        Space::Dispute.of(account).get(kv).unwrap_or_default()
+        let mut dispute: Self = Space::Dispute.of(account).get(kv).unwrap_or_default();
+        if dispute.is_open() {
+            dispute.doubts = Space::Doubts.of(account).get(kv).unwrap_or_default();
+        }
+        dispute
+    }
+
+    /// As it stands for a command with these `terms`.
+    pub fn under(terms: Terms, journal: &Journal, kv: &Kv) -> Self {
+        let mut dispute = Self::at(terms.times, journal, kv);
+        dispute.doubts.retain(|_| terms.has_ballots);
+        dispute
     }
 
     /// As it stands at `times`.
@@ -69,6 +88,7 @@ impl Dispute {
             dispute.restored_ms = times.restored_ms;
             // An answer may be among what was lost, so every wait starts again.
             dispute.bars().for_each(|bar| bar.since_ms = times.restored_ms);
+            dispute.doubt_all();
             dispute.until_ms = 0;
             dispute.await_lost_facts(&journal.holders_today(), times.restored_ms);
         }
@@ -84,6 +104,9 @@ impl Dispute {
         let old = Self::load(account, kv);
         if *self != old {
             Space::Dispute.of(account).put(kv, self);
+        }
+        if self.doubts != old.doubts {
+            Space::Doubts.of(account).put(kv, &self.doubts);
         }
         let devices = old.removals.iter().chain(&self.removals).map(|removal| removal.device);
         let changed = devices.filter(|device| old.barred_by(*device) != self.barred_by(*device));
@@ -138,7 +161,8 @@ impl Dispute {
 
     /// Whether the fact that removes `device` may be written now.
     pub fn is_due(&self, device: DeviceId, now_ms: u64) -> bool {
-        self.removal(device).is_some_and(|removal| self.wait_ms(removal, now_ms) == Some(0))
+        self.removal(device)
+            .is_some_and(|it| self.wait_ms(it, now_ms) == Some(0) && self.is_wanted(it))
     }
 
     pub fn is_carried(&self, device: DeviceId) -> bool {
@@ -172,29 +196,50 @@ impl Dispute {
         let is_answer = free.is_none() && signers.iter().any(|it| holders.members.contains(it));
         for device in holders.members.iter().copied().filter(|member| devices.contains(member)) {
             self.open(holders, if is_answer { now_ms + REMOVAL_WAIT_MS } else { 0 });
-            let at = self.removals.iter().position(|removal| removal.device == device);
-            let new = || Removal { device, signers: Vec::new(), bar: None, is_carried: false };
-            let mut removal = at.map_or_else(new, |at| self.removals.remove(at));
-            removal.signers.extend(signers);
-            removal.signers.sort();
-            removal.signers.dedup();
-            let mut counted = removal.signers.clone();
-            counted.retain(|signer| !self.is_carried(*signer));
-            removal.is_carried |= self.is_agreed(&counted, holders);
-            let carrier = signers.first().copied().filter(|_| removal.is_carried);
-            removal.bar = removal.bar.or(free.or(carrier).map(|by| Bar {
-                by,
-                since_ms: now_ms,
-                is_told: false,
-            }));
-            self.removals.push(removal);
+            self.doubts.retain(|it| it.target != device || !signers.contains(&it.voter));
+            self.list(device, signers);
+            self.tally(device, signers, free, holders, now_ms);
         }
-        self.removals.sort_by_key(|removal| removal.device);
         self.prune(holders);
+    }
+
+    /// Adds `signers` to the removal of `device`.
+    fn list(&mut self, device: DeviceId, signers: &[DeviceId]) -> &mut Removal {
+        let at = self.removals.binary_search_by_key(&device, |it| it.device).unwrap_or_else(|at| {
+            let new = Removal { device, signers: Vec::new(), bar: None, is_carried: false };
+            self.removals.insert(at, new);
+            at
+        });
+        let removal = &mut self.removals[at];
+        removal.signers.extend(signers);
+        removal.signers.sort();
+        removal.signers.dedup();
+        removal
+    }
+
+    /// Carries the removal of `device` if its signers agree, now that the `latest` count. It is
+    /// barred then, or if one of those is `free`.
+    fn tally(
+        &mut self,
+        device: DeviceId,
+        latest: &[DeviceId],
+        free: Option<DeviceId>,
+        holders: &Holders,
+        now_ms: u64,
+    ) {
+        let Some(at) = self.removals.iter().position(|it| it.device == device) else { return };
+        let mut removal = self.removals.remove(at);
+        let mut counted = removal.signers.clone();
+        counted.retain(|signer| !self.is_carried(*signer) && !self.is_in_doubt(*signer, device));
+        removal.is_carried |= self.is_agreed(&counted, holders);
+        let by = free.or(latest.first().copied().filter(|_| removal.is_carried));
+        removal.bar = removal.bar.or(by.map(|by| Bar { by, since_ms: now_ms, is_told: false }));
+        self.removals.insert(at, removal);
     }
 
     /// Takes back the signature of `signer`, and its bar, from removals that are not yet carried.
     pub fn withdraw(&mut self, devices: &[DeviceId], signer: DeviceId, holders: &Holders) {
+        self.doubts.retain(|it| it.voter != signer || !devices.contains(&it.target));
         for removal in self.removals.iter_mut().filter(|removal| !removal.is_carried) {
             removal.signers.retain(|other| *other != signer || !devices.contains(&removal.device));
         }
@@ -241,6 +286,7 @@ impl Dispute {
         self.removals.retain(|removal| is_member(&removal.device));
         let carried = self.removals.iter().filter(|removal| removal.is_carried);
         let losers: Vec<_> = carried.map(|removal| removal.device).collect();
+        self.review_doubts(holders);
         for removal in self.removals.iter_mut().filter(|removal| !removal.is_carried) {
             removal
                 .signers
@@ -260,7 +306,8 @@ impl Dispute {
         }
     }
 
-    pub fn describe(&self, now_ms: u64, turn: u64, kv: &Kv) -> Pending {
+    pub fn describe(&self, now_ms: u64, journal: &Journal, kv: &Kv) -> Pending {
+        let (ballots, holders) = (ballot::load(&journal.account(), kv), journal.holders_today());
         let is_told = |bar: Bar| bar.is_told && !Leap::load(kv).is_in_doubt;
         let removals = self.removals.iter().map(|removal| PendingRemoval {
             device: removal.device,
@@ -273,7 +320,8 @@ impl Dispute {
             removals: removals.collect(),
             grants_wait_ms: self.guards_grants().then(|| self.until_ms.saturating_sub(now_ms)),
             voters: self.voters.clone(),
-            turn,
+            ballots: ballots.0.into_iter().map(|it| self.weigh(it, &holders)).collect(),
+            in_doubt: self.voters_in_doubt(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod ballot;
 mod dispute;
+mod given_up;
 mod journals;
 mod limits;
 mod outbox;
@@ -9,33 +10,38 @@ mod proposals;
 mod query;
 mod reconcile;
 mod ruling;
+mod v3_votes;
 
 use std::collections::BTreeSet;
 
-use ballot::Ballot;
 use dispute::Dispute;
-use journals::{Journals, Reading, Writing};
-use lanternpost_crypto::{Hash, PublicKey};
+use journals::{Journals, Writing};
+use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{
-    AccountId, Audience, DeviceId, Fact, FactSecrets, FullFact, Holders, Invalid, Journal,
-    Proposal, ProposalId, Refusal,
+    AccountId, Audience, DeviceId, Fact, FactSecrets, FullFact, Invalid, Journal, Refusal,
 };
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
-use lanternpost_wire::{Answer, Denial, Run, Vote};
+use lanternpost_wire::{Answer, Denial, Run};
 use outbox::Outbox;
-use proposals::{Declined, Proposals};
+use proposals::Proposals;
 use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
 use crate::{AccountChange, Bar, Caller, Change, Origin, Standing, Times, runs};
 
-/// How many facts may have come between a device's look at a proposal and its declining that.
-const LATELY: usize = 32;
-
 /// As [`AccountChange::bars`].
 type Bars = Vec<(DeviceId, Option<DeviceId>)>;
+
+/// What S7 and S8 judge a batch of facts by.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub times: Times,
+    pub origin: Origin,
+    /// False for a command of version 0.3.0, to which S9 doesn't apply.
+    pub has_ballots: bool,
+}
 
 pub(crate) struct Accounts {
     journals: Journals,
@@ -123,7 +129,7 @@ impl Accounts {
         &mut self,
         id: &AccountId,
         facts: Vec<(Fact, FactSecrets)>,
-        terms: Option<(Times, Origin)>,
+        terms: Option<Terms>,
         index: u64,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
@@ -140,24 +146,21 @@ impl Accounts {
         id: &AccountId,
         mut account: Account,
         batch: &[FullFact],
-        terms: Option<(Times, Origin)>,
+        terms: Option<Terms>,
         index: u64,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         self.journals.edited.push(*id);
         let journal = self.journals.open(id, kv);
-        let author = batch.first().map(|full| full.fact.author()).unwrap_or_default();
-        if let Some((times, Origin::New)) = terms {
-            batch.iter().try_for_each(|full| Declined::check(&full.fact, journal, kv))?;
-            let first =
-                batch.first().map(|full| full.fact.id()).filter(|it| !journal.contains(*it));
-            if first.is_some_and(|it| Ballot::load(id, author, kv).withdrawn.contains(&it)) {
-                return self.edit_dispute((id, author), (times, index), kv, |_, _| Ok(()));
+        if let Some(terms) = terms.filter(|it| it.origin == Origin::New) {
+            let screen = if terms.has_ballots { is_taken_back } else { v3_votes::is_taken_back };
+            if screen(batch, journal, kv)? {
+                let dispute = Dispute::under(terms, journal, kv);
+                return self.save_dispute(id, dispute, false, (terms.times, index), kv);
             }
         }
         let holders = journal.holders();
-        let mut ruling = terms
-            .map(|(times, origin)| Ruling::new(Dispute::at(times, journal, kv), times, origin));
+        let mut ruling = terms.map(|it| Ruling::new(Dispute::under(it, journal, kv), it));
         let admitted = match &mut ruling {
             Some(ruling) => journal.admit_under(ruling, &mut Writing(kv), batch),
             None => journal.admit(&mut Writing(kv), batch),
@@ -172,22 +175,29 @@ impl Accounts {
                 return Ok((Answer::Missed(query::page_of_facts(journal, missed, kv)), None));
             }
             Err(Refusal::Pending) => {
-                let Ruling { times, deferred, .. } = ruling.expect("only a ruling defers a fact");
-                deferred.signers.iter().for_each(|signer| Ballot::count_vote(id, *signer, kv));
-                return self.edit_dispute((id, author), (times, index), kv, |dispute, holders| {
-                    dispute.sign(&deferred.devices, &deferred.signers, holders, times.now_ms);
-                    Ok(())
-                });
+                let (terms, Ruling { deferred, .. }) =
+                    terms.zip(ruling).expect("only a ruling defers a fact");
+                if !terms.has_ballots {
+                    deferred.signers.iter().for_each(|it| v3_votes::count_vote(id, *it, kv));
+                }
+                let (mut dispute, now_ms) =
+                    (Dispute::under(terms, journal, kv), terms.times.now_ms);
+                dispute.sign(
+                    &deferred.devices,
+                    &deferred.signers,
+                    &journal.holders_today(),
+                    now_ms,
+                );
+                return self.save_dispute(id, dispute, false, (terms.times, index), kv);
             }
             Err(Refusal::Invalid(Invalid::MissingParent))
-                if let Some((times, origin)) = terms
-                    && origin.has_receipts()
+                if let Some(terms) = terms
+                    && terms.origin.has_receipts()
                     && batch.iter().any(|full| replaces_shares(&full.fact, journal)) =>
             {
-                return self.edit_dispute((id, author), (times, index), kv, |dispute, holders| {
-                    dispute.await_lost_facts(holders, times.now_ms);
-                    Ok(())
-                });
+                let mut dispute = Dispute::under(terms, journal, kv);
+                dispute.await_lost_facts(&journal.holders_today(), terms.times.now_ms);
+                return self.save_dispute(id, dispute, false, (terms.times, index), kv);
             }
             Err(Refusal::Barred) => return Err(Denial::Barred),
             Err(refusal) => return Err(Denial::Fact(refusal.to_string())),
@@ -213,46 +223,18 @@ impl Accounts {
         Ok((Answer::Done, Some(account.change(journal, out, bars))))
     }
 
-    /// Adds or takes back the signature of `by` on the removal of `devices` (S7).
-    pub(crate) fn vote(
+    /// Stores `dispute`, and publishes its bars. Devices are told if it has changed, or in any case
+    /// if the caller `has_news`.
+    fn save_dispute(
         &mut self,
-        who: &Caller,
-        (devices, vote): (&[DeviceId], Vote),
+        id: &AccountId,
+        mut dispute: Dispute,
+        has_news: bool,
         (times, index): (Times, u64),
         kv: &mut Kv,
-    ) -> Result<(Answer, Option<Change>), Denial> {
-        let latest = Ballot::load(&who.account, who.device, kv).turn;
-        match &vote {
-            Vote::Withdraw { facts, .. } => Ballot::withdraw(&who.account, who.device, facts, kv),
-            Vote::Sign => Ballot::count_vote(&who.account, who.device, kv),
-        }
-        self.edit_dispute((&who.account, who.device), (times, index), kv, |dispute, holders| {
-            match vote {
-                Vote::Withdraw { turn, .. } if turn < latest => {}
-                Vote::Withdraw { .. } => dispute.withdraw(devices, who.device, holders),
-                // A member signs with a fact, so that the policy is checked.
-                Vote::Sign
-                    if dispute.has_voter(who.device) && !holders.members.contains(&who.device) =>
-                {
-                    dispute.sign(devices, &[who.device], holders, times.now_ms);
-                }
-                Vote::Sign => return Err(Denial::Removed),
-            }
-            Ok(())
-        })
-    }
-
-    fn edit_dispute(
-        &mut self,
-        (id, asker): (&AccountId, DeviceId),
-        (times, index): (Times, u64),
-        kv: &mut Kv,
-        edit: impl FnOnce(&mut Dispute, &Holders) -> Result<(), Denial>,
     ) -> Result<(Answer, Option<Change>), Denial> {
         let (mut account, journal) = (Account::load(id, kv)?, self.journals.open(id, kv));
-        let mut dispute = Dispute::at(times, journal, kv);
-        edit(&mut dispute, &journal.holders_today())?;
-        let is_news = dispute != Dispute::load(id, kv);
+        let is_news = has_news || dispute != Dispute::load(id, kv);
         let bars = dispute.save(id, kv);
         let change = is_news.then(|| account.change(journal, Vec::new(), bars.clone()));
         if !bars.is_empty() {
@@ -262,79 +244,7 @@ impl Accounts {
             note_if_told(&self.outbox, id, kv);
             dispute = Dispute::load(id, kv);
         }
-        let turn = Ballot::load(id, asker, kv).turn;
-        Ok((Answer::Pending(dispute.describe(times.now_ms, turn, kv)), change))
-    }
-
-    pub(crate) fn propose(
-        &mut self,
-        id: &AccountId,
-        by: &PublicKey,
-        proposal: Proposal,
-        kv: &mut Kv,
-    ) -> Result<(Answer, Option<Change>), Denial> {
-        Declined::check_copy(id, &proposal, kv)?;
-        let proposed = proposal.id();
-        let add =
-            |all: &mut Proposals, journal: &Journal| all.add(DeviceId(by.0), proposal, journal);
-        let (proposals, change) = self.edit_proposals(id, by, add, kv)?;
-        Declined::remove(id, proposed, kv);
-        Ok((Answer::Proposals(proposals.into_list()), Some(change)))
-    }
-
-    pub(crate) fn withdraw(
-        &mut self,
-        id: &AccountId,
-        by: &PublicKey,
-        proposal: &ProposalId,
-        kv: &mut Kv,
-    ) -> Result<(Answer, Option<Change>), Denial> {
-        let withdraw = |all: &mut Proposals, _: &Journal| all.withdraw(DeviceId(by.0), proposal);
-        Ok((Answer::Done, Some(self.edit_proposals(id, by, withdraw, kv)?.1)))
-    }
-
-    /// Either the proposal has been completed, and this is denied, or it never will be.
-    pub(crate) fn decline(
-        &mut self,
-        id: &AccountId,
-        by: &PublicKey,
-        (proposal, mark): (&ProposalId, Hash),
-        kv: &mut Kv,
-    ) -> Result<(Answer, Option<Change>), Denial> {
-        let (_, journal) = self.load(id, kv)?;
-        require_holder(journal, by)?;
-        let completes = |fact| {
-            journal.fact(&Reading(kv), fact).is_some_and(|it| it.proposal_id() == Some(*proposal))
-        };
-        if journal.ids().rev().take(LATELY).any(completes) {
-            let why = "the last signature came first, so that change has been made";
-            return Err(Denial::Fact(why.into()));
-        }
-        let held = Proposals::load(id, kv).into_list().into_iter().find(|it| it.id() == *proposal);
-        if held.as_ref().is_some_and(|held| held.mark() != mark) {
-            return Ok((Answer::Done, None));
-        }
-        let withdrawn = self.withdraw(id, by, proposal, kv)?;
-        // A target could otherwise propose its own removal, and decline it just before each signature.
-        let held = held.filter(|it| !it.change.removed().contains(&DeviceId(by.0)));
-        Declined::add(id, *proposal, held.as_ref(), kv);
-        Ok(withdrawn)
-    }
-
-    fn edit_proposals(
-        &mut self,
-        id: &AccountId,
-        by: &PublicKey,
-        edit: impl FnOnce(&mut Proposals, &Journal) -> Result<(), Denial>,
-        kv: &mut Kv,
-    ) -> Result<(Proposals, Change), Denial> {
-        let (mut account, journal) = self.load(id, kv)?;
-        require_holder(journal, by)?;
-        let mut proposals = Proposals::load(id, kv);
-        edit(&mut proposals, journal)?;
-        account.proposals = proposals.save(id, kv);
-        account.save(id, kv);
-        Ok((proposals, account.change(journal, Vec::new(), Vec::new())))
+        Ok((Answer::Pending(dispute.describe(times.now_ms, journal, kv)), change))
     }
 
     /// The registration and the standing are one step, so no later standing can miss shard `at`.
@@ -377,6 +287,23 @@ impl Accounts {
     fn load(&mut self, id: &AccountId, kv: &Kv) -> Result<(Account, &Journal), Denial> {
         Ok((Account::load(id, kv)?, self.journals.open(id, kv)))
     }
+}
+
+/// Whether `batch` has a removal that its author has declined since. A fact that someone else has
+/// declined is refused, and so is one that adds a key which has given its link up.
+fn is_taken_back(batch: &[FullFact], journal: &Journal, kv: &Kv) -> Result<bool, Denial> {
+    let ballots = ballot::load(&journal.account(), kv);
+    for fact in batch.iter().map(|full| &full.fact).filter(|it| !journal.contains(it.id())) {
+        let Some(change) = fact.change() else { continue };
+        given_up::check(&journal.account(), change, kv)?;
+        proposals::check_not_declined(fact, &ballots)?;
+        let ballot = ballots.of(fact.author()).filter(|it| journal.is_member(it.device));
+        let mut targets = change.removed().iter().filter(|it| journal.is_member(**it));
+        if ballot.is_some_and(|ballot| targets.any(|it| ballot.spares.contains(it))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether `fact` replaces the recovery key in force. If a restore has lost it, the owner's shares

@@ -1,16 +1,19 @@
 //! Changes that wait at an account for more signatures.
 
-use lanternpost_crypto::Hash;
 use lanternpost_identity::{
     AccountId, DeviceId, Fact, Invalid, Journal, MAX_NOTE_BYTES, Proposal, ProposalId,
 };
 use lanternpost_replica::Kv;
-use lanternpost_wire::Denial;
 use lanternpost_wire::limits::MAX_PROPOSALS;
+use lanternpost_wire::{Ballot, Ballots, Denial, Round};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{Key, Space, encode};
+use super::given_up;
+use super::journals::Reading;
+use crate::keys::{Space, encode};
 
+/// How many facts may have come between a device's look at a proposal and its declining that.
+const LATELY: usize = 32;
 /// The most that one holder's waiting proposals take. Those of every holder then fit one frame.
 const MAX_BYTES_EACH: usize = MAX_NOTE_BYTES + 16 * 1024;
 
@@ -31,6 +34,62 @@ impl Proposals {
 
     pub fn into_list(self) -> Vec<Proposal> {
         self.0.into_iter().map(|(_, proposal)| proposal).collect()
+    }
+
+    /// Adds the signature that `ballot` lists. Others' signatures come from a listed proposal, so
+    /// they never list one that has ended since.
+    pub fn sign(
+        &mut self,
+        ballot: &Ballot,
+        new: Proposal,
+        ballots: &Ballots,
+        journal: &Journal,
+        kv: &Kv,
+    ) -> Result<(), Denial> {
+        let id = new.id();
+        given_up::check(&journal.account(), &new.change, kv)?;
+        if ballot
+            .approval(id)
+            .is_none_or(|it| it.round.number < ballots.open_round(id, &new.change))
+        {
+            return Err(declined());
+        }
+        let is_listed = self.0.iter().any(|(_, held)| held.id() == id);
+        if !is_listed && new.signers().any(|signer| signer != ballot.device) {
+            return Err(Denial::Fact("that proposal is no longer waiting".into()));
+        }
+        self.add(ballot.device, new, journal)
+    }
+
+    /// Either the proposal has been completed, and this is denied, or this round never will be.
+    pub fn decline(
+        &mut self,
+        by: DeviceId,
+        round: Round,
+        ballots: &Ballots,
+        journal: &Journal,
+        kv: &Kv,
+    ) -> Result<(), Denial> {
+        check_not_made(round.proposal, journal, kv)?;
+        match round.number < ballots.signed_round(round.proposal) {
+            true => Ok(()),
+            false => self.withdraw(by, &round.proposal),
+        }
+    }
+
+    /// Drops those whose latest round in `signed` has been declined in `ballots`.
+    pub fn drop_declined(&mut self, signed: &Ballots, ballots: &Ballots) {
+        self.0.retain(|(_, held)| {
+            let id = held.id();
+            signed.signed_round(id) >= ballots.open_round(id, &held.change)
+        });
+    }
+
+    /// Drops those that would add `device`. Returns whether there were any.
+    pub fn drop_links(&mut self, device: DeviceId) -> bool {
+        let before = self.0.len();
+        self.0.retain(|(_, held)| held.change.device().is_none_or(|new| new.id != device));
+        self.0.len() < before
     }
 
     pub fn add(&mut self, by: DeviceId, new: Proposal, journal: &Journal) -> Result<(), Denial> {
@@ -82,70 +141,27 @@ impl Proposals {
     }
 }
 
-/// The latest proposals that were declined. A signature may be on its way.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Declined(Vec<Decline>);
-
-#[derive(Serialize, Deserialize)]
-struct Decline {
-    id: ProposalId,
-    mark: Option<Hash>,
-    /// Whether the proposal has not been made again since.
-    stands: bool,
+/// Refuses a new fact that completes a declined proposal. One with a single signer needs no
+/// proposal, so a thief can't stop it by declining one in advance.
+pub(super) fn check_not_declined(fact: &Fact, ballots: &Ballots) -> Result<(), Denial> {
+    match fact.proposal_id().zip(fact.change()).filter(|_| fact.signers().count() > 1) {
+        Some((id, change)) if ballots.signed_round(id) < ballots.open_round(id, change) => {
+            Err(declined())
+        }
+        _ => Ok(()),
+    }
 }
 
-impl Declined {
-    const MOST: usize = 64;
-
-    fn key(account: &AccountId) -> Key {
-        Space::Proposals.of(account).and("declined")
+pub(super) fn check_not_made(id: ProposalId, journal: &Journal, kv: &Kv) -> Result<(), Denial> {
+    let completes =
+        |fact| journal.fact(&Reading(kv), fact).is_some_and(|it| it.proposal_id() == Some(id));
+    if journal.ids().rev().take(LATELY).any(completes) {
+        let why = "the last signature came first, so that change has been made";
+        return Err(Denial::Fact(why.into()));
     }
+    Ok(())
+}
 
-    fn load(account: &AccountId, kv: &Kv) -> Self {
-        Self::key(account).get(kv).unwrap_or_default()
-    }
-
-    /// Later copies of `held` are refused too.
-    pub fn add(account: &AccountId, id: ProposalId, held: Option<&Proposal>, kv: &mut Kv) {
-        let Self(mut all) = Self::load(account, kv);
-        if !all.iter().any(|it| it.stands && it.id == id) {
-            all.push(Decline { id, mark: held.and_then(Self::mark), stands: true });
-            all.drain(..all.len().saturating_sub(Self::MOST));
-            Self::key(account).put(kv, &Self(all));
-        }
-    }
-
-    pub fn remove(account: &AccountId, id: ProposalId, kv: &mut Kv) {
-        let Self(mut all) = Self::load(account, kv);
-        if let Some(decline) = all.iter_mut().find(|it| it.stands && it.id == id) {
-            decline.stands = false;
-            Self::key(account).put(kv, &Self(all));
-        }
-    }
-
-    fn mark(proposal: &Proposal) -> Option<Hash> {
-        (!proposal.note.is_empty()).then(|| proposal.mark())
-    }
-
-    /// Refuses a signature that was added before the proposal was declined.
-    pub fn check_copy(account: &AccountId, copy: &Proposal, kv: &Kv) -> Result<(), Denial> {
-        let (id, mark) = (copy.id(), Self::mark(copy));
-        let is_same = |it: &Decline| (it.id, it.mark) == (id, mark);
-        Self::refuse_if(mark.is_some() && Self::load(account, kv).0.iter().any(is_same))
-    }
-
-    /// A fact with one signer needs no proposal, so a thief can't stop it by declining one in advance.
-    pub fn check(fact: &Fact, journal: &Journal, kv: &Kv) -> Result<(), Denial> {
-        let is_open = fact.signers().count() > 1 && !journal.contains(fact.id());
-        let is_declined =
-            |id| Self::load(&journal.account(), kv).0.iter().any(|it| it.stands && it.id == id);
-        Self::refuse_if(is_open && fact.proposal_id().is_some_and(is_declined))
-    }
-
-    fn refuse_if(is_declined: bool) -> Result<(), Denial> {
-        match is_declined {
-            true => Err(Denial::Fact("that proposal has been declined".into())),
-            false => Ok(()),
-        }
-    }
+fn declined() -> Denial {
+    Denial::Fact("that proposal has been declined".into())
 }

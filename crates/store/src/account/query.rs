@@ -7,10 +7,9 @@ use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_FRAME_BYTES, MAX_SECRETS_ASKED, PAGE_BYTES};
 use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 
-use super::ballot::Ballot;
 use super::journals::Reading;
 use super::proposals::Proposals;
-use super::{Account, Accounts, Dispute, require_holder};
+use super::{Account, Accounts, Dispute, ballot, require_holder};
 use crate::keys::{Space, encode};
 use crate::{Caller, Leap, Progress, Quota, Session, Times, runs};
 
@@ -39,7 +38,20 @@ impl Accounts {
         let root = journal.root();
         let run = runs::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);
         let quota = Quota::load(id, kv).into();
-        Ok(Session { quota, role, index, facts, root, epoch, proposals, removing, run, shards })
+        let ballots = ballot::load(id, kv).digest();
+        Ok(Session {
+            ballots,
+            quota,
+            role,
+            index,
+            facts,
+            root,
+            epoch,
+            proposals,
+            removing,
+            run,
+            shards,
+        })
     }
 
     pub(crate) fn held_facts(
@@ -140,8 +152,7 @@ impl Accounts {
         if !dispute.has_voter(who.device) {
             require_holder(journal, &who.device.key())?;
         }
-        let turn = Ballot::load(&who.account, who.device, kv).turn;
-        Ok(Answer::Pending(dispute.describe(times.now_ms, turn, kv)))
+        Ok(Answer::Pending(dispute.describe(times.now_ms, journal, kv)))
     }
 
     pub(crate) fn shards(id: &AccountId, kv: &Kv) -> Result<Vec<ShardId>, Denial> {

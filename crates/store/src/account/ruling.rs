@@ -7,6 +7,7 @@ use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_identity::{Candidate, Change, DeviceId, Fact, Holders, Referee, Refusal};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 
+use super::Terms;
 use super::dispute::{Dispute, takes_two};
 use crate::{Origin, Times};
 
@@ -14,8 +15,9 @@ use crate::{Origin, Times};
 pub(super) struct Ruling {
     /// As it will be if the batch is admitted.
     pub dispute: Dispute,
-    pub times: Times,
+    times: Times,
     origin: Origin,
+    has_ballots: bool,
     /// What to record in place of a batch that is refused as pending.
     pub deferred: Deferred,
 }
@@ -92,6 +94,7 @@ impl Referee for Ruling {
                 return Err(Refusal::LiftsBars);
             }
             effect.signers.extend(self.seconder(&effect));
+            self.overlook_own_bars(&effect);
             self.judge(&effect)?;
         }
         self.dispute.prune(&effect.after);
@@ -105,8 +108,8 @@ impl Referee for Ruling {
 }
 
 impl Ruling {
-    pub fn new(dispute: Dispute, times: Times, origin: Origin) -> Self {
-        Self { dispute, times, origin, deferred: Deferred::default() }
+    pub fn new(dispute: Dispute, Terms { times, origin, has_ballots }: Terms) -> Self {
+        Self { dispute, times, origin, has_ballots, deferred: Deferred::default() }
     }
 
     /// Only the author is held back. A thief could otherwise stop its removal by signing it.
@@ -115,6 +118,20 @@ impl Ruling {
         self.origin == Origin::New
             && effect.leavers.contains(&author)
             && self.dispute.rests_on(author, &effect.after)
+    }
+
+    /// A dispute that rests on nothing but the author's votes against these targets does not hold
+    /// the fact up. The author could as well take them back first.
+    fn overlook_own_bars(&mut self, effect: &Effect<'_>) {
+        let waits = |target: &DeviceId| !self.dispute.is_due(*target, self.times.now_ms);
+        if self.has_ballots && self.origin == Origin::New && effect.targets.iter().any(waits) {
+            let mut rest = self.dispute.clone();
+            rest.withdraw(&effect.targets, effect.fact.author(), &effect.before);
+            rest.close_if_over(self.times.now_ms);
+            if !rest.is_open() {
+                self.dispute = rest;
+            }
+        }
     }
 
     /// The shares always win.

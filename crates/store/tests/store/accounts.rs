@@ -1,9 +1,9 @@
 //! S1 and S2, sessions and proposals.
 
-use lanternpost_identity::{Change, Fact, HolderKeys, Policy, Proposal};
-use lanternpost_store::{self as store, Command, Outcome, Query};
+use lanternpost_identity::{AccountId, Change, Fact, HolderKeys, Policy, Proposal};
+use lanternpost_store::{self as store, Caller, Command, Outcome, Query};
 use lanternpost_wire::limits::MAX_PROPOSALS;
-use lanternpost_wire::{Answer, Denial, Facts, FromNode, Role, decode};
+use lanternpost_wire::{Act, Answer, Ballot, Cast, Denial, Facts, FromNode, Role, Round, decode};
 
 use crate::people::Person;
 use crate::world::World;
@@ -25,16 +25,36 @@ fn newcomer(world: &mut World, person: &Person) -> (HolderKeys, Change) {
     (keys, change)
 }
 
-fn propose(
+fn cast(
+    world: &mut World,
+    account: AccountId,
+    by: &HolderKeys,
+    edit: impl FnOnce(&mut Ballot) -> Act,
+) -> Result<Answer, Denial> {
+    let (caller, times) = (Caller { account, device: by.id() }, Default::default());
+    let Answer::Pending(pending) = world.ask(Query::Pending { caller, times })? else {
+        panic!("no ballots")
+    };
+    let cast = Cast::next(account, by.signing(), &pending.ballots, edit).into();
+    world.run(Command::Cast { cast, times })
+}
+
+pub fn propose(
     world: &mut World,
     by: &HolderKeys,
     proposal: &Proposal,
 ) -> Result<Vec<Proposal>, Denial> {
-    let (account, by, proposal) = (proposal.account, by.id().key(), proposal.clone().into());
-    world.run(Command::Propose { account, by, proposal }).map(|answer| {
-        let Answer::Proposals(all) = answer else { panic!("no proposals") };
-        all
-    })
+    let account = proposal.account;
+    cast(world, account, by, |ballot| ballot.approve(proposal, 0, 0))?;
+    let Answer::Proposals(all) = world.ask(Query::Proposals { account })? else {
+        panic!("no proposals")
+    };
+    Ok(all)
+}
+
+fn decline(world: &mut World, by: &HolderKeys, proposal: &Proposal) -> Result<Answer, Denial> {
+    let round = Round { proposal: proposal.id(), number: 0 };
+    cast(world, proposal.account, by, |ballot| ballot.decline(round))
 }
 
 #[test]
@@ -198,11 +218,10 @@ fn a_thiefs_proposals_crowd_out_no_others_and_go_with_it() {
     }
     assert_eq!(latest.len(), MAX_PROPOSALS + 1);
     ann.remove(w, 1);
-    let (account, proposal) = (ann.id, latest[0].id());
-    let withdraw = |keys: &HolderKeys| Command::Withdraw { account, by: keys.id().key(), proposal };
-    assert_eq!(w.run(withdraw(&stolen)), Err(Denial::Removed));
+    let account = ann.id;
+    assert_eq!(decline(w, &stolen, &latest[0]), Err(Denial::Removed));
     assert_eq!(w.ask(Query::Proposals { account }), Ok(Answer::Proposals(latest[..1].to_vec())));
-    w.run(withdraw(&honest)).unwrap();
+    decline(w, &honest, &latest[0]).unwrap();
     assert_eq!(ann.session(w, &honest).unwrap().proposals, 0);
 }
 
@@ -218,8 +237,7 @@ fn a_thief_can_neither_withdraw_nor_crowd_out_the_proposal_that_removes_it() {
     for (keys, copy) in [(&stolen, &theirs), (&honest, &ours), (&stolen, &ours)] {
         propose(w, keys, copy).unwrap();
     }
-    let (account, by) = (ann.id, stolen.id().key());
-    assert!(w.run(Command::Withdraw { account, by, proposal: ours.id() }).is_err());
+    assert!(decline(w, &stolen, &ours).is_err());
     for _ in 0..=MAX_PROPOSALS {
         let (_, add) = newcomer(w, &ann);
         let junk = ann.propose(w, &stolen, add);

@@ -4,7 +4,6 @@
 //! `cargo test --release -p lanternpost-store -- --ignored --nocapture --test-threads 1`.
 
 use lanternpost_identity::{Change, FullFact, MAX_MEMBERS, Policy, Refusal};
-use lanternpost_store::Command;
 use lanternpost_wire::limits::{MAX_PROPOSALS, MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
 use lanternpost_wire::{Answer, Denial};
 
@@ -65,9 +64,9 @@ fn time_of_facts_with_many_signatures() {
         for _ in 0..MAX_PROPOSALS {
             ann.change(w, Change::EpochRotated);
             let mut proposal = ann.propose(w, &by, policy(0));
+            crate::accounts::propose(w, &by, &proposal).unwrap();
             ann.devices.iter().for_each(|keys| proposal.attest(keys));
-            let (account, by, proposal) = (ann.id, by.id().key(), proposal.into());
-            w.run(Command::Propose { account, by, proposal }).unwrap();
+            crate::accounts::propose(w, &by, &proposal).unwrap();
         }
     }
     println!("a proposal while the most are waiting: {:?}", w.took);

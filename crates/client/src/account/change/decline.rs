@@ -1,15 +1,14 @@
 //! Turning a proposal down, in a way that can be repeated until it has been answered.
 
-use lanternpost_crypto::Hash;
-use lanternpost_identity::{Change, DeviceId, Fact, ProposalId};
-use lanternpost_wire::Request;
+use lanternpost_identity::{Change, Fact, ProposalId};
+use lanternpost_wire::{Ballot, Pending, Round};
 use serde::{Deserialize, Serialize};
 
 use super::{all_waiting, changed, not_waiting};
-use crate::account::flow::{Env, Flow, call, synced_facts};
-use crate::account::{approvals, declined, pending, votes};
+use crate::account::flow::{Env, Flow, synced_facts};
+use crate::account::{ballots, declined, pending};
 use crate::storage::{Key, Table};
-use crate::{ChangeStatus, Error};
+use crate::{ChangeStatus, Ctx, Error};
 
 /// A decline that has had no answer. If it has arrived, its proposal is no longer listed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,75 +21,76 @@ struct Declining {
     is_vote: bool,
 }
 
+pub(in crate::account) fn decline(id: ProposalId) -> Flow {
+    all_waiting(move |env, proposals, pending| {
+        let facts = env.journal()?.len();
+        if let Some(proposal) = proposals.into_iter().find(|it| it.id() == id) {
+            let change = proposal.change;
+            return cast(env, &pending, id, Declining { facts, change, is_vote: false });
+        }
+        let listed = pending::targets(env, &pending, id);
+        listed.iter().try_for_each(|devices| pending::check_own_vote(env, &pending, devices))?;
+        if let Some(devices) = listed.or_else(|| pending::among_own_votes(env, &pending, id)) {
+            let change = Change::remove(devices);
+            return cast(env, &pending, id, Declining { facts, change, is_vote: true });
+        }
+        let earlier = env.cx.db.get(&key(id)).ok_or_else(|| not_waiting(env, id))?;
+        synced_facts(move |env| {
+            check_not_made(env, id, &earlier)?;
+            cast(env, &pending, id, earlier)
+        })
+    })
+}
+
+/// Whether this device has begun to decline the proposal, and has had no answer.
+pub(in crate::account) fn is_declining(cx: &Ctx, id: ProposalId) -> bool {
+    cx.db.get::<Declining>(&key(id)).is_some()
+}
+
+pub(super) fn forget(cx: &mut Ctx, id: ProposalId) {
+    cx.db.delete(key(id));
+}
+
 fn key(id: ProposalId) -> Key {
     Table::Declining.key().bytes(&id.0)
 }
 
-pub(in crate::account) fn decline(id: ProposalId) -> Flow {
-    decline_listed(id, false)
-}
-
-/// With `has_reviewed`, a removal that a restore had lost has been asked for again.
-fn decline_listed(id: ProposalId, has_reviewed: bool) -> Flow {
-    all_waiting(move |env, proposals, pending| {
-        let facts = env.journal()?.len();
-        if let Some(devices) = pending::targets(env, &pending, id) {
-            pending::check_own_vote(env, &pending, &devices)?;
-            return take_back(env, id, devices, pending.turn);
-        }
-        if let Some(proposal) = proposals.iter().find(|it| it.id() == id) {
-            let change = proposal.change.clone();
-            change.device().inspect(|new| approvals::forget(env.cx, new.id));
-            env.cx.db.put(key(id), &Declining { facts, change, is_vote: false });
-            return withdraw(id, proposal.mark(), &proposal.change);
-        }
-        if !has_reviewed && votes::are_in_doubt(env.cx) {
-            return votes::review(env, move |_| decline_listed(id, true));
-        }
-        // Its votes may be grouped otherwise by now, or be answers that wait to be repeated.
-        let own = votes::targets(env, &pending);
-        if let Some(devices) = pending::find_among(env.cx.me().account, own, id) {
-            return take_back(env, id, devices, pending.turn);
-        }
-        let earlier = env.cx.db.get(&key(id)).ok_or_else(|| not_waiting(env, id))?;
-        synced_facts(move |env| repeat(env, id, earlier, pending.turn))
-    })
-}
-
-fn take_back(env: &mut Env<'_>, id: ProposalId, devices: Vec<DeviceId>, turn: u64) -> Flow {
-    let (facts, change) = (env.journal()?.len(), Change::remove(devices.clone()));
-    env.cx.db.put(key(id), &Declining { facts, change, is_vote: true });
-    votes::forget(env.cx, &devices);
-    pending::withdraw(env, devices, turn, move |env| end(env, id))
-}
-
-fn repeat(env: &mut Env<'_>, id: ProposalId, earlier: Declining, turn: u64) -> Flow {
-    let Declining { facts, change, is_vote } = earlier;
-    let journal = env.journal()?;
+fn check_not_made(env: &mut Env<'_>, id: ProposalId, earlier: &Declining) -> Result<(), Error> {
+    let (journal, Declining { facts, change, .. }) = (env.journal()?, earlier);
     let makes_it = |fact: Fact| {
         let removed = fact.change().map(Change::removed).unwrap_or_default();
-        fact.change() == Some(&change) || removed.iter().any(|it| change.removed().contains(it))
+        fact.change() == Some(change) || removed.iter().any(|it| change.removed().contains(it))
     };
-    if journal.ids().skip(facts).filter_map(|it| journal.fact(&env.cx.db, it)).any(makes_it) {
-        env.cx.db.delete(key(id));
+    if journal.ids().skip(*facts).filter_map(|it| journal.fact(&env.cx.db, it)).any(makes_it) {
+        forget(env.cx, id);
         return Err(Error::refused("the last signature came first, so that change has been made"));
     }
-    match is_vote {
-        // It is not listed, so one that the cluster holds by now is a later one.
-        false => withdraw(id, Hash::default(), &change),
-        true => pending::withdraw(env, change.removed().to_vec(), turn, move |env| end(env, id)),
-    }
+    Ok(())
 }
 
-fn withdraw(id: ProposalId, mark: Hash, change: &Change) -> Flow {
-    let newcomer = change.device().map(|device| device.id);
-    call(Request::Decline { proposal: id, mark }, move |env, _| match newcomer {
-        Some(device) => declined::tell(env, device, move |env| end(env, id)),
-        None => end(env, id),
+fn cast(env: &mut Env<'_>, pending: &Pending, id: ProposalId, declining: Declining) -> Flow {
+    env.cx.db.put(key(id), &declining);
+    let Declining { change, is_vote, .. } = declining;
+    let spared = if is_vote { change.removed().to_vec() } else { Vec::new() };
+    env.own.spared.extend(&spared);
+    let seen = ballots::all(env.cx);
+    let number = seen.signed_round(id).max(seen.open_round(id, &change).saturating_sub(1));
+    let edit = move |_: &Env<'_>, ballot: &mut Ballot| match is_vote {
+        true => Ok(ballot.spare(&spared)),
+        false => Ok(ballot.decline(Round { proposal: id, number })),
+    };
+    let end = move |env: &mut Env<'_>| {
+        forget(env.cx, id);
+        changed(ChangeStatus::Done)
+    };
+    ballots::cast(env, pending, edit, move |env, cast| {
+        let pending = cast.map_err(|denial| env.denied(denial))?;
+        if is_vote && pending::has_voted(env, &pending, change.removed()) {
+            return Err(Error::refused("enough devices have signed this removal, so it is final"));
+        }
+        match change.device() {
+            Some(new) => declined::tell(env, new.id, end),
+            None => end(env),
+        }
     })
-}
-
-fn end(env: &mut Env<'_>, id: ProposalId) -> Flow {
-    env.cx.db.delete(key(id));
-    changed(ChangeStatus::Done)
 }

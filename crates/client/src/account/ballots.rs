@@ -1,0 +1,182 @@
+//! Casts this device's ballots, keeps its account's, and gives back those that the cluster loses (S9).
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::DeviceId;
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::limits::MAX_BALLOTS;
+use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, Pending, Request};
+
+use super::flow::{Env, Flow, call, synced_facts, try_call, unexpected};
+use super::give_back::after_resubmitting;
+use super::v3_votes;
+use crate::storage::Table;
+use crate::{Ctx, Error};
+
+/// How often a ballot may be overtaken by another of this device's before it is given up.
+const MAX_ATTEMPTS: u32 = 16;
+
+type Then<T> = Box<dyn FnOnce(&mut Env<'_>, T) -> Flow + Send>;
+type Edit = Box<dyn Fn(&Env<'_>, &mut Ballot) -> Result<Act, Error> + Send>;
+
+/// Goes on with what waits at the account, once the cluster has every ballot that this device has,
+/// and has this device's word for its open votes.
+pub(super) fn fetch(then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static) -> Flow {
+    let then: Then<Pending> = Box::new(then);
+    call(Request::Pending, |env, answer| {
+        exchange(env, take(answer)?, |env, pending| renew(env, pending, then))
+    })
+}
+
+/// Keeps the ballots in `pending`, and gives back any that it lacks.
+pub(super) fn exchange(
+    env: &mut Env<'_>,
+    pending: Pending,
+    then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static,
+) -> Flow {
+    match keep(env.cx, &pending) {
+        lost if lost.is_empty() => then(env, pending),
+        lost => give_back(lost, Box::new(then)),
+    }
+}
+
+/// Casts this device's latest ballot as `edit` leaves it. `pending` is the cluster's last answer.
+pub(super) fn cast(
+    env: &mut Env<'_>,
+    pending: &Pending,
+    edit: impl Fn(&Env<'_>, &mut Ballot) -> Result<Act, Error> + Send + 'static,
+    then: impl FnOnce(&mut Env<'_>, Result<Pending, Denial>) -> Flow + Send + 'static,
+) -> Flow {
+    attempt(env, pending, Box::new(edit), Box::new(then), 1)
+}
+
+/// This device's latest ballot, which is blank if it has cast none.
+pub(super) fn own(cx: &Ctx) -> Ballot {
+    let blank = || Ballot { account: cx.me().account, device: cx.me().device, ..Ballot::default() };
+    all(cx).of(cx.me().device).cloned().unwrap_or_else(blank)
+}
+
+/// The latest ballots that this device has seen.
+pub(super) fn all(cx: &Ctx) -> Ballots {
+    load(cx)[..].into()
+}
+
+/// Whether a cluster with this digest has a ballot to give or to take.
+pub(super) fn differ(cx: &Ctx, digest: Option<Hash>) -> bool {
+    all(cx).digest() != digest || v3_votes::are_kept(cx)
+}
+
+fn take(answer: Answer) -> Result<Pending, Error> {
+    let Answer::Pending(pending) = answer else { return Err(unexpected()) };
+    Ok(pending)
+}
+
+fn load(cx: &Ctx) -> Vec<HeldBallot> {
+    cx.db.get::<Tagged<_>>(&Table::Ballots.key()).unwrap_or_default().0
+}
+
+fn save(cx: &mut Ctx, held: Vec<HeldBallot>) {
+    if held != load(cx) {
+        cx.db.put(Table::Ballots.key(), &Tagged(held));
+    }
+}
+
+/// Returns the ballots that are later here than in `pending`.
+fn keep(cx: &mut Ctx, pending: &Pending) -> Vec<HeldBallot> {
+    let (mut held, account) = (load(cx), cx.me().account);
+    for new in &pending.ballots {
+        let Ballot { device, number, .. } = new.signed.ballot;
+        let old = held.iter().find(|it| it.signed.ballot.device == device);
+        let is_later = old.is_none_or(|old| old != new && old.signed.ballot.number <= number);
+        if is_later && new.signed.check(account).is_ok() {
+            held.retain(|it| it.signed.ballot.device != device);
+            held.push(new.clone());
+        }
+    }
+    save(cx, held.clone());
+    let stored = Ballots::from(&pending.ballots[..]);
+    held.retain(|it| it.signed.ballot.number > stored.number(it.signed.ballot.device));
+    held.split_off(held.len().saturating_sub(MAX_BALLOTS))
+}
+
+/// Facts go first, since they say whose votes count.
+fn give_back(lost: Vec<HeldBallot>, then: Then<Pending>) -> Flow {
+    let request = Request::ReturnBallots(lost.clone());
+    let finish = move |env: &mut Env<'_>, answer| {
+        let pending = take(answer)?;
+        let refused = keep(env.cx, &pending);
+        // With every fact back, the cluster leaves out only former devices' for which it has no room.
+        if !env.own.holds_lost_facts(env.cx) {
+            let mut held = load(env.cx);
+            held.retain(|it| !(lost.contains(it) && refused.contains(it)));
+            save(env.cx, held);
+        }
+        then(env, pending)
+    };
+    synced_facts(|env| after_resubmitting(env, |_| call(request, finish)))
+}
+
+/// Casts a ballot if a vote of this device's is in doubt, or came with a fact and is on none yet.
+fn renew(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
+    let (ballot, declined) = (own(env.cx), v3_votes::lost_declines(env.cx));
+    let voted = pending.removals.iter().filter(|it| it.signed_by.contains(&ballot.device));
+    let voted: Vec<_> = voted.map(|removal| removal.device).collect();
+    let unlisted = move |ballot: &Ballot| -> Vec<DeviceId> {
+        let is_listed = |it: &DeviceId| ballot.against.contains(it) || ballot.spares.contains(it);
+        voted.iter().copied().filter(|it| !is_listed(it)).collect()
+    };
+    if env.own.recovery.is_some() {
+        return then(env, pending);
+    }
+    if unlisted(&ballot).is_empty()
+        && declined.is_empty()
+        && !pending.in_doubt.contains(&ballot.device)
+    {
+        v3_votes::forget(env, &pending);
+        return then(env, pending);
+    }
+    let edit = move |_: &Env<'_>, ballot: &mut Ballot| {
+        ballot.spare(&declined);
+        ballot.ask(&unlisted(ballot));
+        Ok(Act::Renew)
+    };
+    cast(env, &pending, edit, |env, renewed| {
+        let pending = renewed.map_err(|denial| env.denied(denial))?;
+        v3_votes::forget(env, &pending);
+        then(env, pending)
+    })
+}
+
+/// This device's next ballot, before any edit.
+fn draft(env: &Env<'_>) -> Result<Ballot, Error> {
+    let (mut ballot, journal) = (own(env.cx), env.journal()?);
+    // The time puts it above a ballot that both the cluster and this home have lost.
+    ballot.number = ballot.number.saturating_add(1).max(env.cx.standing.signed_in_ms);
+    ballot.forget(|device| journal.is_out(*device));
+    Ok(ballot)
+}
+
+fn attempt(
+    env: &mut Env<'_>,
+    pending: &Pending,
+    edit: Edit,
+    then: Then<Result<Pending, Denial>>,
+    attempts: u32,
+) -> Flow {
+    let mut ballot = draft(env)?;
+    let after = Ballots::from(&pending.ballots[..]).number(ballot.device);
+    let act = edit(env, &mut ballot)?;
+    let signed = ballot.sign(&env.cx.me().signing);
+    let request = Request::Cast(Box::new(Cast { signed: signed.clone(), after, act }));
+    try_call(request, move |env, answer| {
+        let pending = match answer {
+            Ok(answer) => take(answer)?,
+            Err(denial) => return then(env, Err(denial)),
+        };
+        let is_taken = pending.ballots.iter().any(|it| it.signed == signed);
+        exchange(env, pending, move |env, pending| match is_taken {
+            true => then(env, Ok(pending)),
+            false if attempts < MAX_ATTEMPTS => attempt(env, &pending, edit, then, attempts + 1),
+            false => Err(Error::refused("another copy of this home keeps voting; stop that one")),
+        })
+    })
+}
