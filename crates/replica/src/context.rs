@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::disk::LogOp;
 use crate::frame::Claim;
+use crate::group::Witness;
 use crate::incarnation::Incarnations;
 use crate::links::Links;
 use crate::patience::Patience;
@@ -30,6 +31,7 @@ pub(crate) struct Context<M: Machine> {
     pub incarnations: Incarnations,
     /// Names the present round of questions to fellow replicas.
     pub round: u32,
+    pub witness: Witness,
     pub trust: Option<Trust>,
     /// The era of the latest such word that any node is known to have had, or 0.
     pub era: u64,

@@ -41,6 +41,9 @@ pub struct Status {
     /// Whether some replica that the map gives this node doesn't vote yet, is far behind, or is
     /// being repaired.
     pub catching_up: bool,
+    /// The shards whose replicas here have stopped, since they lack entries that a backup has.
+    #[serde(default)]
+    pub forked: Vec<ShardId>,
     /// Why the node is not fully serving, in words for an operator. Empty when all is well.
     pub waiting: Vec<String>,
     /// Elections that this node has won since it started, hand-overs included.

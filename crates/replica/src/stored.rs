@@ -40,6 +40,8 @@ pub(crate) const REPLICA_KEY: u8 = b'r';
 pub(crate) const WHOLE_IN_KEY: u8 = b'w';
 /// And whether it may not serve as its shard's only voter.
 pub(crate) const WENT_ALONE_KEY: u8 = b'a';
+/// And whether a backup has shown that its shard has lost entries.
+pub(crate) const FORKED_KEY: u8 = b'f';
 
 /// Stands in a partial copy for its checkpoint, and decodes as damage.
 pub(crate) const NO_CHECKPOINT: &[u8] = &[FORMAT];

@@ -43,6 +43,16 @@ pub struct Point {
     /// Where the shard stood at `until`, unless its copy is from before shards had trails.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moment: Option<Moment>,
+    /// The term of the entry `until`, unless the cut is from before cuts had terms.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub term: Option<u64>,
+}
+
+impl Point {
+    /// Its last entry. The term may be too early, but not too late.
+    pub(super) fn end(&self) -> Position {
+        Position { term: self.term.unwrap_or(self.from.term), index: self.until }
+    }
 }
 
 impl Cut {

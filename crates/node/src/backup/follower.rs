@@ -2,17 +2,18 @@
 //!
 //! A shard is copied from any replica, at any moment. Its log is fetched from the copy's last
 //! entry on, even while the copy streams. A shard is copied again if no replica has that log, if
-//! its leader has another log, or if the log has outgrown its limit.
+//! an operator has given part of it up, or if the log has outgrown its limit. A shard that has lost
+//! entries without an operator's word is told to stop.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_replica::{NodeId, Position, ShardId};
 use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Ask, Catalog, Commit, Cut, Fetch, Fetched, Head, LogLimit, Marker, Note, Pin, Point,
-    Reader, Saved, Stretch, Want,
+    Answer, Ask, Catalog, Commit, Cut, Fetch, Fetched, Fork, Head, LogLimit, Marker, Note, Pin,
+    Point, Reader, Saved, Stretch, Want,
 };
 
 /// The gap between the starts of two rounds.
@@ -65,7 +66,7 @@ pub enum Action {
     /// The shard has lost entries that the folder has, and will be copied again. Keep the cut that
     /// was last saved apart from those to come, since nothing else may have them.
     Forked(ShardId),
-    /// The folder has a cut in which no shard is behind. With [`Goal::Follow`], removals wait for it.
+    /// The folder has a cut in which no shard is behind. With [`Goal::Follow`], changes wait for it.
     Ready,
     /// The cluster has been restored since the folder was begun, so the folder can't be extended.
     Outdated,
@@ -97,6 +98,8 @@ pub struct Follower {
     stranded: BTreeMap<u64, u64>,
     /// Copies whose shards have been reported to have forked.
     forked: BTreeSet<u64>,
+    /// Shards whose copies showed that they have not been through the cut, each with its term then.
+    astray: BTreeMap<ShardId, u64>,
     /// Where each shard's latest whole copy of this run began. The next one builds on that copy.
     bases: BTreeMap<ShardId, u64>,
     round: Round,
@@ -126,6 +129,7 @@ struct Round {
     /// Copies pinned since it began, which may be past its cut.
     pinned: BTreeSet<u64>,
     has_grown: bool,
+    forks: Vec<Fork>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -164,6 +168,7 @@ impl Follower {
             lacking: BTreeSet::new(),
             stranded: BTreeMap::new(),
             forked: BTreeSet::new(),
+            astray: BTreeMap::new(),
             bases: BTreeMap::new(),
             round: Round::default(),
             saved: None,
@@ -265,7 +270,12 @@ impl Follower {
         self.round.pinned.insert(copy);
         // If the log since the cut is out of reach, nothing else shows the fork.
         if let Some(cut) = self.catalog.point(shard).filter(|_| pin.is_forked) {
-            self.report_fork(shard, cut.copy);
+            if self.accepts_loss(cut.end(), pin.at.term) {
+                self.report_fork(shard, cut.copy);
+            } else {
+                self.give_up(shard, copy);
+                self.astray.insert(shard, pin.at.term);
+            }
         }
     }
 
@@ -287,13 +297,14 @@ impl Follower {
     fn mark(&mut self, now_ms: u64) {
         let has_all = self.catalog.copied() == self.catalog.heads.len();
         let follows = self.goal == Goal::Follow && (has_all || self.catalog.cut.is_some());
-        let number = self.round.number + 1;
+        let (number, forks) = (self.round.number + 1, std::mem::take(&mut self.round.forks));
         self.round = Round { number, began_ms: now_ms, follows, ..Round::default() };
         let marker = Marker {
             run: self.run,
             round: number,
             follows,
             saved: self.saved.clone(),
+            forks,
             version: self.version,
         };
         let idle = self.nodes.keys().filter(|node| !self.busy.contains(node));
@@ -365,14 +376,17 @@ impl Follower {
             heads.iter().map(|head| saved(head).unwrap_or(head.from).index).min()
         });
         let has: Vec<_> = has.collect();
-        let ask = |wants| Ask::Fetch(Fetch { run, round, reader, has: has.clone(), wants });
+        let cut = Vec::from_iter(self.on_disk.cut.iter().flat_map(|it| &it.points).map(Point::end));
+        let ask = |wants| {
+            Ask::Fetch(Fetch { run, round, reader, has: has.clone(), cut: cut.clone(), wants })
+        };
         let asks = wants.into_iter().map(|(node, wants)| (node, ask(wants))).collect();
         self.begin_phase(Phase::Fetching, asks, now_ms);
     }
 
     /// Whom to ask for a copy's log. It gives the copy up if none has that.
     fn plan(&mut self, shard: ShardId, head: &Head, replicas: &Replicas) -> Option<(NodeId, Want)> {
-        let leader = leader(replicas).map(|commit| commit.index);
+        let leader = leader(replicas).map(|(_, commit)| commit.index);
         let until = leader.or(replicas.iter().map(|(_, commit)| commit.index).max())?;
         if self.round.pinned.contains(&head.copy) || until <= head.last.index {
             return None;
@@ -442,14 +456,14 @@ impl Follower {
         self.stranded.remove(&copy);
     }
 
-    /// Compares a shard's log with the replicas', and gives up a copy whose log isn't the leader's.
+    /// Compares a shard's log with the replicas'. If the leader has another, one of the two must go.
     fn check(&mut self, shard: ShardId, replicas: &Replicas) {
         let mut forked = Vec::new();
         for head in &mut self.catalog.heads[usize::from(shard)] {
             let last = head.last.index;
             let agrees = |commit: &Commit| (commit.index, commit.hash) == (last, Some(head.hash));
             // All that was fetched or copied before this round was committed before the leader's note.
-            if leader(replicas).is_some_and(|leader| leader.index <= last && !agrees(leader))
+            if leader(replicas).is_some_and(|(_, it)| it.index <= last && !agrees(it))
                 && !self.round.pinned.contains(&head.copy)
             {
                 forked.push(head.copy);
@@ -457,10 +471,24 @@ impl Follower {
                 (head.checked, head.moments) = (last, head.moments.map(|(last, _)| (last, last)));
             }
         }
+        let Some((leader, &Commit { term, index, .. })) = leader(replicas) else { return };
         // The cut's copy may have been given up.
-        let is_ahead = |cut: &Point| leader(replicas).is_some_and(|it| it.index < cut.until);
-        forked.extend(self.catalog.point(shard).filter(is_ahead).map(|cut| cut.copy));
-        forked.into_iter().for_each(|copy| self.report_fork(shard, copy));
+        let cut = self.catalog.point(shard);
+        let is_lost = |cut: &Point| index < cut.until || self.astray.get(&shard) == Some(&term);
+        forked.extend(cut.filter(is_lost).map(|cut| cut.copy));
+        for copy in forked {
+            // What was fetched since the cut may be of the new log.
+            if cut.is_none_or(|cut| self.accepts_loss(cut.end(), term)) {
+                self.report_fork(shard, copy);
+            } else {
+                self.round.forks.push(Fork { era: self.catalog.era, shard, leader, term });
+            }
+        }
+    }
+
+    /// Whether to copy a shard that lacks the entry `saved` in `term`, rather than stop it.
+    fn accepts_loss(&self, saved: Position, term: u64) -> bool {
+        self.goal == Goal::Once || saved.may_be_given_up_by(term)
     }
 
     fn report_fork(&mut self, shard: ShardId, copy: u64) {
@@ -474,7 +502,8 @@ impl Follower {
         let notes = std::mem::take(&mut self.round.notes);
         let shards = self.by_shard(&notes, |node| self.round.steady.contains(node));
         (0..).zip(&shards).for_each(|(shard, replicas)| self.check(shard, replicas));
-        let ends: Vec<_> = shards.iter().map(|it| Some(leader(it)?.index)).collect();
+        let mut ends: Vec<_> = shards.iter().map(|it| Some(leader(it)?.1.index)).collect();
+        self.round.forks.iter().for_each(|fork| ends[usize::from(fork.shard)] = None);
         self.leaderless = (0..).zip(&ends).filter(|it| it.1.is_none()).map(|it| it.0).collect();
         if self.leaderless.is_empty() || self.whole_ms.is_none() {
             self.whole_ms = Some(self.round.began_ms);
@@ -555,7 +584,7 @@ impl Follower {
 
 /// The note of the shard's leader. It counts only if a majority of the voters were in its term,
 /// since then no later leader can have come before the marker.
-fn leader<'a>(replicas: &Replicas<'a>) -> Option<&'a Commit> {
+fn leader<'a>(replicas: &Replicas<'a>) -> Option<(NodeId, &'a Commit)> {
     let is_backed = |leader: &Commit| {
         let Some(voters) = &leader.leads else { return false };
         let backers = replicas.iter().filter(|(node, commit)| {
@@ -563,7 +592,12 @@ fn leader<'a>(replicas: &Replicas<'a>) -> Option<&'a Commit> {
         });
         backers.count() * 2 > voters.len()
     };
-    replicas.iter().find(|(_, commit)| is_backed(commit)).map(|(_, commit)| *commit)
+    // An old disk that was its shard's only voter backs itself.
+    replicas
+        .iter()
+        .copied()
+        .filter(|(_, it)| is_backed(it))
+        .max_by_key(|(_, it)| (it.term, it.index))
 }
 
 #[cfg(test)]

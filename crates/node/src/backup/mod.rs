@@ -60,14 +60,31 @@ pub struct Marker {
     run: u64,
     #[n(1)]
     round: u64,
-    /// Whether removals are to wait for this follower.
+    /// Whether changes are to wait for this follower.
     #[n(2)]
     follows: bool,
     #[cbor(n(3), with = "cbor::option")]
     saved: Option<Saved>,
+    /// What the last round found.
+    #[n(4)]
+    forks: Vec<Fork>,
     /// The newest version that the follower speaks.
     #[n(5)]
     version: Version,
+}
+
+/// A leader that lacks entries which the backup has, although no operator has given them up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Encode, Decode)]
+struct Fork {
+    /// The era in which its cluster was founded or restored.
+    #[n(3)]
+    era: u64,
+    #[n(0)]
+    shard: ShardId,
+    #[n(1)]
+    leader: NodeId,
+    #[n(2)]
+    term: u64,
 }
 
 /// The latest round whose cut is on the follower's disk.
@@ -99,6 +116,8 @@ pub struct Fetch {
     reader: Reader,
     /// For each shard, the last entry that the folder has on disk.
     has: Vec<Option<u64>>,
+    /// Where its cut passes through each shard, if it has one.
+    cut: Vec<Position>,
     wants: Vec<Want>,
 }
 

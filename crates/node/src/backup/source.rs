@@ -17,6 +17,8 @@ use crate::{Host, Node};
 const FORGET_MS: u64 = 60_000;
 /// How long the logs are kept for a follower that has stopped.
 const KEEP_MS: u64 = 3_600_000;
+/// How long a disk that knows of no follower waits for one. It may be from before the first began.
+const UNFOLLOWED_MS: u64 = 1_000;
 /// How many of a follower's rounds are remembered until it says which it has saved.
 const ROUNDS: usize = 16;
 /// The most of one log in an answer, and of all together.
@@ -191,12 +193,13 @@ impl Node {
         Note { node: self.config.me, round, commits, cluster }
     }
 
-    fn fetch(&mut self, Fetch { run, round, reader, has, wants }: Fetch) -> Answering {
+    fn fetch(&mut self, Fetch { run, round, reader, has, cut, wants }: Fetch) -> Answering {
         let has = (0..).zip(has).filter_map(|(shard, index)| Some((shard, index?)));
         self.backups.hold(reader, self.now.steady_ms).extend(has);
         if reader.goal == Goal::Follow {
             self.awaiting_backup.hear_folder(run, reader.folder);
             self.backups.holds.remove(&None);
+            self.host.hear_backup(reader.folder, &cut);
         }
         self.backups.keep_logs(&mut self.host);
         let run = self.backups.runs.get(&run);
@@ -216,6 +219,7 @@ impl Node {
         if is_news {
             backups.is_followed = true;
             self.host.note_followed();
+            self.host.expect_backup(STOPPED_MS);
             self.awaiting_backup.expect_from(now_ms);
         }
         match &word {
@@ -231,6 +235,10 @@ impl Node {
                     return;
                 }
                 backups.markers += 1;
+                let era = self.host.map().map(|map| map.era);
+                for fork in marker.forks.iter().filter(|fork| Some(fork.era) == era) {
+                    self.host.hear_of_fork(fork.shard, fork.leader, fork.term);
+                }
                 match word {
                     Word::Repeat { lasts_ms: lasts_ms @ 1.., folder, .. } => {
                         self.awaiting_backup.hear(marker.run, folder, now_ms, lasts_ms);
@@ -292,6 +300,9 @@ impl Node {
             self.backups.holds.insert(None, Hold { after, until_ms: self.now.steady_ms + KEEP_MS });
             self.backups.keep_logs(&mut self.host);
             self.awaiting_backup.expect_from(self.now.steady_ms);
+            self.host.expect_backup(STOPPED_MS);
+        } else if self.host.map().is_some() {
+            self.host.expect_backup(UNFOLLOWED_MS);
         }
     }
 

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::disk::LogOp;
 use crate::frame::{Answer, Item, Standing};
 use crate::incarnation::Incarnation;
-use crate::stored::{self, Members, Position, ReplicaId, WHOLE_IN_KEY, node_of};
+use crate::stored::{self, FORKED_KEY, Members, Position, ReplicaId, WHOLE_IN_KEY, node_of};
 use crate::{Event, Machine, NodeId};
 
 #[derive(Clone)]
@@ -23,6 +23,8 @@ pub(crate) struct Doubt {
     pub(super) answers: BTreeMap<NodeId, Answer>,
     /// The incarnation in which the replica was created, or last cleared.
     whole_in: Incarnation,
+    /// Whether a backup has shown that the shard has lost entries.
+    pub is_forked: bool,
 }
 
 #[derive(Clone)]
@@ -36,7 +38,7 @@ enum State {
 impl Doubt {
     pub(super) fn new(whole_in: Incarnation, is_cleared: bool) -> Self {
         let state = if is_cleared { State::Cleared } else { State::Waiting };
-        Self { state, answers: BTreeMap::new(), whole_in }
+        Self { state, answers: BTreeMap::new(), whole_in, is_forked: false }
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
@@ -71,7 +73,7 @@ impl<M: Machine> Group<M> {
 
     /// Whether it is known to have forgotten something, and has yet to catch up.
     pub(crate) fn is_old(&self, cx: &Context<M>) -> bool {
-        self.doubt.whole_in.number < cx.incarnations.old_before
+        self.doubt.is_forked || self.doubt.whole_in.number < cx.incarnations.old_before
     }
 
     /// Where it stands, for a node that has applied up to `applied`. `None` until it knows.
@@ -183,15 +185,18 @@ impl<M: Machine> Group<M> {
             return self.salvage(cx);
         }
         let lists = self.possible_members();
-        let has_enough = lists.iter().all(|members| self.has_enough_answers(cx, members));
+        // A learner couldn't be elected to hand its entries out, and nor could one that does not
+        // know of its promotion. No majority has needed such a log: see `must_pause`.
+        let voters = lists[0].voters.iter().filter_map(|id| self.answer_of(*id));
+        let best = voters.map(|answer| answer.last).max().unwrap_or_default();
+        let unvouched = Vec::from_iter(lists.iter().filter(|it| !self.is_vouched_for(it)));
+        let has_enough = unvouched.is_empty()
+            || unvouched.iter().all(|members| self.seems_whole(cx, members))
+                && (cx.trust.is_some() || self.satisfies_witness(cx, best.max(self.last())));
         if has_enough || cx.trust.is_some() && self.has_heard_everyone(cx) {
-            // A learner couldn't be elected to hand its entries out, and nor could one that does not
-            // know of its promotion. No majority has needed such a log: see `must_pause`.
-            let voters = lists[0].voters.iter();
-            let logs = voters.filter_map(|id| self.answer_of(*id)).map(|answer| answer.last);
-            // But where no majority is left, the best of them makes itself a voter.
+            // Where no majority is left, the best learner makes itself a voter.
             let outsider = self.best_outsider(cx).filter(|_| !has_enough).map(|(_, last)| last);
-            let floor = logs.chain(outsider).max().unwrap_or_default();
+            let floor = best.max(outsider.unwrap_or_default());
             match &mut self.doubt.state {
                 // Any one set of answers is enough, and whoever had the longest log may have lost it.
                 State::CatchingUp(earlier) => *earlier = floor.min(*earlier),
@@ -201,30 +206,38 @@ impl<M: Machine> Group<M> {
         let log = &self.raft.raft.raft_log;
         let saved = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
         if self.doubt.admits(saved) {
-            self.doubt.whole_in = cx.incarnations.own;
+            (self.doubt.whole_in, self.doubt.is_forked) = (cx.incarnations.own, false);
             self.set_doubt(cx, State::Cleared);
             self.save_doubt(cx);
         }
     }
 
+    pub(super) fn latest_term(&self) -> u64 {
+        self.answers().map(|answer| answer.term).fold(self.term(), u64::max)
+    }
+
     fn start_catching_up(&mut self, cx: &mut Context<M>, floor: Position) {
-        let term = self.answers().map(|answer| answer.term).fold(self.term(), u64::max);
-        self.raft.raft.become_follower(term, raft::INVALID_ID);
+        self.raft.raft.become_follower(self.latest_term(), raft::INVALID_ID);
         // Whatever vote the disk shows for this term, another incarnation may have given another.
         self.raft.raft.vote = self.record.id;
         self.set_doubt(cx, State::CatchingUp(floor));
     }
 
-    fn has_enough_answers(&self, cx: &Context<M>, members: &Members) -> bool {
+    fn answers_of_fellows(&self, members: &Members) -> Vec<Option<&Standing>> {
         let fellows = members.voters.iter().filter(|id| **id != self.record.id);
-        let answers: Vec<_> = fellows.map(|id| self.answer_of(*id)).collect();
+        fellows.map(|id| self.answer_of(*id)).collect()
+    }
+
+    fn is_vouched_for(&self, members: &Members) -> bool {
         // This many share a voter with every majority that the replica can have been part of.
         let enough = members.voters.len() + 1 - members.majority();
-        if answers.iter().flatten().filter(|answer| answer.trusted).count() >= enough {
-            return true;
-        }
-        // As after a power cut, too few can vouch for themselves. If all are there, any one of them
-        // may have forgotten without harm, provided that no other is known to have.
+        self.answers_of_fellows(members).iter().flatten().filter(|it| it.trusted).count() >= enough
+    }
+
+    /// As after a power cut, too few can vouch for themselves. If all are there, any one of them
+    /// may have forgotten without harm, provided that no other is known to have.
+    fn seems_whole(&self, cx: &Context<M>, members: &Members) -> bool {
+        let answers = self.answers_of_fellows(members);
         let all_seem_whole = answers.iter().all(|answer| answer.is_some_and(|it| !it.is_old));
         // A sole voter may have forgotten that it has had fellows since.
         all_seem_whole && !self.is_old(cx) && (!answers.is_empty() || self.has_heard_everyone(cx))
@@ -251,6 +264,7 @@ impl<M: Machine> Group<M> {
 
     pub(super) fn save_doubt(&mut self, cx: &mut Context<M>) {
         cx.ops.push(LogOp::Put(self.kv.slot(), WHOLE_IN_KEY, stored::encode(&self.doubt.whole_in)));
+        cx.ops.push(LogOp::Put(self.kv.slot(), FORKED_KEY, stored::encode(&self.doubt.is_forked)));
         self.save_without_promises(cx);
     }
 

@@ -31,6 +31,13 @@ pub(crate) fn date_of_word(era: u64) -> u64 {
     FIRST_OF_ERAS | u64::from(era as u32) << CHANGE_BITS
 }
 
+impl Position {
+    /// Whether an operator has accepted a loss between this entry and `term`.
+    pub fn may_be_given_up_by(self, term: u64) -> bool {
+        leap_of(term) > leap_of(self.term)
+    }
+}
+
 impl Members {
     /// The date of the list that follows this one, by a change in the entry `at`.
     pub(super) fn next_date(&self, at: Position) -> u64 {

@@ -1,11 +1,11 @@
-//! What a host gives a backup.
+//! What a host gives a backup, and what it learns from one.
 
 use bytes::Bytes;
 
 use super::Host;
 use crate::disk::LogOp;
 use crate::stored::{self, FOLLOWED_KEY, MAP_GROUP, NODE_SLOT};
-use crate::{Commit, Export, LogRead, Machine, Position, ShardId};
+use crate::{Commit, Export, LogRead, Machine, NodeId, Position, ShardId};
 
 impl<M: Machine> Host<M> {
     /// Pins the local replica as it is now, if [`Host::read`] would answer.
@@ -34,6 +34,30 @@ impl<M: Machine> Host<M> {
         for (shard, group) in self.groups.range_mut(..MAP_GROUP) {
             group.keep_after = after(*shard).unwrap_or(u64::MAX);
         }
+    }
+
+    /// Has replicas that no fellow can vouch for wait up to `patience_ms` for [`Host::hear_backup`].
+    pub fn expect_backup(&mut self, patience_ms: u64) {
+        self.cx.witness.patience_ms = patience_ms;
+    }
+
+    /// Takes the last entry of each shard that a following backup has in its `folder`. Where a
+    /// shard's voters are in doubt, and none has that entry, they wait for an operator.
+    pub fn hear_backup(&mut self, folder: u64, saved: &[Position]) {
+        if !saved.is_empty() && self.cx.witness.folders.insert(folder) {
+            for (shard, at) in (0..).zip(saved) {
+                let known = self.cx.witness.saved.entry(shard).or_default();
+                *known = *at.max(known);
+            }
+            self.ask_anew();
+        }
+    }
+
+    /// Takes a following backup's word that a shard's `leader` of `term` lacks saved entries. The
+    /// replicas that follow it stop, and wait for an operator.
+    pub fn hear_of_fork(&mut self, shard: ShardId, leader: NodeId, term: u64) {
+        self.with_group(shard, |group, cx| group.hear_of_fork(cx, leader, term));
+        self.must_review = true;
     }
 
     /// Records that a backup follows the cluster. It is on disk before any later entry is.

@@ -250,7 +250,7 @@ impl<M: Machine> Host<M> {
     }
 
     /// Drops all answers. A set of them counts only if no node changed incarnation in between.
-    fn ask_anew(&mut self) {
+    pub(super) fn ask_anew(&mut self) {
         self.cx.round = self.cx.rng.random();
         self.groups.values_mut().for_each(|group| group.doubt.forget_answers());
         (self.must_ask, self.must_review) = (true, true);

@@ -123,6 +123,7 @@ impl<M: Machine> Host<M> {
                 cluster,
                 incarnations,
                 round,
+                witness: Default::default(),
                 trust: None,
                 era: 0,
                 active_version: 0,

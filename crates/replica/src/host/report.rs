@@ -50,6 +50,7 @@ impl<M: Machine> Host<M> {
                     .groups
                     .values()
                     .any(|group| matches!(self.role(group), Role::Waiting | Role::Learner)),
+            forked: self.forked().collect(),
             waiting: self.troubles(),
             elections_won: self.cx.elections_won,
             log_writes: self.mark.writes - self.found.writes,
@@ -70,6 +71,10 @@ impl<M: Machine> Host<M> {
             group.is_leader() && group.healthy_voters(&self.cx) < wanted
         };
         self.groups.values().map(Box::as_ref).filter(is_short).map(Group::shard)
+    }
+
+    fn forked(&self) -> impl Iterator<Item = ShardId> {
+        self.groups.values().filter(|group| group.doubt.is_forked).map(|group| group.shard())
     }
 
     pub(super) fn knows_of_degraded(&self) -> bool {
@@ -135,7 +140,13 @@ impl<M: Machine> Host<M> {
         } else if self.cx.cluster.is_none() {
             troubles.push("it has not met its cluster yet; a new cluster needs all its founders up at once, with empty disks or the same backup".into());
         }
-        let doubted = self.groups.values().filter(|group| !group.doubt.is_cleared()).count();
+        let forked = self.forked().count();
+        if forked > 0 {
+            troubles.push(format!(
+                "{forked} replicas lack entries that the backup has, and have stopped"
+            ));
+        }
+        let doubted = self.groups.values().filter(|it| !it.doubt.is_cleared()).count() - forked;
         if doubted > 0 {
             let disk = if self.groups.values().any(|group| group.is_old(&self.cx)) {
                 "is"

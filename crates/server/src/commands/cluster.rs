@@ -11,9 +11,11 @@ use serde_json::json;
 use super::{backup, remark, say};
 use crate::{ClusterStatus, Operator, Plan, Restoring, Site, Token};
 
-/// The exit code of `status` when a shard is unavailable or short of a replica.
+/// The exit code of `status` when a shard is unavailable or short of a replica, or the backup has failed.
 const UNHEALTHY: u8 = 4;
 const FOUND: &str = "Once they all run, found the cluster from here with: lanternpost cluster wait";
+const FOLLOW: &str =
+    "Then keep this running, on a machine that is no node: lanternpost cluster backup --follow DIR";
 
 /// Found, inspect, grow and shrink a cluster
 #[derive(Args, Debug)]
@@ -148,7 +150,7 @@ impl ClusterArgs {
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 let file = operator.cluster_file();
                 let text = format!(
-                    "{FOUND}\nDevices need {}. Keep the rest of that folder secret, and back it up.",
+                    "{FOUND}\n{FOLLOW}\nDevices need {}. Keep the rest of that folder secret, and back it up.",
                     file.display()
                 );
                 say(json, json!({"cluster_file": file.to_string_lossy()}), text)?;
@@ -170,7 +172,9 @@ impl ClusterArgs {
             Command::Status => {
                 let status = open()?.status()?;
                 say(json, serde_json::to_value(&status)?, &status)?;
-                return Ok(if status.is_healthy() { ExitCode::SUCCESS } else { UNHEALTHY.into() });
+                let is_well =
+                    status.is_healthy() && !status.backup.is_some_and(|it| it.has_failed());
+                return Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() });
             }
             Command::Wait(patience) => {
                 let status = open()?.wait_at_rest(patience.timeout(), &mut progress)?;

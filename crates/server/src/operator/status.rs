@@ -203,9 +203,7 @@ impl ClusterStatus {
             active_version: (nodes.values().filter(|it| it.is_in_cluster()))
                 .filter_map(|it| Some(it.report.as_ref()?.status.active_version))
                 .max(),
-            backup: super::BackupStatus::of(
-                nodes.values().filter_map(|it| it.report.as_ref()?.backup),
-            ),
+            backup: super::BackupStatus::of(nodes.values().flat_map(|it| &it.report)),
             nodes: Vec::new(),
         };
         // A slow node may be the last to hear of it.

@@ -36,7 +36,13 @@ impl ClusterStatus {
         let gone = self.gone().filter(|node| node.is_in_cluster()).map(|node| {
             format!("{}: out of reach; what it alone has saved will be lost", node.info.name)
         });
-        [self.summary()].into_iter().chain(waits).chain(gone).collect()
+        let advice = self.backup.map(|backup| match backup.forked_shards {
+            0 => "A backup has followed this cluster. If it kept up until the fault, \
+                  `cluster restore` loses no confirmed change, and this command may"
+                .into(),
+            _ => backup.to_string(),
+        });
+        [self.summary()].into_iter().chain(waits).chain(gone).chain(advice).collect()
     }
 }
 

@@ -243,6 +243,13 @@ impl World {
         self.slot(id).outside = self.slot(id).outside.rebooted();
     }
 
+    /// Starts a node on a snapshot of its whole machine, which knows nothing that `disk` doesn't.
+    pub fn put_machine_back(&mut self, id: NodeId, disk: MemoryDisk) {
+        self.kill_node(id);
+        (self.slot(id).disk, self.slot(id).outside) = (disk, Outside::default());
+        self.start_node(id);
+    }
+
     /// Cuts a node's power. It falls silent, and loses the writes that were not synced.
     pub fn cut_power(&mut self, id: NodeId) {
         self.note(format_args!("node {id} loses power"));

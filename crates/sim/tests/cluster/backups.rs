@@ -264,6 +264,8 @@ fn a_shard_whose_log_has_forked_is_copied_again_and_the_last_cut_is_kept() {
             ["kept".into()].into_iter().chain((0..new).map(|n| n.to_string())).collect();
         texts[1..].iter().for_each(|text| _ = world.say(bob, "@ada", text));
         world.start_following(folder);
+        assert!(world.run_until(10_000, |world| !world.is_serving()), "seed {seed}");
+        world.trust_disks(&[]);
         assert!(world.run_until(10_000, |world| world.is_followed()));
         let backup = lose(&mut world, &[bob]);
         world.rebuild(bob);

@@ -19,4 +19,5 @@ mod slow_nodes;
 mod suspension;
 mod trusted_disks;
 mod upgrades;
+mod witness;
 mod zones;

@@ -200,6 +200,10 @@ fn a_backup_that_was_started_again_takes_no_lagging_replica_for_a_fork() {
 fn a_leader_that_is_behind_the_cut_shows_a_fork_although_its_copy_was_given_up() {
     let mut follower = Follower::new(2, Goal::Follow, with_a_later_copy().catalog, BTreeMap::new());
     let commits = [true, false].map(|leads| Commit { index: 8, ..commit(5, leads) });
+    follower.check(0, &(1..).zip(&commits).collect());
+    assert!(matches!(follower.round.forks[..], [Fork { shard: 0, leader: 1, term: 5, .. }]));
+    // An operator accepts the loss.
+    let commits = commits.map(|commit| Commit { term: 1 << 63, ..commit });
     let replicas = (1..).zip(&commits).collect();
     (0..2).for_each(|_| follower.check(0, &replicas));
     follower.begin_copy(0, &replicas);

@@ -1,0 +1,155 @@
+//! Disks that are put back while their machines are off, beside a backup that follows.
+
+use lanternpost_client::{ChangeStatus, Command, Error};
+use lanternpost_node::backup::STOPPED_MS;
+use lanternpost_replica::MemoryDisk;
+use lanternpost_sim::{Setup, Who, World};
+
+struct Story {
+    world: World,
+    ada: Who,
+    phone: Who,
+    /// From before the phone's removal.
+    disks: Vec<MemoryDisk>,
+}
+
+/// Ada removes her phone, which is away and doesn't hear of it. Then she goes away too.
+fn story(seed: u64, setup: Setup, disks_know_follower: bool) -> Story {
+    let mut world = World::with(seed, setup);
+    let ada = world.sign_up("ada").0;
+    let phone = world.link(&[ada]);
+    let device = world.keys(phone).1.id();
+    world.crash(phone);
+    let early = world.copy_disks();
+    world.follow();
+    let disks = if disks_know_follower { world.copy_disks() } else { early };
+    assert_eq!(world.change(&[ada], Command::Remove(vec![device])), ChangeStatus::Confirmed);
+    world.crash(ada);
+    Story { world, ada, phone, disks }
+}
+
+fn forked(world: &World) -> Vec<u16> {
+    let nodes = world.node_ids().into_iter().filter_map(|node| world.node(node));
+    nodes.flat_map(|node| node.host().status().forked).collect()
+}
+
+fn cut_all_power(world: &mut World, disks: Vec<MemoryDisk>) {
+    world.node_ids().into_iter().for_each(|node| world.cut_power(node));
+    (1..).zip(disks).for_each(|(node, disk)| *world.disk(node) = disk);
+    world.node_ids().into_iter().for_each(|node| world.start_node(node));
+}
+
+/// Runs for half a minute, in which no shard that ends up as forked may ever have had a leader.
+fn assert_stays_stopped(world: &mut World) {
+    let mut led = std::collections::BTreeSet::new();
+    for _ in 0..3_000 {
+        world.run_for(10);
+        led.extend((0..Setup::default().shards).filter(|shard| world.leader(*shard).is_some()));
+    }
+    assert!(!forked(world).is_empty(), "no fork was found");
+    assert!(forked(world).iter().all(|shard| !led.contains(shard)), "a forked shard has served");
+}
+
+fn assert_a_restore_keeps_the_removal(world: &mut World, phone: Who) {
+    let backup = world.stop_following().unwrap();
+    world.restore(&backup);
+    world.run_for(3_000);
+    world.restart(phone);
+    assert!(matches!(world.call(phone, Command::Sync), Err(Error::Removed { .. })));
+}
+
+#[test]
+fn disks_that_lack_what_the_backup_has_never_serve_and_a_restore_loses_no_change() {
+    for (seed, (nodes, replicas)) in (0..12).zip([(3, 3), (5, 3), (1, 1)].into_iter().cycle()) {
+        let setup = Setup { nodes, replicas, ..Setup::default() };
+        let Story { mut world, phone, disks, .. } = story(seed, setup, seed % 2 == 0);
+        cut_all_power(&mut world, disks);
+        assert_stays_stopped(&mut world);
+        assert_a_restore_keeps_the_removal(&mut world, phone);
+    }
+}
+
+#[test]
+fn a_fork_outlasts_its_follower_and_a_power_cut_until_the_disks_are_trusted() {
+    let Story { mut world, ada, disks, .. } = story(1, Setup::default(), true);
+    world.roll_back(disks);
+    let folder = world.stop_following();
+    cut_all_power(&mut world, Vec::new());
+    assert_stays_stopped(&mut world);
+    world.trust_disks(&[]);
+    world.run_for(6_000);
+    // The follower still has what was given up, and that stops nothing again.
+    cut_all_power(&mut world, Vec::new());
+    world.start_following(folder);
+    assert!(world.run_until(10_000, |world| world.is_followed() && world.is_serving()));
+    assert!(forked(&world).is_empty() && world.backup_so_far().before_fork().is_some());
+    world.restart(ada);
+    world.sync(ada);
+}
+
+#[test]
+fn a_follower_that_comes_late_stops_the_shards_even_if_their_logs_are_trimmed() {
+    for retain_log_bytes in [1 << 30, 0] {
+        let mut setup = Setup { shards: 1, ..Setup::default() };
+        (setup.tuning.flush_every_ms, setup.tuning.retain_log_bytes) = (200, retain_log_bytes);
+        let Story { mut world, phone, disks, .. } = story(2, setup, true);
+        let folder = world.stop_following();
+        world.roll_back(disks);
+        let bob = world.sign_up("bob").0;
+        (0..50).for_each(|_| _ = world.say(bob, "@bob", "past the backup's end"));
+        world.run_for(2_000);
+        world.start_following(folder);
+        assert!(world.run_until(3_000, |world| forked(world).len() == 3));
+        assert_stays_stopped(&mut world);
+        assert_a_restore_keeps_the_removal(&mut world, phone);
+    }
+}
+
+#[test]
+fn two_old_disks_beside_a_node_that_was_cut_off_do_not_serve() {
+    let mut world = World::with(3, Setup::default());
+    let ada = world.sign_up("ada").0;
+    world.follow();
+    [1, 2].into_iter().for_each(|node| world.set_blocked(node, 3, true));
+    world.set_reachable(3, false);
+    let disks = world.copy_disks();
+    world.say(ada, "@ada", "on two disks");
+    world.run_for(1_000);
+    world.crash(ada);
+    [1, 2].into_iter().for_each(|node| world.cut_power(node));
+    for (node, disk) in (1..=2).zip(disks) {
+        *world.disk(node) = disk;
+        world.set_blocked(node, 3, false);
+        world.start_node(node);
+    }
+    assert_stays_stopped(&mut world);
+}
+
+#[test]
+fn a_sole_founder_from_before_its_cluster_grew_does_not_serve() {
+    let mut world = World::with(4, Setup { nodes: 1, ..Setup::default() });
+    world.sign_up("ada");
+    world.follow();
+    let disk = world.copy_disks().remove(0);
+    let others = [world.add_node(), world.add_node()];
+    world.run_for(30_000);
+    world.cut_power(1);
+    others.into_iter().for_each(|node| world.set_blocked(1, node, true));
+    world.put_machine_back(1, disk);
+    let leads = |world: &World| world.node(1).unwrap().host().status().leaders.contains(&Some(1));
+    assert!(!world.run_until(20_000, |world| leads(world)), "it serves alone");
+    others.into_iter().for_each(|node| world.set_blocked(1, node, false));
+    assert!(world.run_until(30_000, |world| world.is_serving() && forked(world).is_empty()));
+}
+
+#[test]
+fn a_power_cut_heals_by_itself_whatever_has_become_of_the_follower() {
+    for (is_alive, within_ms) in [(true, 2_000), (false, STOPPED_MS + 2_000)] {
+        let Story { mut world, .. } = story(5, Setup::default(), true);
+        if !is_alive {
+            world.stop_following();
+        }
+        cut_all_power(&mut world, Vec::new());
+        assert!(world.run_until(within_ms, |world| world.is_serving()));
+    }
+}
