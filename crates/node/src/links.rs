@@ -176,6 +176,8 @@ pub(crate) enum Work {
         #[n(2)]
         barrier: Barrier,
     },
+    /// A command that holds these times. Its leader refuses it if they are out of date.
+    Dated(Bytes, lanternpost_store::Times),
 }
 
 impl Work {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use lanternpost_replica::{Done, Event, Liveness};
+use lanternpost_replica::{Done, Event, Liveness, Refusal};
 use lanternpost_store::{Applied, Change};
 use lanternpost_wire::{Checkpoint, NodeId, Notice, Request, Version};
 
@@ -16,7 +16,7 @@ use crate::{
     clocks::Clocks,
     feed::Feed,
     follow::{Follower, Heard},
-    links::{self, Links, PeerMessage},
+    links::{self, Ended, Links, PeerMessage, Work},
     outbox::Outbox,
     reconcile::Reconciling,
     rounds::Rounds,
@@ -368,6 +368,9 @@ impl Node {
             PeerMessage::Ask { ticket, shard, work } => {
                 self.leap_first(shard);
                 let asker = self.links.asker(from, ticket, &work);
+                if matches!(work, Work::Dated(_, times) if self.has_outlived(times)) {
+                    return self.links.answer(asker, Ended::Refused(Refusal::Busy));
+                }
                 let (server, mut means) = self.serving();
                 server.ask(asker, shard, work, &mut means);
             }

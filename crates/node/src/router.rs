@@ -327,19 +327,19 @@ impl Task {
     }
 
     fn is_command(&self) -> bool {
-        matches!(self.work, Work::Command(_))
+        matches!(self.work, Work::Command(_) | Work::Dated(..))
     }
 
     fn command_bytes(&self) -> usize {
         match &self.work {
-            Work::Command(bytes) => bytes.len(),
+            Work::Command(bytes) | Work::Dated(bytes, _) => bytes.len(),
             Work::Query(..) | Work::Page { .. } => 0,
         }
     }
 
     fn barrier(&self) -> Barrier {
         match self.work {
-            Work::Command(_) => Barrier::With,
+            Work::Command(_) | Work::Dated(..) => Barrier::With,
             Work::Query(_, barrier) | Work::Page { barrier, .. } => barrier,
         }
     }

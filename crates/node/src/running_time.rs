@@ -14,6 +14,8 @@ const TOLERANCE_MS: u64 = 1_000;
 const OUTAGE_MS: u64 = 30_000;
 /// After a pause, what a node had heard before it is stale, and it may believe that it still leads.
 const WAKING_MS: u64 = 3_000;
+/// A command whose time is further behind its leader's was dated by a node that has slept.
+const OUTDATED_MS: u64 = 60_000;
 const TELL_EVERY_MS: u64 = 1_000;
 /// So much is lost if all nodes stop, which lengthens a wait.
 const SAVE_EVERY_MS: u64 = 60_000;
@@ -116,6 +118,9 @@ impl Node {
         if self.now.steady_ms >= time.tell_at_ms {
             time.tell_at_ms = self.now.steady_ms + TELL_EVERY_MS;
             self.links.send_to_peers(&PeerMessage::RunningTime(time.count));
+            if let Some(unix_ms) = self.clocks.voted_ms(self.now) {
+                self.links.send_to_peers(&PeerMessage::VotedClock(unix_ms));
+            }
         }
         let Count { generation, ms, .. } = time.count;
         if (generation, ms) >= (time.saved.0, time.saved.1 + SAVE_EVERY_MS) {
@@ -124,12 +129,24 @@ impl Node {
         }
     }
 
-    /// Each era counts on from a time that tells it from every other.
     pub(crate) fn times(&self) -> Result<Times, Failure> {
-        let Count { generation, ms, is_current } = self.running_time.count;
-        let map = self.host.map().filter(|_| is_current).ok_or(unavailable(Outage::NoMajority))?;
+        let times = self.counted_times().filter(|_| self.running_time.count.is_current);
+        times.ok_or(unavailable(Outage::NoMajority))
+    }
+
+    /// Whether a wait that began at `times` would end too soon. A machine can be paused with all
+    /// its clocks, so the node that dates a command can't know. A leader that still commits can.
+    pub(crate) fn has_outlived(&self, times: Times) -> bool {
+        self.counted_times().is_some_and(|own| {
+            own.restored_ms != times.restored_ms || own.now_ms > times.now_ms + OUTDATED_MS
+        })
+    }
+
+    /// Each era counts on from a time that tells it from every other.
+    fn counted_times(&self) -> Option<Times> {
+        let (Count { generation, ms, .. }, map) = (self.running_time.count, self.host.map()?);
         let restored_ms =
             lanternpost_wire::restored_ms(Leap::era_of(generation).unwrap_or(map.era));
-        Ok(Times { now_ms: restored_ms + ms, restored_ms })
+        Some(Times { now_ms: restored_ms + ms, restored_ms })
     }
 }

@@ -118,9 +118,11 @@ impl Server {
 
     pub fn ask(&mut self, asker: Asker, shard: ShardId, work: Work, means: &mut Means) {
         let refusal = match work {
-            Work::Command(command) => means.host.propose(shard, command).map(|token| {
-                self.proposed.insert(token, asker);
-            }),
+            Work::Command(command) | Work::Dated(command, _) => {
+                means.host.propose(shard, command).map(|token| {
+                    self.proposed.insert(token, asker);
+                })
+            }
             Work::Query(_, Barrier::With) | Work::Page { barrier: Barrier::With, .. } => {
                 let shared = self.unstarted.get(&shard).copied();
                 shared.map_or_else(|| means.host.read_barrier(shard), Ok).map(|token| {
@@ -192,7 +194,7 @@ impl Server {
             }
             Work::Page { query, call, .. } => (query, Some(call)),
             Work::Query(query, _) => (query, None),
-            Work::Command(_) => unreachable!("commands are proposed"),
+            Work::Command(_) | Work::Dated(..) => unreachable!("commands are proposed"),
         };
         let recipient = Recipient { asker, call, committed: false };
         self.attempt(recipient, shard, query, Loaded::default(), means);

@@ -19,6 +19,8 @@ pub(crate) struct Faults {
     pub wall_offset_ms: i64,
     /// Added to the clock that timers run on.
     pub timer_offset_ms: u64,
+    /// Whether it misses its own freezes, as a virtual machine does whose clocks are paused with it.
+    pub clocks_miss_pauses: bool,
     /// Added to each write to the disk, those under way included. The largest value hangs the disk.
     pub disk_delay_ms: u64,
     /// Nodes that differ in this share no memory, as if on different machines. It is read at a start.

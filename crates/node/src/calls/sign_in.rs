@@ -127,7 +127,7 @@ impl Node {
             ballots: session.ballots,
             removing: session.removing,
             run: session.run,
-            now_ms: self.clocks.unix_ms(self.now),
+            now_ms: self.clocks.date(self.now)?,
         })
     }
 

@@ -116,7 +116,7 @@ impl Node {
                     *sign_up,
                     &self.config,
                     (self.host.era(), retired),
-                    self.clocks.unix_ms(self.now),
+                    self.clocks.date(self.now)?,
                 ))
             }
             Request::FindName(name) => {
@@ -161,7 +161,7 @@ impl Node {
         shards: u16,
     ) -> Result<Start, Failure> {
         let times = self.times();
-        let at_ms = self.clocks.unix_ms(self.now);
+        let at_ms = self.clocks.date(self.now)?;
         let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
         let (account, key, voucher) = (user.account, user.key, user.voucher);
         let who = store::Caller { account, device: DeviceId(key.0) };

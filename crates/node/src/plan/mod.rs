@@ -64,7 +64,12 @@ impl Step {
         match self {
             Self::Do(command) => Task {
                 shard: command.shard(shards),
-                work: Work::Command(command.encode()),
+                work: match command {
+                    Command::Admit { times, .. }
+                    | Command::Vote { times, .. }
+                    | Command::Tick { times, .. } => Work::Dated(command.encode(), times),
+                    _ => Work::Command(command.encode()),
+                },
                 freshness: Freshness::Current,
             },
             Self::Ask(query, freshness) => Task {

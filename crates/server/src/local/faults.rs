@@ -36,6 +36,11 @@ impl LocalCluster {
         self.processes[index].set_paused(true)
     }
 
+    /// Has a node miss its later freezes, as if its clocks were paused with it.
+    pub fn hide_pauses(&mut self, index: usize) -> Result<()> {
+        self.set_faults(index, |faults| faults.clocks_miss_pauses = true)
+    }
+
     /// Lets a frozen or stuttering node go on.
     pub fn resume(&mut self, index: usize) -> Result<()> {
         self.processes[index].set_paused(false)

@@ -27,6 +27,8 @@ const TEND_EVERY: Duration = Duration::from_millis(50);
 const HAND_OVER: Duration = Duration::from_secs(3);
 /// How long it then goes on forwarding, for peers that have yet to hear who took over.
 const LINGER: Duration = Duration::from_millis(100);
+/// How long it stands still to see who is at a broken link's address. That machine has just answered.
+const GLANCE: Duration = Duration::from_millis(200);
 
 pub(super) enum Input {
     Connected(ConnId),
@@ -155,6 +157,9 @@ impl Driver {
 
     /// Asked before any output, so that a node that returns after a restore or `trust-disk` saves nothing.
     fn must_end(&mut self) -> bool {
+        if let Some(look) = self.links.look_at_broken(&self.node, &self.fences.0) {
+            look.ends_within(GLANCE);
+        }
         let begin_look = || {
             let look = self.links.look_around(&self.node, &self.fences.0);
             move |wait| look.ends_within(wait)
@@ -202,6 +207,7 @@ impl Driver {
             Input::Faults => {
                 self.faults = self.shared.faults.borrow().clone();
                 self.links.deaf_to.clone_from(&self.faults.deaf_to);
+                self.presence.is_blind = self.faults.clocks_miss_pauses;
                 self.bad_link.faults = self.faults.link;
             }
             Input::Stop => {

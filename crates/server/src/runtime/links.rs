@@ -65,6 +65,8 @@ pub(super) struct Links {
     /// The peers that hear another process under this node's name.
     refusers: BTreeSet<NodeId>,
     wanted: BTreeMap<NodeId, Wanted>,
+    /// The peers whose links have been closed or reset since the last look.
+    broken: BTreeSet<NodeId>,
     /// Nodes that have left for good, whose certificates no longer count, and since when.
     banned: BTreeMap<NodeId, Instant>,
     pub deaf_to: BTreeSet<NodeId>,
@@ -81,6 +83,7 @@ impl Links {
             rivals: BTreeMap::new(),
             refusers: BTreeSet::new(),
             wanted: BTreeMap::new(),
+            broken: BTreeSet::new(),
             banned: BTreeMap::new(),
             deaf_to: BTreeSet::new(),
             max_unsent_bytes,
@@ -108,8 +111,25 @@ impl Links {
 
     /// Begins to find out whether a restore has replaced the node's cluster, and what its peers have fenced.
     pub fn look_around(&self, node: &Node, heard: &Sender<Vec<u8>>) -> Look {
+        self.look_at(|_| true, node, heard)
+    }
+
+    /// The same, for the peers whose links have broken. If this machine was paused with all its
+    /// clocks, that is the only sign of it.
+    pub fn look_at_broken(&mut self, node: &Node, heard: &Sender<Vec<u8>>) -> Option<Look> {
+        let broken = std::mem::take(&mut self.broken);
+        (!broken.is_empty()).then(|| self.look_at(|peer| broken.contains(peer), node, heard))
+    }
+
+    fn look_at(
+        &self,
+        is_meant: impl Fn(&NodeId) -> bool,
+        node: &Node,
+        heard: &Sender<Vec<u8>>,
+    ) -> Look {
         let own = Own::by_map(node);
-        let peers = self.wanted.iter().filter(|(peer, _)| !self.deaf_to.contains(peer));
+        let peers =
+            self.wanted.iter().filter(|(peer, _)| is_meant(peer) && !self.deaf_to.contains(peer));
         let addrs = peers.flat_map(|(peer, it)| it.addrs.iter().map(|addr| (*peer, addr.clone())));
         self.dialler.look_at(own, addrs.filter(|_| own.cluster.is_some()), heard)
     }
@@ -203,6 +223,7 @@ impl Links {
                 failed.push((peer, error));
             }
         }
+        self.broken.extend(failed.iter().map(|(peer, _)| peer));
         failed.into_iter().for_each(|(peer, error)| self.drop_link(node, peer, error));
     }
 
@@ -234,6 +255,8 @@ impl Links {
             }
         }
         let lost = !failed.is_empty();
+        let reset = failed.iter().filter(|(_, error)| error.kind() != io::ErrorKind::Other);
+        self.broken.extend(reset.map(|(peer, _)| peer));
         failed.into_iter().for_each(|(peer, error)| self.drop_link(node, peer, error));
         lost
     }

@@ -85,13 +85,15 @@ fn stop_outdated(shared: &Shared, why: String) {
 pub(super) struct Presence {
     clock: fn() -> Duration,
     last: Option<Duration>,
+    /// A fault: it notices no freeze.
+    pub is_blind: bool,
 }
 
 impl Default for Presence {
     /// By a clock that goes on while the machine sleeps.
     fn default() -> Self {
         let clock = || Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
-        Self { clock, last: None }
+        Self { clock, last: None, is_blind: false }
     }
 }
 
@@ -99,7 +101,9 @@ impl Presence {
     /// Whether the node has just started, or has been frozen for long enough to have missed a restore.
     fn was_away(&mut self) -> bool {
         let now = (self.clock)();
-        self.last.replace(now).is_none_or(|last| now.saturating_sub(last) >= ABSENCE)
+        self.last
+            .replace(now)
+            .is_none_or(|last| !self.is_blind && now.saturating_sub(last) >= ABSENCE)
     }
 
     /// After an absence, begins a look and waits for it, and again after any further absence. A look
@@ -239,7 +243,7 @@ mod tests {
             assert!(looks.replace(looks.get() + 1) < 100, "it looks for ever");
             look
         };
-        let mut presence = Presence { clock: || NOW.get(), last: None };
+        let mut presence = Presence { clock: || NOW.get(), ..Presence::default() };
         (presence.catch_up(begin_look, || is_to_stop), looks.get(), ran.get())
     }
 
@@ -265,7 +269,9 @@ mod tests {
                 true
             }
         };
-        assert!(Presence { clock: || NOW.get(), last: None }.catch_up(begin_look, || false));
+        assert!(
+            Presence { clock: || NOW.get(), ..Presence::default() }.catch_up(begin_look, || false)
+        );
         assert_eq!(stalls.len(), 0);
     }
 }

@@ -120,9 +120,24 @@ fn old_nodes_that_wake_after_a_restore_save_nothing_before_they_stop() {
     cluster.kill(2).unwrap();
     people.all_send();
     [0, 1].into_iter().for_each(|node| cluster.pause(node).unwrap());
-    let _new = begin_restore(&cluster, &shell);
+    assert_the_woken_save_nothing(cluster, &shell, &people);
+}
+
+#[test]
+fn old_nodes_whose_clocks_were_paused_too_save_nothing_after_a_restore() {
+    let (mut cluster, shell) = (Cluster::new(3), Shell::new());
+    [0, 1].into_iter().for_each(|node| cluster.hide_pauses(node).unwrap());
+    let people = People::sign_up(&cluster.cluster_file(), 3);
+    back_up(&cluster, &shell.path("kept"));
+    people.all_send();
+    [0, 1].into_iter().for_each(|node| cluster.pause(node).unwrap());
+    cluster.kill(2).unwrap();
+    assert_the_woken_save_nothing(cluster, &shell, &people);
+}
+
+fn assert_the_woken_save_nothing(mut cluster: Cluster, shell: &Shell, people: &People) {
+    let _new = begin_restore(&cluster, shell);
     std::thread::scope(|scope| {
-        let people = &people;
         let sends =
             [0, 1, 2].map(|who| scope.spawn(move || people.send(who, Duration::from_secs(4))));
         [0, 1].into_iter().for_each(|node| cluster.resume(node).unwrap());

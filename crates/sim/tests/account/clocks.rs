@@ -222,3 +222,22 @@ fn a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_sa
     };
     assert_eq!(pending.voters.len(), 3, "a wrong clock took a vote away");
 }
+
+#[test]
+fn a_node_that_was_paused_with_its_clocks_begins_no_wait_in_the_past() {
+    for paused in 1..=3 {
+        let (mut world, devices @ [phone, laptop, stolen], _) = ada_with(9);
+        (1..=3).for_each(|node| world.set_reachable(node, node == paused));
+        world.restart(stolen);
+        world.sync(stolen);
+        // The others count two days that this node misses. It dates a vote before they tell it.
+        for node in (1..=3).filter(|node| *node != paused) {
+            world.operate(node, |node| node.skip(48 * HOUR_MS));
+        }
+        let others = vec![id(&mut world, phone), id(&mut world, laptop)];
+        world.change(&[stolen], Command::Remove(others));
+        (1..=3).for_each(|node| world.set_reachable(node, true));
+        world.run_for(3_000);
+        assert!(left_ms(&mut world, devices) > REMOVAL_WAIT_MS - HOUR_MS, "the wait was cut short");
+    }
+}
