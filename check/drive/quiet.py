@@ -5,7 +5,7 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import replace
 
-from check.drive import copies, theft
+from check.drive import copies, rollback, theft
 from check.drive.account import GaveUpError
 from check.drive.bystander import Bystander
 from check.drive.cluster import Cluster, dev_cluster
@@ -27,6 +27,7 @@ SCRIPTS: list[Script] = [
     copies.outage,
     copies.all_nodes_put_back,
     copies.further_backup,
+    rollback.beside_a_follower,
     theft.second_voter,
 ]
 

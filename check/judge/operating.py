@@ -22,11 +22,12 @@ HEALTH: dict[Condition, tuple[int, int, int]] = {
 
 
 def status_tells_the_truth(story: Story) -> Iterator[str]:
-    """Operating: `cluster status` exits 0 only if every shard is whole, and 4 if a node answers."""
+    """Operating: `cluster status` exits 0 only if all is whole, backup too, and 4 if a node answers."""
     unsound = [span for phase in UNSOUND for span in story.phases(phase)]
     for survey in story.all(Surveyed):
         ailing = survey.dead + survey.waiting
         ailing += [fault for a, b, fault in unsound if a < survey.began and survey.t < b]
+        ailing += {(survey.backup or {}).get("state", "")} & {"stopped", "forked"}
         whole = not ailing and sum(survey.replicas.values()) >= survey.wanted > 0
         unreachable = survey.code == 1 and not survey.listening
         if survey.code != 4 and not unreachable and not (survey.code == 0 and whole):

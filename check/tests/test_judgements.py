@@ -119,7 +119,8 @@ def refuse(home: str, code: str, reason: str = "") -> Step:
 
 
 def backup(t: float, state: str, age_ms: int) -> Step:
-    return add(Surveyed(t, t, [], 0, {"n0": 6}, 6, [], {"state": state, "age_ms": age_ms}))
+    code = 4 if state == "stopped" else 0
+    return add(Surveyed(t, t, [], code, {"n0": 6}, 6, [], {"state": state, "age_ms": age_ms}))
 
 
 def event(t: float, name: str, chat: str = "y") -> Step:
@@ -187,6 +188,7 @@ FAULTS: list[tuple[str, list[Step]]] = [
     ("status_tells_the_truth", [survey(0, ["n2"], 2, 2, 2)]),
     ("status_tells_the_truth", [add(Surveyed(9, 8, [], 0, {"n0": 6}, 6, ["n0"]))]),
     ("status_tells_the_truth", [survey(1, ["n2"], 2, 2)]),
+    ("status_tells_the_truth", [add(Surveyed(9, 8, [], 0, {"n": 6}, 6, [], {"state": "stopped"}))]),
     ("status_tells_the_truth", [add(Mark(7, "degraded"), Mark(11, "healed")), survey(0, [], 6)]),
     ("health_checks_tell_the_truth", [probe("no majority", 200, 200, 503)]),
     ("health_checks_tell_the_truth", [probe("no majority", 503, 503, 503)]),

@@ -204,6 +204,11 @@ impl Follower {
         self.nodes.get(&node).map(String::as_str)
     }
 
+    /// Takes an operator's word for a node's address, until a node names another.
+    pub fn set_address(&mut self, node: NodeId, addr: String) {
+        self.nodes.insert(node, addr);
+    }
+
     /// The shards for which the last round found no leader with a majority in reach.
     pub fn leaderless(&self) -> &[ShardId] {
         &self.leaderless

@@ -44,10 +44,13 @@ impl Writer {
             made.and_then(|()| File::open(dir)).with_context(|| format!("can't use {place}"))?;
         ensure!(folder.try_lock().is_ok(), "another backup is being written to {place}");
         if !dir.join(MANIFEST).exists() {
-            let is_unfinished =
-                |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with(".tmp");
+            // File systems make such entries by themselves, and so does a save that was cut short.
+            let is_incidental = |file: fs::DirEntry| {
+                file.file_name() == "lost+found"
+                    || file.file_name().to_string_lossy().starts_with('.')
+            };
             ensure!(
-                dir.read_dir()?.flatten().all(is_unfinished),
+                dir.read_dir()?.flatten().all(is_incidental),
                 "{place} is not empty, and holds no backup; choose a new folder"
             );
             let (copies, log) = Default::default();

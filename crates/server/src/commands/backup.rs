@@ -8,17 +8,30 @@ use anyhow::Result;
 use serde_json::json;
 
 use super::{remark, say};
-use crate::runtime::{LAST_WAIT, exit_soon};
+use crate::runtime::{LAST_WAIT, StopSignals, exit_soon};
 use crate::{BackupEvent, BackupSummary, Operator, verify_backup};
 
 pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) -> Result<()> {
     let mut tell = printer(dir.display().to_string(), json);
+    exit_when_signalled(i32::from(!follow))?;
     if follow {
         return keep_following(operator, dir, tell);
     }
     let BackupSummary { bytes, .. } = operator.back_up(dir, &mut tell)?;
     let text = format!("Backed up {} MiB to {}.", bytes.div_ceil(1 << 20), dir.display());
     say(json, json!({"status": "done", "bytes": bytes}), text)
+}
+
+/// A container's first process ignores the signals that it does not handle. The folder survives the
+/// end of its writer at any step.
+fn exit_when_signalled(code: i32) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let mut signals = runtime.block_on(async { StopSignals::listen() })?;
+    std::thread::Builder::new().spawn(move || {
+        runtime.block_on(signals.next());
+        std::process::exit(code)
+    })?;
+    Ok(())
 }
 
 /// Prints on a thread of its own, so that output which is blocked or closed does not stop the backup.

@@ -37,7 +37,7 @@ pub enum BackupEvent {
         /// How many there are.
         of: usize,
     },
-    /// The folder holds all that was saved, and removals wait for it from now on.
+    /// The folder holds all that was saved, and changes wait for it from now on.
     Ready,
     /// The backup has had no cut for a while, or its cuts leave shards behind. It says why.
     Behind(String),
@@ -141,6 +141,7 @@ impl Operator {
         };
         let now_ms = || started.elapsed().as_millis() as u64;
         let (mut has_cut, mut is_behind) = (false, false);
+        let mut listed = self.roster()?;
         loop {
             while let Some(action) = driver.follower.next_action(now_ms()) {
                 has_cut |= matches!(action, Action::Save { is_current: true, .. });
@@ -164,6 +165,13 @@ impl Operator {
                     BackupEvent::CaughtUp
                 };
                 (driver.tell)(event)?;
+            }
+            // Nodes that have all moved at once can't say where to.
+            if lags && let Ok(roster) = self.roster() {
+                for node in roster.current().filter(|it| listed.current().all(|old| old != *it)) {
+                    driver.follower.set_address(node.id, node.addr.clone());
+                }
+                listed = roster;
             }
             let rest = Duration::from_millis(driver.follower.wake_at_ms().saturating_sub(now_ms()));
             for input in arrivals.recv_timeout(rest).into_iter().chain(arrivals.try_iter()) {
@@ -273,7 +281,9 @@ impl Driver<'_> {
             (0, 0) => format!("it is fetching the shards' logs{cause}"),
             (0, uncopied) => format!("{uncopied} shards are yet to be copied{cause}"),
             (shards, _) => {
-                format!("{shards} shards have no leader with a majority in reach{cause}")
+                format!(
+                    "{shards} shards have no leader with a majority in reach, or have lost entries and stopped; see `cluster status`{cause}"
+                )
             }
         }
     }
