@@ -15,7 +15,8 @@ use crate::frame::Restored;
 use crate::kv::Pinned;
 use crate::migrate::v2_map;
 use crate::stored::{
-    self, ACTIVE_VERSION_KEY, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
+    self, ACTIVE_VERSION_KEY, CLUSTER_KEY, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
+    RESTORING_KEY,
 };
 pub use crate::transfer::Inventory;
 use crate::transfer::{answer, unpack};
@@ -142,6 +143,14 @@ pub(crate) fn restored_slot(shard: ShardId) -> Slot {
     Slot::from(shard) + 1
 }
 
+impl Disk {
+    /// Whether it holds nothing but part of a backup, from a restore that was cut short.
+    pub fn is_half_restored(&self) -> bool {
+        let has = |key| self.log.get(NODE_SLOT, key).is_some();
+        has(RESTORING_KEY) && !has(RESTORED_KEY) && !has(CLUSTER_KEY)
+    }
+}
+
 /// A founder's disk that is being filled with its share of a backup.
 ///
 /// Once every founder has been restored with the same era, which must be above the old cluster's,
@@ -177,6 +186,7 @@ impl<M: Machine> Restore<M> {
         if !disk.log.slots().is_empty() || !disk.state.slots()?.is_empty() {
             return Err(DiskError::Failed("a restore needs an empty data folder".into()));
         }
+        disk.log.write(&[LogOp::Put(NODE_SLOT, RESTORING_KEY, stored::encode(&()))])?;
         let map = ClusterMap::found(&config.founders, config.shards, config.replicas, era);
         let mut replicas = BTreeMap::new();
         for shard in (0..config.shards).filter(|shard| map.homes(*shard).contains(&config.me.id)) {

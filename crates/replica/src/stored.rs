@@ -21,6 +21,8 @@ pub(crate) const NODE_SLOT: Slot = 0;
 pub(crate) const MARK_KEY: u8 = b'm';
 pub(crate) const CLUSTER_KEY: u8 = b'c';
 pub(crate) const RESTORED_KEY: u8 = b'b';
+/// A restore has begun to fill this disk.
+pub(crate) const RESTORING_KEY: u8 = b'R';
 pub(crate) const OWNER_KEY: u8 = b'o';
 pub(crate) const INCARNATIONS_KEY: u8 = b'i';
 /// How far the disk had come in the incarnations that ended with a start.

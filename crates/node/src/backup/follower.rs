@@ -560,9 +560,14 @@ impl Follower {
                     true => checked,
                     false => before.filter(|before| before.copy == copy)?.whole_until,
                 };
+                let term = if checked == last.index {
+                    Some(last.term)
+                } else {
+                    before.filter(|it| it.copy == copy).and_then(|it| it.term)
+                };
                 let moment = moments.map(|(_, checked)| checked);
                 (bytes.is_some() && is_reached && !self.round.pinned.contains(&copy))
-                    .then_some(Point { copy, from, until: checked, whole_until, moment })
+                    .then_some(Point { copy, from, until: checked, whole_until, moment, term })
             };
         let heads = self.catalog.heads.iter().enumerate();
         let newest = heads.map(|(shard, heads)| heads.iter().rev().find_map(|it| point(shard, it)));

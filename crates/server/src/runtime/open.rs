@@ -81,7 +81,7 @@ pub(crate) fn restore(
     let backup = Backup::open(backup)?;
     ensure!(backup.id == restore.backup, "this token was made for another backup");
     let data = dir.join(&settings.data);
-    let restored = disk(&data, settings).and_then(|disk| {
+    let restored = disk_to_restore(&data, settings).and_then(|disk| {
         let (config, chunks) = (host_config(settings), &mut |shard| backup.chunks(shard));
         let loaded = lanternpost_replica::Restore::begin(
             disk,
@@ -93,9 +93,18 @@ pub(crate) fn restore(
         )?;
         backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era))
     });
-    restored.with_context(|| {
-        format!("can't restore into {}; empty it before trying again", data.display())
-    })
+    restored.with_context(|| format!("can't restore into {}", data.display()))
+}
+
+/// Opens the disk, without what an earlier try has left on it. The log says so, and so goes last.
+fn disk_to_restore(data: &Path, settings: &Settings) -> Result<Disk, DiskError> {
+    let found = disk(data, settings)?;
+    if !found.is_half_restored() {
+        return Ok(found);
+    }
+    drop(found);
+    ["state", "log"].iter().try_for_each(|half| fs::remove_dir_all(data.join(half)))?;
+    disk(data, settings)
 }
 
 fn disk(data: &Path, settings: &Settings) -> Result<Disk, DiskError> {

@@ -125,6 +125,36 @@ fn a_backup_follows_while_its_output_is_blocked_or_closed() {
 }
 
 #[test]
+fn a_follower_takes_a_new_disk_and_ends_at_a_signal_and_then_the_status_fails() {
+    let (cluster, shell) = (Cluster::with(1, |options| options.replicas = 1), Shell::new());
+    let operator = format!("cluster --operator {}", cluster.dir().join("operator").display());
+    fs::create_dir_all(shell.path("disk/lost+found")).unwrap();
+    let follower = shell.start(&format!("{operator} backup disk --follow"));
+    let status = |code, words| {
+        let output = shell.output(&format!("{operator} status"));
+        output.status.code() == Some(code)
+            && String::from_utf8_lossy(&output.stdout).contains(words)
+    };
+    wait_until("it keeps up", || status(0, "the backup keeps up"));
+    follower.interrupt();
+    wait_until("the status fails", || status(4, "the backup has stopped"));
+}
+
+#[test]
+fn a_follower_finds_nodes_that_have_all_moved() {
+    let mut cluster = Cluster::new(1);
+    let state = |cluster: &Cluster| Some(cluster.operator().status().ok()?.backup?.state);
+    cluster.follow(PATIENCE).unwrap();
+    cluster.stop(0).unwrap();
+    let (old, new) = (cluster.nodes()[0].addr.clone(), free_addr());
+    cluster.configure(0, |settings| settings.node.addr.clone_from(&new)).unwrap();
+    let roster = cluster.dir().join("operator/roster.json");
+    fs::write(&roster, fs::read_to_string(&roster).unwrap().replace(&old, &new)).unwrap();
+    cluster.restart(0).unwrap();
+    wait_until("it keeps up again", || state(&cluster) == Some(BackupState::Following));
+}
+
+#[test]
 fn an_invitation_that_was_used_after_the_backup_stays_used() {
     let mut cluster = Cluster::with(1, |options| options.invitations = true);
     cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(())).unwrap();

@@ -17,7 +17,7 @@ use crate::world::{Cluster, PROGRAM, People, read_cluster_file, wait_until};
 pub struct Running(Child);
 
 impl Running {
-    fn interrupt(mut self) {
+    pub fn interrupt(mut self) {
         kill_process(Pid::from_child(&self.0), Signal::INT).unwrap();
         assert!(self.0.wait().unwrap().success());
     }
@@ -57,7 +57,7 @@ impl Shell {
         command
     }
 
-    fn output(&self, line: &str) -> Output {
+    pub fn output(&self, line: &str) -> Output {
         self.command(line).output().unwrap()
     }
 
