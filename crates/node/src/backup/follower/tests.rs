@@ -39,7 +39,7 @@ fn leaving_one_behind(mut catalog: Catalog) -> Follower {
 #[test]
 fn a_leader_that_may_have_been_replaced_gives_no_cut() {
     let (leads, waits) = (commit(5, true), Commit { votes: false, ..commit(5, false) });
-    assert_eq!(leader(&vec![(1, &leads), (2, &commit(5, false))]), Some(&leads));
+    assert_eq!(leader(&vec![(1, &leads), (2, &commit(5, false))]), Some((1, &leads)));
     assert_eq!(leader(&vec![(1, &leads)]), None);
     assert_eq!(leader(&vec![(1, &leads), (2, &commit(6, false))]), None);
     assert_eq!(leader(&vec![(1, &leads), (2, &waits)]), None);
