@@ -78,7 +78,7 @@ pub(crate) enum PeerMessage {
     /// The sender's Unix time in milliseconds.
     #[n(6)]
     Clock(#[n(0)] u64),
-    /// The same as most nodes have it. It is sent as a link opens.
+    /// The same as most nodes have it. It is sent as a link opens, and now and then.
     #[n(7)]
     VotedClock(#[n(0)] u64),
     #[n(8)]
@@ -123,6 +123,7 @@ impl PeerMessage {
             // These matter only to what follows them on the link, or can wait.
             Self::Presence { .. }
             | Self::Clock(_)
+            | Self::VotedClock(_)
             | Self::RunningTime(_)
             | Self::Backup(_)
             | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
@@ -177,7 +178,8 @@ pub(crate) enum Work {
         barrier: Barrier,
     },
     /// A command that holds these times. Its leader refuses it if they are out of date.
-    Dated(Bytes, lanternpost_store::Times),
+    #[n(50)]
+    Dated(#[cbor(n(0), with = "cbor::bytes")] Bytes, #[n(1)] lanternpost_store::Times),
 }
 
 impl Work {

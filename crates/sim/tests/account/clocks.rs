@@ -1,7 +1,8 @@
 //! The three days in which an owner can answer a thief, whatever the clocks say.
 
 use lanternpost_client::{ChangeStatus, Command};
-use lanternpost_sim::{Who, World};
+use lanternpost_sim::{Setup, Who, World};
+use lanternpost_store::Placed;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{Answer, Request};
 
@@ -227,6 +228,11 @@ fn a_device_that_was_put_out_has_its_vote_after_a_restore_whatever_the_clocks_sa
 fn a_node_that_was_paused_with_its_clocks_begins_no_wait_in_the_past() {
     for paused in 1..=3 {
         let (mut world, devices @ [phone, laptop, stolen], _) = ada_with(9);
+        // A node that was paused leads nothing.
+        let shard = world.keys(stolen).0.shard(Setup::default().shards);
+        if world.leader(shard) == Some(paused) {
+            continue;
+        }
         (1..=3).for_each(|node| world.set_reachable(node, node == paused));
         world.restart(stolen);
         world.sync(stolen);

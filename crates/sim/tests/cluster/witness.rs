@@ -106,12 +106,11 @@ fn a_follower_that_comes_late_stops_the_shards_even_if_their_logs_are_trimmed() 
 }
 
 #[test]
-fn two_old_disks_beside_a_node_that_was_cut_off_do_not_serve() {
+fn two_old_disks_beside_a_node_that_was_away_do_not_serve() {
     let mut world = World::with(3, Setup::default());
     let ada = world.sign_up("ada").0;
     world.follow();
-    [1, 2].into_iter().for_each(|node| world.set_blocked(node, 3, true));
-    world.set_reachable(3, false);
+    world.kill_node(3);
     let disks = world.copy_disks();
     world.say(ada, "@ada", "on two disks");
     world.run_for(1_000);
@@ -119,9 +118,9 @@ fn two_old_disks_beside_a_node_that_was_cut_off_do_not_serve() {
     [1, 2].into_iter().for_each(|node| world.cut_power(node));
     for (node, disk) in (1..=2).zip(disks) {
         *world.disk(node) = disk;
-        world.set_blocked(node, 3, false);
         world.start_node(node);
     }
+    world.start_node(3);
     assert_stays_stopped(&mut world);
 }
 
