@@ -311,6 +311,7 @@ impl Follower {
             saved: self.saved.clone(),
             forks,
             version: self.version,
+            era: self.catalog.era,
         };
         let idle = self.nodes.keys().filter(|node| !self.busy.contains(node));
         let asks = idle.map(|node| (*node, Ask::Mark(marker.clone()))).collect();
@@ -486,7 +487,7 @@ impl Follower {
             if cut.is_none_or(|cut| self.accepts_loss(cut.end(), term)) {
                 self.report_fork(shard, copy);
             } else {
-                self.round.forks.push(Fork { era: self.catalog.era, shard, leader, term });
+                self.round.forks.push(Fork { shard, leader, term });
             }
         }
     }

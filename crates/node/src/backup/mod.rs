@@ -71,14 +71,14 @@ pub struct Marker {
     /// The newest version that the follower speaks.
     #[n(5)]
     version: Version,
+    /// The era in which the backup's cluster was founded or restored.
+    #[n(6)]
+    era: u64,
 }
 
 /// A leader that lacks entries which the backup has, although no operator has given them up.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Encode, Decode)]
 struct Fork {
-    /// The era in which its cluster was founded or restored.
-    #[n(3)]
-    era: u64,
     #[n(0)]
     shard: ShardId,
     #[n(1)]

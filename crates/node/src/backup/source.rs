@@ -100,6 +100,13 @@ impl Answering {
     }
 }
 
+impl Marker {
+    /// A follower that has outlived a restore has no say in the new cluster.
+    fn follows(&self, host: &Host) -> bool {
+        self.follows && host.map().is_some_and(|map| map.era == self.era)
+    }
+}
+
 impl Source {
     pub fn open(host: &Host) -> Self {
         Self { is_followed: host.was_followed(), ..Self::default() }
@@ -199,10 +206,12 @@ impl Node {
         if reader.goal == Goal::Follow {
             self.awaiting_backup.hear_folder(run, reader.folder);
             self.backups.holds.remove(&None);
-            self.host.hear_backup(reader.folder, &cut);
         }
         self.backups.keep_logs(&mut self.host);
         let run = self.backups.runs.get(&run);
+        if run.is_some_and(|run| run.marker.follows(&self.host)) {
+            self.host.hear_backup(reader.folder, &cut);
+        }
         let kept_note = run.is_some_and(|run| run.marker.round == round && run.is_reported);
         let read = |want: Want| (want, self.host.read_log(want.shard, want.after, want.until));
         let fetched = Fetched { round, kept_note, stretches: Vec::new(), lacks: Vec::new() };
@@ -212,7 +221,7 @@ impl Node {
     pub(crate) fn hear_of_backups(&mut self, word: Word) {
         let (backups, now_ms) = (&mut self.backups, self.now.steady_ms);
         let follows = match &word {
-            Word::Marker(marker) | Word::Repeat { marker, .. } => marker.follows,
+            Word::Marker(marker) | Word::Repeat { marker, .. } => marker.follows(&self.host),
             Word::Followed { .. } => true,
         };
         let is_news = follows && !backups.is_followed;
@@ -235,8 +244,7 @@ impl Node {
                     return;
                 }
                 backups.markers += 1;
-                let era = self.host.map().map(|map| map.era);
-                for fork in marker.forks.iter().filter(|fork| Some(fork.era) == era) {
+                for fork in marker.forks.iter().filter(|_| follows) {
                     self.host.hear_of_fork(fork.shard, fork.leader, fork.term);
                 }
                 match word {

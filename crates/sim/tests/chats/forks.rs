@@ -610,7 +610,8 @@ fn a_held_message_that_the_store_has_lost_since_is_not_shown_after_a_later_one()
 
 /// A message is lost in a rollback while no backup runs, and the nodes then trim their logs. The
 /// backup has it in a copy or only in a log. Asserts that the backup's last cut is kept.
-fn assert_a_fork_in_a_trimmed_log_is_reported(seed: u64, is_in_a_copy: bool) {
+/// Returns whether its first copies were all that it had taken by the rollback.
+fn assert_a_fork_in_a_trimmed_log_is_reported(seed: u64, is_in_a_copy: bool) -> bool {
     let mut setup = lanternpost_sim::Setup::default();
     (setup.tuning.flush_every_ms, setup.tuning.retain_log_bytes) = (200, 0);
     let mut world = World::with(seed, setup);
@@ -626,7 +627,10 @@ fn assert_a_fork_in_a_trimmed_log_is_reported(seed: u64, is_in_a_copy: bool) {
         world.run_for(1_000);
         world.follow();
     }
-    world.run_for(1_000);
+    let sent_ms = world.now_ms();
+    assert!(world.run_until(10_000, |world| world.backup_so_far().cut_ms() > sent_ms));
+    let has_first_copies =
+        world.backup_so_far().copies() == u64::from(lanternpost_sim::Setup::default().shards);
     let folder = world.stop_following();
     world.crash(ada);
     world.roll_back(disks);
@@ -639,23 +643,31 @@ fn assert_a_fork_in_a_trimmed_log_is_reported(seed: u64, is_in_a_copy: bool) {
         world.run_for(3_000);
     }
     world.start_following(folder);
-    assert!(world.run_until(10_000, |world| world.is_followed()));
+    trust_disks_once_stopped(&mut world);
     let backup = world.stop_following().expect("a backup follows");
     world.crash(bob);
     world.restore(backup.before_fork().expect("the last cut is kept"));
     world.run_for(3_000);
     world.rebuild(bob);
     assert_eq!(world.texts(bob, "@ada"), ["kept", "lost"]);
+    has_first_copies
+}
+
+fn trust_disks_once_stopped(world: &mut World) {
+    assert!(world.run_until(10_000, |world| !world.is_serving()), "the fork stops nothing");
+    world.trust_disks(&[]);
+    assert!(world.run_until(10_000, |world| world.is_followed()));
 }
 
 #[test]
 fn a_backup_reports_a_fork_in_a_trimmed_log_if_its_copy_has_a_lost_message() {
-    (0..8).for_each(|seed| assert_a_fork_in_a_trimmed_log_is_reported(seed, true));
+    (0..8).for_each(|seed| _ = assert_a_fork_in_a_trimmed_log_is_reported(seed, true));
 }
 
 #[test]
 fn a_backup_reports_a_fork_in_a_trimmed_log_if_only_its_log_has_a_lost_message() {
-    assert_a_fork_in_a_trimmed_log_is_reported(11, false);
+    let staged = (0..12).filter(|seed| assert_a_fork_in_a_trimmed_log_is_reported(*seed, false));
+    assert!(staged.count() > 0, "the log was always trimmed before the backup had fetched it");
 }
 
 #[test]

@@ -213,8 +213,7 @@ fn a_folder_that_0_2_0_restored_does_not_load_its_backup_again() {
 }
 
 #[test]
-#[should_panic(expected = "a restore needs an empty data folder")]
-fn known_issue_a_restore_that_was_cut_short_is_finished_by_a_repeat() {
+fn a_restore_that_was_cut_short_is_finished_by_a_repeat() {
     let (_root, node, token, options) = restored_and_emptied();
     let last = &options.backup.as_ref().unwrap().join("shard-1");
     let whole = fs::read(last).unwrap();
