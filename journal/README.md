@@ -71,6 +71,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Certificates, and joining with one token](certificates-and-tokens.md)
 - [A backup that shows one instant](backups.md)
 - [A backup that follows](following-backup.md)
+- [The backup as a witness](backup-as-witness.md)
+- [What no design closes](what-no-design-closes.md)
 - [Facts after a restore](facts-after-a-restore.md)
 - [Groups and places after a restore](groups-after-a-restore.md)
 - [A status that can be acted on](true-status.md)
@@ -242,6 +244,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md)
 - [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md)
 - [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md)
+- [A machine that was paused with its clocks acted on what it knew before](bug-new-paused-machines.md)
 - [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md)
 - [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md)
 - [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md)

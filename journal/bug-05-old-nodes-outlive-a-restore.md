@@ -46,7 +46,7 @@ An old majority that reaches no new node, or none within those 2 s, still saves 
 restored cluster. No fix can close that and keep a sound cluster serving: those nodes see exactly what they would see if
 a minority had died and the operator were away. Leases that a restore waits out would stop the cluster whenever the
 operator is away. Refusing `restore` while nodes are silent would refuse the usual case, since a lost machine is silent.
-`known_issue_old_nodes_that_reach_no_restored_node_save_nothing` shows it.
+`limit_old_nodes_that_reach_no_restored_node_save_nothing` shows it.
 
 The three days in which lost changes come back used to begin by the operator's clock. That is [fixed](bug-new-clocks-shorten-the-wait.md).
 

@@ -41,7 +41,7 @@ One more rotation when a change that was proposed before a link is completed aft
 ## What is left
 
 The laptop shows placeholders until a device that was a holder then connects, or the shares are used. No one else has
-that epoch's secret. `known_issue_a_device_that_rejoins_reads_what_was_saved_meanwhile_with_no_holder_of_its_key` shows it.
+that epoch's secret. `limit_a_device_that_rejoins_reads_what_was_saved_meanwhile_with_no_holder_of_its_key` shows it.
 
 ## Attempts to break it
 

@@ -53,7 +53,7 @@ look-up for each message.
 
 - The old place was looked for only among the last 16,384 messages of earlier eras. [That bound is gone](bug-new-two-seqs-from-far-back.md).
 - A message that was printed before the restore, and is then saved again, was printed under its old `seq`. A check from outside found this with seed 7302, and
-  `known_issue_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown` shows it. The line can't be taken back, and the restored store knows nothing of the old place.
+  `limit_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown` shows it. The line can't be taken back, and the restored store knows nothing of the old place.
   Not saving it again would be worse: the sender can't tell it from a send that never arrived, so it would have to call a message refused that others have read, or leave it unconfirmed for good. No fix was built.
 - A reply that quoted the old place shows no excerpt.
 - After disks are put back with no restore, a device may show as new some messages from before it was linked, and the form below stays.
@@ -126,3 +126,6 @@ and a new device had it at its first, because a held message was looked for only
 `a_message_that_was_saved_again_moves_back_when_a_backup_with_its_first_save_is_restored` fails without that. The simulator's mode `aftermath` also compares each message's `seq` between devices, with restores in the middle of sends.
 
 `a_message_that_was_saved_in_three_eras_follows_each_backup_in_turn` restores three such backups in all six orders. The message had the store's `seq` each time, and was shown once.
+
+## With a follower
+Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

@@ -35,7 +35,7 @@ This is [fixed](bug-new-clocks-shorten-the-wait.md).
 One copy saves a message under a key, and the cluster goes down before the other hears of it. The other then refuses that key. It is in the very state of a home that has no copy,
 where P2 demands the refusal, so [no answer is right in both cases](bug-24-refused-but-saved.md#what-a-refusal-means-under-a-key).
 
-`known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused`
+`limit_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused`
 
 ## A rollback loses a joining (G3)
 
@@ -56,7 +56,7 @@ If the old shares are only *used*, nothing is broken. The contact gives the repl
 
 The manual also named a device that was both linked and removed after the backup. Sixteen orders had not shown that, and [a seventeenth did](bug-new-contact-offers-a-fact-once.md). It is fixed.
 
-`known_issue_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write`
+`limit_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write`
 
 ## A removed device never settles an unconfirmed send (C2)
 

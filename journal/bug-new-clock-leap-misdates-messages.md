@@ -18,7 +18,11 @@ A node can't tell these apart by itself. A suspension looks like a jump of the w
 
 ## The fix
 If either clock leaps forward by over 2 s between two turns, the node drops its readings, and devices' calls wait for the next vote. To a device that is a short delay, and nothing is refused.
-For the first 300 ms no vote may set the node back, since a reading that has waited errs only in that direction. After 2 s with no vote, the node goes on as it did before.
+For the first 300 ms no vote may set the node back, since a reading that has waited errs only in that direction. 
+
+At first a node went on as before if no vote came in 2 s, since we feared stopping calls that shards could serve. But a node that hears no one can save nothing anyway, so it now refuses those calls.
+One peer that has had no leap ends that, by lending its voted time. If its peers are heard for 2 s and know no better, it goes on, since they may be a majority.
+`a_jump_of_the_steady_clock_dates_nothing_although_no_peer_is_heard` failed before.
 
 Trusting the clock that has moved less would mend only the first form.
 
@@ -30,11 +34,7 @@ Trusting the clock that has moved less would mend only the first form.
 After such a leap, calls wait until most nodes have been heard. That takes up to 100 ms, 400 ms if the node's own clock is ahead, and 2 s if the node is cut off.
 
 ## What is left
-These are from reading. A reading carries no proof of its age, so readings that are all more than 2 s late still set a node back. A node that hears no majority within 2 s of a leap can still date a call wrongly, and so can
-one that finishes a sign-in which it had begun before the leap.
-
-`known_issue_a_jump_of_the_steady_clock_dates_nothing_although_no_peer_is_heard` now shows the form with no majority, in the pure core. No fix for it was built. By the table above, a node that is alone can't tell which clock to believe,
-so it could only wait for a vote, however long that takes. Its calls would then stop even for shards that could serve them.
+These are from reading. A reading carries no proof of its age, so readings that are all more than 2 s late still set a node back. So may clocks that leap on all the nodes in reach at once, and disagree.
 
 ## Attempts to break it
 An independent model tester found that a node whose clock was behind dated sends 2 s early after a freeze, since readings that had waited were set aside only if they put it ahead.

@@ -27,3 +27,6 @@ place. A backup whose cut lay there, since the shard had been idle, was later to
 
 **What it cost.** A shard stores four more bytes for each command, for good, and rewrites a key of up to 1 KiB at each flush. Beginning a copy may read one key from the disk on the node's core. The manifest of a backup
 and the order that asks for a copy have new fields. Earlier data and backups are read as before.
+
+## With a follower
+Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

@@ -32,4 +32,4 @@ The order now renews that copy before it is answered. With the renewal every 50 
 
 ## Still open
 A majority that was given up, and reaches none of the nodes that it knows and that were left, still serves. It sees just what it would see had the others died, and then it must serve.
-`known_issue_a_majority_that_was_given_up_and_reaches_no_survivor_saves_nothing` shows it.
+`limit_a_majority_that_was_given_up_and_reaches_no_survivor_saves_nothing` shows it.

@@ -135,3 +135,6 @@ A limit by measured speed was rejected, since the reads say nothing about the sp
 `a_link_moves_little_however_busy_its_account_is` found a call of 151 KB before, and one of 26 KB after. `a_link_does_without_rungs_that_cannot_be_read` failed before too.
 
 The cost is that, between the approval and the new device's first connection, an account with more than four busy conversations has fewer than 256 rungs in each, and at least 32.
+
+## With a follower
+Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

@@ -38,3 +38,6 @@ We looked for anything outside the disks that could tell the two states apart, a
 Six sign-ups and a revocation raced for one code three times, and exactly one won each time. A code survived a taken name and a
 wrong one. A suspension outlasted a kill of all nodes and a recovery, and what was sent meanwhile arrived after `resume`. Limits
 of 1 and of 2^64 - 1 harmed no node.
+
+## With a follower
+Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

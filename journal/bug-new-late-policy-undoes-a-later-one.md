@@ -57,3 +57,6 @@ The same tester noted that no one checked the number, and that only the last sig
 A node now refuses a fact with no receipt that names a later restore than its own. Naming an earlier one only weakens the signer's own fact.
 
 `a_lost_policy_undoes_no_later_one_although_the_last_restore_counts_from_old_copies` and `a_policy_cannot_name_a_restore_that_has_not_happened` show both.
+
+## With a follower
+Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

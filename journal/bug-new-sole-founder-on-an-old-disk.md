@@ -26,6 +26,9 @@ Each node writes one more small file, once. The counter in shared memory has one
 
 ## What is left
 If the whole machine is put back, it holds exactly what a cluster of one holds after a power cut, and that must serve without an operator. So no fix is possible for that form.
-`known_issue_a_sole_founder_whose_whole_machine_is_from_before_it_had_fellows_waits` shows it.
+`limit_a_sole_founder_whose_whole_machine_is_from_before_it_had_fellows_waits` shows it.
 
 The note also does not help a disk that was already found to be old while its cluster had one node. Otherwise an operator who had trusted it would have to do so after every reboot.
+
+## With a follower
+Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

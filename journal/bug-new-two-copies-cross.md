@@ -42,4 +42,4 @@ After a crash, the first message waits for a commit at each of the account's sha
 ## What is left
 In an outage, one copy can still refuse a key that the other has just saved, and no fix is possible. The refusing copy has heard nothing since before the other began, so it is in the very state of a home with no copy, where P2 demands the refusal.
 Ending its run does not help, since it is cut off from every shard that knows. The other copy can't wait for its consent, because a copy that is silent looks like one that has crashed.
-`known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused` shows it.
+`limit_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused` shows it.

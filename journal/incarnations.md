@@ -58,8 +58,8 @@ A rule that refuses the one refuses the other.
 3. **All founders set up again from their tokens, on machines that have rebooted.** That is the first day, byte for byte. An expiry in the
    token would only narrow it, and would let a clock stop a founding.
 
-The replica simulator shows the first two, and its checker finds saved commands lost in each: `known_issue_most_disks_that_are_put_back_across_a_reboot_lose_nothing` and
-`known_issue_a_machine_that_is_put_back_with_its_memory_and_meets_no_witness_loses_nothing`. The same schedule with one disk and no memory is safe (`one_disk_that_is_put_back_and_meets_no_witness_waits`).
+The replica simulator shows the first two, and its checker finds saved commands lost in each: `limit_most_disks_that_are_put_back_across_a_reboot_lose_nothing` and
+`limit_a_machine_that_is_put_back_with_its_memory_and_meets_no_witness_loses_nothing`. The same schedule with one disk and no memory is safe (`one_disk_that_is_put_back_and_meets_no_witness_waits`).
 [Bug 7](bug-07-second-founding.md) has the third.
 
 ## Safety against availability
@@ -110,3 +110,6 @@ that the promotion was committed, and so never stood. The story also had a wiped
 Such a log is now ignored when three voters were becoming four, since any three of those include a majority of the earlier three. When two were becoming three,
 the learner and a voter that has since forgotten may have committed an entry, so at first it still counted, until an operator said otherwise.
 That wait [has since been removed](bug-new-power-cut-during-promotion.md).
+
+## With a follower
+Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

@@ -134,3 +134,12 @@ That wait is one more call, which moved the simulator's dice. No assertion was c
 | Three tests of opening a backlog, in `chat.test.js` | They asked that nothing be marked as read, since only a chat's end could be. Now what is in sight counts, so they ask that exactly that be marked. |
 | "a draft keeps what it replies to…" | It cancelled the quote of a deleted message by hand. It now asks that the quote be gone. |
 | "an edit leaves only once the one before it has ended…" | Edits now wait in the device's queue, whose order `outage.test.js` checks. The test goes on for reactions, which still take the old path. |
+
+## When forks began to stop shards
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `a_shard_whose_log_has_forked_is_copied_again_and_the_last_cut_is_kept`, `a_leader_that_is_behind_the_cut_shows_a_fork_although_its_copy_was_given_up` | Each now first demands that the shard is stopped, and then gives the operator's word. The old assertions follow unchanged. |
+| `a_jump_of_the_steady_clock_dates_nothing_although_no_peer_is_heard` | It was expected to fail, and allowed a right date. It now allows none until a peer is heard. |
+| The three `a_backup_reports_a_fork_in_a_trimmed_log_*` | They too demand the stop first. One relied on a seed in which the follower fetched the message before it was trimmed. It now waits for that cut, runs twelve seeds, and demands that some stage that case. |
+| `status_tells_the_truth`, in the check | Exit 0 beside a stopped or forked backup now breaks it too. |

@@ -25,7 +25,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 
 | Kind | Files | Verdict | What stays open |
 |---|---|---|---|
-| Twins, old disks and logs | [One node's identity ran twice, or on another's data](bug-00-twins-and-swapped-folders.md). [One old disk and one partition lost a saved message](bug-00-one-old-disk.md). [Empty data folders founded a new cluster](bug-00-empty-folders-found-a-cluster.md). [A flipped bit or a failed fsync silently took back votes and entries](bug-00-log-takes-back-votes.md) | partly fixed | [Three cases](incarnations.md) look just like a power cut, a pause or a first day: *impossible*. No test makes a real disk fail an fsync. |
+| Twins, old disks and logs | [One node's identity ran twice, or on another's data](bug-00-twins-and-swapped-folders.md). [One old disk and one partition lost a saved message](bug-00-one-old-disk.md). [Empty data folders founded a new cluster](bug-00-empty-folders-found-a-cluster.md). [A flipped bit or a failed fsync silently took back votes and entries](bug-00-log-takes-back-votes.md) | partly fixed | With no [follower](backup-as-witness.md), [three cases](incarnations.md) look just like a power cut, a pause or a first day: *impossible*. No test makes a real disk fail an fsync. |
 | Backups and restores | [A restore undoes removals, and a backup dies with one node](bug-00-restore-undoes-removals.md) | partly fixed | A backup that does not follow lacks later removals until a device that knows connects: *impossible*. |
 | Serving and status | [A majority with sound disks did not serve](bug-00-sound-majority-does-not-serve.md). [Status invited a step that stopped shards, and raised false alarms](bug-00-untrue-status.md). [A removed node was never told so, and slowed devices](bug-00-removed-node-is-not-told.md). [A host name worked only if its first address did](bug-00-one-address-family.md) | fixed |  |
 | "Current" and "saved" | ["Current" is said while a saved message is held back](bug-00-current-while-holding.md). ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md). [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md). [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md) | partly fixed | After a deep rollback that takes the clocks and the sender back too, [a new message can be filed as history](log-hashes.md#history-that-a-device-never-saw): *not reached*. The two `seq`s are bug 38. |
@@ -143,7 +143,8 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [The example bots skipped messages](bug-new-bot-gives-up-in-a-suspension.md) | fixed |  |
 | [A device can never send again in a conversation, after several restores](bug-new-chain-ends-in-a-lost-log.md) | fixed |  |
 | [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md) | fixed † |  |
-| [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md) | partly fixed | A node that hears no majority within 2 s of a leap, or only late readings, can still date a message wrongly: *not reached*. |
+| [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md) | partly fixed | Readings that are all over 2 s late can still set a node back: *not reached*. |
+| [A machine that was paused with its clocks acted on what it knew before](bug-new-paused-machines.md) | partly fixed | It serves until a link breaks or a dial is answered: *impossible*. |
 | [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md) | fixed |  |
 | [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md) | partly fixed | The contact waits until the fact's author connects or is removed: *impossible*. |
 | [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md) | fixed |  |
@@ -207,7 +208,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
 | [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
-| [Four stories of the simulator fail, and have not been traced](bug-new-four-seeds-that-fail.md) | not reached | A removed member sends after several restores, a message is shown twice, and a node is slow to become current. |
+| [Four stories of the simulator failed](bug-new-four-seeds-that-fail.md) | partly fixed | In two, a removed member sends after several restores: *not reached*. |
 | [After a rollback, a running follower kept its old list of nodes](bug-new-follower-keeps-a-lost-list.md) | fixed | By reading, it keeps the old address of a node that moves before the map has passed its old version. |
 | [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md) | fixed |  |
 | [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md) | fixed |  |
@@ -244,7 +245,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | not reached | The send takes as long as the index needs. Its answer is right. |
 | [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. So does a removed device's send under a new key: *not reached*. |
-| [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, it serves alone until a peer calls, and what it saves is lost: *impossible*. So does a data folder that was already found to be old while its cluster had one node: *not reached*. |
+| [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, and no follower reaches it, it serves alone until a peer calls, and what it saves is lost: *impossible*. So does a data folder that was already found to be old while its cluster had one node: *not reached*. |
 | [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md) | fixed |  |
 | [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md) | fixed |  |
 | [A node that had lost its history was called whole](bug-new-node-without-history-called-whole.md) | fixed |  |

@@ -22,7 +22,7 @@ HEALTH: dict[Condition, tuple[int, int, int]] = {
 
 
 def status_tells_the_truth(story: Story) -> Iterator[str]:
-    """Operating: `cluster status` exits 0 only if all is whole, backup too, and 4 if a node answers."""
+    """Operating: `cluster status` exits 0 only if all is well, and 4 if a node answers."""
     unsound = [span for phase in UNSOUND for span in story.phases(phase)]
     for survey in story.all(Surveyed):
         ailing = survey.dead + survey.waiting

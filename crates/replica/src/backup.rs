@@ -184,7 +184,9 @@ impl<M: Machine> Restore<M> {
         let active_version = active_version.unwrap_or(v2_map::ACTIVE_VERSION);
         config.check_version(active_version)?;
         if !disk.log.slots().is_empty() || !disk.state.slots()?.is_empty() {
-            return Err(DiskError::Failed("a restore needs an empty data folder".into()));
+            return Err(DiskError::Failed(
+                "a restore needs an empty data folder; empty it before trying again".into(),
+            ));
         }
         disk.log.write(&[LogOp::Put(NODE_SLOT, RESTORING_KEY, stored::encode(&()))])?;
         let map = ClusterMap::found(&config.founders, config.shards, config.replicas, era);

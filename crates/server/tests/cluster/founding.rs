@@ -164,7 +164,7 @@ fn old_nodes_that_start_after_a_restore_stop_before_they_link() {
 
 #[test]
 #[should_panic(expected = "an old node saved a message after the restore")]
-fn known_issue_old_nodes_that_reach_no_restored_node_save_nothing() {
+fn limit_old_nodes_that_reach_no_restored_node_save_nothing() {
     let (mut cluster, shell) = (Cluster::new(1), Shell::new());
     let people = People::sign_up(&cluster.cluster_file(), 2);
     back_up(&cluster, &shell.path("kept"));

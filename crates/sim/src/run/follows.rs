@@ -291,10 +291,12 @@ impl Story {
         self.world.weather = Weather::default();
         // The faults that are under way must end before the new cluster starts.
         self.world.run_for(12_000);
+        let mut nodes = self.world.node_ids().into_iter().filter_map(|id| self.world.node(id));
+        let has_stopped = nodes.any(|node| !node.host().status().forked.is_empty());
         self.world.restore(&backup);
         self.world.run_for(3_000);
         self.marks.insert("a shard was left behind", backup.behind().len() as u64);
-        if backup.before_fork().is_some() {
+        if has_stopped || backup.before_fork().is_some() {
             return Err("P12: the follower saw a fork where there was none".into());
         }
         self.marks.insert("a shard was copied again", backup.copies() - u64::from(self.shards));

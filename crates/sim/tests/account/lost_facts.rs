@@ -188,7 +188,7 @@ fn rejoin_past_a_note(seed: u64) -> (World, [Who; 2], Vec<String>) {
 
 #[test]
 #[should_panic(expected = "it shows a placeholder")]
-fn known_issue_a_device_that_rejoins_reads_what_was_saved_meanwhile_with_no_holder_of_its_key() {
+fn limit_a_device_that_rejoins_reads_what_was_saved_meanwhile_with_no_holder_of_its_key() {
     let (mut world, [_, laptop], _) = rejoin_past_a_note(8);
     assert_eq!(world.texts(laptop, "@ada"), ["note"], "it shows a placeholder");
 }
@@ -891,8 +891,7 @@ fn a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_auth
 
 #[test]
 #[should_panic(expected = "the contact can't write")]
-fn known_issue_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away()
-{
+fn limit_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away() {
     let (mut world, [.., bob], _) = lose_a_link_that_a_contact_holds(2 * REMOVAL_WAIT_MS);
     world.send(bob, "@ada", "this offers the facts");
     world.run_for(60_000);

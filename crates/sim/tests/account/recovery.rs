@@ -374,7 +374,7 @@ fn retired_shares_that_act_first_after_a_restore_lose_to_the_current_ones() {
 
 #[test]
 #[should_panic(expected = "the owner is shut out")]
-fn known_issue_retired_shares_replace_themselves_before_their_lost_replacement_is_back() {
+fn limit_retired_shares_replace_themselves_before_their_lost_replacement_is_back() {
     let mut it = Revived::new();
     let thief = it.world.recover(&it.retired);
     it.world.replace_shares(thief, &it.retired).ok();

@@ -13,7 +13,7 @@ use crate::{ada_with, assert_agree, count_events, id};
 
 #[test]
 #[should_panic(expected = "a removed device has read a new message")]
-fn known_issue_a_removal_outlasts_a_restore_from_an_older_backup_while_its_author_is_away() {
+fn limit_a_removal_outlasts_a_restore_from_an_older_backup_while_its_author_is_away() {
     let (mut world, [phone, stolen], _) = ada_with(5);
     let (bob, _) = world.sign_up("bob");
     let (backup, remove) = (world.back_up(), crate::removal(&mut world, stolen));

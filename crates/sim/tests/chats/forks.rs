@@ -702,7 +702,7 @@ fn a_backup_reports_a_fork_in_a_trimmed_log_that_has_lost_no_message_but_a_block
             world.run_for(3_000);
         }
         world.start_following(Some(folder));
-        assert!(world.run_until(10_000, |world| world.is_followed()));
+        trust_disks_once_stopped(&mut world);
         assert!(world.backup_so_far().before_fork().is_some(), "seed {seed}");
     }
 }

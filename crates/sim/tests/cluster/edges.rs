@@ -78,7 +78,7 @@ fn a_send_that_was_shown_is_not_refused_after_a_restore() {
 
 #[test]
 #[should_panic(expected = "the send stays unconfirmed for good")]
-fn known_issue_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
+fn limit_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
     let (mut world, [ada, bob, _], _) = club(1);
     let backup = world.back_up();
     leave_unconfirmed(&mut world, ada, bob);
@@ -253,7 +253,7 @@ fn a_later_sync_settles_the_send_of_a_device_that_already_knows_of_its_removal()
 
 #[test]
 #[should_panic(expected = "a key that was saved is refused")]
-fn known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused() {
+fn limit_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refused() {
     let (mut world, [ada, bob, _], chat) = club(3);
     world.say(ada, "club", "before");
     world.sync(ada);
@@ -273,7 +273,7 @@ fn known_issue_a_key_that_another_running_copy_of_the_home_has_saved_is_not_refu
 
 #[test]
 #[should_panic(expected = "the contact can't write to the account")]
-fn known_issue_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write() {
+fn limit_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write() {
     let mut world = World::new(5, 3);
     let (phone, shares) = world.sign_up("ada");
     let tablet = world.link(&[phone]);
@@ -397,7 +397,7 @@ fn a_message_that_is_saved_again_from_far_back_has_one_seq() {
 
 #[test]
 #[should_panic(expected = "it was shown under another seq")]
-fn known_issue_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown() {
+fn limit_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown() {
     let (mut world, [ada, bob, _], _) = club(12);
     world.say(ada, "club", "before");
     let backup = world.back_up();

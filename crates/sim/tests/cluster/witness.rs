@@ -51,7 +51,7 @@ fn assert_stays_stopped(world: &mut World) {
 }
 
 fn assert_a_restore_keeps_the_removal(world: &mut World, phone: Who) {
-    let backup = world.stop_following().unwrap();
+    let backup = world.stop_following().expect("a backup follows");
     world.restore(&backup);
     world.run_for(3_000);
     world.restart(phone);

@@ -92,7 +92,7 @@ fn save_and_go_back(put_back: impl FnOnce(&mut World, [(Outside, MemoryDisk); 2]
 
 #[test]
 #[should_panic(expected = "lost commands")]
-fn known_issue_most_disks_that_are_put_back_across_a_reboot_lose_nothing() {
+fn limit_most_disks_that_are_put_back_across_a_reboot_lose_nothing() {
     save_and_go_back(|world, old| {
         (1..).zip(old).for_each(|(id, (_, disk))| reboot_on(world, id, disk));
     });
@@ -100,7 +100,7 @@ fn known_issue_most_disks_that_are_put_back_across_a_reboot_lose_nothing() {
 
 #[test]
 #[should_panic(expected = "lost commands")]
-fn known_issue_a_machine_that_is_put_back_with_its_memory_and_meets_no_witness_loses_nothing() {
+fn limit_a_machine_that_is_put_back_with_its_memory_and_meets_no_witness_loses_nothing() {
     save_and_go_back(|world, [(machine, disk), _]| {
         world.node(1).outside = machine;
         restart_on(world, 1, disk);
@@ -282,7 +282,7 @@ fn a_sole_founder_whose_old_disk_was_trusted_needs_no_second_word() {
 
 #[test]
 #[should_panic(expected = "a machine from before the cluster grew leads alone")]
-fn known_issue_a_sole_founder_whose_whole_machine_is_from_before_it_had_fellows_waits() {
+fn limit_a_sole_founder_whose_whole_machine_is_from_before_it_had_fellows_waits() {
     let (mut world, machine, old) = grown_from_one();
     world.node(1).outside = machine;
     restart_on(&mut world, 1, old);

@@ -58,7 +58,7 @@ fn a_majority_that_was_given_up_saves_nothing_once_it_has_a_survivors_fences() {
 
 #[test]
 #[should_panic(expected = "nodes that were given up saved a command")]
-fn known_issue_a_majority_that_was_given_up_and_reaches_no_survivor_saves_nothing() {
+fn limit_a_majority_that_was_given_up_and_reaches_no_survivor_saves_nothing() {
     return_after_being_given_up(0, &[]);
 }
 

@@ -1,0 +1,21 @@
+# What no design closes
+
+A model review listed known issues in which two runs look alike to everyone, while the right answers differ. A second model checked each argument, by looking for a party that
+could tell the runs apart. Those that hold are [limits](../docs/promises.md#what-no-design-can-promise), and their tests begin with `limit_`. Each such test asks for what can't be had, and is expected to fail.
+
+| Case | The other run | Verdict |
+|---|---|---|
+| An old majority that reaches no new node goes on saving. | A minority has died, and the majority must serve. | Holds. A lease from the follower or the operator would tell them apart, but its loss would stop a sound majority. |
+| A machine that was paused with its clocks saves before it has looked around. | It was never paused. | Holds until something reaches it from outside, unless every write waits for every address. A broken link is now taken as such a sign. |
+| Old disks serve after a reboot. | A power cut, which must heal by itself. | Holds only with no follower in reach. [Our first proofs were too wide](backup-as-witness.md). |
+| After a restore, a removed device or replaced shares work. | The change was never made. | Holds until a device that knows of it connects. Freezing all accounts would also stop an owner from removing a thief. |
+| A device that rejoins can't read what was sent while its link was lost. | It was never linked, and must not read. | Holds. The sender sealed to the members that it could know of. |
+| A contact who holds a lost link and its removal can't write. | A hidden fact has sealed the newer keys to the removed device. | Holds until the author of those facts connects or is removed. |
+| A contact who saw a lost replacement of shares, and then another, can't write. | A thief made the second with the old shares. | Holds. Both have the same signer. |
+| A lost addition that crosses its author's departure is void. | The author dated it back. | Holds. Receipts could order the two only by trusting a store that may lie. |
+| A send stays unconfirmed after a restore, or is printed under two `seq`s. | It never arrived, and no one showed it. | Holds for a restore. A removed device that can't ask about its send is another matter, and stays a known issue. |
+| A cut-off copy of a home refuses a key that the other copy has saved. | It is the only home, and P2 demands the refusal. | Holds. |
+| A store withholds a removal, a block or a cut. | It has not been written yet. | Holds for withholding alone. Fetching the key before a send would narrow a contact's offer under an old key, and dating back is not withholding, so those stay known issues. |
+| A node's key changes the list of nodes. | An honest voter has a dead peer. | Too wide. No protocol of three replicas survives a liar, so the key must be trusted with its shards. But maps that the operator signs could keep it from removing nodes, so that stays a known issue. |
+
+What devices get wrong after a rollback that no follower saw is not impossible to mend case by case. It stays one known issue, which now needs two things to go wrong.
