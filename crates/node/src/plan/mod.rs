@@ -66,7 +66,8 @@ impl Step {
                 shard: command.shard(shards),
                 work: match command {
                     Command::Admit { times, .. }
-                    | Command::Vote { times, .. }
+                    | Command::Cast { times, .. }
+                    | Command::ReturnBallots { times, .. }
                     | Command::Tick { times, .. } => Work::Dated(command.encode(), times),
                     _ => Work::Command(command.encode()),
                 },
