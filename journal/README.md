@@ -41,6 +41,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Exit 0 means that the thing was done](exit-0-means-done.md)
 - [What counts as read](read-marks.md)
 - [A version for each setting](versions-of-settings.md)
+- [Passing on missed edits and deletions](missed-edits.md)
+- [Slow name servers](name-servers.md)
 
 ## Storage
 - [What a shard stores for a message](conversation-storage.md)

@@ -75,6 +75,17 @@ while a message waits for the blocks. The test is `watch_is_not_ready_while_a_me
 The page, like `history`, shows what the device holds. It hides a message, and closes its notification, when the block
 arrives.
 
+## A second source of the blocks
+
+Waiting for the own chat's shard let that one shard hold back every sender, which breaks P9. Going by the blocks on the device would print the messages of someone who has just been blocked.
+But the account's shard is told of each block, and of its end, before the command exits 0. So while the settings are out of reach, the reader asks that shard for its list, and goes by it.
+
+Where the list differs from a setting that this device has not told it, or a thief has been removed since the last check, either may be the later word. The reader then stops at that sender, as before.
+A block that is made while its device's own chat is held is told later, so this can miss it.
+
+On six nodes, with two of that shard's replicas killed, 0.3.0 printed nothing. This version printed the wanted message, and not that of an account which another device had just blocked.
+The first batch waits 3 s for the settings, and later ones 0.2 s. The test is `while_the_own_chat_is_away_messages_are_judged_by_the_blocks_at_the_accounts_shard`.
+
 ## Attempts to break it
 
 The first fix fell to an outage, as above. With the second, one device blocked and unblocked an account 25 times while

@@ -41,19 +41,22 @@ runs a renewal of its own once every shard has been told, and that one has no li
 `a_repeated_replacement_renews_the_keys_wherever_the_first_stopped` and `a_replacement_renews_the_key_of_a_conversation_that_had_been_quiet`.
 Both failed before, the second as the test of an open form. A contact whose process started only afterwards offered nothing under the old key, in 40 runs.
 
+## A contact who was offline
+
+Its running process sent as soon as it had signed in, before it had fetched the new key. A device that has reconnected now asks the conversation's shard first, until it has caught up or 10 s have passed.
+That costs such a send one round trip. The test is `replaced_shares_open_no_refused_attempt_of_a_contact_who_was_offline`.
+
 ## Still open
 
-A contact whose process kept running while it was offline sends as soon as it has signed in, before it has fetched the new key. So the first review's
-claim, that the renewal protects every recent conversation, was too wide. Nor does the renewal reach beyond the 256 latest conversations, or those of over 128 accounts, or
-go on once the command's time is up. In all of these the contact offers its next messages under the old key before it is told. No device is ever given those attempts, so reading
-them takes the old shares and a node's log or memory as well. A removed device can do the same. The test is
-`known_issue_replaced_shares_open_a_refused_attempt_of_a_contact_who_was_offline`.
+The renewal does not reach beyond the 256 latest conversations, or those of over 128 accounts, or go on once the command's time is up. There, a connected contact offers its next messages
+under the old key before it is told. No device is ever given those attempts, so reading them takes the old shares, or a removed device, and also a node's log or memory, or the backup's copy of the log.
 
-Renewing more conversations only moves the limit, since the device may die first. A question to the store before every send would double
-the round trips, a message could still cross the replacement on its way, and a store that lies would still answer that the key is good. That was not built.
+We weighed these, and built neither.
 
-Nor was a narrower idea, that a device which has been offline should catch up on a conversation before it sends there. It would delay the first send after every reconnection, and leave both the message that crosses and the keys that no one has renewed.
-A leader that refused stale entries before logging them would keep them off its disk, but not out of its memory, and the promise is against whoever holds the store.
+| Option | Why not |
+|---|---|
+| Ask the store before each send that follows a pause | Nearly every send follows one, so it doubles the round trips. A message could still cross the change. |
+| The leader drops a stale entry's ciphertext before it logs it | It would decode every append twice. The quiet conversations that matter are not in its memory, so it would also wait for the disk before it proposes, or reorder a pipeline. |
 
 An independent model tester found that a suspended account renews no key, since it may write no key record, and that the command still exits 0. `known_issue_a_replacement_under_a_suspension_renews_the_keys` shows it.
 No fix was built. The device would have to remember the renewal until the suspension ends, and a contact may send before then. Repeating the command afterwards does renew them, as `a_replacement_that_is_repeated_after_a_suspension_renews_the_keys` shows.

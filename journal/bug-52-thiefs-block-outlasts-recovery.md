@@ -32,7 +32,7 @@ and tells the cluster again of everyone in it. It saves its place after each pag
 Making `unblock` always tell the cluster was not enough, since the owner can't know whom to unblock.
 
 The test is `a_block_that_a_thief_told_only_the_cluster_of_ends_with_its_removal`. The cost is one call for each such account, on each device, after each removal or restore and on a new
-device. A block that a program made with `set_stance` alone ends then too, if the account also has a device of the app. A program that uses only the library does not make this check.
+device. A block that a program made with `set_stance` alone ends then too, if the account also has a device of the app.
 
 A third model review found three faults in the first form of that check, which never sent a block and went by whatever settings the device had.
 
@@ -50,4 +50,9 @@ A fourth model review ran the app on a model of the device and the cluster. `the
 It also read whether a thief can drop an account from the list by making it a stranger, or have the check block the owner's own account. Neither works: the store keeps the row,
 and a node refuses a stance on oneself. It found [the same race between two ordinary changes](bug-new-older-stance-at-the-cluster.md).
 
-**Left.** `known_issue_a_thiefs_block_ends_with_its_removal_for_a_program_on_the_library` shows a sync that ends without bob's message. The library keeps no list of blocks, so it can't tell a thief's from the program's own.
+**The library.** It keeps no list of blocks, so its sync ended without bob's message. The store now records which device told it each stance. After a removal, a sync
+ends the blocks of the devices that are out, and warns of each. It uses each block's own turn, so it undoes no later one.
+
+A thief's block looks just like a true one by a device that was lost, so that one ends too. Only reporting them would keep both, and a bot that reads no warnings would go on missing messages.
+We chose the error that can be seen: unwanted messages come again. The app turns this off with `keeps_stances`, since its settings know better. Blocks from 0.3.0 name no device, and stay.
+The test is `a_thiefs_block_ends_with_its_removal_for_a_program_on_the_library`.

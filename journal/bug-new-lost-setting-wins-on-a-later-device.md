@@ -27,25 +27,8 @@ direction (a third of them with shorter delays), while the old program failed in
 of reach, the sync warns and the next one tries again. A device can also write the empty note after a restore, if it notices that restore
 in two steps and holds a setting that was made since. No place is lowered then.
 
-## What is left
+## The later fix
 
-**Two lost settings about one person.** If a rollback loses both, and one device holds only the earlier, they rank in the order in which they
-are given back, because the present log is shorter than both places. That device keeps the earlier one, and later devices take whichever came
-last. This was so before the fix, and
-`known_issue_the_later_of_two_lost_settings_wins_whichever_is_given_back_first` shows it. Lowering the places, as the fix does, does not
-help: the test fails in the same way with it. One number can't both keep the order of the lost log and stay below every later setting. Setting the standing again ends the difference.
-
-**The attempt.** We added a second kind of note, with the places as they were in the lost log, which counts only on a device that saw the rollback. That test then passed, and so did
-the other order. But when both devices gave back at once, each before it had read the other's note, a later device still took the earlier setting, while the old device had the later one. So the devices
-still differed. It also needs a note that version 0.2.0 can't read. It was undone. A whole fix needs both numbers in the index too, and that was not built.
-
-**The crossing itself** is still possible in two cases, which were found by reading. One is that the account's own chat is held
-back before the empty note, so the device can't tell where the present log ends. The other is that the rollback follows a restore after which the
-device had not yet finished giving its settings back.
-
-- `known_issue_a_crossing_setting_wins_although_the_own_chat_is_held_back`
-- `known_issue_a_crossing_setting_wins_although_a_restore_came_just_before_the_rollback`
-
-The same attempt covered both. For the first, the device gave nothing back while its chat was held. That test passed, but a lost block then did not return for as long as the hold lasted, even with nothing crossing it, which is worse.
-For the second, it wrote the empty note whenever it held a setting from since the last restore. That test passed, and no other test of the app failed for it. But every device that is linked or rebuilt in a restored cluster would then write
-one more note and wait for its own chat, with no rollback at all. We judged that change to an ordinary path too risky for so rare a gain, and undid it.
+That repair left three stories wrong: two lost settings about one person, a crossing while the own chat was held back, and a restore just before the rollback.
+A second kind of note, with the places of the lost log, mended only the first, and not when two devices gave back at once.
+[A version for each setting](versions-of-settings.md) has replaced the repair, and all three pass.

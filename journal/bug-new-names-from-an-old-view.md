@@ -43,7 +43,11 @@ A write by title in the client crate waits in the same way for a namesake that i
 
 **Cost.** A name that two groups share waits for their backlogs, even if one is a stranger's. The id works at once.
 
+## A namesake on a shard that is down
+A device of the app that sees two groups with one title now saves that as a setting, after `group create`, `sync` or `chats`. Another device refuses the title while it lacks one of them and can't finish a sync.
+Saving every group's title would cost a message for each group, and only a clash matters. The test is `a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down`, in the app.
+
 ## What is left
-While a newer namesake's shard is down, a device that has not heard of that group sends to the older one: `known_issue_a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down`.
+A program on the library alone has no settings. While a newer namesake's shard is down, a device that has not heard of that group sends to the older one: `known_issue_a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down`.
 Only that shard knows the group's name. We tried having a write by name wait for an answer from every shard. With one unrelated shard down, a send to a name that only one group had was then not delivered, and the search said that the cluster was unreachable.
 That breaks [the promise](../docs/promises.md) that a device sends elsewhere while a shard is down, so we took it out. A fix would have the account's own shard list its groups, which is a new protocol.

@@ -33,7 +33,6 @@ A hidden tab followed the end of its chat, and drew only the last 60 messages. W
 
 The test is "a tab that comes back from the background is at its first unread message". Both browser tests and the test of the mark failed before their fixes.
 
-## What is left
-- A send from the command line still marks all before it. Nothing tells the app what its author has seen. The test is `known_issue_a_send_from_the_command_line_leaves_an_unseen_message_unread`.
-- A mark still covers a message that waits for a removal, a key or a gap in its sender's chain. Such a wait can last for good, and a mark that stopped there would let one member keep a group unread for everyone.
-  A mark that lists its exceptions would be exact, and would also end the cost above. It needs a new setting and a new index, and was not built. The test is `known_issue_a_read_mark_stops_short_of_a_message_behind_a_gap`.
+## The later fix
+A send from the command line still marked all before it, and a mark still covered a message that waited for a removal, a key or a gap.
+[Marks that list their exceptions](read-marks.md) ended both, and the two costs above.

@@ -15,7 +15,6 @@ Being behind does not count there, or every start with a long backlog would be c
 ## The test
 `a_watch_that_starts_in_an_outage_says_so_before_its_sync_gives_up`, on a model of the device.
 
-## What it cost
-Nothing. A starting `watch` whose node signs it in, but can't bring it up to date, still says `offline` only when its sync gives up. The manual says so.
-
-That form has no test. It is a matter of two timers on the app's real clock, which the simulator does not run, so a test would depend on real time.
+## A node that signs it in, and no more
+Such a `watch` still said `offline` only when its sync gave up. The 2 s now run from the last progress: a message, a change of the backlog, or part of a long answer.
+`a_device_that_is_signed_in_is_offline_two_seconds_after_its_last_progress` checks that on a paused clock.

@@ -16,10 +16,10 @@ A mark was one place, and so was the account's own last message. That gave four 
 | Put it in the message | Other members would learn what the user has read, and a repeat under a key would no longer have the same bytes. |
 | A message marks nothing, and the command saves a mark for what its home has printed | Chosen. Any failure leaves a message unread, which is the safe side. |
 
-`sync` and `watch` already keep their place in the inbox, so they pay nothing. `history` notes how far it has printed. A send writes a second, small message only if something new has been printed of that chat, and waits 2 s for it at most.
-It looks at the chat's last 256 messages, and marks nothing that `sync` printed before those.
+`sync` and `watch` already keep their place in the inbox, so they pay nothing. `history` notes how far it has printed. A send writes a second, small message only if something new has been printed of that chat, and only if that shard answers within 0.5 s.
+It looks at the chat's last 256 messages, and takes what came before them for printed if the first of them was.
 
-Chats that were answered under an older release must not turn unread. New ids carry the tag that the page's always had, so an id with a time and no tag still counts as a mark.
+Chats that were answered under an older release must not turn unread. New ids set the bit after their time, as the page's always did, so an id with a time and without that bit still counts as a mark.
 A keyed send's id is a hash, so old ones can't be told from new ones, and neither counts.
 
 ## A message that is held
@@ -34,5 +34,5 @@ A mark goes into the vault first, and counts on that device at once. The page's 
 
 ## The tests
 
-They are `a_send_from_the_command_line_leaves_an_unseen_message_unread`, `a_read_mark_leaves_out_only_the_messages_that_wait`, `a_read_mark_stops_short_of_a_message_behind_a_gap`,
+They are `a_send_from_the_command_line_marks_only_what_its_home_has_printed`, `a_read_mark_leaves_out_only_the_messages_that_wait_and_an_old_answer_still_marks`, `a_read_mark_stops_short_of_a_message_behind_a_gap`,
 `a_mark_that_is_made_in_an_outage_counts_at_once_and_is_saved_later` and `a_long_backlog_is_read_from_its_first_message_and_in_parts`.

@@ -143,3 +143,15 @@ That wait is one more call, which moved the simulator's dice. No assertion was c
 | `a_jump_of_the_steady_clock_dates_nothing_although_no_peer_is_heard` | It was expected to fail, and allowed a right date. It now allows none until a peer is heard. |
 | The three `a_backup_reports_a_fork_in_a_trimmed_log_*` | They too demand the stop first. One relied on a seed in which the follower fetched the message before it was trimmed. It now waits for that cut, runs twelve seeds, and demands that some stage that case. |
 | `status_tells_the_truth`, in the check | Exit 0 beside a stopped or forked backup now breaks it too. |
+
+## When settings got versions, and blocks a second source
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `a_read_mark_stops_short_of_a_message_that_waits` | It is replaced by `a_read_mark_leaves_out_only_the_messages_that_wait_and_an_old_answer_still_marks`. | The held message must still be unread, and later ones must now be read. |
+| `known_issue_a_send_from_the_command_line_leaves_an_unseen_message_unread` | It is replaced by `a_send_from_the_command_line_marks_only_what_its_home_has_printed`. | It has the same story, on two devices, and two more. |
+| The tests in `stances/tests/rollback.rs` | The model dates its messages, and writes settings in their new form. | No assertion changed. |
+| The three tests of settings in `index/tests.rs` | They fold with the settings' own cursor. | They assert the same, and the flood now claims the highest version. |
+| `watch_is_not_ready_while_a_message_waits_for_the_blocks_and_another_chat_is_held` | The account's shard is away too. | Otherwise the message no longer waits. No assertion changed. |
+| `a_new_device_can_ask_for_the_history_of_a_muted_conversation` | Its new device has the app's `keeps_stances`. | No assertion changed. Without that setting, a recovery now ends the lost device's block, on purpose. |
+| `known_issue_sigstop_on_the_owner_holds_up_the_other_commands` | It is deleted. | It asked for two writers of one home. `a_suspended_owner_costs_a_timeout_not_a_hang` has its story, and now demands the process's id. |

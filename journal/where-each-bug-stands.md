@@ -86,12 +86,12 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 44 | [A violation of unknown kind under overload](bug-44-violation-under-overload.md) | not reached | The product is unchanged. One `diverged` was reproduced, and traced to a delay under overload. That it was the violation of unknown kind is likely, and not shown. That delay: *not reached*. 0.2.0's `sync` without a saved message did not show again. Tracing it, and the agreement that took 56 s: *not reached*. |
 | 45 | [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md) | fixed |  |
 | 46 | [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md) | fixed |  |
-| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | A contact who was offline first offers a message under the old key, which a node's log keeps. So does any contact if the shares were replaced under a suspension: *not reached*. |
+| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | A connected contact first offers a message under a key that no one has replaced, as under a suspension: *not reached*. One that crosses the change: *impossible*. |
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
 | 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A thief who adds public facts faster than the owner's line brings them holds off its removal: *not reached*. |
-| 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | partly fixed | A program that uses only the library keeps a block that a thief told the cluster of: *not reached*. |
+| 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | fixed | |
 | 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
 | 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | partly fixed | A member who rotates without pause holds back messages: *tried and failed*. So does one who replaces devices without pause: *not reached*. |
 | 55 | [Small calls caused work that no limit counted](bug-55-calls-that-no-limit-counts.md) | partly fixed | A wide journal that 0.2.0 stored is as slow to replay as it was: *not reached*. |
@@ -190,15 +190,15 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
 | [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | partly fixed | One cause is gone. The 100 s that were first seen were not reproduced or explained: *not reached*. |
 | [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A lost link, or a lost policy with one signer, sticks its holder: *tried and failed*. So does a policy with too few signers, or with one who is out or barred: *not reached*. |
-| [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | partly fixed | Of two lost settings about one person, the earlier can win: *tried and failed*. The crossing remains while the account's own chat is held back: *tried and failed*. It also remains if a restore came just before the rollback. A fix for that passed its test, and was withdrawn as too risky: *not reached*. |
+| [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | fixed | |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
-| [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | tried and failed | Edits: *tried and failed*. Deletions, for which the attempt worked and was left out: *not reached*. Either, if the author never connects again: *impossible*. |
+| [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | partly fixed | An edit by a device that has been removed since, and amendments that every member read under 0.3.0: *not reached*. |
 | [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md) | fixed |  |
 | [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md) | fixed |  |
 | [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md) | fixed |  |
 | [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md) | fixed |  |
 | [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | fixed |  |
-| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A name goes to the old group if its newer namesake is on a shard that is down: *tried and failed*. |
+| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | For a program on the library alone, a name goes to the old group if its newer namesake is on a shard that is down: *tried and failed*. |
 | [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md) | fixed |  |
 | [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md) | partly fixed | A home that only signed up under 0.2.0 can't bring its account back: *not reached*. One that first connects after the restore needs an invitation: *impossible*. |
 | [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
@@ -243,7 +243,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | fixed | After a rollback, [a used invitation counts as unused](bug-new-invitation-open-after-a-restore.md), which has its own row. |
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
-| [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | not reached | The send takes as long as the index needs. Its answer is right. |
+| [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | fixed | |
 | [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. So does a removed device's send under a new key: *not reached*. |
 | [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, and no follower reaches it, it serves alone until a peer calls, and what it saves is lost: *impossible*. So does a data folder that was already found to be old while its cluster had one node: *not reached*. |
 | [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md) | fixed |  |
@@ -274,8 +274,8 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [Two shares went to one friend](bug-new-two-shares-to-one-friend.md) | fixed |  |
 | [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md) | fixed |  |
 | [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md) | fixed |  |
-| [Messages that were never shown counted as read](bug-new-unshown-messages-count-as-read.md) | partly fixed | A send from the command line marks all before it, and a mark covers a message that is held for a removal, a key or a gap: *not reached*. |
+| [Messages that were never shown counted as read](bug-new-unshown-messages-count-as-read.md) | fixed | |
 | [Nodes with no disks at their first start after the upgrade founded an empty cluster](bug-new-upgrade-founds-an-empty-cluster.md) | fixed |  |
 | [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md) | fixed |  |
 | [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md) | fixed |  |
-| [A `watch` that started in an outage said nothing for ten seconds](bug-new-watch-starts-silent-in-an-outage.md) | partly fixed | If a node signs it in but can't bring it up to date, `offline` still waits for the timeout: *not reached*. |
+| [A `watch` that started in an outage said nothing for ten seconds](bug-new-watch-starts-silent-in-an-outage.md) | fixed | |

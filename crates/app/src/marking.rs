@@ -4,8 +4,10 @@
 //! cluster has it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, Message};
+use tokio::time::timeout;
 
 use crate::device::ask_chat;
 use crate::index::{ReadMarks, Row, Seen, is_former_mark};
@@ -17,6 +19,8 @@ use crate::{App, Line, Out, Outcome, Progress};
 const ROW: &[u8] = b"vault/seen1";
 /// How many of a conversation's last messages a send looks at.
 const WINDOW: usize = 256;
+/// How long a send waits for the shard of its mark, which any later sync saves otherwise.
+const SEND_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) type UnsavedMarks = BTreeMap<ChatId, Seen>;
 
@@ -86,7 +90,9 @@ impl App {
         let mut seen = Seen::of(&received, newest.seq);
         passed.iter().for_each(|it| seen.stop_at(it.device, it.seq - 1));
         self.keep_mark(&info, &seen).await?;
-        self.offer_marks().await
+        let in_reach = timeout(SEND_PATIENCE, self.check_settings_in_reach()).await;
+        in_reach.unwrap_or(Err(Error::Unreachable))?;
+        self.save_marks().await
     }
 
     /// Notes what `history` has printed, for [`App::mark_printed`].

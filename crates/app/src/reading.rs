@@ -96,7 +96,7 @@ impl App {
     }
 
     /// Only the wait for the cluster has the time of `device`. The index outlives this call.
-    async fn read_settings_by(&self, device: &Device) -> Result<OwnChatRead, Error> {
+    pub(crate) async fn read_settings_by(&self, device: &Device) -> Result<OwnChatRead, Error> {
         loop {
             match ask_chat!(device, ChatCommand::ReadOwnChat { anew: true } => OwnChat).await {
                 Err(Error::NotCurrent) => {}

@@ -8,6 +8,7 @@
 //! turn knows every setting that was saved before this one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -18,10 +19,22 @@ use crate::device::{Pulse, ask, ask_chat};
 use crate::index::{Row, Settings, Version};
 use crate::{App, Standing};
 
+const TOLD: &[u8] = b"told1";
+const CHECKED: &[u8] = b"checked1";
 const AT_ONCE: usize = 32;
 /// How long a running command waits before it looks for settings to tell. A failure doubles that.
 const TELLING_GAP: Duration = Duration::from_secs(1);
 const MAX_TELLING_GAP: Duration = Duration::from_secs(16);
+/// How long the account's shard gets to stand in for the settings.
+const STAND_IN_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The blocks that the account's shard has been told of.
+pub(crate) struct ToldBlocks {
+    /// With those that are `doubted`.
+    pub all: Arc<BTreeSet<AccountId>>,
+    /// The settings on this device differ about these accounts, and may be the later word.
+    pub doubted: BTreeSet<AccountId>,
+}
 
 /// What this device has told the cluster in one era.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -89,7 +102,7 @@ impl App {
         };
         loop {
             let known = all().await?;
-            let (mut row, told) = Row::read::<Told>(&self.device, b"told1").await?;
+            let (mut row, told) = Row::read::<Told>(&self.device, TOLD).await?;
             if known.news_since(&told, 0).is_empty() {
                 return Ok(false);
             }
@@ -152,18 +165,44 @@ impl App {
                     removed => removed?,
                 };
             let since = (ask_chat!(self.device, ChatCommand::Era => Era).await?, removed);
-            let (mut row, checked) = Row::read::<Checked>(&self.device, b"checked1").await?;
+            let (mut row, checked) = Row::read::<Checked>(&self.device, CHECKED).await?;
             if checked.since == since && checked.is_done {
                 return Ok(has_told);
             }
             let after = checked.after.filter(|_| checked.since == since);
             let list = Command::Acquaintances { after };
-            let page = ask!(self.device, list, Reply::Accounts(page) => page).await?;
+            let page = ask!(self.device, list, Reply::Stances(page) => page).await?;
+            let page = Vec::from_iter(page.into_iter().map(|(account, _)| account));
             has_told |= !page.is_empty();
             self.tell_again(&page).await?;
             let checked = Checked { since, after: page.last().copied(), is_done: page.is_empty() };
             row.replace(&self.device, &checked, Vec::new()).await?;
         }
+    }
+
+    /// Where the shard differs from a setting that this device has told it, another device has
+    /// changed that since. That holds unless a thief has been removed since the last check.
+    pub(crate) async fn told_blocks(&self) -> Result<ToldBlocks, Error> {
+        let hurried = self.device.with_timeout(self.device.timeout().min(STAND_IN_PATIENCE));
+        let (mut all, mut after) = (BTreeSet::new(), None);
+        loop {
+            let list = Command::Acquaintances { after };
+            let page = ask!(hurried, list, Reply::Stances(page) => page).await?;
+            let Some(&(last, _)) = page.last() else { break };
+            after = Some(last);
+            all.extend(page.iter().filter(|(_, it)| *it == Stance::Blocked).map(|(who, _)| who));
+        }
+        let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
+        let removed = ask!(self.device, Command::CountRemoved, Reply::Count(it) => it).await?;
+        let (_, told) = Row::read::<Told>(&self.device, TOLD).await?;
+        let (_, checked) = Row::read::<Checked>(&self.device, CHECKED).await?;
+        let is_checked = removed == 0 || checked.is_done && checked.since == (era, removed);
+        let own = Told::all(era, self.me().await?.account, &*self.settings().await?).stances;
+        let blocked = own.iter().filter(|(_, (it, _))| *it == Stance::Blocked).map(|(who, _)| *who);
+        let mut doubted = &all ^ &blocked.collect();
+        doubted
+            .retain(|who| !is_checked || told.era != era || told.stances.get(who) != own.get(who));
+        Ok(ToldBlocks { all: Arc::new(&all | &doubted), doubted })
     }
 
     async fn tell_again(&self, accounts: &[AccountId]) -> Result<(), Error> {

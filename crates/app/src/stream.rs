@@ -1,6 +1,7 @@
 //! New messages and events, as `sync` and `watch` show them.
 
 mod aside;
+mod blocks;
 mod stall;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use crate::index::Index;
 use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
 use crate::shown::Shown;
+use crate::stances::ToldBlocks;
 use crate::trying::Trying;
 use crate::turn::Turn;
 use crate::{Amended, App, Body, Event, Line, Missed, Out, Outcome, Placeholder, Resume, signers};
@@ -60,6 +62,8 @@ struct Reader<'a> {
     titles: BTreeMap<ChatId, String>,
     /// The cluster has confirmed the settings since the inbox reached this position.
     confirmed: u64,
+    /// The blocks that stand in for those of the settings, while these are out of reach.
+    told: Option<ToldBlocks>,
     /// Whether the next message waits for that.
     is_stuck: bool,
     /// Whether the settings were out of reach at the last try.
@@ -398,6 +402,7 @@ impl<'a> Reader<'a> {
             is_preceded,
             titles,
             confirmed,
+            told: None,
             is_stuck,
             has_warned,
             withholds,
@@ -540,7 +545,7 @@ impl<'a> Reader<'a> {
                 () = out.stopped() => return Ok(Batch::default()),
             }
         }
-        let (mut index, list) = (self.app.index().await?, self.aside().await?);
+        let (mut index, list) = (self.index().await?, self.aside().await?);
         let (mut aside, mut muted) = (list.all.clone(), Muted::new());
         self.is_preceded = aside.keys().any(|account| !index.blocks(account));
         if self.is_preceded {
@@ -548,7 +553,8 @@ impl<'a> Reader<'a> {
         }
         for message in &messages {
             self.is_stuck = is_in_doubt(self.confirmed, message)
-                && (!is_futile || index.blocks(&message.account));
+                && (!is_futile || index.blocks(&message.account))
+                || self.told.as_ref().is_some_and(|told| told.doubted.contains(&message.account));
             if self.is_stuck {
                 break;
             }
@@ -570,30 +576,6 @@ impl<'a> Reader<'a> {
             }
         }
         Ok(Batch { lines, list, aside })
-    }
-
-    /// True if the cluster answers, but withholds part of them. Then only the messages that
-    /// would be hidden wait, since a gap in one sender's messages must delay no one else's.
-    async fn confirm_settings(&mut self) -> Result<bool, Error> {
-        let read = self.app.read_settings().await?;
-        let has_warned = std::mem::replace(&mut self.has_warned, !read.is_current);
-        if read.is_current {
-            self.confirmed = read.inbox;
-            return Ok(false);
-        }
-        let message = match read.is_held {
-            true => {
-                "this device can't read the latest changes to your blocks, and goes by those that it has"
-            }
-            false if self.app.is_removed().await => {
-                "this device can't learn your latest blocks any more, so other accounts' new messages are only in `history`"
-            }
-            false => "the latest changes to your blocks are out of reach, so new messages wait",
-        };
-        if !has_warned {
-            self.out.emit(Event::Warning { message: message.into() }).await?;
-        }
-        Ok(read.is_held)
     }
 
     /// The device forgets how a send ended only once that is printed. A repeat does no harm.

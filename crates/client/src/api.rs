@@ -127,7 +127,7 @@ pub enum Reply {
     ShareChecked(bool),
     SharesInfo(SharesInfo),
     Count(u64),
-    Accounts(Vec<AccountId>),
+    Stances(Vec<(AccountId, Stance)>),
     /// The reply to a change that the backup may lack. A [`Client`](crate::Client) unwraps it.
     WithoutBackup(Box<Self>),
 }

@@ -30,6 +30,11 @@ pub struct Config {
     /// Keeps new recovery shares until [`Client::shares_shown`](crate::Client::shares_shown), not
     /// just until their reply has left. For callers that may die before they have shown them.
     pub hold_shares: bool,
+    // A true block then has no gap when its device is removed, which has no figure. It is off because
+    // a thief's block would last. Turn it on if you tell the cluster every stance again after a
+    // removal, as the app does. See journal/bug-52-thiefs-block-outlasts-recovery.md.
+    /// Leaves it to the caller to end the blocks that a removed device has set.
+    pub keeps_stances: bool,
     // It saves each device checking and holding the same journals; the saving was not measured by
     // itself. It is off because most processes have one device. Set it in a load generator. No
     // journal entry weighs it; journal/measuring.md describes the generator.

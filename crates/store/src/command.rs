@@ -253,6 +253,8 @@ pub enum Command {
         account: AccountId,
         #[n(1)]
         taken: Taken,
+        #[n(2)]
+        by: Option<DeviceId>,
     },
     /// Takes an account's wish about a conversation. `is_direct` if the gateway has derived `chat`
     /// as one of that account's one-to-one conversations.

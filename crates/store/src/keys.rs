@@ -72,6 +72,8 @@ pub(crate) enum Space {
     Quota = 40,
     /// Account, another account: its stance on that one, and that one's open group requests.
     Acquaintance = 41,
+    /// Account, other account: the device that told the stance which is in force.
+    StanceBy = 90,
     /// Account, another account, group: nothing. The other has had leave to add it there.
     AddedBy = 42,
     /// Account: how many groups strangers have added it to lately.

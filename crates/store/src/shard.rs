@@ -372,10 +372,10 @@ impl Shard {
             }
             Command::Echo { number, .. } => (Answer::Turn(number), None),
             Command::StanceTurn { .. } => (Answer::Turn(account_index), None),
-            Command::SetStance { account, mut taken } => {
+            Command::SetStance { account, mut taken, by } => {
                 // No one can hold a stance in place with a turn that has yet to come.
                 taken.turn = taken.turn.min(account_index);
-                let (taken, groups) = strangers::set_stance(&account, taken, kv);
+                let (taken, groups) = strangers::set_stance(&account, taken, by, kv);
                 return Ok((Work::Ready(Ok(Outcome::Stance(taken, groups))), None));
             }
             Command::Consent { chat, is_direct, account, consent } => {
@@ -439,9 +439,9 @@ impl Shard {
             Query::IsAnswered { chat, account } => {
                 Outcome::IsAnswered(chats.is_answered(chat, account, kv))
             }
-            Query::Acquaintances { account, after } => {
-                Outcome::Answer(Answer::Accounts(strangers::acquaintances(account, *after, kv)))
-            }
+            Query::Acquaintances { account, after } => Outcome::Answer(Answer::Acquaintances(
+                strangers::acquaintances(account, *after, kv),
+            )),
             Query::GetOffer { id } => Outcome::Answer(Answer::Offer(offers::get_open(id, kv)?)),
             Query::Facts { account, after, own } => {
                 Outcome::Facts(accounts.facts(account, *after, *own, kv)?)

@@ -2,10 +2,10 @@
 //!
 //! A one-to-one conversation needs no leave, since each account can open only one with another.
 
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY};
-use lanternpost_wire::{ChatId, Limit, Stance, Taken, or_default};
+use lanternpost_wire::{self as wire, ChatId, Limit, Stance, Taken, or_default};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -128,19 +128,37 @@ impl GroupRequest {
     }
 }
 
-pub(crate) fn acquaintances(of: &AccountId, after: Option<AccountId>, kv: &Kv) -> Vec<AccountId> {
+pub(crate) fn acquaintances(
+    of: &AccountId,
+    after: Option<AccountId>,
+    kv: &Kv,
+) -> Vec<wire::Acquaintance> {
     let after = after.as_ref().map(|last| &last.0[..]);
     let page = Space::Acquaintance.of(of).page(kv, after, ACQUAINTANCES_IN_A_PAGE);
-    page.into_iter().map(|(mut rest, _)| AccountId(rest.take())).collect()
+    let describe = |other| {
+        let Acquaintance { stance, turn, .. } =
+            Space::Acquaintance.of(of).and(other).get(kv).unwrap_or_default();
+        let by = Space::StanceBy.of(of).and(other).get(kv);
+        wire::Acquaintance { taken: Taken { other, stance, turn }, by }
+    };
+    page.into_iter().map(|(mut rest, _)| describe(AccountId(rest.take()))).collect()
 }
 
 /// Returns the stance that is then in force, and the groups that the other has added `account` to.
-pub(crate) fn set_stance(account: &AccountId, new: Taken, kv: &mut Kv) -> (Taken, Vec<ChatId>) {
+pub(crate) fn set_stance(
+    account: &AccountId,
+    new: Taken,
+    by: Option<DeviceId>,
+    kv: &mut Kv,
+) -> (Taken, Vec<ChatId>) {
     let key = Space::Acquaintance.of(account).and(new.other);
     let mut known: Acquaintance = key.get(kv).unwrap_or_default();
     if known.turn <= new.turn {
         (known.stance, known.turn) = (new.stance, new.turn);
         key.put(kv, &known);
+        if let Some(by) = by {
+            Space::StanceBy.of(account).and(new.other).put(kv, &by);
+        }
     }
     let groups = Space::AddedBy.of(account).and(new.other).all(kv);
     let groups = groups.map(|(mut rest, _)| ChatId(rest.take())).collect();

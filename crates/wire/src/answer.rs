@@ -147,9 +147,9 @@ pub enum Answer {
     /// The account exists, and this is for its first fact.
     #[n(20)]
     Receipt(#[n(0)] Receipt),
-    /// The next few accounts of a list, ascending.
+    /// The next few accounts that there is a stance on, ascending.
     #[n(21)]
-    Accounts(#[n(0)] Vec<AccountId>),
+    Acquaintances(#[n(0)] Vec<crate::Acquaintance>),
     /// A place in the order of an account's stances.
     #[n(22)]
     Turn(#[n(0)] u64),

@@ -39,6 +39,17 @@ pub struct Taken {
     pub turn: u64,
 }
 
+/// The stance that is in force on one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Acquaintance {
+    /// The stance.
+    #[n(0)]
+    pub taken: Taken,
+    /// The device that told the store of it. Versions up to 0.3.0 did not record that.
+    #[n(1)]
+    pub by: Option<lanternpost_identity::DeviceId>,
+}
+
 /// The limit that a call is past. Its text names the limit, and says when to try again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[expect(missing_docs, reason = "each variant describes its fields")]

@@ -62,6 +62,7 @@ impl Owner {
         let pulse = pulse.clone();
         let mut options = Options::home(home, key.clone());
         options.config.hold_shares = true;
+        options.config.keeps_stances = true;
         let client = Client::open(options, move |event| {
             pulse.send_modify(|pulse| pulse.record(&event));
         })?;

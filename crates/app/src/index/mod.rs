@@ -12,7 +12,7 @@ mod shares;
 mod table;
 mod version;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -51,6 +51,8 @@ pub(crate) struct Index {
     row: Row,
     head: Arc<Head>,
     settings: Arc<Settings>,
+    /// Those to go by in place of the settings' own.
+    blocks: Option<Arc<BTreeSet<AccountId>>>,
     unsaved: BTreeMap<(ChatId, u64), Arc<Page>>,
     /// Counts a long message as several.
     unsaved_weight: usize,
@@ -120,13 +122,14 @@ impl Index {
                 table::clear(&device, prefix).await?;
             }
         }
-        let (settings, unsaved, recent) = Default::default();
+        let (settings, blocks, unsaved, recent) = Default::default();
         Ok(Self {
             device,
             me,
             row,
             head: Arc::new(head),
             settings,
+            blocks,
             unsaved,
             unsaved_weight: 0,
             recent,
@@ -187,7 +190,15 @@ impl Index {
 
     /// An account never blocks itself, whatever a thief has said, since no command could end that.
     pub(crate) fn blocks(&self, account: &AccountId) -> bool {
-        *account != self.me && self.settings().blocks(account)
+        let is_blocked = match &self.blocks {
+            Some(blocks) => blocks.contains(account),
+            None => self.settings.blocks(account),
+        };
+        *account != self.me && is_blocked
+    }
+
+    pub(crate) fn with_blocks(self, blocks: Option<Arc<BTreeSet<AccountId>>>) -> Self {
+        Self { blocks, ..self }
     }
 
     /// What to call an account. If its name is saved for another, it is shown with its id.

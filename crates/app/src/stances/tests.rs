@@ -42,6 +42,8 @@ struct Model {
     inbox: Vec<Message>,
     /// Whether the own chat is out of reach.
     is_away: bool,
+    /// Whether the account's shard is too.
+    is_account_away: bool,
     era: u64,
     /// Where the places begin, which is higher after a restore.
     first_place: u64,
@@ -98,8 +100,8 @@ impl Model {
                 recovery_key: Default::default(),
                 shares_replaced: Default::default(),
             }),
-            Command::Acquaintances { after } => Reply::Accounts(
-                self.stances.keys().copied().filter(|it| Some(*it) > after).collect(),
+            Command::Acquaintances { after } => Reply::Stances(
+                self.stances.clone().into_iter().filter(|(it, _)| Some(*it) > after).collect(),
             ),
             Command::StanceTurn => {
                 self.turn += 1;
@@ -136,7 +138,9 @@ impl Model {
             ChatCommand::Era => ChatReply::Era(self.era),
             ChatCommand::Backlogs => ChatReply::Backlogs(Vec::new()),
             ChatCommand::Held => ChatReply::Held(Vec::new()),
-            ChatCommand::Inbox { .. } => ChatReply::Messages(self.inbox.clone()),
+            ChatCommand::Inbox { after, .. } => ChatReply::Messages(
+                self.inbox.iter().filter(|it| it.position > after).cloned().collect(),
+            ),
             ChatCommand::History { after, .. } => ChatReply::Messages(since(after).collect()),
             ChatCommand::Recorded { after, .. } => {
                 ChatReply::Recorded(since(after).map(|it| (it.seq, it)).collect())
@@ -145,7 +149,7 @@ impl Model {
                 is_current: !self.is_held && !self.is_away,
                 is_held: self.is_held,
                 early: self.early.clone(),
-                inbox: 0,
+                inbox: self.inbox.len() as u64,
             }),
             ChatCommand::SendNew { id, content, .. } => {
                 match self.crossing.take() {
@@ -185,8 +189,12 @@ impl Home {
             gate.send(go).unwrap();
             wait.await.unwrap();
         }
-        if matches!(command, Command::LocalStatus) {
+        let is_listing = matches!(command, Command::Acquaintances { .. });
+        if matches!(command, Command::LocalStatus) || is_listing && self.model().is_account_away {
             return Err(Error::Unreachable);
+        }
+        if matches!(command, Command::Chat(ChatCommand::Info(_))) {
+            return Err(Error::NotFound("chat".into()));
         }
         let error = self.model().sync_error.clone().filter(|_| matches!(command, Command::Sync));
         error.map_or_else(|| Ok(self.model().answer(command)), Err)
@@ -335,6 +343,7 @@ async fn watch_is_not_ready_while_a_message_waits_for_the_blocks_and_another_cha
     let message = home.model().next_message("hello".into());
     home.model().inbox.push(Message { account: BOB, position: 1, ..message });
     home.model().is_away = true;
+    home.model().is_account_away = true;
     home.model().sync_error = Some(Error::Held);
     let (app, (out, mut lines)) = (home.process().until(std::time::Instant::now()), Out::channel());
     let first = async {
@@ -392,5 +401,53 @@ async fn a_sync_that_ends_a_muting_is_not_done_until_that_conversation_is_read()
             assert_eq!(home.process().catch_up(&out).await.err(), error);
             assert_eq!(home.bob_at_the_cluster(), Stance::Stranger);
         }
+    }
+}
+
+/// Whose messages `sync` prints while the own chat is away, if bob has written and then cy.
+async fn printed_without_the_settings(home: Home) -> Vec<serde_json::Value> {
+    for (position, (account, from)) in (1..).zip([(BOB, "bob"), (AccountId([3; 32]), "cy")]) {
+        let (mut model, chat) = (home.model(), ChatId::direct(&ME, &account));
+        let message = Message {
+            account,
+            from: from.into(),
+            chat,
+            position,
+            ..model.next_message("hi".into())
+        };
+        model.history.push(message.clone());
+        model.inbox.push(message);
+        (model.is_away, model.sync_error) = (true, Some(Error::NotCurrent));
+    }
+    let (app, (out, mut lines)) = (home.process(), Out::channel());
+    let reading = async {
+        let mut senders = Vec::new();
+        while let Some(line) = lines.recv().await {
+            senders.extend(serde_json::to_value(line).unwrap().get("from").cloned());
+        }
+        senders
+    };
+    let sync = crate::Command::Sync(crate::Resume { after: Some("start".into()) });
+    tokio::join!(app.run(sync, out), reading).1
+}
+
+#[tokio::test]
+async fn while_the_own_chat_is_away_messages_are_judged_by_the_blocks_at_the_accounts_shard() {
+    use Standing::{Blocked, Contact};
+    for (here, is_told, there, printed) in [
+        (Contact, true, Stance::Known, &["bob", "cy"][..]),
+        (Blocked, true, Stance::Blocked, &["cy"]),
+        (Contact, true, Stance::Blocked, &["cy"]),
+        (Blocked, true, Stance::Stranger, &["bob", "cy"]),
+        (Blocked, false, Stance::Stranger, &[]),
+        (Contact, false, Stance::Blocked, &[]),
+    ] {
+        let home = Home::default();
+        home.model().save(of_bob(here));
+        if is_told {
+            home.sync().await;
+        }
+        home.model().stances.insert(BOB, there);
+        assert_eq!(printed_without_the_settings(home).await, printed, "{here:?} {there:?}");
     }
 }

@@ -112,14 +112,17 @@ impl Reader<'_> {
     /// Prints what was set aside for the blocks that have ended. False if nothing more may be printed
     /// for now.
     pub(super) async fn print_unblocked(&mut self) -> Result<bool, Error> {
-        let (out, mut is_confirmed) = (self.out, false);
+        let (out, mut is_confirmed, mut has_renewed) = (self.out, false, false);
         while !out.is_stopped() {
             let mut list = self.aside().await?;
             let mut all = list.all.clone();
             if all.is_empty() {
                 return Ok(true);
             }
-            let mut index = self.app.index().await?;
+            if self.told.is_some() && !std::mem::replace(&mut has_renewed, true) {
+                self.confirm_settings().await?;
+            }
+            let mut index = self.index().await?;
             let Some((&account, &from)) = all.iter().find(|(it, _)| !index.blocks(it)) else {
                 return Ok(true);
             };

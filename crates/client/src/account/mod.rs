@@ -3,6 +3,7 @@
 mod acting;
 mod backup;
 mod ballots;
+mod blocks;
 mod change;
 mod code;
 mod declined;

@@ -49,8 +49,10 @@ pub(super) fn stance_turn() -> Flow {
 
 pub(super) fn acquaintances(after: Option<AccountId>) -> Flow {
     call(Request::Acquaintances { after }, move |_, answer| match answer {
-        Answer::Accounts(page) if page.last().is_none_or(|last| Some(*last) > after) => {
-            done(Reply::Accounts(page))
+        Answer::Acquaintances(page)
+            if page.last().is_none_or(|last| Some(last.taken.other) > after) =>
+        {
+            done(Reply::Stances(page.iter().map(|it| (it.taken.other, it.taken.stance)).collect()))
         }
         _ => Err(unexpected()),
     })

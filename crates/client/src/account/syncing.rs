@@ -6,7 +6,7 @@ use super::flow::{
     Env, Flow, after, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon,
 };
 use super::own::Removals;
-use super::{ballots, describe, finishing, give_back, submit};
+use super::{ballots, blocks, describe, finishing, give_back, submit};
 use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Status, Warning};
 
@@ -17,13 +17,15 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     synced(|env| {
         give_back::after_resubmitting(env, |env| {
             warn_of_lost_facts(env);
-            review_ballots(env, |_| {
-                when(has_caught_up, |env| match env.cx.removed() {
-                    true => settle_and_end(),
-                    false => finish_changes(env),
-                })
-            })
+            review_ballots(env, |env| blocks::review(env, catch_up))
         })
+    })
+}
+
+fn catch_up(_: &mut Env<'_>) -> Flow {
+    when(has_caught_up, |env| match env.cx.removed() {
+        true => settle_and_end(),
+        false => finish_changes(env),
     })
 }
 

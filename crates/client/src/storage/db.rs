@@ -93,6 +93,8 @@ pub(crate) enum Table {
     Runs = 20,
     /// The conversations that the user has accepted on this device.
     Accepted = 21,
+    /// One row or none: when the blocks of removed devices were last ended.
+    StancesReviewed = 203,
     /// By chat: a leaving that this device has made, and has not yet called confirmed.
     Leaving = 22,
     /// The votes and declines that version 0.3.0 noted.

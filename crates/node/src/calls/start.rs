@@ -253,7 +253,7 @@ impl Node {
             }
             Request::SetStance { account: other, stance, turn } => {
                 let taken = lanternpost_wire::Taken { other, stance, turn };
-                return Ok(Start::Plan(plan::set_stance(account, taken)));
+                return Ok(Start::Plan(plan::set_stance(who, taken)));
             }
             Request::StanceTurn => Step::Do(Command::StanceTurn { account }),
             Request::Acquaintances { after } => {

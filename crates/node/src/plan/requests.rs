@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::AccountId;
-use lanternpost_store::{Command, Consent, GroupRequest, Outcome, Query, Verdict};
+use lanternpost_store::{Caller, Command, Consent, GroupRequest, Outcome, Query, Verdict};
 use lanternpost_wire::{Answer, ChatId, Denial, Failure, Limit, Outage, Taken};
 
 use super::{Plan, Planned, Step, StepResult, all, answer, each, unexpected};
@@ -180,11 +180,11 @@ fn certain(result: StepResult) -> StepResult {
 
 /// Tells the account's shard, and then every conversation that the other has brought it into. If a
 /// later stance is in force, they are told that one, whose own call may have been cut short.
-pub(crate) fn set_stance(account: AccountId, taken: Taken) -> Planned {
+pub(crate) fn set_stance(Caller { account, device }: Caller, taken: Taken) -> Planned {
     if account == taken.other {
         return Err(Denial::Malformed("an account takes no stance on itself".into()).into());
     }
-    Step::Do(Command::SetStance { account, taken }).then(move |outcome| {
+    Step::Do(Command::SetStance { account, taken, by: Some(device) }).then(move |outcome| {
         let Outcome::Stance(taken, groups) = outcome else { return unexpected() };
         let direct = (ChatId::direct(&account, &taken.other), true);
         let chats = groups.into_iter().map(|chat| (chat, false)).chain([direct]);

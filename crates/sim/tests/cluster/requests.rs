@@ -65,12 +65,14 @@ fn set_stance(world: &mut World, who: Who, other: Who, stance: Stance) {
 }
 
 #[test]
-#[should_panic(expected = "a thief's block has outlasted its removal")]
-fn known_issue_a_thiefs_block_ends_with_its_removal_for_a_program_on_the_library() {
+fn a_thiefs_block_ends_with_its_removal_for_a_program_on_the_library() {
     let (mut world, ada, bob) = ada_and_bob(13);
     let stolen = world.link(&[ada]);
     set_stance(&mut world, stolen, bob, Stance::Blocked);
+    let pest = world.sign_up("pest").0;
+    set_stance(&mut world, ada, pest, Stance::Blocked);
     world.remove(&[ada], stolen);
+    world.say(pest, "@ada", "spam");
     world.say(bob, "@ada", "hello");
     world.sync(ada);
     assert_eq!(world.shown(ada), ["hello"], "a thief's block has outlasted its removal");
@@ -336,7 +338,15 @@ fn a_new_device_can_ask_for_the_history_of_a_muted_conversation() {
         world.say(ada, "@bob", "a share");
         world.sync(bob);
         set_stance(&mut world, bob, ada, Stance::Blocked);
-        let new = if is_recovered { world.recover(&shares) } else { world.link(&[bob]) };
+        let new = if is_recovered {
+            // It is a device of the app, whose blocks outlast the device that set them.
+            let config = lanternpost_client::Config { keeps_stances: true, ..<_>::default() };
+            let new = world.add_device_on(<_>::default(), config);
+            world.call(new, Command::Recover { shares, label: "new".into() }).unwrap();
+            new
+        } else {
+            world.link(&[bob])
+        };
         assert!(world.texts(new, "@ada").is_empty());
         let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
         world.call(new, Command::Chat(ChatCommand::ReadMuted(chat))).unwrap();

@@ -54,7 +54,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
         (_, 18) => read!(Charge: shard, usage, defaults, at_ms),
         (_, 19) => read!(Restrict: account, restriction, seen),
         (_, 20) => read!(GroupRequest: request, answered),
-        (_, 21) => read!(SetStance: account, taken),
+        (_, 21) => read!(SetStance: account, taken; by: None),
         (_, 22) => read!(Consent: chat, is_direct, account, consent),
         (_, 23) => read!(Reregister: account, at),
         (_, 24) => read!(Revive: account),

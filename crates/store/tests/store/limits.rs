@@ -77,9 +77,11 @@ fn many_strangers_together_are_limited_too_but_contacts_are_not() {
     let [first, .., last] = strangers[..] else { unreachable!() };
     assert!(matches!(request(w, account, last), Err(Limit::Strangers { .. })));
 
-    w.apply(Command::SetStance { account, taken: taken(first, Stance::Known, 0) }).unwrap();
+    w.apply(Command::SetStance { account, by: None, taken: taken(first, Stance::Known, 0) })
+        .unwrap();
     assert!((0..100).all(|_| request(w, account, first).is_ok()));
-    w.apply(Command::SetStance { account, taken: taken(first, Stance::Blocked, 0) }).unwrap();
+    w.apply(Command::SetStance { account, by: None, taken: taken(first, Stance::Blocked, 0) })
+        .unwrap();
     w.now_ms += 60_000;
     let results = [first, last].map(|from| request(w, account, from));
     assert_eq!(results, [Err(Limit::Requests), Ok(())]);

@@ -1,0 +1,26 @@
+# Passing on missed edits and deletions
+
+An account reads nothing between a leaving and a return, so it [kept texts that had been deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md).
+
+| Option | Outcome |
+|---|---|
+| The author sends them again | It was built before, and an old edit overtook a newer one. It also needs the author to connect. |
+| Give the member the keys of its absence | Those open messages that it must not read. |
+| Take the admin's word | The admin could then rewrite anyone's messages for that member. |
+| Verify a disclosure in the app's index | The check can need an account's facts, so an outage or a hostile member could stall every command. |
+| Any member discloses the signed entry with its one key, and the client checks it | Chosen. A wait for facts holds only that sender, and the app needed no change. |
+
+We had argued that an entry can't be passed on without the key of its generation. That was wrong, since each message has its own.
+
+Only an account's last word on a message is kept, so an edit that was replaced during the absence stays unread. A member stores a row only while someone who had
+that message is out. An entry's place is not signed, but its generation is, and that keeps a false place from putting an old edit after the return.
+
+A member that has never written in the group takes no turn unless it did the adding, since the store would take its message for an answer to a request.
+The entry is filed as history, because later messages of its sender may have been shown (P8). So `sync` prints no `edited` or `retracted` line for it.
+
+## What is left
+
+The chain from an entry to its device's cut may lie in the absence. Without it, a removed device's edit can't be told from one that its thief has forged with a member's help,
+so only its deletions count. Such a pair can therefore hide that account's old messages from a returned member. Amendments that every member read under 0.3.0 have no rows.
+
+The tests are `a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time` and `an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time`. In both, the author never connects again.
