@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import socket
 import subprocess
 import time
 import urllib.request
@@ -78,14 +79,23 @@ class Rig:
         with subprocess.Popen([program, *dev], stdout=subprocess.PIPE) as founder:
             assert founder.stdout and founder.stdout.readline().startswith(b"ready")
             founder.terminate()
+        # Local clusters keep off each other's ports by holding the UDP port of the same number.
+        self.claims = [socket.socket(type=socket.SOCK_DGRAM) for _ in NODES * 2]
+        nodes = json.loads((self.cluster / "nodes.json").read_text())
+        addrs = [node[kind].split(":") for node in nodes for kind in ["addr", "http"]]
+        for claim, (host, port) in zip(self.claims, addrs, strict=True):
+            claim.bind((host, int(port)))
 
     def close(self) -> None:
         self.kill(*self.processes)
-        # `dev` has left the path of each node's counter in shared memory.
+        for claim in self.claims:
+            claim.close()
+        # `dev` has left the path of each node's counter in shared memory. A restore adds three.
         for number, name in enumerate(NODES, 1):
             shelved = self.cluster / f"{name}.counter"
             if shelved.exists() and (stem := re.match(rb"[/\w]+-\w+", shelved.read_bytes())):
-                Path(f"{stem[0].decode()}-{number}").unlink(missing_ok=True)
+                for node in [number, number + len(NODES)]:
+                    Path(f"{stem[0].decode()}-{node}").unlink(missing_ok=True)
                 shelved.unlink()
 
     def home(self, name: str) -> Home:
@@ -104,6 +114,14 @@ class Rig:
         path = self.cluster / node / "node.toml"
         rest = re.sub(r"\[tuning\]\n[^[]*", "", path.read_text())
         path.write_text(f"{rest}\n[tuning]\n" + "".join(f"{k} = {v}\n" for k, v in tuning.items()))
+
+    def set_up(self, node: str, *args: str) -> None:
+        """Makes a node's folder from its token, with no port for metrics."""
+        token, folder = self.cluster / "operator" / f"{node}.token", self.cluster / node
+        join = ["node", "join", str(token), "--dir", str(folder), "--no-run", *args]
+        subprocess.run([self.program, *join], stdout=subprocess.DEVNULL, check=True)
+        settings = folder / "node.toml"
+        settings.write_text(re.sub(r"(?m)^http = .*", "", settings.read_text()))
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
