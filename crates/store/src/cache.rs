@@ -6,12 +6,13 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 use lanternpost_replica::Kv;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
 use crate::keys::Key;
+use crate::migrate::v1_rows::Row;
 
 /// A stored value that is worth keeping decoded.
-pub(crate) trait Cached: Clone + Serialize + DeserializeOwned {
+pub(crate) trait Cached: Clone + Serialize + Row {
     type Id: Copy + Eq + Hash;
 
     fn key(id: &Self::Id) -> Key;

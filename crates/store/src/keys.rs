@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use lanternpost_replica::Kv;
-pub(crate) use lanternpost_wire::or_default;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
+
+use crate::migrate::v1_rows::{Fields, Row};
 
 /// How many pairs a scan holds in memory at once.
 const SCAN_BATCH: usize = 256;
@@ -128,7 +129,7 @@ impl Key {
         &self.0
     }
 
-    pub(crate) fn get<T: DeserializeOwned>(&self, kv: &Kv) -> Option<T> {
+    pub(crate) fn get<T: Row>(&self, kv: &Kv) -> Option<T> {
         kv.get(&self.0).map(|value| decode(&value))
     }
 
@@ -173,13 +174,7 @@ pub(crate) fn encode<T: Serialize>(value: &T) -> Bytes {
     lanternpost_wire::to_bytes(value).into_boxed_slice().into()
 }
 
-/// For the last fields of a value, which version 0.2.0 did not store. One that is the default is left
-/// out, so that a command of that version gives the same bytes as it did then.
-pub(crate) fn is_default<T: Default + PartialEq>(field: &T) -> bool {
-    *field == T::default()
-}
-
 /// The disk checksums what it returns, so a value that doesn't parse is a bug.
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
-    postcard::from_bytes(bytes).expect("a stored value has its key's type")
+pub(crate) fn decode<T: Row>(bytes: &[u8]) -> T {
+    Fields(bytes).take().expect("a stored value has its key's type")
 }

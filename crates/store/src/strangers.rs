@@ -5,12 +5,13 @@
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::{MAX_GROUP_REQUESTS, STRANGERS_GROUPS_PER_DAY};
-use lanternpost_wire::{self as wire, ChatId, Limit, Stance, Taken, or_default};
+use lanternpost_wire::{self as wire, ChatId, Limit, Stance, Taken};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::debt::{Debt, Rate};
 use crate::keys::{Key, Space};
+use crate::migrate::v1_rows::{Fields, Row};
 
 const STRANGERS: Rate = Rate::per_day(STRANGERS_GROUPS_PER_DAY);
 const ACQUAINTANCES_IN_A_PAGE: usize = 128;
@@ -50,13 +51,18 @@ pub enum Verdict {
 }
 
 /// What an account keeps about another.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Serialize)]
 struct Acquaintance {
     stance: Stance,
     /// The groups that it was added to by the other, as a stranger, and is not known to have answered.
     open: Vec<ChatId>,
-    #[serde(deserialize_with = "or_default")]
     turn: u64,
+}
+
+impl Row for Acquaintance {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        Ok(Self { stance: fields.take()?, open: fields.take()?, turn: fields.added()? })
+    }
 }
 
 impl GroupRequest {

@@ -8,10 +8,10 @@ use super::Host;
 use crate::disk::LogOp;
 use crate::frame::{Answer, Briefing, Item};
 use crate::incarnation::{Fences, Incarnation};
+use crate::migrate::v1_disks;
 use crate::outside::Count;
 use crate::stored::{
-    self, ENDS_KEY, INCARNATIONS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner, Position, REPLICA_KEY,
-    ReplicaRecord, node_of,
+    self, ENDS_KEY, INCARNATIONS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner, Position,
 };
 use crate::{Machine, NodeId, OpenError, Outside, ShardId};
 
@@ -94,13 +94,7 @@ impl<M: Machine> Host<M> {
         let me = Owner { authority: outside.authority, node: self.cx.me() };
         let owner: Owner = match log.get(NODE_SLOT, OWNER_KEY) {
             Some(bytes) => stored::decode(&bytes)?,
-            // Version 0.2.0 stored no owner, but each replica's id names its node.
-            None => match log.slots().into_iter().find_map(|slot| log.get(slot, REPLICA_KEY)) {
-                Some(bytes) => {
-                    Owner { node: node_of(stored::decode::<ReplicaRecord>(&bytes)?.id), ..me }
-                }
-                None => me,
-            },
+            None => Owner { node: v1_disks::owner(&**log)?.unwrap_or(me.node), ..me },
         };
         if owner.authority != me.authority {
             return Err(OpenError::OtherCluster);

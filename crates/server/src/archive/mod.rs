@@ -15,6 +15,7 @@
 mod chunks;
 mod copy;
 mod log;
+mod migrate;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,16 +76,6 @@ struct Version {
     version: u32,
 }
 
-/// Version 1 has one file for each shard, all of one instant, and no log.
-#[derive(Serialize, Deserialize)]
-struct FirstManifest {
-    version: u32,
-    authority: String,
-    era: u64,
-    taken_at_s: u64,
-    shards: Vec<Sum>,
-}
-
 fn digest(value: &impl Serialize) -> String {
     blake3::hash(&lanternpost_wire::to_bytes(value)).to_string()
 }
@@ -97,11 +88,7 @@ impl Manifest {
         let (text, damaged) =
             (files::read_text(&path)?, || format!("{} is damaged", path.display()));
         match serde_json::from_str::<Version>(&text).with_context(damaged)?.version {
-            1 => {
-                let first: FirstManifest = serde_json::from_str(&text).with_context(damaged)?;
-                let id = digest(&first);
-                Ok((first.into(), id))
-            }
+            1 => migrate::v1_manifest::read(&text).with_context(damaged),
             version if version <= version_from_env().into() => {
                 let Checked { blake3, manifest, .. } =
                     serde_json::from_str(&text).with_context(damaged)?;
@@ -135,22 +122,6 @@ impl Manifest {
         let checked = Checked { version, blake3, manifest: self.clone() };
         files::write_in(folder, MANIFEST, &(serde_json::to_string(&checked)? + "\n"))
             .with_context(|| format!("can't write {}", dir.join(MANIFEST).display()))
-    }
-}
-
-impl From<FirstManifest> for Manifest {
-    fn from(FirstManifest { version, authority, era, taken_at_s, shards }: FirstManifest) -> Self {
-        let mut catalog = Catalog::new(0, era, shards.len() as u16);
-        let point = |copy| Point { copy, ..Point::default() };
-        let points = (0..shards.len() as u64).map(point).collect();
-        catalog.cut = Some(Cut { points, behind: Vec::new() });
-        let copies = (0..).zip(shards).map(|(shard, sum)| {
-            let file = ChunkFile { name: format!("shard-{shard}"), sum };
-            let files = CopyFiles { last: Layer { file, earlier_bytes: 0 }, inventory: None };
-            (u64::from(shard), Copy { shard, files: Some(files), first_log: 0 })
-        });
-        let (copies, log) = (copies.collect(), log::End::default());
-        Self { version, authority, taken_at_s, catalog, copies, log }
     }
 }
 

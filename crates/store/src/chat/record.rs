@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::authors::Authors;
 use super::state::Writer;
 use crate::SavedEntry;
-use crate::keys::{encode, is_default, or_default};
+use crate::keys::encode;
+use crate::migrate::v1_rows::{Fields, Row, is_default};
 
 /// Room in the log of seals for each entry.
 const SEALS_PER_ENTRY: u64 = 1024;
@@ -60,20 +61,30 @@ pub(super) fn seal_position(seq: u64, body: &Body, account: &AccountId) -> Optio
     Some(seq * SEALS_PER_ENTRY + seat as u64)
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages, and none is kept")]
 pub(super) enum Record {
     Message(Message),
     /// See [`Shelf::controls`].
     Control {
         /// It is here too because any record may be its log's last, as [`Kv::append`] explains.
-        #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+        #[serde(skip_serializing_if = "is_default")]
         hash: LogHash,
     },
 }
 
+impl Row for Record {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        match fields.take::<u8>()? {
+            0 => fields.take().map(Self::Message),
+            1 => Ok(Self::Control { hash: fields.added()? }),
+            _ => Err(postcard::Error::DeserializeBadEnum),
+        }
+    }
+}
+
 /// A message, less what its place and its author's earlier records imply.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 pub(super) struct Message {
     pub author: Authorship,
     /// The distance back to the author's previous entry, or to place 0.
@@ -89,8 +100,27 @@ pub(super) struct Message {
     pub hints: Vec<Hint>,
     /// As its author encoded it. Of an entry of version 1, only the ciphertext.
     pub payload: Bytes,
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    #[serde(skip_serializing_if = "is_default")]
     pub hash: LogHash,
+}
+
+impl Row for Message {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        Ok(Self {
+            author: fields.take()?,
+            back: fields.take()?,
+            at_ms: fields.take()?,
+            n: fields.take()?,
+            prev: fields.take()?,
+            id: fields.take()?,
+            version: fields.take()?,
+            generation: fields.take()?,
+            signature: fields.take()?,
+            hints: fields.take()?,
+            payload: fields.take()?,
+            hash: fields.added()?,
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,14 +137,26 @@ pub(super) struct Author {
     pub epoch: EpochId,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 pub(super) struct Control {
     pub prev_seq: u64,
     pub at_ms: u64,
     pub entry: Arc<Entry>,
     pub hints: Vec<Hint>,
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    #[serde(skip_serializing_if = "is_default")]
     pub hash: LogHash,
+}
+
+impl Row for Control {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        Ok(Self {
+            prev_seq: fields.take()?,
+            at_ms: fields.take()?,
+            entry: fields.take()?,
+            hints: fields.take()?,
+            hash: fields.added()?,
+        })
+    }
 }
 
 /// Adds `saved` to the history. Its seals must be in the order of their seats.

@@ -16,13 +16,14 @@ use super::record::Shelf;
 use super::requests::{Screen, Wishes};
 use super::window::Window;
 use crate::cache::Cached;
-use crate::keys::{Key, Space, is_default, or_default};
+use crate::keys::{Key, Space};
+use crate::migrate::v1_rows::{Fields, Row, is_default};
 
 /// The most conversations that a [`Listing`] names.
 const FEW_CHATS: usize = 32;
 
 /// The end of a conversation's log. It changes with every entry, so it is small.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize)]
 pub(super) struct Log {
     pub shelf: Shelf,
     pub seq: u64,
@@ -33,14 +34,31 @@ pub(super) struct Log {
     pub generation_seq: u64,
     pub key: KeyState,
     /// The running hash.
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    #[serde(skip_serializing_if = "is_default")]
     pub hash: LogHash,
     /// The start of the current key record's entry hash. Zero if it is older than the running hash.
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    #[serde(skip_serializing_if = "is_default")]
     pub record: LogHash,
     /// See [`Log::last_by_admin`]. Zeros stand for the current key record.
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    #[serde(skip_serializing_if = "is_default")]
     pub by_admin: (u64, u64),
+}
+
+impl Row for Log {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        Ok(Self {
+            shelf: fields.take()?,
+            seq: fields.take()?,
+            at_ms: fields.take()?,
+            index: fields.take()?,
+            generation: fields.take()?,
+            generation_seq: fields.take()?,
+            key: fields.take()?,
+            hash: fields.added()?,
+            record: fields.added()?,
+            by_admin: fields.added()?,
+        })
+    }
 }
 
 impl Log {
@@ -85,19 +103,31 @@ impl Cached for Log {
 }
 
 /// A conversation's members, also in the order that look-ups and delivery want.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "StoredCircle", into = "StoredCircle")]
+#[derive(Clone, Serialize)]
+#[serde(into = "StoredCircle")]
 pub(super) struct Circle {
     pub members: Members,
     pub sorted: Arc<[AccountId]>,
     pub screen: Screen,
 }
 
-#[derive(Serialize, Deserialize)]
+impl Row for Circle {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        StoredCircle::read(fields).map(Self::from)
+    }
+}
+
+#[derive(Serialize)]
 pub(super) struct StoredCircle {
     pub members: Members,
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    #[serde(skip_serializing_if = "is_default")]
     pub screen: Screen,
+}
+
+impl Row for StoredCircle {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        Ok(Self { members: fields.take()?, screen: fields.added()? })
+    }
 }
 
 impl Circle {
@@ -203,26 +233,41 @@ impl Cached for Writer {
 }
 
 /// What one account may read of one conversation. It outlasts the account's leaving.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize)]
 pub(super) struct Access {
     past: Vec<Stay>,
     /// The place of the record by which it joined, while it is a member.
     joined: Option<u64>,
-    #[serde(skip_serializing_if = "is_default", deserialize_with = "or_default")]
+    #[serde(skip_serializing_if = "is_default")]
     pub later: LaterAccess,
 }
 
+impl Row for Access {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        Ok(Self { past: fields.take()?, joined: fields.take()?, later: fields.added()? })
+    }
+}
+
 /// The parts of an [`Access`] that version 0.2.0 did not store. They are left out together.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize)]
 pub(super) struct LaterAccess {
     /// The running hash at the end of the last stay.
     left_hash: LogHash,
     pub wishes: Wishes,
-    #[serde(deserialize_with = "or_default")]
     pub pace: Pace,
     /// The generation at the end of the last stay, or 0 if that was not recorded.
-    #[serde(deserialize_with = "or_default")]
     pub left_generation: u64,
+}
+
+impl Row for LaterAccess {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        Ok(Self {
+            left_hash: fields.take()?,
+            wishes: fields.take()?,
+            pace: fields.added()?,
+            left_generation: fields.added()?,
+        })
+    }
 }
 
 /// A membership that has ended.

@@ -2,7 +2,7 @@ use bytes::Bytes;
 
 use super::*;
 use crate::frame::Header;
-use crate::stored::{CLUSTER_KEY, MARK_KEY};
+use crate::stored::{CLUSTER_KEY, MARK_KEY, REPLICA_KEY};
 use crate::{Config, Disk, Event, Kv, MemoryDisk, NodeInfo};
 
 struct Blank;
