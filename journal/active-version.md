@@ -37,8 +37,8 @@ protocol stayed JSON, which has names already. `cargo bench -p lanternpost-serve
 | `9088024`, postcard between nodes | 252 (243 to 263) | 84 to 90 | 30 to 48 |
 | `a243007`, CBOR | 252 (243 to 266) | 84 to 93 | 35 to 42 |
 
-Any difference is below the noise. A host's own records and a shard's rows stay in postcard. No other version reads the
-first kind except under keys that it knows, and the second changes only through commands.
+Any difference is below the noise. A host's own records and a shard's rows stay in postcard. A later release adds
+records under new keys, and changes rows only through commands, which wait for their version.
 
 ## Wrong guesses
 

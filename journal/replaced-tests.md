@@ -155,3 +155,10 @@ That wait is one more call, which moved the simulator's dice. No assertion was c
 | `watch_is_not_ready_while_a_message_waits_for_the_blocks_and_another_chat_is_held` | The account's shard is away too. | Otherwise the message no longer waits. No assertion changed. |
 | `a_new_device_can_ask_for_the_history_of_a_muted_conversation` | Its new device has the app's `keeps_stances`. | No assertion changed. Without that setting, a recovery now ends the lost device's block, on purpose. |
 | `known_issue_sigstop_on_the_owner_holds_up_the_other_commands` | It is deleted. | It asked for two writers of one home. `a_suspended_owner_costs_a_timeout_not_a_hang` has its story, and now demands the process's id. |
+
+## Versions
+
+| Test | Change, and why |
+|---|---|
+| `a_message_that_does_not_parse_takes_no_other_with_it` | `unknown_messages_and_fields_are_skipped_and_a_malformed_field_is_an_error` has the same case in CBOR, and two more. |
+| `a_peer_of_the_earlier_version_is_named_with_a_request_to_upgrade` | Deleted with the code for old frames, since TLS refuses such a peer first. `a_malformed_item_is_reported_and_none_of_its_frame_counts` checks that an unreadable peer is named. |
