@@ -28,9 +28,8 @@ use lanternpost_wire::ERA_SHIFT;
 use lanternpost_wire::next::version_from_env;
 use serde::{Deserialize, Serialize};
 
-use self::chunks::{ChunkFile, Sum, unreadable};
+use self::chunks::{ChunkFile, unreadable};
 pub(crate) use self::chunks::{read_chunk, write_chunk};
-use self::copy::Layer;
 pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
 pub(crate) use self::writer::Writer;
 use crate::files;

@@ -33,7 +33,9 @@ pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Res
         }
         let reply = match serde_json::from_str(&line) {
             Ok(order) => obey(&shared, order, &mut backup).await,
-            Err(_) => Err(anyhow!("the node doesn't know that order; upgrade it")),
+            Err(_) => Err(anyhow!(
+                "the node doesn't know that order; upgrade it, or this program if that is older"
+            )),
         };
         send(&mut tls, &reply.unwrap_or_else(|error| Reply::Failed(format!("{error:#}")))).await?;
         backup.stream(&shared, &mut tls, PATIENCE).await?;
