@@ -84,12 +84,29 @@ fn with_facts_or_bars(
             || check_targets(env, &devices).is_err()
         {
             true => with_facts_of(round, then),
-            false => pending::vote(devices, |_, _| synced_facts(then)),
+            false => bar(env, devices, |_, _| synced_facts(then)),
         };
         when_if_soon(has_facts, move |_| {
             when(move |it| has_facts(it) || it.own.is_far_behind, go_on)
         })
     })
+}
+
+/// Votes against `devices`. Where removals take several, it first signs one on the heads that it holds.
+fn bar(
+    env: &mut Env<'_>,
+    devices: Vec<DeviceId>,
+    then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static,
+) -> Flow {
+    let cx = &mut *env.cx;
+    let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+    let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
+    let change = Change::remove(devices.iter().copied().filter(|it| journal.is_member(*it)));
+    let own = me.keyring.propose(&cx.db, journal, change, &[], &mut cx.rng);
+    match journal.signatures_missing(&own, None)? {
+        0 => pending::vote(devices, then),
+        _ => cast_approval(own, |_, _| pending::vote(devices, then)),
+    }
 }
 
 fn remove_known(env: &mut Env<'_>, devices: Vec<DeviceId>) -> Flow {
@@ -329,7 +346,7 @@ fn join_waiting(
                 && journal.would_void(proposal).is_empty()
                 && !journal.would_change_policy(proposal)
         });
-        let best = waiting.max_by_key(|proposal| proposal.attestations.len());
+        let best = waiting.max_by_key(|proposal| proposal.signers().filter(|it| *it != me).count());
         then(env, best.unwrap_or(fresh))
     })
 }
@@ -349,22 +366,29 @@ fn advance(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow 
 /// Leaves `proposal` with this device's signature. The cluster has found `too_few` signers wanting.
 fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
     proposal.attest(env.cx.keyring().keys());
+    cast_approval(proposal.clone(), move |_, cast| match cast {
+        Ok(_) => complete_if_signed(proposal, too_few),
+        Err(denial) => synced_facts(move |env| match completion(env, proposal.id())? {
+            Some(removes) => conclude(env, removes),
+            None => Err(env.denied(denial)),
+        }),
+    })
+}
+
+fn cast_approval(
+    proposal: Proposal,
+    then: impl FnOnce(&mut Env<'_>, Result<Pending, Denial>) -> Flow + Send + 'static,
+) -> Flow {
     ballots::fetch(move |env, pending| {
-        let (id, seen, signed) = (proposal.id(), ballots::all(env.cx), proposal.clone());
+        let (id, seen) = (proposal.id(), ballots::all(env.cx));
         let round = seen.signed_round(id).max(seen.open_round(id, &proposal.change));
         let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
             let journal = env.journal()?;
             ballot.approvals.retain(|it| it.adds.is_none_or(|new| journal.device(new).is_none()));
-            Ok(ballot.approve(&signed, round, env.cx.standing.cluster_era))
+            Ok(ballot.approve(&proposal, round, env.cx.standing.cluster_era))
         };
         decline::forget(env.cx, id);
-        ballots::cast(env, &pending, edit, move |_, cast| match cast {
-            Ok(_) => complete_if_signed(proposal, too_few),
-            Err(denial) => synced_facts(move |env| match completion(env, id)? {
-                Some(removes) => conclude(env, removes),
-                None => Err(env.denied(denial)),
-            }),
-        })
+        ballots::cast(env, &pending, edit, then)
     })
 }
 

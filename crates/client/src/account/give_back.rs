@@ -4,13 +4,12 @@ use lanternpost_identity::{AccountId, Fact, FactId, FactSecrets, FullFact, Journ
 use lanternpost_wire::limits::{MAX_SECRETS_ASKED, MAX_SUBMITTED_FACTS};
 use lanternpost_wire::{Answer, Denial, Facts, LostFact, Request, SignUp};
 
-use super::Tag;
 use super::acting::View;
 use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected, when};
 use super::submit::whole_key;
 use super::upkeep::RESUBMIT_PAUSE_MS;
 use crate::storage::Table;
-use crate::{Ctx, Error, Event, Lost, Reply, Warning, ctx};
+use crate::{Ctx, Error, Event, Reply, Warning};
 
 /// How many of the latest facts are offered again even though the cluster seems to have them.
 const NEWER_FACTS: usize = 64;
@@ -65,22 +64,9 @@ fn check_unused_account(
     })
 }
 
-/// Version 0.2.0 gave no receipts, and a fact is not fetched twice. The first fact's receipt is
-/// what lets a lost account return without an invitation.
-pub(super) fn fetch_first_receipt(cx: &mut Ctx, account: AccountId) {
-    if cx.fact_cursor(account) > 0 && !cx.has_receipt(FactId(account.0)) {
-        let request = Request::Facts { account, after: 0 };
-        cx.session.call(cx.now_ms, ctx::Tag::Account(Tag::Receipt), request);
-    }
-}
-
-/// After a failure, the next sign-in asks again.
-pub(super) fn keep_first_receipt(cx: &mut Ctx, answer: Result<Answer, Lost>) {
-    let (Ok(Answer::Facts(page)), Some(me)) = (answer, cx.member()) else { return };
-    let first = FactId(me.account.0);
-    if let Some((_, receipt)) = page.receipts.into_iter().find(|(fact, _)| *fact == first) {
-        cx.keep_receipt(first, receipt);
-    }
+/// Version 0.2.0 gave no receipts, and version 0.3.0 fetched only that of the first fact again.
+pub(super) fn lacks_receipts(cx: &Ctx, account: AccountId) -> bool {
+    cx.journal(&account).is_some_and(|it| it.ids().take(2).any(|fact| !cx.has_receipt(fact)))
 }
 
 /// Spends `invitation` on this home's account, if that is lost and can't return by itself.

@@ -46,8 +46,6 @@ const UPKEEP_REST_MS: u64 = 1_000;
 pub(crate) enum Tag {
     Sync(u64),
     Flow(u64),
-    /// To fetch the receipt for the account's first fact.
-    Receipt,
 }
 
 /// What the account's flows need to know of the conversations.
@@ -188,7 +186,6 @@ impl Account {
     pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
         match tag {
             Tag::Sync(turn) => self.own.on_answer(cx, turn, answer),
-            Tag::Receipt => give_back::keep_first_receipt(cx, answer),
             Tag::Flow(id) => self.run(cx, id, ChatsState::default(), Wake::Answer(answer)),
         }
     }

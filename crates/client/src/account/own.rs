@@ -483,8 +483,8 @@ impl Own {
         if welcome.role == Role::Member {
             cx.session.signed_in(cx.now_ms, welcome.home);
         }
-        if welcome.role == Role::Member {
-            super::give_back::fetch_first_receipt(cx, account);
+        if welcome.role == Role::Member && super::give_back::lacks_receipts(cx, account) {
+            cx.rewind_facts(account);
         }
         self.vouched = welcome.current;
         // A removal may have overtaken the count.

@@ -25,8 +25,8 @@ pub const MAX_TIPS: usize = 128;
 /// hold this many such, and more only while they add up to [`MAX_REPLAYED_FACTS`].
 const FREE_CROSSINGS: usize = 4;
 const MAX_REPLAYED_FACTS: usize = 32_768;
-/// So many of the latest facts come with every holder's seal. Any holder can then give them back to
-/// a store that was restored from an older backup.
+/// A device is given every holder's seal of the facts that are sealed to it, and any holder those of
+/// so many of the latest. It can then give them back to a store that was restored from an older backup.
 const WHOLE_FACTS: usize = 64;
 
 /// What [`Journal::admit`] changed.
@@ -216,7 +216,8 @@ impl Journal {
     ) -> Option<OwnSecrets> {
         let secrets: FactSecrets = Table::Secrets.get(kv, self.account, &id.0)?;
         let mut own = secrets.for_holder(holder);
-        if self.position(id)? as usize + WHOLE_FACTS < self.len() {
+        let is_its_own = own.seal.is_some() && self.is_member(holder);
+        if !is_its_own && self.position(id)? as usize + WHOLE_FACTS < self.len() {
             own.other_seals = Vec::new();
         }
         Some(own)

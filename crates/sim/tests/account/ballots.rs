@@ -1,6 +1,7 @@
 //! Attempts to misuse ballots, and their receipts (S9).
 
-use lanternpost_client::{ChangeStatus, Command, Error, Reply};
+use lanternpost_client::{ChangeStatus, Command, Error, Event, Reply};
+use lanternpost_client::{Space, Storage};
 use lanternpost_identity::Change;
 use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
@@ -9,7 +10,7 @@ use lanternpost_wire::{Act, Answer, Cast, Denial, Failure, HeldBallot, Request, 
 use crate::lost_votes::{ask, can_send, signers};
 use crate::races::Loot;
 use crate::restores::restore;
-use crate::{ada_with, assert_agree, id, removal};
+use crate::{ada_with, assert_agree, count_events, id, removal};
 
 /// The ballot of `whose`, as any device of the account can fetch it.
 fn ballot_of(world: &mut World, whose: Who) -> HeldBallot {
@@ -222,4 +223,24 @@ fn a_device_whose_ballots_are_the_clusters_asks_for_none() {
     });
     world.restart(phone);
     world.sync(phone);
+}
+
+#[test]
+fn what_0_3_0_noted_of_a_lost_decline_is_cast_and_of_a_lost_bar_is_told() {
+    let (mut world, [phone, laptop, tablet, stolen], _) = ada_with(12);
+    ask(&mut world, phone, &[laptop, tablet]);
+    let backup = world.back_up();
+    let note = |world: &mut World, who| Some([&[1][..], &id(world, who).0, &[0, 0]].concat());
+    let notes = [
+        (vec![29], note(&mut world, stolen)),
+        (b"\x1dwithdrawals".to_vec(), note(&mut world, laptop)),
+    ];
+    world.stop(phone);
+    world.storage(phone).commit(Space::Vault, notes.into()).unwrap();
+    restore(&mut world, &backup);
+    world.restart(phone);
+    (0..2).for_each(|_| world.sync(phone));
+    let says_so = |it: &Event| matches!(it, Event::Warning(why) if why.to_string().contains("repeat the removal"));
+    assert_eq!(count_events(&world, phone, says_so), 1);
+    assert!(can_send(&mut world, laptop) && !can_send(&mut world, tablet));
 }

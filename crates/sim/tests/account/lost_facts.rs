@@ -475,9 +475,7 @@ fn lose_facts_that_a_contact_holds(seed: u64, rotations: usize) -> (World, [Who;
 }
 
 #[test]
-#[should_panic(expected = "one of 70 lost facts has no secrets")]
-fn known_issue_a_fact_that_a_contact_gave_back_gets_its_secrets_from_a_member_that_fetched_it_late()
-{
+fn a_fact_that_a_contact_gave_back_gets_its_secrets_from_a_member_that_fetched_it_late() {
     for rotations in [10, 70] {
         let (mut world, [phone, tablet], _) = ada_with(23);
         let (bob, _) = world.sign_up("bob");

@@ -12,8 +12,9 @@ fn set_grant(grant: u8) -> Command {
 }
 
 /// Two devices link a fifth, and a restore loses that. The others raise `grant` before the last
-/// signer is back. Returns that signer, the other three members, and the new device.
-fn lose_a_link_and_raise_the_grant() -> (World, [Who; 5]) {
+/// signer is back. Returns that signer, the other three members, and the new device. If it
+/// `has_connected`, the signer has done so between the upgrade and the restore.
+fn lose_a_link_and_raise_the_grant(has_connected: bool) -> (World, [Who; 5]) {
     let (mut world, [phone, signer, tablet, laptop], _) = ada_with(1);
     let backup = world.back_up();
     [tablet, laptop].into_iter().for_each(|who| world.crash(who));
@@ -29,9 +30,19 @@ fn lose_a_link_and_raise_the_grant() -> (World, [Who; 5]) {
         }
         Verdict::Pass
     });
+    if has_connected {
+        // A home of 0.2.0 has no receipts for the earlier facts either.
+        world.rebuild(signer);
+        world.sync(signer);
+    }
     let new = world.link(&[phone, signer]);
     [phone, signer, new].into_iter().for_each(|who| world.crash(who));
     world.release();
+    if has_connected {
+        world.restart(signer);
+        world.sync(signer);
+        world.crash(signer);
+    }
     restore(&mut world, &backup);
     world.rebuild(phone);
     [tablet, laptop].into_iter().for_each(|who| world.restart(who));
@@ -42,9 +53,16 @@ fn lose_a_link_and_raise_the_grant() -> (World, [Who; 5]) {
 }
 
 #[test]
+fn a_link_gets_its_receipt_at_the_next_sign_in_and_then_comes_back_past_a_raised_grant() {
+    let (mut world, devices @ [signer, ..]) = lose_a_link_and_raise_the_grant(true);
+    assert!(world.call(signer, Command::Sync).is_ok(), "the signer is not current");
+    assert_agree(&mut world, &devices);
+}
+
+#[test]
 #[should_panic(expected = "the signer is not current")]
 fn known_issue_a_lost_link_with_no_receipt_comes_back_although_the_grant_has_been_raised() {
-    let (mut world, devices @ [signer, ..]) = lose_a_link_and_raise_the_grant();
+    let (mut world, devices @ [signer, ..]) = lose_a_link_and_raise_the_grant(false);
     assert!(world.call(signer, Command::Sync).is_ok(), "the signer is not current");
     assert_agree(&mut world, &devices);
 }
@@ -52,7 +70,7 @@ fn known_issue_a_lost_link_with_no_receipt_comes_back_although_the_grant_has_bee
 #[test]
 fn a_lost_link_with_no_receipt_comes_back_once_the_grant_is_as_it_was() {
     let (mut world, devices @ [signer, phone, tablet, laptop, new]) =
-        lose_a_link_and_raise_the_grant();
+        lose_a_link_and_raise_the_grant(false);
     assert_eq!(world.change(&[tablet, laptop, phone], set_grant(2)), ChangeStatus::Done);
     world.run_for(30_000);
     [signer, new].into_iter().for_each(|who| world.sync(who));

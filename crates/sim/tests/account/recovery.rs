@@ -509,38 +509,48 @@ fn long_notes_delay_no_removal_and_a_repeated_recovery_gets_through_them() {
     assert_agree(&mut world, &[heir]);
 }
 
+/// Runs `command` on a line that brings eight facts in its time.
+fn with_eight_facts(world: &mut World, who: Who, command: Command) {
+    let mut room = 8;
+    world.filter(move |_, frame| match frame {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) => {
+            if room == 0 && !page.facts.is_empty() {
+                return Verdict::Drop;
+            }
+            let cut = page.facts.split_off(room.min(page.facts.len())).len();
+            (page.next, page.more) = (page.next - cut as u64, page.more || cut > 0);
+            room -= page.facts.len();
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(who);
+    world.call(who, command).ok();
+    world.crash(who);
+    world.release();
+}
+
 /// Whether the owner's removal gets the thief out in 20 turns. In each, the thief tries to add `added` facts,
 /// and the owner's line brings eight.
-fn outruns_a_thief(added: usize) -> bool {
-    let (mut world, [ada, stolen], _) = ada_with(12);
+fn outruns_a_thief<const N: usize>(added: usize, revoke: u8) -> bool {
+    let (mut world, devices, _) = ada_with::<N>(12);
+    let (owned, stolen) = (&devices[..revoke.into()], devices[N - 1]);
+    world.change(&devices, Command::SetPolicy { grant: None, revoke: Some(revoke) });
+    devices.into_iter().for_each(|who| world.sync(who));
     let (removal, (account, keys)) = (crate::removal(&mut world, stolen), world.keys(stolen));
     let mut loot = crate::races::Loot::take(&mut world, stolen);
     let keyring = loot.keyring.clone();
-    [ada, stolen].into_iter().for_each(|who| world.crash(who));
+    devices.into_iter().for_each(|who| world.crash(who));
     let mut add = |world: &mut World, count| {
         let sign = |_| loot.sign(world, &keyring, Change::EpochRotated);
         let batch = (0..count).map(sign).map(|full| (full.fact, full.secrets)).collect();
         world.ask(1, account, &keys, Request::Submit(batch)) == Ok(Answer::Done)
     };
     assert!(add(&mut world, 32));
+    // The owner's devices then hold different heads.
+    with_eight_facts(&mut world, owned[0], Command::Devices);
     for _ in 0..20 {
-        let mut room = 8;
-        world.filter(move |_, frame| match frame {
-            Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) => {
-                if room == 0 && !page.facts.is_empty() {
-                    return Verdict::Drop;
-                }
-                let cut = page.facts.split_off(room.min(page.facts.len())).len();
-                (page.next, page.more) = (page.next - cut as u64, page.more || cut > 0);
-                room -= page.facts.len();
-                Verdict::Pass
-            }
-            _ => Verdict::Pass,
-        });
-        world.restart(ada);
-        world.call(ada, removal.clone()).ok();
-        world.crash(ada);
-        world.release();
+        owned.iter().for_each(|who| with_eight_facts(&mut world, *who, removal.clone()));
         assert!(!add(&mut world, added), "the thief is not shut out");
     }
     world.restart(stolen);
@@ -549,8 +559,14 @@ fn outruns_a_thief(added: usize) -> bool {
 
 #[test]
 fn a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them() {
-    assert!(outruns_a_thief(4), "a slower thief holds off its removal too");
-    assert!(outruns_a_thief(12), "the thief is still in");
+    assert!(outruns_a_thief::<2>(4, 1), "a slower thief holds off its removal too");
+    assert!(outruns_a_thief::<2>(12, 1), "the thief is still in");
+    assert!(outruns_a_thief::<3>(12, 1), "its own bar has made the removal wait");
+}
+
+#[test]
+fn two_devices_remove_such_a_thief_where_removals_take_two() {
+    assert!(outruns_a_thief::<3>(12, 2), "the thief is still in");
 }
 
 #[test]

@@ -115,8 +115,8 @@ impl Poll {
             Act::Ask(mut targets) => {
                 targets.retain(|it| *it != device && ballot.against.contains(it));
                 targets.retain(|it| journal.is_member(*it));
-                if journal.is_out(device) || may_remove_alone(device, &targets, journal) {
-                    self.dispute.sign(&targets, &[device], &holders, times.now_ms);
+                if let Some(signers) = self.signers(device, &targets, journal) {
+                    self.dispute.sign(&targets, &signers, &holders, times.now_ms);
                 }
                 Ok(())
             }
@@ -126,6 +126,30 @@ impl Poll {
             }
             Act::Renew | Act::Spare => Ok(()),
         }
+    }
+
+    /// Whose votes against `targets` it is if `voter` asks, unless the policy takes more. Members who
+    /// have signed a waiting proposal for just that removal count too, whatever heads it builds on.
+    fn signers(
+        &self,
+        voter: DeviceId,
+        targets: &[DeviceId],
+        journal: &Journal,
+    ) -> Option<Vec<DeviceId>> {
+        let alone = Proposal {
+            account: journal.account(),
+            parents: journal.heads(),
+            change: Asked::remove(targets.iter().copied()),
+            attestations: Vec::new(),
+            note: Vec::new(),
+        };
+        let missing = match journal.is_out(voter) {
+            true => 0,
+            false => journal.signatures_missing(&alone, Some(voter)).ok()?.into(),
+        };
+        let mut others = journal.members();
+        others.retain(|it| *it != voter && self.proposals.has_signed(*it, &alone.change));
+        Some([&[voter], others.get(..missing)?].concat())
     }
 
     /// Whether `ballot` says nothing new of proposals.
@@ -146,16 +170,4 @@ impl Poll {
             all.remove(all.iter().position(|it| is_former(it.ballot.device)).unwrap_or(0));
         }
     }
-}
-
-/// Whether the policy lets `member` remove `targets` with no other signature.
-fn may_remove_alone(member: DeviceId, targets: &[DeviceId], journal: &Journal) -> bool {
-    let proposal = Proposal {
-        account: journal.account(),
-        parents: journal.heads(),
-        change: Asked::remove(targets.iter().copied()),
-        attestations: Vec::new(),
-        note: Vec::new(),
-    };
-    journal.is_member(member) && journal.signatures_missing(&proposal, Some(member)) == Ok(0)
 }

@@ -1,7 +1,7 @@
 //! Changes that wait at an account for more signatures.
 
 use lanternpost_identity::{
-    AccountId, DeviceId, Fact, Invalid, Journal, MAX_NOTE_BYTES, Proposal, ProposalId,
+    AccountId, Change, DeviceId, Fact, Invalid, Journal, MAX_NOTE_BYTES, Proposal, ProposalId,
 };
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::MAX_PROPOSALS;
@@ -75,6 +75,12 @@ impl Proposals {
             true => Ok(()),
             false => self.withdraw(by, &round.proposal),
         }
+    }
+
+    pub fn has_signed(&self, device: DeviceId, change: &Change) -> bool {
+        self.0
+            .iter()
+            .any(|(_, held)| held.change == *change && held.signers().any(|it| it == device))
     }
 
     /// Drops those whose latest round in `signed` has been declined in `ballots`.
