@@ -75,7 +75,7 @@ A removal that has a receipt never goes this way, since its target may still hav
 **Cost.** The command in the Raft log names the holder.
 
 If only the author holds the removal, it bars its target at once, and then takes another device's signature, the shares or three days. Until then the author is not current. No fix is possible: a thief can sign
-the same bytes after the restore, and would put the owner out before the owner's lost facts were back. The test is `known_issue_a_lost_removal_with_no_receipt_comes_back_at_once_from_its_author_alone`.
+the same bytes after the restore, and would put the owner out before the owner's lost facts were back. The test is `limit_a_lost_removal_with_no_receipt_comes_back_at_once_from_its_author_alone`.
 
 ## Where one member's word is less than the policy asks for
 
@@ -90,11 +90,12 @@ at once. It now asks for the bar at once, and for the removal after a second dev
 
 ## What is left
 
-A fact that was fetched from version 0.2.0 has no receipt, and is refused if it misses today's threshold. As shown above, no fix is possible. The test is
-`known_issue_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two`, which passes if the device is left its receipts.
+A device [fetches receipts for its old facts](bug-new-lost-policy-has-no-receipt.md#receipts-for-old-facts) at its first sign-in after the upgrade. A fact of 0.2.0 that is lost before then has none, and is refused if it misses today's threshold. As shown above, no fix is possible. The test is
+`limit_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two`, which passes if the device is left its receipts.
 
 A late removal also stays out if its target has signed a policy since the restore and has then been removed again. All that it would still do is undo that policy. It bars no one, so no one would be asked to answer a vote, and
 one member with a kept receipt could weaken the policy unseen. It comes back once the policy has been changed again by devices that it leaves in.
+The store can't tell that member from a thief, so no rule there is right for both. The device could forget the fact instead, as a rebuilt one does. That was not built.
 The test is `known_issue_a_late_lost_removal_comes_back_although_all_that_it_still_does_is_void_a_policy`.
 
 ## Attempts to break it

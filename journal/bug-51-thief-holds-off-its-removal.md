@@ -36,12 +36,17 @@ In the simulator: `long_notes_delay_no_removal_and_a_repeated_recovery_gets_thro
 A recovery writes each epoch to disk once more. After a flood, the thief is out at the first attempt, but the owner
 still has to fetch all that it wrote before the recovery ends or the removal is confirmed, which may take repeats.
 
+## A thief who outran the facts
+
+A removal still needed the public facts, of 1 to 3 KB each, and no limit refuses small rotations. With eight facts in each attempt, a thief who added twelve between attempts was still in after 20.
+
+A removal that is still more than 16 facts or a page behind after 1.5 s now votes with a [ballot](ballots.md), which needs no facts. That bars the thief, which ends its writing, and the device removes it once it has caught up.
+Where removals take several devices, each signs on the heads that it holds, and the last one's ballot bars. The tests are `a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them`
+and `two_devices_remove_such_a_thief_where_removals_take_two`.
+
 ## Left
 
-A removal still needs the public facts, of 1 to 3 KB each. A thief who adds those faster than the owner's line brings
-them holds it off, and no limit refuses small rotations. In
-`known_issue_a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them`, each attempt brings eight facts. A thief who adds
-four between attempts is removed, and one who adds twelve is still in after 20. The owner needs a line that outruns the thief.
+By reading only: the recovery key casts no ballot, so a recovery with no device left still needs a line that outruns the thief. So does removing a device that this one has not heard of.
 
 ## Attempts to break it
 

@@ -31,12 +31,16 @@ Someone who has seen a code can withdraw it, as they could already spoil it.
 Another independent model tester saw that a waiting `link` went on waiting after another command in its home had given the code up. If that command made or recovered another account, `link` exited 0 as `linked`.
 The wait asked only whether the device had joined, and not which account. It is now refused once the home has left the account that it asked for. `a_wait_for_approval_ends_when_its_home_turns_to_another_account` failed before.
 
+## An approval that had begun
+An approval that had fetched the offer still added the device, as when it waited for a second signature. One key was then in two accounts. And a waiting `link` went on waiting if the other command failed before the home had left its link.
+
+The home now also signs its withdrawal for the account's own shard, which decides between that and the approval in one log. It drops the proposal and refuses the key, and the home draws new keys. A withdrawal under the device's id among the offers was
+rejected: anyone could leave one, and a signer's look at it would still race its fact. The home notes that it has begun, and finishes by itself if its command is cut short. That ends any wait.
+
+The tests are `an_approval_that_began_before_its_code_was_given_up_adds_no_device` and `a_wait_for_approval_ends_when_its_home_turns_to_another_cluster`, which failed before.
+
+**Cost.** A second write in place of a sign-in, and at most 1 KB for an account.
+
 ## What is left
-An approval that fetched the offer before the withdrawal still adds the device. The longest such window is a proposal that waits for a second signature, since `proposal sign` does not know the code.
-`known_issue_an_approval_that_began_before_its_code_was_given_up_adds_no_device` shows it. By reasoning only: a withdrawal under the device's id would reach that signer, but anyone could leave one, and a new link would have to take it back.
-
-The same happens if the home is deleted, if a restore or a flood of offers loses the withdrawal but not the offer, or if a replica that is cut off has not heard of the withdrawal or the approval. `device remove` ends all of these.
+A home that is deleted gives nothing up, and a restore can lose a withdrawal, or an approval that then comes back. The account then lists a device that never acts, as if it had been lost, and `device remove` ends that.
 A program that passes another cluster's file when it opens the device is not checked, since nothing can be asked at that point.
-
-A waiting `link` still waits if the other command withdraws the code and then fails before the home has left its link, as a `link` to a mistyped name on another cluster does.
-`known_issue_a_wait_for_approval_ends_when_its_home_turns_to_another_cluster` shows it. We did not try to fix that.

@@ -32,13 +32,9 @@ They are in the simulator's `account/declined_links.rs`. `a_link_whose_decline_a
 A link that no one declined also waits for a second `proposal sign`, if there has been a restore since its approval, if that approval had no answer or was made under 0.2.0, or if the device has lost its cache.
 Another device's signature completes it as before. No request has changed.
 
-## What is left
-The proposal is still listed again in both ways, with its old signatures, so a user who signs it makes the change. That goes for a policy too.
-`known_issue_a_proposal_whose_decline_a_restore_has_lost_is_not_listed_again` and `known_issue_a_late_first_attempt_does_not_list_a_declined_proposal` show it.
-By reasoning only, the decliner could repeat its decline after a restore, and a repeated command could send its first note again. We built neither.
-
-A rollback starts no new era. So if one loses another device's decline, which the approver has not seen, the link still completes by itself.
-`known_issue_a_link_that_another_device_declined_does_not_complete_after_a_rollback` shows it.
+## Ballots
+The proposal was still listed again in both ways, and after a rollback it completed by itself. [Ballots](ballots.md) have replaced the note, and the three tests of those forms pass.
+A lost decline is missing only until a device that saw it connects. For that time, a link from before a restore still does not complete by itself.
 
 ## Attempts to break it
 Another independent model tester got no declined link to join, and found two faults of the fix. The warning said to sign again, but the page has no button for that on a device that has signed. It now first names approving the code again, which works there.

@@ -39,8 +39,6 @@ It is refused if a fact since then has made the change. The command line also re
 
 `a_signature_that_was_given_up_does_not_complete_a_declined_proposal`, `a_signature_that_was_given_up_does_not_bring_back_a_declined_proposal` and `a_proposal_that_was_completed_meanwhile_is_not_called_declined`, in the simulator.
 
-## What is left
-
-A late signature lists a declined proposal again once 64 others have been declined since: `known_issue_a_late_signature_does_not_list_a_declined_proposal_however_many_follow_it`.
-Remembering every decline would let one device grow that row without end. The same happens if the proposal has no note, or if its decliner is a target.
-We could not reach the last with our own client: a target may decline only its own proposal, and the client proposes no removal of itself that needs other signatures.
+## Ballots
+A late signature still listed a declined proposal again once 64 others had been declined, or if it had no note. Under [ballots](ballots.md), a copy with others' signatures never lists a proposal, so that needs no memory of the decline
+(`a_late_signature_does_not_list_a_declined_proposal_however_many_follow_it`). A last signature is refused until the same device has declined 64 more, so a thief can no longer push a decline out.

@@ -29,9 +29,6 @@ The same tester found this. A removed device keeps its vote for three days, and 
 
 It now repeats its withdrawals when it syncs or lists the proposals. `a_removed_device_repeats_a_decline_that_a_restore_has_lost` failed before. If such a device has ever declined a removal, its `sync` waits up to 1.5 s to sign in before it says that it is out.
 
-## What is left
-Until that device connects, its vote counts, so a second vote can still make the removal final. `known_issue_a_declined_vote_does_not_count_after_a_restore_although_its_device_is_away` shows it.
-The old count also leaves the vote standing if the device casts another one first. A device that is out repeats nothing in the background, or in a `sync` that takes longer than that to sign in.
-
-By reasoning only, the store would have to count no vote from before a restore until it is renewed. That changes who wins every dispute that is open at a restore, and we did not build it.
-Having a decline wait for a backup that follows would narrow the window, and we did not build that either.
+## Ballots
+Until that device connected, its vote still counted, so a second vote could make the removal final. [Ballots](ballots.md) have replaced all of the above. Any device brings the decline back, and a vote from before a restore completes nothing until its device renews it
+(`a_declined_vote_completes_nothing_while_all_who_hold_the_decline_are_away`). Meanwhile it bars, as it must if it was never declined.

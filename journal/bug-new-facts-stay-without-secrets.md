@@ -25,10 +25,11 @@ in the simulator. Both fail without the fix.
 
 After a restore, each device fetches its secrets of every fact once, at 512 facts a call.
 
-## What is left
+## Facts that a member fetched late
 
-A member can supply only the facts that it holds whole: those that it wrote, or fetched while they were among the latest 64.
-In `known_issue_a_fact_that_a_contact_gave_back_gets_its_secrets_from_a_member_that_fetched_it_late`, the oldest of 70 stays without its seal. A rebuilt and a recovered device still read the older history in that story.
+A member can supply only the facts that it holds whole, and it was given the others' seals only for the latest 64. So the oldest of 70 stayed without its seals. A member device now gets them for every fact that is sealed to it
+(`a_fact_that_a_contact_gave_back_gets_its_secrets_from_a_member_that_fetched_it_late`). That costs a device which is more than 64 facts behind about 1.2 KB more for each such fact and each other holder.
+Secrets that no holder fetched before the loss exist nowhere.
 
 ## Attempts to break it
 

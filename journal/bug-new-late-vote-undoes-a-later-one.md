@@ -26,7 +26,6 @@ They are in the simulator's `account/late_votes.rs`. `a_late_withdrawal_lifts_no
 ## What it cost
 One small row at the store for each device that has voted, and one in the vault. `Pending`, `Vote` and the logged decline have new fields, and `Decline` is a new request. Version 0.2.0 had none of them, and its `Withdraw` works as before. No command takes another round trip.
 
-## What is left
-A device that is out votes with no fact, so its withdrawal has nothing to name. Its late vote counts again, though it bars no one. `known_issue_a_removed_devices_late_vote_does_not_undo_its_decline` shows it.
-By reasoning only, that vote could name the count too, if the device fetched it first and withdrawals raised it. We did not build that.
-A home that was put back to a copy can't name the requests that it has forgotten.
+## Ballots
+That fix missed the late vote of a device that is out, which has no fact to name, and the requests that a copied home has forgotten. [Ballots](ballots.md) have replaced the count, the list of facts and the hash, and have neither gap
+(`a_removed_devices_late_vote_does_not_undo_its_decline`).

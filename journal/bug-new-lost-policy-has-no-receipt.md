@@ -28,7 +28,7 @@ could write such facts at will, and each would cross the owner's waiting changes
 
 ## What is left
 A lost policy that the rule leaves out still sticks its holder: one with a single signer, with fewer than the `grant` of its time, or with a signer who is out or barred. A single signer can't be told from a thief.
-`known_issue_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised` shows it.
+`limit_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised` shows it.
 
 To mend it, set `grant` back to what it was, let the stuck device sync, and raise it again. `a_lost_policy_with_one_signer_comes_back_once_the_grant_is_as_it_was` shows that.
 Three other devices signed there. We did not try an account that needs the stuck device's own signature for that.
@@ -40,4 +40,11 @@ We tried the same rule for a link, within the three days after the restore: it n
 But a link is not harmless, as an outranked policy is. With no receipt, the store can't tell a lost one from one that it never admitted. A stolen device kept a link with two signatures, which the owner had declined, and got it
 past a `grant` of 3 by calling it lost. That is worse than the wait, so we took the change out. `a_link_that_was_never_admitted_does_not_get_past_a_raised_grant_by_being_called_lost` fails with it.
 
-`known_issue_a_lost_link_with_no_receipt_comes_back_although_the_grant_has_been_raised` shows the bug. Setting `grant` back mends it (`a_lost_link_with_no_receipt_comes_back_once_the_grant_is_as_it_was`), and the stuck device's warning now says so.
+`limit_a_lost_link_with_no_receipt_comes_back_although_the_grant_has_been_raised` shows the bug. Setting `grant` back mends it (`a_lost_link_with_no_receipt_comes_back_once_the_grant_is_as_it_was`), and the stuck device's warning now says so.
+
+## Receipts for old facts
+A node gives a receipt with every fact, whichever version wrote it, but a device never fetched a fact twice. So these forms lasted for as long as a backup of 0.2.0 might be restored.
+A member whose first or second fact has no receipt now fetches its account's facts again when it signs in. That replaces the separate call for the first fact's receipt.
+`a_link_gets_its_receipt_at_the_next_sign_in_and_then_comes_back_past_a_raised_grant` failed before. A contact's old facts are not fetched again, so those wait for one of the account's own devices.
+
+All the forms above now need the loss to come before that sign-in. No design closes that, as the two attempts show.

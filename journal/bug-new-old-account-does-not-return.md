@@ -18,8 +18,7 @@ command fetched.
 
 ## Fix
 
-A member that has no receipt for its first fact asks for the first page of facts at each sign-in, beside its sync, and keeps that one
-receipt. The cursor does not move, and the other facts of 0.2.0 are judged as before.
+A member [fetches receipts for its old facts](bug-new-lost-policy-has-no-receipt.md#receipts-for-old-facts) when it signs in.
 
 A home that first connects after the restore can get no receipt. There, `signup --invitation` now sends the same first fact with the
 code, and the error says so. It does that only once the account is found to be lost, so a repeated sign-up spends no code. It exits 0 and

@@ -21,26 +21,21 @@ They are in the simulator's `account/lost_votes.rs`. `a_device_asks_again_for_a_
 ## What it cost
 One more row in the vault. A pending removal that bars its targets takes one more request, and waits for a following backup as a confirmed one does. While a device has a vote, each sync asks for the pending removals once more.
 
+## Ballots
+That fix left the targets free while the device that asked was away, if it was out or barred first, and after a rollback. Asking again for any missing vote had failed: a home that was put back to a copy then barred devices whose removal it had declined.
+[Ballots](ballots.md) have replaced the notes in the vault, and close all four.
+
 ## What remains
-If the backup lacks the vote, the targets are free until the device that asked connects, since nothing else holds the vote.
-`known_issue_a_bar_outlasts_a_restore_while_the_device_that_set_it_is_away` shows it.
+If every device that saw the vote is away, nothing holds it (`limit_a_bar_outlasts_a_restore_while_all_who_saw_it_are_away`).
 
-A device that is out does not repeat its vote, since it may have been outvoted. Telling the two apart was not tried. `known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost` shows it.
+A vote whose answer never came is on no ballot until its device connects again, though its command ended as unconfirmed (`known_issue_a_device_asks_again_for_a_lost_removal_whose_answer_never_came`). We had the device note each vote before it left.
+That mended the test, but a removal that had failed for certain then took effect after a restore (`a_removal_that_failed_for_certain_is_not_asked_for_after_a_restore`). [A ballot that goes ahead](ballots.md#what-failed) was taken out too.
 
-A rollback with no new era looks like a vote that has ended (`known_issue_a_device_asks_again_for_a_removal_that_a_rollback_has_lost`). We had the device ask again for any missing vote that had set a bar.
-That mended the test, but a home that was put back to a copy then barred devices again whose removal it had declined (`an_older_copy_of_a_home_does_not_ask_again_for_a_declined_removal`). We took it out.
-
-A vote whose answer never came is not noted until the device next sees it listed, though its command ended as unconfirmed (`known_issue_a_device_asks_again_for_a_lost_removal_whose_answer_never_came`). We had the device note each vote before it left.
-That mended the test, but a removal that had failed for certain then took effect after a restore (`a_removal_that_failed_for_certain_is_not_asked_for_after_a_restore`). We took that out too.
-
-If two bars were lost, and one was on the device that set the other, it matters who connects first. A device that is barred again before it has asked again bars no one. By reasoning only: letting it would give a barred thief the same power,
-since the store can't tell a repeated vote from a new one. `known_issue_a_bar_comes_back_although_its_device_is_barred_first` shows it.
-
-## Attempts to break it
+## Attempts to break the first fix
 An independent model tester found two bugs in this fix, on real processes.
 
 A barred device's vote back bars no one. But if that device connected first after the restore, its repeat was the first request, and barred the owner's device. A vote that was cast under a bar is now repeated only once
-that bar is back (`an_answer_is_repeated_only_once_what_it_answered_is_back`). Not repeating it at all would let a thief who struck first win by waiting. A thief can still type a removal after a restore, as before.
+that bar is back (`an_answer_comes_back_as_an_answer_with_the_bar_that_it_answered`). Not repeating it at all would let a thief who struck first win by waiting. A thief can still type a removal after a restore, as before.
 
 A `proposal decline` that was the first command after a restore found nothing to decline, and the removal then came back. It now asks again first, and declines that
 (`a_removal_can_be_declined_before_it_has_been_asked_for_again`).
@@ -50,7 +45,7 @@ A second independent model tester found five more, on real processes. The test f
 - **A lost answer lay dormant for ever**, could not be declined, and was cast under any later bar. A thief could so get a second vote against an innocent device. Our fix for answers, above, had caused that.
   An answer is now repeated only if its target has voted for the bar. It is forgotten once the cluster has no dispute, and `proposal decline` finds it by its full id
   (`a_lost_answer_is_not_cast_under_another_devices_bar`, `a_lost_answer_ends_when_it_is_declined_or_its_three_days_are_over`).
-- **The device could remove itself before it had asked again.** The check before leaving now counts the noted bars too (`a_device_cannot_leave_before_it_has_asked_again`). Its refusal says that a restore has lost the removal, and no longer calls it pending.
+- **The device could remove itself before it had asked again.** The check before leaving now counts the noted bars too (`a_device_cannot_leave_before_it_has_asked_again`).
 - **`proposal list` did not ask again**, so a short id, which is looked up in that list, could not be declined. It now does (`listing_the_proposals_brings_the_bars_back`).
 - **Two removals came back under one new id**, and neither old id could be declined. A full id now stands for any set of the device's own votes (`a_removal_can_be_declined_although_it_has_come_back_together_with_another`).
 - **A vote whose answer was lost was never noted**, even after the device had listed it. The device now notes each of its votes that the cluster lists (`a_device_asks_again_for_a_lost_removal_that_it_has_only_seen_listed`).

@@ -162,3 +162,16 @@ That wait is one more call, which moved the simulator's dice. No assertion was c
 |---|---|
 | `a_message_that_does_not_parse_takes_no_other_with_it` | `unknown_messages_and_fields_are_skipped_and_a_malformed_field_is_an_error` has the same case in CBOR, and two more. |
 | `a_peer_of_the_earlier_version_is_named_with_a_request_to_upgrade` | Deleted with the code for old frames, since TLS refuses such a peer first. `a_malformed_item_is_reported_and_none_of_its_frame_counts` checks that an unreadable peer is named. |
+
+## Ballots
+
+[Ballots](ballots.md) replaced the calls `Propose`, `Decline` and `Vote`. Tests that held, dropped, copied or made one now do the same to the `Cast` with that act, and assert what they did. So do the store's tests of proposals.
+The thief of the mode `thieves` has two more moves. These tests changed in other ways.
+
+| Test | Why | Now |
+|---|---|---|
+| `an_answer_is_repeated_only_once_what_it_answered_is_back` | It required the thief to be free while the phone was away, which was the bug. | `an_answer_comes_back_as_an_answer_with_the_bar_that_it_answered` requires it to be barred then, and its vote to bar no one. The rest is the same. |
+| `a_device_cannot_leave_before_it_has_asked_again` | The refusal had to say that the removal was lost. It is back by then. | It must say that the removal is pending. |
+| `known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost` | No other device had seen the vote, and a device that is out connects only for a command. | `a_removed_devices_vote_comes_back_from_that_device_or_from_another` has it sync, or has another device see the vote. It asks for no work in the background. |
+| `known_issue_a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them` | It took the thief's first refused fact for its removal. A bar now comes first. | The thief must be shut out in the first turn, and still be removed within the 20. |
+| `a_lost_answer_is_not_cast_under_another_devices_bar` | One seed tried one order of return. | Eight seeds, with that one |

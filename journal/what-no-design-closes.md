@@ -16,6 +16,8 @@ could tell the runs apart. Those that hold are [limits](../docs/promises.md#what
 | A send stays unconfirmed after a restore, or is printed under two `seq`s. | It never arrived, and no one showed it. | Holds for a restore. A removed device that can't ask about its send is another matter, and stays a known issue. |
 | A cut-off copy of a home refuses a key that the other copy has saved. | It is the only home, and P2 demands the refusal. | Holds. |
 | A store withholds a removal, a block or a cut. | It has not been written yet. | Holds for withholding alone. Fetching the key before a send would narrow a contact's offer under an old key, and dating back is not withholding, so those stay known issues. |
+| A lost bar or decline is missing while every device that saw it is away. | It was never made. | Holds. [Ballots](ballots.md) bring it back from any one of them. |
+| A lost fact of 0.2.0 with no receipt misses today's threshold, or waits. | A thief signed it today, or kept one that was declined. | Holds. [Two attempts](bug-new-lost-policy-has-no-receipt.md) let that thief in. One sign-in after the upgrade fetches the receipts. |
 | A node's key changes the list of nodes. | An honest voter has a dead peer. | Too wide. No protocol of three replicas survives a liar, so the key must be trusted with its shards. But maps that the operator signs could keep it from removing nodes, so that stays a known issue. |
 
 What devices get wrong after a rollback that no follower saw is not impossible to mend case by case. It stays one known issue, which now needs two things to go wrong.

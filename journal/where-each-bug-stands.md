@@ -18,7 +18,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 99 | 38 | 1 | 0 | 4 | 142 |
+| Found since | 102 | 35 | 1 | 0 | 4 | 142 |
 | Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -90,7 +90,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
-| 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A thief who adds public facts faster than the owner's line brings them holds off its removal: *not reached*. |
+| 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A recovery with no device left needs a line that outruns the thief: *not reached*. |
 | 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | fixed | |
 | 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
 | 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | partly fixed | A member who rotates without pause holds back messages: *tried and failed*. So does one who replaces devices without pause: *not reached*. |
@@ -129,7 +129,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 |---|---|---|
 | [News of the account went untold](bug-new-account-news-untold.md) | fixed | A proposal that ends and is made again between two looks is told only once, which a tester took for a bug. |
 | [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md) | partly fixed | A contact who holds a replacement of the shares that another has overtaken can't write to that account: *impossible*. Its other edges have their own rows. |
-| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | An approval that began before the code was given up adds a device that never acts. So does one whose home is deleted or whose withdrawal is lost: *not reached*. A `link` can go on waiting on a withdrawn code: *not reached*. |
+| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | A home that is deleted, or whose withdrawal is lost, can still be added: *impossible*. |
 | [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md) | fixed |  |
 | [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md) | fixed |  |
 | [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md) | fixed |  |
@@ -151,15 +151,15 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md) | fixed |  |
 | [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md) | fixed |  |
 | [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md) | fixed |  |
-| [A declined proposal was made after all](bug-new-declined-proposal-lands.md) | partly fixed | A late signature can list a declined proposal again, if 64 others have been declined since, the decliner is a target or the proposal has no note: *not reached*. |
-| [A link that had been declined joined by itself](bug-new-declined-link-joins-by-itself.md) | partly fixed | The proposal is still listed again. After a rollback, it completes by itself if its approver never saw the decline: *not reached*. |
-| [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md) | partly fixed | The vote counts until its device connects, or if that device casts another first: *not reached*. |
+| [A declined proposal was made after all](bug-new-declined-proposal-lands.md) | fixed | |
+| [A link that had been declined joined by itself](bug-new-declined-link-joins-by-itself.md) | partly fixed | A lost decline is missing until a device that saw it connects: *impossible*. |
+| [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md) | partly fixed | A lost decline is missing until a device that saw it connects: *impossible*. |
 | [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md) | partly fixed | After `dev` is killed, a copy that is put back counts as an old disk until a reboot: *not reached*. |
 | [`dev` ran no node after a restore into its folders](bug-new-dev-forgets-restored-nodes.md) | fixed |  |
 | [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md) | fixed |  |
 | [The example bots died where the manual says that they carry on](bug-new-example-bots-die.md) | fixed |  |
 | [`export` left out one's own messages to a blocked account](bug-new-export-omits-own-messages.md) | fixed |  |
-| [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md) | partly fixed | A member supplies only the secrets of facts that it holds whole: *not reached*. |
+| [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md) | fixed | |
 | [A follower counted a sound fellow as missing for good](bug-new-follower-misses-a-return.md) | fixed |  |
 | [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md) | fixed |  |
 | [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md) | fixed |  |
@@ -177,7 +177,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md) | fixed |  |
 | [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md) | fixed |  |
 | [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one: *impossible*. |
-| [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md) | partly fixed | A late vote counts again if its device is out, or if its home was put back to a copy: *not reached*. |
+| [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md) | fixed | |
 | [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md) | fixed |  |
 | [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md) | fixed |  |
 | [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
@@ -189,7 +189,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
 | [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | partly fixed | One cause is gone. The 100 s that were first seen were not reproduced or explained: *not reached*. |
-| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A lost link, or a lost policy with one signer, sticks its holder: *tried and failed*. So does a policy with too few signers, or with one who is out or barred: *not reached*. |
+| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A link or policy that is lost before its holder first connects after the upgrade can stick that holder: *impossible*. |
 | [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | fixed | |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
 | [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | partly fixed | An edit by a device that has been removed since, and amendments that every member read under 0.3.0: *not reached*. |
@@ -238,7 +238,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md) | fixed |  |
-| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until the device that asked connects: *impossible*. A device that is out does not repeat its vote, and one that is barred first bars no one: *not reached*. No one asks again after a rollback, or if the device never heard that its vote had arrived: *tried and failed*. |
+| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until a device that saw the vote connects: *impossible*. No one holds a vote whose device never heard that it had arrived: *tried and failed*. |
 | [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | partly fixed | The admin keeps the post if it writes a key first: *tried and failed*. It does so too if 0.2.0 wrote its leaving or a rollback lost it, and any other member gets their seniority back: *not reached*. |
 | [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | fixed | After a rollback, [a used invitation counts as unused](bug-new-invitation-open-after-a-restore.md), which has its own row. |
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |

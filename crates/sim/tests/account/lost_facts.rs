@@ -301,7 +301,7 @@ fn bring_back_past_a_policy(is_set_again: bool) {
 /// The sleeper is given no receipts, as by version 0.2.0.
 #[test]
 #[should_panic(expected = "the sleeper can't change its account")]
-fn known_issue_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two() {
+fn limit_a_lost_removal_with_no_receipt_comes_back_where_removals_now_take_two() {
     let (mut world, [phone, sleeper, old, tablet, laptop], _) = ada_with(25);
     let (backup, remove) = (world.back_up(), removal(&mut world, old));
     [old, tablet, laptop].into_iter().for_each(|who| world.crash(who));
@@ -710,7 +710,7 @@ fn a_lost_policy_with_no_receipt_comes_back_although_the_grant_has_been_raised()
 
 #[test]
 #[should_panic(expected = "the sleeper is not current")]
-fn known_issue_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised() {
+fn limit_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised() {
     let (mut world, devices) = lose_a_policy_under_a_grant_of(1, false);
     assert_carries_on(&mut world, devices, 3);
 }
@@ -802,7 +802,7 @@ fn the_shares_bring_back_a_lost_removal_with_no_receipt_on_the_device_that_holds
 
 #[test]
 #[should_panic(expected = "the phone can't change its account")]
-fn known_issue_a_lost_removal_with_no_receipt_comes_back_at_once_from_its_author_alone() {
+fn limit_a_lost_removal_with_no_receipt_comes_back_at_once_from_its_author_alone() {
     let (mut world, [phone, _], ..) = lose_a_removal_with_no_receipt(43);
     world.restart(phone);
     world.run_for(30_000);

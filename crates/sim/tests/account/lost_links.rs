@@ -61,7 +61,7 @@ fn a_link_gets_its_receipt_at_the_next_sign_in_and_then_comes_back_past_a_raised
 
 #[test]
 #[should_panic(expected = "the signer is not current")]
-fn known_issue_a_lost_link_with_no_receipt_comes_back_although_the_grant_has_been_raised() {
+fn limit_a_lost_link_with_no_receipt_comes_back_although_the_grant_has_been_raised() {
     let (mut world, devices @ [signer, ..]) = lose_a_link_and_raise_the_grant(false);
     assert!(world.call(signer, Command::Sync).is_ok(), "the signer is not current");
     assert_agree(&mut world, &devices);

@@ -191,6 +191,19 @@ fn a_bar_outlasts_a_restore_while_the_device_that_set_it_is_away() {
 }
 
 #[test]
+#[should_panic(expected = "the bar is gone")]
+fn limit_a_bar_outlasts_a_restore_while_all_who_saw_it_are_away() {
+    let (mut world, [phone, lost, stolen], _) = ada_with(6);
+    let backup = world.back_up();
+    world.set_online(stolen, false);
+    ask(&mut world, phone, &[lost, stolen]);
+    [phone, lost].into_iter().for_each(|who| world.crash(who));
+    restore(&mut world, &backup);
+    world.set_online(stolen, true);
+    assert!(!can_send(&mut world, stolen), "the bar is gone");
+}
+
+#[test]
 fn a_removed_devices_vote_comes_back_from_that_device_or_from_another() {
     for is_from_itself in [true, false] {
         let (mut world, [phone, laptop, stolen], _) = ada_with(7);
