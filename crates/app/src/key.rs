@@ -15,7 +15,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{env, fmt, thread};
 
-use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
+use icu_normalizer::ComposingNormalizerBorrowed;
 use lanternpost_client::Error;
 use lanternpost_crypto::{Hash, Secret};
 use serde::{Deserialize, Serialize};
@@ -268,7 +268,9 @@ impl KeyFile {
             Protection::Passphrase => {
                 let try_form =
                     |form: &Zeroizing<String>| stretch(form, &self.salt).map(open).transpose();
-                forms(with.ask_passphrase()?).iter().find_map(try_form).transpose()?
+                let typed = with.ask_passphrase()?;
+                let forms = crate::migrate::passphrase_forms(composed(&typed), typed);
+                forms.iter().find_map(try_form).transpose()?
             }
             other => open(with.wrapping_key(other, &self.salt)?),
         };
@@ -300,14 +302,6 @@ fn var(name: &str) -> Result<Option<Zeroizing<String>>, Error> {
 /// Systems differ in whether they give an accented letter as one character or as two.
 fn composed(passphrase: &str) -> Zeroizing<String> {
     ComposingNormalizerBorrowed::new_nfc().normalize(passphrase).into_owned().into()
-}
-
-/// The forms in which a passphrase may have been set. Up to 0.3.0, it was used as it came.
-fn forms(typed: Zeroizing<String>) -> Vec<Zeroizing<String>> {
-    let decomposed = DecomposingNormalizerBorrowed::new_nfd().normalize(&typed).into_owned();
-    let mut forms = vec![composed(&typed), typed, decomposed.into()];
-    forms.dedup();
-    forms
 }
 
 fn stretch(passphrase: &str, salt: &[u8]) -> Result<Secret, Error> {

@@ -15,12 +15,16 @@
 //! newer value.
 
 pub mod bytes;
+mod nesting;
 pub mod open;
 mod tagged;
+
+use std::convert::Infallible;
 
 pub use minicbor::decode::Error;
 use minicbor::encode::Write;
 use minicbor::{Decode, Decoder, Encode, Encoder};
+pub use nesting::{MAX_NESTING, check_nesting};
 pub use open::{Open, Unknown};
 pub use tagged::Tagged;
 
@@ -41,9 +45,42 @@ pub fn to_vec<T: Encode<()> + ?Sized>(value: &T) -> Vec<u8> {
     heap
 }
 
+/// Leaves room behind a long byte string, or the few fields after it would have all of it moved.
+struct Roomy<'a>(&'a mut Vec<u8>);
+
+impl Write for Roomy<'_> {
+    type Error = Infallible;
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+        if bytes.len() > 1024 {
+            self.0.reserve(bytes.len() + 1024);
+        }
+        self.0.write_all(bytes)
+    }
+}
+
+/// The length of the encoding of `value`, found without copying any of it.
+pub fn encoded_len<T: Encode<()> + ?Sized>(value: &T) -> usize {
+    let mut counter = Counter(0);
+    minicbor::encode(value, &mut counter).expect("these types always encode");
+    counter.0
+}
+
+struct Counter(usize);
+
+impl Write for Counter {
+    type Error = Infallible;
+
+    fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+        self.0 += bytes.len();
+        Ok(())
+    }
+}
+
 /// Adds the encoding of `value` to `bytes`.
 pub fn append<T: Encode<()> + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
-    minicbor::encode(value, bytes).expect("these types always encode to memory");
+    minicbor::encode(value, Roomy(bytes)).expect("these types always encode to memory");
 }
 
 /// Parses one value, which must take all of `bytes`.

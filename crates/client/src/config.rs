@@ -1,6 +1,7 @@
 //! How a device behaves.
 
 use lanternpost_crypto::OperatorKey;
+use lanternpost_wire::{VERSION, Version};
 
 use crate::JournalPool;
 
@@ -40,6 +41,10 @@ pub struct Config {
     // journal entry weighs it; journal/measuring.md describes the generator.
     /// Shares contacts' journals with the process's other devices.
     pub journal_pool: Option<JournalPool>,
+    // It lets a test mix devices of several versions, which has no figure. It is off because a
+    // program has one version. Set it only in tests. See journal/envelope.md.
+    /// The newest version of the protocol that the device speaks, if not this program's.
+    pub version: Option<Version>,
     // It shows that the cluster itself shuts a removed device out, which has no figure. It is off
     // because an honest device stops once removed. Turn it on only in tests. See
     // journal/simulator.md.
@@ -49,6 +54,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// The newest version of the protocol that the device speaks.
+    pub fn version(&self) -> Version {
+        self.version.unwrap_or(VERSION)
+    }
+
     pub(crate) fn plays_thief(&self) -> bool {
         #[cfg(feature = "testing")]
         return self.ignore_removal;

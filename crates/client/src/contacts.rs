@@ -323,12 +323,8 @@ impl Ctx {
         }
     }
 
-    fn pinned(&mut self, name: &str) -> Option<AccountId> {
-        self.db.get(&pin_key(Table::Pins, name)).or_else(|| {
-            let account = self.db.get(&pin_key(Table::CachedPins, name))?;
-            self.db.put(pin_key(Table::Pins, name), &account);
-            Some(account)
-        })
+    fn pinned(&self, name: &str) -> Option<AccountId> {
+        self.db.get(&pin_key(name))
     }
 
     fn pin(&mut self, account: AccountId) {
@@ -336,7 +332,7 @@ impl Ctx {
             return;
         };
         match self.pinned(&name) {
-            None => self.db.put(pin_key(Table::Pins, &name), &account),
+            None => self.db.put(pin_key(&name), &account),
             Some(pinned) if pinned == account => {}
             Some(_) => {
                 let alias = format!("{name}#{account:.16}");
@@ -360,8 +356,8 @@ pub(crate) fn safety_number(a: AccountId, b: AccountId) -> String {
     chunks.map(|chunk| format!("{:05}", number(chunk) % 100_000)).collect::<Vec<_>>().join(" ")
 }
 
-fn pin_key(table: Table, name: &str) -> Key {
-    table.key().bytes(&Hash::of("lanternpost pinned name", &[name.as_bytes()]).0)
+fn pin_key(name: &str) -> Key {
+    Table::Pins.key().bytes(&Hash::of("lanternpost pinned name", &[name.as_bytes()]).0)
 }
 
 fn cursor_key(account: AccountId) -> Key {

@@ -123,9 +123,11 @@ impl Ctx {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let mut db = Db::new(storage);
         db.pool.clone_from(&config.journal_pool);
+        let mut session = Session::new(config.failover, rng.next_u64());
+        session.versions.own = config.version();
         Self {
             now_ms,
-            session: Session::new(config.failover, rng.next_u64()),
+            session,
             rng,
             config,
             db,

@@ -125,6 +125,7 @@ impl Device {
     ) -> Result<Self, Error> {
         let mut cx = Ctx::new(storage, config, seed, now_ms);
         let mut account = Account::open(&mut cx)?;
+        crate::migrate::v2_pins::move_to_vault(&mut cx.db);
         if let Some(cluster) = cluster {
             account.use_cluster(&mut cx, cluster)?;
         }
@@ -157,6 +158,11 @@ impl Device {
     /// The nodes whose certificates its connections must refuse.
     pub fn retired_nodes(&self) -> &Retired {
         self.account.retired_nodes()
+    }
+
+    /// Whether the cluster has turned this device away, since it no longer speaks its version.
+    pub fn is_too_old(&self) -> bool {
+        self.cx.session.versions.is_too_old
     }
 
     /// Starts a command, which ends in one [`Output::Reply`] within `timeout_ms`.

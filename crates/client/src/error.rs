@@ -106,6 +106,11 @@ pub enum Error {
     /// The account is suspended, or at a limit that only its operator can lift. Nothing was changed.
     #[error("{0}")]
     Restricted(Limit),
+    /// The cluster no longer speaks this program's version of the protocol.
+    #[error(
+        "this version of Lanternpost is too old for its cluster; update the program, which keeps your keys and messages"
+    )]
+    TooOld,
 }
 
 impl Error {

@@ -16,6 +16,7 @@ mod ctx;
 mod device;
 mod error;
 mod freshness;
+mod migrate;
 mod pool;
 mod receipts;
 mod runs;

@@ -20,6 +20,7 @@ mod holder;
 mod journal;
 mod keyring;
 mod kv;
+mod migrate;
 mod proposal;
 pub mod sabotage;
 mod secrets;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::migrate::v1_entries::{self, RecordFields};
 use crate::{ChatId, GroupFactId, LogHash, MessageId, account_prefix};
+use crate::migrate::v2_hints::HintRest;
 
 /// The version of [`Entry`] that this build writes. New things to say are new kinds of [`Body`].
 pub const ENTRY_VERSION: u8 = 2;
@@ -422,39 +423,6 @@ pub enum Audience {
     Only(#[cbor(n(0), with = "cbor::bytes")] Vec<[u8; 8]>),
 }
 
-/// What follows a hint's place when it is encoded. Version 0.2.0 stored the first two.
-#[derive(Serialize, Deserialize)]
-enum HintRest {
-    Everyone,
-    Only(Vec<[u8; 8]>),
-    HashedForEveryone(LogHash, u64),
-    HashedForOnly(LogHash, u64, Vec<[u8; 8]>),
-}
-
-impl From<(Position, HintRest)> for Hint {
-    fn from((Position { chat, seq }, rest): (Position, HintRest)) -> Self {
-        let (entry, rank, audience) = match rest {
-            HintRest::Everyone => (LogHash::default(), 0, Audience::Everyone),
-            HintRest::Only(readers) => (LogHash::default(), 0, Audience::Only(readers)),
-            HintRest::HashedForEveryone(entry, rank) => (entry, rank, Audience::Everyone),
-            HintRest::HashedForOnly(entry, rank, readers) => (entry, rank, Audience::Only(readers)),
-        };
-        Self { target: Target { chat, seq, entry, rank }, audience }
-    }
-}
-
-impl From<Hint> for (Position, HintRest) {
-    fn from(Hint { target: Target { chat, seq, entry, rank }, audience }: Hint) -> Self {
-        let rest = match (audience, (entry, rank) == Default::default()) {
-            (Audience::Everyone, true) => HintRest::Everyone,
-            (Audience::Only(readers), true) => HintRest::Only(readers),
-            (Audience::Everyone, false) => HintRest::HashedForEveryone(entry, rank),
-            (Audience::Only(readers), false) => HintRest::HashedForOnly(entry, rank, readers),
-        };
-        (Position { chat, seq }, rest)
-    }
-}
-
 /// An entry as one reader gets it from the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Stored {
@@ -517,25 +485,4 @@ pub fn hints_for(hints: &[Hint], author: &AccountId, reader: &AccountId) -> Vec<
         Audience::Only(prefixes) => author == reader || prefixes.contains(&account_prefix(reader)),
     };
     hints.iter().filter(told).map(|hint| hint.target).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::to_bytes;
-
-    #[test]
-    fn a_hint_with_no_hash_is_encoded_as_in_version_0_2_0() {
-        let (chat, seq) = (ChatId([1; 16]), 300);
-        for audience in [Audience::Everyone, Audience::Only(vec![[2; 8]])] {
-            let old = to_bytes(&(Position { chat, seq }, &audience));
-            for (entry, rank) in [Default::default(), (LogHash([3; 8]), 4)] {
-                let hint =
-                    Hint { target: Target { chat, seq, entry, rank }, audience: audience.clone() };
-                let new = to_bytes(&hint);
-                assert_eq!(new == old, entry == LogHash::default());
-                assert_eq!(postcard::from_bytes(&new), Ok(hint));
-            }
-        }
-    }
 }

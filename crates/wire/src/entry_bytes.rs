@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Signature};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use minicbor::bytes::ByteSlice;
 use minicbor::encode::Write;
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
@@ -14,7 +15,7 @@ use crate::migrate::v1_entries as v1;
 use crate::{Body, ChatId, ENTRY_VERSION, Entry, MessageId, VERSION, Version, next};
 
 #[derive(Encode, Decode)]
-struct Envelope<'a> {
+struct Envelope<P> {
     #[n(0)]
     version: u8,
     #[n(1)]
@@ -33,8 +34,8 @@ struct Envelope<'a> {
     id: MessageId,
     #[n(8)]
     skippable: bool,
-    #[cbor(b(9), with = "minicbor::bytes")]
-    payload: &'a [u8],
+    #[n(9)]
+    payload: P,
     #[n(10)]
     signature: Signature,
 }
@@ -54,9 +55,23 @@ impl Body {
         }
     }
 
+    /// Whether a program whose newest version is `version` knows this kind.
+    pub fn is_known_to(&self, version: Version) -> bool {
+        !matches!(self, Self::Unknown { .. }) || self.as_message(version).is_some()
+    }
+
+    /// Its generation and its ciphertext, if such a program takes it for a message.
+    pub fn as_message(&self, version: Version) -> Option<(u64, Bytes)> {
+        match self {
+            Self::Message { generation, ciphertext } => Some((*generation, ciphertext.clone())),
+            _ => next::message(self).filter(|_| version >= next::VERSION),
+        }
+    }
+
     /// What `payload` says, and the payload itself if the body does not determine it: see
     /// [`Entry::original`].
     pub fn parse(skippable: bool, payload: &[u8]) -> Result<(Self, Option<Bytes>), Error> {
+        cbor::check_nesting(payload)?;
         let mut from = Decoder::new(payload);
         let body = cbor::open::known(&mut from, &mut ())?;
         let body = body.unwrap_or_else(|payload| Self::Unknown { skippable, payload });
@@ -115,17 +130,34 @@ impl Entry {
     /// The version that must be active before a node takes this entry. `None` if it has a kind or a
     /// field that no version known here has.
     pub fn since(&self) -> Option<Version> {
-        if self.original.is_some() || matches!(self.body, Body::Unknown { .. }) {
+        if self.has_unknown_parts() {
             return next::explains(self).then_some(next::VERSION);
         }
         Some(VERSION)
+    }
+
+    fn has_unknown_parts(&self) -> bool {
+        self.original.is_some() || matches!(self.body, Body::Unknown { .. })
+    }
+}
+
+/// An entry's payload as a byte string, written in place.
+struct Payload<'a>(&'a Entry);
+
+impl<C> Encode<C> for Payload<'_> {
+    fn encode<W: Write>(&self, to: &mut Encoder<W>, _: &mut C) -> Written<W> {
+        let Entry { version, body, .. } = self.0;
+        if *version == v1::VERSION || self.0.has_unknown_parts() {
+            return to.bytes(&self.0.payload())?.ok();
+        }
+        to.bytes_len(cbor::encoded_len(body) as u64)?.encode(body)?.ok()
     }
 }
 
 impl<C> Encode<C> for Entry {
     fn encode<W: Write>(&self, to: &mut Encoder<W>, cx: &mut C) -> Written<W> {
         let &Self { version, chat, account, device, epoch, n, prev, id, signature, .. } = self;
-        let (skippable, payload) = (self.body.is_skippable(), &self.payload()[..]);
+        let (skippable, payload) = (self.body.is_skippable(), Payload(self));
         Envelope {
             version,
             chat,
@@ -145,7 +177,7 @@ impl<C> Encode<C> for Entry {
 
 impl<C> Decode<'_, C> for Entry {
     fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, Error> {
-        let Envelope {
+        let Envelope::<&ByteSlice> {
             version,
             chat,
             account,

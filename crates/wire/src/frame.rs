@@ -34,10 +34,11 @@ pub fn decode<T: for<'b> Decode<'b, ()>>(bytes: &[u8]) -> Result<T, Denial> {
     Denial::check_limit("a frame's size in bytes", bytes.len(), MAX_FRAME_BYTES)?;
     let malformed = |error: Error| Denial::Malformed(error.to_string());
     let mut from = Decoder::new(bytes);
-    match from.u16().map_err(malformed)? {
-        version @ ..OLDEST_VERSION => Err(Denial::Version(version)),
-        _ => cbor::from_slice(&bytes[from.position()..]).map_err(malformed),
+    if let version @ ..OLDEST_VERSION = from.u16().map_err(malformed)? {
+        return Err(Denial::Version(version));
     }
+    let frame = &bytes[from.position()..];
+    cbor::check_nesting(frame).and_then(|()| cbor::from_slice(frame)).map_err(malformed)
 }
 
 impl Call {

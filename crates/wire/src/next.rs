@@ -65,6 +65,17 @@ pub fn extended(body: &Body) -> Option<Bytes> {
     Some(cbor::to_vec(&(0, (generation, ciphertext, FIELD))).into())
 }
 
+/// Makes of an unsigned message what this version sends. A `text` that begins with `next:` goes as
+/// the kind that may be skipped, one with `next!` as the other, and any other with the new field.
+pub fn rewrite(entry: &mut Entry, text: &[u8]) {
+    let Body::Message { generation, ciphertext } = &entry.body else { return };
+    match text.first_chunk() {
+        Some(b"next:") => entry.body = body(true, *generation, ciphertext),
+        Some(b"next!") => entry.body = body(false, *generation, ciphertext),
+        _ => entry.original = extended(&entry.body),
+    }
+}
+
 /// Whether all that is unknown in `entry` is of this version.
 pub(crate) fn explains(entry: &Entry) -> bool {
     message(&entry.body).is_some()

@@ -37,13 +37,23 @@ fn answered(result: impl Encode<()>) -> Result<Answer, Failure> {
 }
 
 #[test]
-fn an_unknown_field_is_skipped_however_deep_it_is() {
+fn an_unknown_field_is_skipped_within_the_limits() {
     let call = Call { id: 1, request: Request::FindName("ada".into()) };
     assert_ne!(call.frame(next::VERSION)[1..], call.frame(VERSION)[1..]);
     assert_eq!(decode(&call.frame(next::VERSION)), Ok(call));
     let ping = encode(&(1, (0, (0,))));
-    let deep = [&ping[..ping.len() - 1], &vec![0x81; 1 << 20], &[0]].concat();
-    assert_eq!(decode(&deep), Ok(Call { id: 1, request: Request::Ping }));
+    let with = |field: &[u8]| decode::<Call>(&[&ping[..ping.len() - 1], field].concat());
+    let nested = |depth| with(&[vec![0x81; depth - 3], vec![0]].concat());
+    assert_eq!(nested(cbor::MAX_NESTING), Ok(Call { id: 1, request: Request::Ping }));
+    let refusals = [
+        (nested(cbor::MAX_NESTING + 1), "nesting is past the limit of 32"),
+        (nested(1 << 20), "nesting is past the limit of 32"),
+        (nested(limits::MAX_FRAME_BYTES), "size in bytes is past the limit"),
+        (with(&[0x9f, 0xff]), "a length is not stated"),
+    ];
+    for (outcome, cause) in refusals {
+        assert!(outcome.unwrap_err().to_string().contains(cause), "{cause}");
+    }
 }
 
 #[test]

@@ -218,7 +218,7 @@ impl Env<'_> {
 
     pub(super) fn denied(&self, denial: Denial) -> Error {
         match denial {
-            Denial::Version(_) => Error::Upgrade,
+            Denial::Version(_) => Error::TooOld,
             Denial::Removed => Error::Removed { by: self.own.removed_by(self.cx) },
             Denial::Barred => self.cx.shut_out().unwrap_or_else(|| Error::refused(denial)),
             Denial::NoSuchOffer => {

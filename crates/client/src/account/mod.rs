@@ -210,7 +210,7 @@ impl Account {
                 cx.signals.extend(cx.online().then_some(Signal::Refresh));
             }
             Notice::Closing(Failure::Denied(Denial::Version(_))) => {
-                cx.emit(Event::Warning(Warning::Failed(Error::Upgrade)));
+                cx.emit(Event::Warning(Warning::Failed(Error::TooOld)));
             }
             Notice::Entry(_)
             | Notice::Shun(_)

@@ -1,7 +1,7 @@
 //! What the vault says of this device: its keys, its cluster, and how far it has come in joining.
 
 use lanternpost_identity::{AccountId, FullFact, HolderKeys};
-use lanternpost_wire::{ClusterFile, NodeId, NodeList, Retired, or_default};
+use lanternpost_wire::{ClusterFile, NodeId, NodeList, Retired};
 use serde::{Deserialize, Serialize};
 
 use super::Account;
@@ -21,13 +21,11 @@ pub(super) struct Profile {
     pub(super) nodes_version: u64,
     pub(super) stage: Stage,
     /// The nodes of each zone, as of the last list from the cluster.
-    #[serde(deserialize_with = "or_default")]
     zones: Vec<Vec<NodeId>>,
     /// The last command that took its turn to sign up, link or recover.
     #[serde(skip)]
     pub(super) enrolling: Option<CommandId>,
     /// The nodes that the cluster has said to accept no longer.
-    #[serde(deserialize_with = "or_default")]
     retired: Retired,
 }
 

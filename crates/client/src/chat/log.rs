@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_wire::{ChatId, Stored, Tip, or_default};
+use lanternpost_wire::{ChatId, Stored, Tip};
 use serde::{Deserialize, Serialize};
 
 use crate::chat::checkpoints::Checkpoints;
@@ -50,25 +50,18 @@ pub struct Log {
     pub attempt: u32,
     pub last_message: u64,
     pub answered: bool,
-    #[serde(deserialize_with = "or_default")]
     pub checkpoints: Checkpoints,
     /// The `seq` up to which the device's `Moved` cursor covers it.
-    #[serde(deserialize_with = "or_default")]
     pub listed: u64,
     /// How often it has been rewound. An answer from before a rewind is void.
-    #[serde(deserialize_with = "or_default")]
     pub rewinds: u64,
     /// How many of those times the store announced no restore, and so used a `seq` again.
-    #[serde(deserialize_with = "or_default")]
     pub rollbacks: u64,
     /// When the store took an entry that is no earlier than the end of history, or zero.
-    #[serde(deserialize_with = "or_default")]
     pub boundary_ms: u64,
     /// If the boundary was found late, the time from which entries below it are news too.
-    #[serde(deserialize_with = "or_default")]
     pub news_ms: Option<u64>,
     /// The cluster's count of restores when `boundary_ms` was heard.
-    #[serde(deserialize_with = "or_default")]
     pub boundary_restores: u64,
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]

@@ -58,6 +58,7 @@ pub(super) enum Control {
 
 struct Driver {
     device: Device,
+    version: lanternpost_wire::Version,
     clock: Clock,
     on_event: OnEvent,
     answers: HashMap<CommandId, Answer<Reply>>,
@@ -97,13 +98,16 @@ pub(super) fn start(
     };
     options.cluster.as_ref().map(link::trust).transpose()?;
     let mut clock = Clock::new();
-    let mut device = Device::open(storage, options.config, options.cluster, seed, clock.now_ms())?;
+    let version = options.config.version.unwrap_or_else(lanternpost_wire::next::version_from_env);
+    let config = crate::Config { version: Some(version), ..options.config };
+    let mut device = Device::open(storage, config, options.cluster, seed, clock.now_ms())?;
     device.set_online(clock.now_ms(), options.online);
 
     let (controls, control_queue) = mpsc::unbounded_channel();
     let (inbound, input_queue) = mpsc::channel(INBOUND_FRAMES);
     let driver = Driver {
         device,
+        version,
         clock,
         on_event,
         answers: HashMap::new(),
@@ -254,7 +258,7 @@ impl Driver {
     fn write(&self, link: LinkId, frame: &Call) {
         if let Some(link) = self.links.get(&link) {
             // If the task has ended, its report of that is already on the way to the device.
-            link.frames.send(lanternpost_wire::encode(frame)).ok();
+            link.frames.send(frame.frame(self.version)).ok();
         }
     }
 
@@ -270,7 +274,7 @@ impl Driver {
                 Output::Close(link) => drop(self.links.remove(&link)),
                 Output::Reply(id, reply) => {
                     if let Some(answer) = self.answers.remove(&id) {
-                        drop(answer.send(self.obstacle.explain(reply)));
+                        drop(answer.send(self.obstacle.explain(reply, self.device.is_too_old())));
                     }
                 }
                 Output::Event(event) => (self.on_event)(event),

@@ -56,14 +56,17 @@ struct Findings {
 
 impl Obstacle {
     /// Puts the real cause in place of an error that only says that the cluster was out of reach.
-    pub(super) fn explain(&self, reply: Result<Reply, Error>) -> Result<Reply, Error> {
+    pub(super) fn explain(
+        &self,
+        reply: Result<Reply, Error>,
+        is_too_old: bool,
+    ) -> Result<Reply, Error> {
+        let cause = || if is_too_old { Some(Error::TooOld) } else { self.findings().cause() };
         match reply {
-            Err(error @ (Error::Unreachable | Error::NotCurrent)) => {
-                Err(self.findings().cause().unwrap_or(error))
-            }
+            Err(error @ (Error::Unreachable | Error::NotCurrent)) => Err(cause().unwrap_or(error)),
             Ok(Reply::Chat(ChatReply::Sent(sent))) if sent.cause == Some(Error::Unreachable) => {
                 // It stays worth repeating, since the nodes may be in the middle of an upgrade.
-                let why = self.findings().cause().map(|why| Error::Unavailable(why.to_string()));
+                let why = cause().map(|why| Error::Unavailable(why.to_string()));
                 let why = why.unwrap_or(Error::Unreachable);
                 Ok(Reply::Chat(ChatReply::Sent(Sent::refused(sent.id, sent.chat, why))))
             }
@@ -288,7 +291,7 @@ mod tests {
             let obstacle = Obstacle::default();
             obstacle.note("node", &failure);
             let sent = Sent::refused(MessageId([1; 16]), ChatId::default(), Error::Unreachable);
-            let reply = obstacle.explain(Ok(Reply::Chat(ChatReply::Sent(sent))));
+            let reply = obstacle.explain(Ok(Reply::Chat(ChatReply::Sent(sent))), false);
             let Ok(Reply::Chat(ChatReply::Sent(sent))) = reply else { panic!("it is no send") };
             assert!(sent.is_worth_repeating());
             assert!(sent.cause.unwrap().to_string().contains(advice), "{advice}");

@@ -12,6 +12,7 @@ mod refusals;
 mod standby;
 #[cfg(test)]
 mod tests;
+mod versions;
 
 use std::collections::VecDeque;
 
@@ -25,6 +26,7 @@ use self::nodes::Nodes;
 use self::overload::{Lane, Overload};
 use self::refusals::Refusals;
 use self::standby::{Member, Watch};
+use self::versions::Versions;
 use crate::{Failover, Input, LinkId, Output};
 
 /// A call with no answer for this long is followed by a ping, and a ping by doubt.
@@ -97,6 +99,7 @@ pub(crate) struct Session<T> {
     pub(crate) hurried: bool,
     /// Whether a call has been denied, since this was last cleared, because the account is suspended.
     pub(crate) is_suspended: bool,
+    pub(crate) versions: Versions,
     failover: Failover,
     nodes: Nodes,
     calls: Calls<(T, Option<Lane>)>,
@@ -133,6 +136,7 @@ impl<T> Session<T> {
             wanted: true,
             is_suspended: false,
             hurried: false,
+            versions: Versions::default(),
             failover,
             idle_ping_ms: IDLE_PING_MS * 3 / 4 + nodes.jitter(IDLE_PING_MS / 4),
             nodes,
@@ -233,6 +237,11 @@ impl<T> Session<T> {
         let is_progress = matches!(input, Input::Progress(_));
         if std::mem::replace(&mut link.is_in_frame, is_progress) && is_progress {
             link.trickled_ms = Some(now_ms);
+        }
+        if let Input::Frame(_, frame) = &input
+            && let Some(request) = self.versions.hear(frame)
+        {
+            self.outputs.push_back(Output::Send { link: id, frame: self.calls.untracked(request) });
         }
         match input {
             Input::Connected(..) => {}

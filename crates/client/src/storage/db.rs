@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Batch, Direction, Space, Storage, take};
+use crate::migrate::v1_rows;
 use crate::{Error, JournalPool};
 
 /// A place in storage. Keys are not encrypted, so they hold ids and numbers only.
@@ -66,7 +67,7 @@ pub(crate) enum Table {
     FactCursor = 4,
     /// How far this account's secrets have been fetched.
     Progress = 5,
-    /// As `Pins`, where version 0.2.0 kept them. Each moves when it is next used.
+    /// As `Pins`, where version 0.2.0 kept them.
     CachedPins = 6,
     /// The application's own.
     App = 7,
@@ -161,7 +162,7 @@ impl Db {
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
-        self.decode(&self.read(key)?)
+        self.decode(key, &self.read(key)?)
     }
 
     pub(crate) fn put<T: Serialize + ?Sized>(&mut self, key: Key, value: &T) {
@@ -287,13 +288,15 @@ impl Db {
         }
         let rows = take(merged.into_iter(), direction, limit).into_iter();
         rows.filter_map(|(key, value)| {
-            Some((key[prefix.bytes.len()..].to_vec(), self.decode(value)?))
+            Some((key[prefix.bytes.len()..].to_vec(), self.decode(prefix, value)?))
         })
         .collect()
     }
 
-    fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Option<T> {
-        self.latch(postcard::from_bytes(bytes).map_err(|cause| self.damaged(cause)))
+    fn decode<T: DeserializeOwned>(&self, key: &Key, bytes: &[u8]) -> Option<T> {
+        let row = postcard::from_bytes(bytes);
+        let row = row.or_else(|cause| v1_rows::read(key.bytes[0], bytes).ok_or(cause));
+        self.latch(row.map_err(|cause| self.damaged(cause)))
     }
 
     fn latch<T>(&self, result: Result<T, Error>) -> Option<T> {

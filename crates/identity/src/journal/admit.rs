@@ -9,6 +9,7 @@ use super::judge::capped;
 use super::view::Role;
 use super::{Journal, Summary};
 use crate::kv::Table;
+use crate::migrate::v1_admission::Plain;
 use crate::sabotage::{Rule, broken};
 use crate::{
     Change, DeviceId, EpochId, Fact, FactId, FactSecrets, FullFact, Invalid, Kv, OwnSecrets,
@@ -86,15 +87,6 @@ pub trait Referee {
     /// Whether [`MAX_TIPS`] applies.
     fn bounds_tips(&self) -> bool {
         !self.is_restoring()
-    }
-}
-
-/// S1 and S2 as version 0.2.0 had them, under which a command that is still in a log was applied.
-struct Plain;
-
-impl Referee for Plain {
-    fn bounds_tips(&self) -> bool {
-        false
     }
 }
 

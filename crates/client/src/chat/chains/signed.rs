@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use lanternpost_crypto::{BatchVerifier, Hash, Seal};
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{
-    ChatId, ENTRY_CONTEXT, Entry, LogHash, Position, Stored, Target, Tip, or_default,
-};
+use lanternpost_wire::{ChatId, ENTRY_CONTEXT, Entry, LogHash, Position, Stored, Target, Tip};
 use serde::{Deserialize, Serialize};
 
 use crate::Ctx;
@@ -34,7 +32,6 @@ struct Parked {
     seal: Option<Seal>,
     hash: Hash,
     /// One for each hint, unless version 0.2.0 stored it.
-    #[serde(deserialize_with = "or_default")]
     hinted: Vec<(LogHash, u64)>,
 }
 
@@ -192,5 +189,28 @@ mod tests {
                 assert_eq!(vouched(cx, CHAT, vec![push]).pop().map(|it| it.hash), hash);
             }
         }
+    }
+
+    #[test]
+    fn rows_of_0_2_0_open() {
+        use crate::migrate::v1_rows::assert_opens;
+        let entry = (
+            1u8,
+            CHAT,
+            [Hash([2; 32]); 3],
+            1u64,
+            Hash([3; 32]),
+            [4u8; 16],
+            Body::Leave,
+            Signature::default(),
+        );
+        let row = (
+            [1u64, 2, 3],
+            entry,
+            vec![Position { chat: CHAT, seq: 4 }],
+            None::<Seal>,
+            Hash([5; 32]),
+        );
+        assert_opens::<Signed>(crate::chat::common::tables::Table::Parked as u8, row);
     }
 }

@@ -7,6 +7,7 @@ use lanternpost_wire::{ChatId, MessageId};
 
 use crate::Ctx;
 use crate::chat::api::SendKeys;
+pub use crate::migrate::v3_send_keys::former_id;
 
 impl SendKeys {
     pub(super) fn of(cx: &Ctx, chat: ChatId) -> Self {
@@ -19,11 +20,4 @@ impl SendKeys {
         let secret = self.0.derive("lanternpost 2 keyed message id", &[key.as_bytes()]);
         MessageId(std::array::from_fn(|at| secret.as_bytes()[at]))
     }
-}
-
-/// The id that version 0.2.0 gave `key` in every conversation. Its messages are still in the logs.
-pub fn former_id(cx: &Ctx, key: &str) -> MessageId {
-    let signature = cx.me().signing.sign("lanternpost 1 send key", key.as_bytes());
-    let hash = Hash::of("lanternpost 1 keyed message id", &[&signature.0]);
-    MessageId(std::array::from_fn(|at| hash.0[at]))
 }

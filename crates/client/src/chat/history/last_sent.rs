@@ -6,9 +6,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_wire::limits::{MAX_HINT_READERS, MAX_HINTS};
-use lanternpost_wire::{
-    Audience, ChatId, Hint, LogHash, Position, Target, account_prefix, or_default,
-};
+use lanternpost_wire::{Audience, ChatId, Hint, LogHash, Position, Target, account_prefix};
 use serde::{Deserialize, Serialize};
 
 use crate::Ctx;
@@ -29,7 +27,6 @@ struct SentMessage {
     begun: u64,
     saved: u64,
     /// As [`Target::entry`].
-    #[serde(deserialize_with = "or_default")]
     entry: LogHash,
     /// Stored apart, since it never changes, and loaded when needed.
     #[serde(skip)]

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_crypto::{Seal, Secret};
 use lanternpost_identity::{AccountId, EpochId};
-use lanternpost_wire::{Body, ChatId, Stored, or_default};
+use lanternpost_wire::{Body, ChatId, Stored};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -91,7 +91,6 @@ struct MissingKey {
     /// When to ask for it next.
     due_ms: u64,
     /// How often it has been asked for. The waits double by this, since a clock may jump or sleep.
-    #[serde(deserialize_with = "or_default")]
     asks: u32,
 }
 
@@ -334,4 +333,15 @@ fn answers_key(request: &KeyRequest, me: AccountId) -> Key {
 
 fn key(KeyRequest { channel, account, .. }: &KeyRequest) -> Key {
     Table::Requests.of(channel.chat).u64(channel.generation).bytes(&account.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_of_0_2_0_open() {
+        use crate::migrate::v1_rows::assert_opens;
+        assert_opens::<MissingKey>(Table::MissingKeys as u8, (ChatId([1; 16]), [2u64, 3, 4]));
+    }
 }

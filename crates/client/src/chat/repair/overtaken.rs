@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{Body, ChatId, ERA_SHIFT, Stored, or_default};
+use lanternpost_wire::{Body, ChatId, ERA_SHIFT, Stored};
 use serde::{Deserialize, Serialize};
 
 use crate::chat::chains::{Chain, ChainId};
@@ -41,10 +41,8 @@ struct Before {
     keys: BTreeMap<u64, Hash>,
     skipped: BTreeMap<DeviceId, Skipped>,
     /// When the store took the entry that came after each of those.
-    #[serde(deserialize_with = "or_default")]
     began_ms: BTreeMap<DeviceId, u64>,
     /// The hash of the last entry of each of those.
-    #[serde(deserialize_with = "or_default")]
     ends: BTreeMap<DeviceId, Hash>,
 }
 
@@ -52,7 +50,6 @@ struct Before {
 #[derive(Serialize, Deserialize)]
 struct Beginning {
     generation: u64,
-    #[serde(deserialize_with = "or_default")]
     at_ms: Option<u64>,
 }
 
@@ -143,5 +140,18 @@ impl Overtaken {
     /// Whether a reader might take a new message under this key for a skipped one.
     pub fn is_spent(&self, db: &Db, generation: u64) -> bool {
         self.0.iter().any(|before| before.is_rollback && before.had(db, generation))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_of_0_2_0_open() {
+        use crate::migrate::v1_rows::assert_opens;
+        let none = BTreeMap::<u64, Hash>::new();
+        assert_opens::<Before>(Table::Overtaken as u8, (ChatId([1; 16]), 2u64, true, &none, &none));
+        assert_opens::<Beginning>(Table::Beginnings as u8, 7u64);
     }
 }

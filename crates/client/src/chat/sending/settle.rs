@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_crypto::Hash;
-use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Request, Saved, or_default};
+use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Request, Saved};
 use serde::{Deserialize, Serialize};
 
 use super::Sender;
@@ -34,19 +34,14 @@ struct Note {
     /// Every copy has a higher `n`.
     after_n: u64,
     /// What it says, if another text may have been sent under its id.
-    #[serde(deserialize_with = "or_default")]
     text: Option<TextDigest>,
     /// Another id under which it may have been saved.
-    #[serde(deserialize_with = "or_default")]
     former: Option<MessageId>,
     /// A change of members is only fenced: the members themselves show how it ended.
-    #[serde(deserialize_with = "or_default")]
     is_change: bool,
     /// The entry hashes of its copies. If one of them was saved, its text need not be read back.
-    #[serde(deserialize_with = "or_default")]
     copies: Vec<Hash>,
     /// The cluster's restores and the log's rollbacks before the first copy left.
-    #[serde(deserialize_with = "or_default")]
     losses: (u64, u64),
 }
 
@@ -403,5 +398,19 @@ impl Sender<'_> {
             keep(&mut cx.db, chat, id, &status);
         }
         cx.emit(Event::Chat(ChatEvent::Settled { id, chat, status }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_of_0_2_0_open() {
+        use crate::migrate::v1_rows::assert_opens;
+        assert_opens::<Note>(
+            Table::Unsettled as u8,
+            (ChatId([1; 16]), MessageId([2; 16]), 3u32, 4u64),
+        );
     }
 }

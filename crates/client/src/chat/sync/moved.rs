@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_wire::{Answer, ChatId, Denial, Limit, Moved, Request, or_default};
+use lanternpost_wire::{Answer, ChatId, Denial, Limit, Moved, Request};
 use serde::{Deserialize, Serialize};
 
 use super::boundary::FirstHeads;
@@ -33,10 +33,8 @@ pub struct Heads {
     /// False in a new or rebuilt cache, until it has been found where history ends.
     pub knows_boundary: bool,
     /// When the store took the latest entry that was heard of. It only guesses where a backlog begins.
-    #[serde(deserialize_with = "or_default")]
     pub latest_ms: u64,
     /// A time that is after all that the store had when the device first looked for the end of history.
-    #[serde(deserialize_with = "or_default")]
     began_ms: Option<u64>,
     /// Whether that search has met a shard that is out of reach, or has been interrupted.
     #[serde(skip)]

@@ -209,8 +209,8 @@ fn a_read_that_races_a_purge_gets_its_entries() {
     }
 }
 
-/// The last vote after a crash, when a file is reused in which a command looks like a second one.
-fn vote_beside_a_planted_one(is_wiped: bool) -> u8 {
+/// The last vote after a restart, when a file is reused in which a command looks like a second one.
+fn vote_beside_a_planted_one(is_wiped: bool, is_killed: bool) -> u8 {
     let dirs = [(); 4].map(|()| tempfile::tempdir().unwrap());
     let [forger, trial, live, crashed] = [0, 1, 2, 3].map(|nth| dirs[nth].path());
     // A command fills the first file, which is then reused as the third.
@@ -229,27 +229,35 @@ fn vote_beside_a_planted_one(is_wiped: bool) -> u8 {
     let (_, _, forged) = run(forger, Vec::new(), &[1, 2]);
     let (_, first, _) = run(trial, b"marker".into(), &[1]);
     let at = first.windows(6).position(|bytes| bytes == b"marker").unwrap();
-    let (_running, old, mut reused) = run(live, forged[at..4_000].into(), &[1]);
-    for file in fs::read_dir(live).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), crashed.join(file.file_name())).unwrap();
-    }
+    let (running, old, mut reused) = run(live, forged[at..4_000].into(), &[1]);
     if !is_wiped {
         let end = reused.iter().rposition(|byte| *byte != 0).unwrap() + 1;
         reused[end..4_096].copy_from_slice(&old[end..4_096]);
-        fs::write(file(crashed, LogQueue::Append, 3), reused).unwrap();
+        // No reader can tell this from the log in which the second vote was really cast.
+        assert!(reused[..4_000] == forged[..4_000]);
+        fs::write(file(live, LogQueue::Append, 3), reused).unwrap();
+    }
+    let _running = is_killed.then_some(running);
+    for file in fs::read_dir(live).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), crashed.join(file.file_name())).unwrap();
     }
     Wal::open(crashed).unwrap().get(1, 0).unwrap()[0]
 }
 
 #[test]
 fn no_command_in_a_reused_file_is_taken_for_a_write() {
-    assert_eq!(vote_beside_a_planted_one(true), 1);
+    assert_eq!(vote_beside_a_planted_one(true, true), 1);
+}
+
+#[test]
+fn a_clean_stop_cuts_off_the_old_bytes_of_a_file_that_was_not_wiped() {
+    assert_eq!(vote_beside_a_planted_one(false, false), 1);
 }
 
 #[test]
 #[should_panic(expected = "a command was taken for a vote")]
 fn known_issue_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write() {
-    assert_eq!(vote_beside_a_planted_one(false), 1, "a command was taken for a vote");
+    assert_eq!(vote_beside_a_planted_one(false, true), 1, "a command was taken for a vote");
 }
 
 #[test]

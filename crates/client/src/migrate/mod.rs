@@ -1,0 +1,11 @@
+//! Reads what earlier releases stored in a home. Rows of 0.3.0 have kept their layout.
+//!
+//! | Step | Written by | What |
+//! |---|---|---|
+//! | `v1_rows` | 0.2.0 | Rows that lack their last fields |
+//! | `v2_pins` | 0.2.0 | Pinned names, which were in the cache |
+//! | `v3_send_keys` | 0.2.0 | The ids of messages that were sent under a caller's key |
+
+pub(crate) mod v1_rows;
+pub(crate) mod v2_pins;
+pub(crate) mod v3_send_keys;
