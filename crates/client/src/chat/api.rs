@@ -300,6 +300,8 @@ pub enum HeldFor {
     Key,
     /// An earlier message of the same device.
     EarlierMessage,
+    /// An update of this program. A newer version has written something that can't be skipped.
+    Update,
 }
 
 impl fmt::Display for Held {
@@ -313,6 +315,9 @@ impl fmt::Display for Held {
             HeldFor::Members => {
                 f.write_str("the cluster to supply the proof of who is in the chat")
             }
+            HeldFor::Update => f.write_str(
+                "you to update Lanternpost, since a newer version has changed this chat",
+            ),
             HeldFor::Key => f.write_str("another member to supply a key"),
             HeldFor::EarlierMessage => write!(f, "an earlier message from {who}"),
         }

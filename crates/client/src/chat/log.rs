@@ -66,6 +66,9 @@ pub struct Log {
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
     overlap: u64,
+    /// The place of the first entry that this version neither knows nor may skip.
+    #[serde(skip)]
+    pub stop: Option<u64>,
     /// Entries beyond the live cursor that were pushed.
     #[serde(skip)]
     ahead: BTreeSet<u64>,
@@ -96,6 +99,8 @@ impl Log {
             if log.checkpoints.reach() == 0 {
                 log.checkpoints = Checkpoints::unhashed(log.head);
             }
+            // A stored entry begins with its place.
+            log.stop = db.scan(&Table::Deferred.of(chat), &[], 1).pop().map(|(_, seq)| seq);
             let overlap = db.get::<(ChatId, u64)>(&Table::Overlaps.of(chat));
             Self { overlap: overlap.map_or(0, |(_, overlap)| overlap), ..log }
         });
@@ -189,6 +194,10 @@ impl Log {
     /// Whether the entry at `seq` is history, and so is all that its sender had saved before it.
     pub fn is_old(&self, seq: u64) -> bool {
         self.boundary.is_some_and(|boundary| seq <= boundary.saturating_sub(self.overlap))
+    }
+
+    pub fn is_stopped_at(&self, seq: u64) -> bool {
+        self.stop.is_some_and(|stop| seq >= stop)
     }
 
     pub fn lane_of(&self, seq: u64) -> Lane {

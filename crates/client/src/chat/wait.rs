@@ -19,6 +19,8 @@ pub enum Wait {
     Succession,
     /// A proof that the entry that put this account out leads to its author's cut.
     Departure { account: AccountId, device: DeviceId, at: Tip },
+    /// A version of the program that knows the entry that has stopped the conversation.
+    Update,
     /// A repair of its key, until this time.
     Key { until_ms: u64 },
     /// This out device's cut, or an entry on the way to it. Those may lie where this account

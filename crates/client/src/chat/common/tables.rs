@@ -34,6 +34,10 @@ pub enum Table {
     /// In the vault, by chat and cohort: this device's latest saved messages. A row here and the
     /// end of its send's note are one write.
     LastSent = 42,
+    /// By version, chat and `seq`: placeholders of kinds that this version did not know.
+    Skipped = 210,
+    /// By chat and `seq`: the entry that has stopped it, and the key records and the like after that.
+    Deferred = 211,
     /// By chat and `seq`.
     Messages = 43,
     /// By chat, device and highest id: blocks of the ids that have been shown.

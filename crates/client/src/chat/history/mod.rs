@@ -4,11 +4,12 @@ mod ids;
 pub mod last_sent;
 pub mod own_texts;
 mod places;
+pub mod skipped;
 
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{ChatId, Entry, MessageId, Position, Stored, or_default};
+use lanternpost_wire::{ChatId, Entry, MessageId, Position, Stored, Version, cbor};
 use serde::{Deserialize, Serialize};
 
 use self::ids::Ids;
@@ -35,13 +36,25 @@ pub enum Text {
         root: Hash,
         ciphertext: Bytes,
     },
+    /// An entry of a kind that the version `by` does not know, and the root at its author's epoch.
+    Skipped {
+        by: Version,
+        root: Hash,
+        payload: cbor::Unknown,
+    },
 }
 
 impl Text {
+    /// Whether a repaired key or an update may yet make it readable.
+    fn may_open(&self) -> bool {
+        matches!(self, Self::Locked { .. } | Self::Skipped { .. })
+    }
+
     pub fn len(&self) -> usize {
         match self {
             Self::Envelope(bytes) | Self::Garbled(bytes) => bytes.len(),
             Self::Locked { ciphertext, .. } => ciphertext.len(),
+            Self::Skipped { payload, .. } => payload.encoding().len(),
         }
     }
 }
@@ -55,10 +68,8 @@ struct Row {
     at_ms: u64,
     position: u64,
     text: Text,
-    #[serde(deserialize_with = "or_default")]
     former_seqs: Vec<u64>,
     /// Whether the inbox has its placeholder at an earlier position.
-    #[serde(deserialize_with = "or_default")]
     has_moved: bool,
 }
 
@@ -67,11 +78,22 @@ impl Row {
         Table::Messages.of(at.chat).u64(at.seq)
     }
 
+    /// Lists it with what it waits for.
+    fn list_if_placeholder(&self, db: &mut Db, at: Position) {
+        match self.text {
+            Text::Locked { generation, .. } => {
+                db.put(Table::Locked.of(at.chat).u64(generation).u64(at.seq), &at.seq)
+            }
+            Text::Skipped { by, .. } => skipped::list(db, by, at),
+            Text::Envelope(_) | Text::Garbled(_) => {}
+        }
+    }
+
     fn message(&self, cx: &mut Ctx, Position { chat, seq }: Position) -> Message {
         let Self { id, account, device, n, at_ms, position, .. } = *self;
         let content = match &self.text {
             Text::Envelope(envelope) => Content::decode(envelope),
-            Text::Garbled(_) | Text::Locked { .. } => Content::Unreadable,
+            Text::Garbled(_) | Text::Locked { .. } | Text::Skipped { .. } => Content::Unreadable,
         };
         let from = facts::name(cx, account);
         let former_seqs = self.former_seqs.clone();
@@ -96,7 +118,7 @@ impl Row {
     /// The message as the inbox has it at `position`. A placeholder that was handed out stays one,
     /// and its text gets a later position, so that every reader gets that text once.
     fn hand_out(&self, cx: &mut Ctx, at: Position, (position, trail): (u64, u32)) -> Message {
-        if matches!(self.text, Text::Locked { .. }) && position > last_placeholder(&cx.db) {
+        if self.text.may_open() && position > last_placeholder(&cx.db) {
             cx.db.put(Table::Readers.key(), &position);
         }
         let message = self.message(cx, at);
@@ -126,7 +148,6 @@ struct Block {
     last: u64,
     places: Vec<Position>,
     /// The trail before its first message. Version 0.2.0 kept none, and only the inbox has one.
-    #[serde(deserialize_with = "or_default")]
     trail: Option<u32>,
 }
 
@@ -321,9 +342,7 @@ impl History {
         if places::is_indexed(db, log) {
             places::index(db, at, row);
         }
-        if let Text::Locked { generation, .. } = row.text {
-            db.put(Table::Locked.of(at.chat).u64(generation).u64(at.seq), &at.seq);
-        }
+        row.list_if_placeholder(db, at);
     }
 
     /// Opens the placeholders that waited for `key`.

@@ -122,7 +122,7 @@ impl History {
         let held = cx.db.get::<Row>(&Row::key(at)).filter(|row| row.is_of(stored));
         let held = held.map(|row| (at, row)).or_else(|| find_in_other_era(cx, log, at, stored));
         let Some((was, mut row)) = held else { return };
-        let is_locked = matches!(row.text, Text::Locked { .. });
+        let is_locked = row.text.may_open();
         let opens = is_locked && matches!(text, Text::Envelope(_));
         if was != at {
             cx.db.delete(Row::key(was));

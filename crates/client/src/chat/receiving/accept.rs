@@ -56,8 +56,8 @@ impl Receiver<'_> {
         self.note_chained(cx, signed);
         if id.device == cx.me().device {
             self.log.learn_tip(signed.tip());
-            if let (Fate::Show(_) | Fate::Disclose(_), Body::Message { generation, .. }) =
-                (&fate, &entry.body)
+            if let (Fate::Show(_) | Fate::Disclose(_), Some((generation, _))) =
+                (&fate, &entry.body.as_message(cx.config.version()))
             {
                 // The device may learn only in this way that its message was saved.
                 let at = Target::new(self.chat, stored.seq, &signed.hash);
@@ -110,6 +110,7 @@ impl Receiver<'_> {
         if chain.seq > 0 && chain.account != entry.account {
             return Ok(Fate::Drop);
         }
+        self.await_update(cx, signed)?;
         let author = Author::of(entry);
         let status = match author.status(cx) {
             AuthorStatus::Unknown => return Err(Wait::Facts(entry.account)),
@@ -127,13 +128,15 @@ impl Receiver<'_> {
             return Err(Wait::Gap { until: stored.prev_seq });
         }
         self.check_cut(cx, id, signed, status)?;
+        // An empty message is a bid to write the next key record.
+        let message = entry.body.as_message(cx.config.version());
+        if let Some((generation, ciphertext)) = message.filter(|it| !it.1.is_empty()) {
+            return self.read(cx, generation, signed, &ciphertext);
+        }
         match &entry.body {
-            // It may be a message, and a link in a chain of hints.
-            Body::Unknown { .. } => self.await_hints(cx, stored).map(|()| Fate::Pass),
-            // An empty message is a bid to write the next key record.
-            Body::Message { generation, ciphertext } if !ciphertext.is_empty() => {
-                self.read(cx, *generation, signed, ciphertext)
-            }
+            Body::Unknown { skippable: true, payload } => self.skip(cx, signed, payload),
+            // The store has since shown another entry at its place.
+            Body::Unknown { .. } => Ok(Fate::Drop),
             // A cut is taken only for a device that is out, or a thief could cut itself ahead.
             Body::Cut { device, .. }
                 if !facts::journal(cx, entry.account).is_some_and(|it| it.is_out(*device)) =>

@@ -57,10 +57,16 @@ impl Receiver<'_> {
         if !(self.shared.has_heard_heads && other.log.checkpoints.are_sure()) {
             return false;
         }
-        if self.shared.is_void_hint(device, target, other.log.head) {
+        if self.is_out_of_reach(cx, device, target) {
             return self.has_shown_all_before(cx, device, target.rank);
         }
         self.is_passed(cx, device, target) && self.is_confirmed(target, own_seq)
+    }
+
+    /// Whether `target` is lost, or waits for an update, which no other conversation is to wait for.
+    fn is_out_of_reach(&mut self, cx: &Ctx, device: DeviceId, target: Target) -> bool {
+        let log = self.others.look_at(cx, target.chat).log;
+        log.is_stopped_at(target.seq) || self.shared.is_void_hint(device, target, log.head)
     }
 
     /// Whether reading has gone past `target`, in the log as this device knows it.
@@ -90,14 +96,13 @@ impl Receiver<'_> {
         if !self.shared.knows_heads || self.others.are_reading() {
             return false;
         }
-        let waits = self.others.waits_of(device);
+        let mut waits = self.others.waits_of(device);
+        waits.retain(|_, wait| *wait != Wait::Update);
         waits.values().all(|mut wait| {
             for _ in 0..waits.len() {
                 let &Wait::Hint { target, .. } = wait else { break };
-                let is_end = target.chat == self.chat || {
-                    let head = self.others.look_at(cx, target.chat).log.head;
-                    self.shared.is_void_hint(device, target, head) && target.rank >= rank
-                };
+                let is_end = target.chat == self.chat
+                    || self.is_out_of_reach(cx, device, target) && target.rank >= rank;
                 match waits.get(&target.chat) {
                     _ if is_end => return true,
                     Some(next) => wait = next,

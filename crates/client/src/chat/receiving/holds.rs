@@ -109,8 +109,14 @@ impl Hold {
         }
     }
 
+    /// Whether the store has had a fair chance to supply what is missing.
+    pub fn is_answered(&self) -> bool {
+        self.answers >= FAIR_TRIES
+    }
+
     fn describe(&self, cx: &mut Ctx, chat: ChatId) -> Held {
         let (waits_for, account) = match self.wait {
+            Wait::Update => (HeldFor::Update, None),
             Wait::Facts(account) => (HeldFor::Facts, Some(account)),
             Wait::Cut { of: Author { account, .. }, .. } | Wait::Departure { account, .. } => {
                 match self.refetch {
@@ -224,6 +230,7 @@ impl Holds {
         self.wake_if(|_, hold| {
             hold.answers += u32::from(hold.wait == Wait::Facts(account));
             match hold.wait {
+                Wait::Update => false,
                 Wait::Facts(of) => of == account,
                 Wait::Cut { of: Author { account: of, .. }, .. }
                 | Wait::Departure { account: of, .. } => {

@@ -167,10 +167,14 @@ impl Receiver<'_> {
         }
     }
 
-    fn note_all(&mut self, cx: &mut Ctx, entries: &[Signed]) {
+    pub(super) fn note_all(&mut self, cx: &mut Ctx, entries: &[Signed]) {
         let mut control = entries.iter().filter(|signed| is_control(&signed.stored)).peekable();
         if control.peek().is_some() {
-            control.for_each(|signed| self.note(cx, signed));
+            for signed in control {
+                if !self.defer(cx, signed) {
+                    self.note(cx, signed);
+                }
+            }
             self.verify(cx);
             self.repair.keys.may_open = true;
             self.holds.wake_chains();
@@ -289,6 +293,7 @@ impl Receiver<'_> {
                 cx.want_facts(account);
                 Topic::Facts(account)
             }
+            Wait::Update => return,
             Wait::Cut { of, .. } => Topic::Facts(of.account),
             Wait::Departure { account, .. } => Topic::Facts(account),
             Wait::Hint { target, .. } => Topic::Advanced(target.chat),
@@ -299,5 +304,5 @@ impl Receiver<'_> {
 }
 
 fn is_control(stored: &Stored) -> bool {
-    !matches!(stored.entry.body, Body::Message { .. } | Body::Unknown { .. })
+    !matches!(stored.entry.body, Body::Message { .. } | Body::Unknown { skippable: true, .. })
 }

@@ -13,6 +13,7 @@ pub mod fetch;
 mod hints;
 pub mod holds;
 mod intake;
+mod newer;
 mod probe;
 
 use std::collections::BTreeMap;

@@ -34,7 +34,7 @@ impl Receiver<'_> {
     }
 
     fn attempt(&mut self, cx: &mut Ctx, waiter: Waiter) -> Attempt {
-        let Some(&Hold { wait, n, seq, .. }) = self.holds.get(waiter) else {
+        let Some(hold @ &Hold { wait, n, seq, .. }) = self.holds.get(waiter) else {
             return Attempt::NotYet;
         };
         match (wait, waiter) {
@@ -55,7 +55,15 @@ impl Receiver<'_> {
                 let first = self.members.begin_succession(cx);
                 self.ask(cx, waiter, first);
             }
-            (Wait::Key { .. }, _) => return Attempt::Done,
+            // A store that lied may have made the entry up.
+            (Wait::Update, _) if self.log.stop == Some(seq) && !hold.is_answered() => {
+                self.ask(
+                    cx,
+                    waiter,
+                    Read { after: seq.saturating_sub(1), ..newest(self.chat, seq) },
+                );
+            }
+            (Wait::Key { .. } | Wait::Update, _) => return Attempt::Done,
             (Wait::Departure { account, device, at }, _) => {
                 calls::prove(
                     cx,

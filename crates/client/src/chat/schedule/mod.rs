@@ -65,6 +65,11 @@ impl Scheduler {
         for chat in unfinished.collect::<BTreeSet<_>>() {
             scheduler.update(cx, chat, |cx, conversation, _| conversation.resume(cx));
         }
+        for (chat, places) in crate::chat::history::skipped::take_due(cx) {
+            scheduler
+                .update(cx, chat, |cx, it, around| it.receiver(around).open_skipped(cx, &places));
+            scheduler.save(&mut cx.db);
+        }
         scheduler
     }
 

@@ -21,7 +21,7 @@ use crate::chat::receiving::fetch::newest;
 use crate::chat::repair::keys::{KeyChore, KeyNews, KeyRequest};
 use crate::chat::shared::Mail;
 use crate::chat::wait::{Wait, Waiter};
-use crate::{Ctx, Error};
+use crate::{Content, Ctx, Error};
 
 const MAX_ASK_RETRY_MS: u64 = 400;
 
@@ -66,6 +66,10 @@ impl Sender<'_> {
     ) -> Result<Draft, Stop> {
         let (chat, job) = (self.chat, &self.outbox.jobs[index]);
         let (account, device, id) = (cx.me().account, cx.me().device, job.id);
+        // A removal must be able to end its device's chain everywhere.
+        if self.log.stop.is_some() && !matches!(job.task, Task::Cut { .. }) {
+            return Err(Stop::Denied(Error::Upgrade));
+        }
         let n = after.n.saturating_add(1);
         let epoch = facts::own_epoch(cx).ok_or(Stop::Wait)?;
         let (mut generation, mut hints) = (self.members.roster.generation, Vec::new());
@@ -128,7 +132,6 @@ impl Sender<'_> {
             original: None,
             signature,
         };
-        let tip = entry.sign(&cx.me().signing);
         // A record that has just been sent is not known yet, but the chain ties its messages to it.
         let is_keyed = matches!(entry.body, Body::Message { .. } | Body::Key(_));
         let record = is_keyed.then(|| self.members.record(&cx.db, generation)).flatten();
@@ -136,6 +139,12 @@ impl Sender<'_> {
         let key_record = record
             .filter(|_| is_verified)
             .map_or_else(LogHash::default, |it| LogHash::of(&it.hash));
+        if cx.session.versions.agreed() == lanternpost_wire::next::VERSION
+            && let Task::Message { envelope, .. } = &self.outbox.jobs[index].task
+        {
+            lanternpost_wire::next::rewrite(&mut entry, &envelope[Content::OVERHEAD_BYTES..]);
+        }
+        let tip = entry.sign(&cx.me().signing);
         let append = Append { attempt: 0, entry: Arc::new(entry), seals, hints, key_record, run };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, tip, generation, coverage })

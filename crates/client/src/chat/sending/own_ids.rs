@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use lanternpost_wire::limits::PAGE_ENTRIES;
-use lanternpost_wire::{Answer, Body, End, Entry, Filter, MessageId, Read, Request};
+use lanternpost_wire::{Answer, End, Entry, Filter, MessageId, Read, Request};
 
 use super::Sender;
 use super::compose::{Question, Stop};
@@ -200,7 +200,9 @@ impl Sender<'_> {
         page.entries.retain(|stored| stored.entry.device == cx.me().device);
         for Signed { stored, .. } in vouched(cx, self.chat, page.entries) {
             let Entry { account, device, epoch, n, id, ref body, .. } = *stored.entry;
-            let Body::Message { generation, ciphertext } = body else { continue };
+            let Some((generation, ciphertext)) = &body.as_message(cx.config.version()) else {
+                continue;
+            };
             let Some((key, root)) =
                 self.keys.get(cx, *generation).ok().zip(facts::root_at(cx, account, epoch))
             else {
