@@ -1,4 +1,4 @@
-//! Entries of kinds that only a newer version knows (D12).
+//! Entries of kinds that only a newer version knows.
 //!
 //! One that may be skipped becomes a placeholder. Any other stops its conversation: it and all that
 //! follows it wait. The device keeps everything, so it needs no network to go on after an update.
