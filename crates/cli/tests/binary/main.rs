@@ -18,6 +18,7 @@ mod shares;
 mod terminal;
 mod unsent;
 mod upgrade;
+mod versions;
 
 use std::path::Path;
 use std::process::Command;

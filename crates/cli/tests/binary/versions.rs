@@ -12,7 +12,9 @@ use crate::{PROGRAM, World, world};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn run_updated(home: &Home, args: &[&str]) -> Result<Ran> {
-    Running::start(home.command().env(next::VARIABLE, "1").arg("--json").args(args))?.finish()?.done()
+    Running::start(home.command().env(next::VARIABLE, "1").arg("--json").args(args))?
+        .finish()?
+        .done()
 }
 
 fn upgrade(stage: &mut Stage) -> Result<()> {

@@ -200,7 +200,7 @@ impl World {
             .as_mut()
             .map_or(Verdict::Pass, |filter| filter(who, Frame::Up(&mut call)));
         self.note(format_args!("d{} c{conn} -> {call:?}", who.0));
-        let bytes = encode(&call);
+        let bytes = call.frame(self.config(who).version());
         self.witness(&bytes);
         let may_overtake = matches!(call.request, Request::Append(_) | Request::Fence { .. });
         self.connection(conn).requests.insert(call.id, call.request);
@@ -379,7 +379,15 @@ impl World {
             Some(_) => match self.connection(conn).gate.parse(bytes) {
                 Ok(Some(call)) => self.let_in(conn, (id, run), call),
                 Ok(None) => {}
-                Err(_) => self.reset(conn),
+                Err(denial) => {
+                    self.send_down(
+                        conn,
+                        &encode(&FromNode::Notice(lanternpost_wire::Notice::Closing(
+                            denial.into(),
+                        ))),
+                    );
+                    self.reset(conn);
+                }
             },
         }
     }

@@ -21,6 +21,7 @@ mod restores;
 mod sending;
 mod starting_over;
 mod succession;
+mod versions;
 
 use lanternpost_client::{ChatCommand, ChatEvent, ChatId, ChatRef, Event, Person, SendStatus};
 use lanternpost_identity::Journal;
