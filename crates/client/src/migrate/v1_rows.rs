@@ -6,37 +6,41 @@
 
 use serde::de::DeserializeOwned;
 
-/// How many bytes the added fields take in a row of `table`.
-fn added_bytes(table: u8) -> usize {
+/// How many bytes each added field takes in a row of `table`.
+fn added_fields(table: u8) -> &'static [usize] {
     match table {
-        0 => 4,       // Profile: from `zones`
-        32 => 2,      // Sync: from `latest_ms`
-        33 => 26,     // Logs: from `checkpoints`
-        34 => 8,      // Rosters: from `leaves_by`
-        37 => 1,      // Parked: `hinted`
-        42 => 8,      // LastSent: `entry`
-        43 => 2,      // Messages: from `former_seqs`
-        45 | 46 => 1, // Inbox and Recorded: `trail`
-        48 => 6,      // Unsettled: from `text`
-        50 => 1,      // MissingKeys: `asks`
-        58 => 2,      // Overtaken: from `began_ms`
-        59 => 1,      // Beginnings: `at_ms`
-        _ => 0,
+        0 => &[1, 3],                  // Profile, from `zones`
+        32 => &[1, 1],                 // Sync, from `latest_ms`
+        33 => &[20, 1, 1, 1, 1, 1, 1], // Logs, from `checkpoints`
+        34 => &[1, 1, 2, 1, 2, 1],     // Rosters, from `leaves_by`
+        37 => &[1],                    // Parked: `hinted`
+        42 => &[8],                    // LastSent: `entry`
+        43 => &[1, 1],                 // Messages, from `former_seqs`
+        45 | 46 => &[1],               // Inbox and Recorded: `trail`
+        48 => &[1, 1, 1, 1, 2],        // Unsettled, from `text`
+        50 => &[1],                    // MissingKeys: `asks`
+        58 => &[1, 1],                 // Overtaken, from `began_ms`
+        59 => &[1],                    // Beginnings: `at_ms`
+        _ => &[],
     }
 }
 
-/// `None` unless `row` ends just where those of 0.2.0 did.
+/// `None` unless `row` is well formed, and ends just before one of the added fields.
 pub(crate) fn read<T: DeserializeOwned>(table: u8, row: &[u8]) -> Option<T> {
-    match postcard::take_from_bytes(&[row, &vec![0; added_bytes(table)]].concat()) {
-        Ok((value, [])) => Some(value),
-        _ => None,
-    }
+    let mut row = row.to_vec();
+    added_fields(table).iter().rev().find_map(|bytes| {
+        row.resize(row.len() + bytes, 0);
+        match postcard::take_from_bytes(&row) {
+            Ok((value, [])) => Some(value),
+            _ => None,
+        }
+    })
 }
 
-/// Checks that a row with the `fields` of 0.2.0 opens, and one that is a byte longer or shorter does not.
+/// Checks that a row with the `fields` of 0.2.0 opens, unless it is cut or a malformed field follows.
 #[cfg(test)]
 pub(crate) fn assert_opens<T: DeserializeOwned>(table: u8, fields: impl serde::Serialize) {
-    let row = lanternpost_wire::to_bytes(&(fields, 0u8));
+    let row = lanternpost_wire::to_bytes(&(fields, u8::MAX));
     let opens = [0, 1, 2].map(|cut| read::<T>(table, &row[..row.len() - cut]).is_some());
     assert_eq!(opens, [false, true, false]);
 }

@@ -72,6 +72,7 @@ fn a_kind_that_may_be_skipped_is_a_placeholder_that_opens_offline_after_an_updat
 fn any_other_kind_stops_only_its_conversation_until_an_update() {
     for (seed, is_online) in [(2, true), (3, false)] {
         let (mut world, [ada, bob, cyd], chat) = mixed(seed);
+        update(&mut world, cyd);
         world.create_group(ada, "choir", &["bob"]);
         world.set_online(bob, is_online);
         world.say(cyd, "club", "one");
