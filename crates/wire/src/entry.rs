@@ -10,8 +10,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::migrate::v1_entries::{self, RecordFields};
-use crate::{ChatId, GroupFactId, LogHash, MessageId, account_prefix};
 use crate::migrate::v2_hints::HintRest;
+use crate::{ChatId, GroupFactId, LogHash, MessageId, account_prefix};
 
 /// The version of [`Entry`] that this build writes. New things to say are new kinds of [`Body`].
 pub const ENTRY_VERSION: u8 = 2;

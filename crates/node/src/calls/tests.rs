@@ -187,7 +187,7 @@ fn a_shared_page_of_facts_is_current_only_for_the_call_that_fetched_it() {
     connect(node, 1, Some(Role::Member), Trust::Watched);
     node.sessions.by_conn.get_mut(&1).unwrap().open_calls = 3;
     let (caller, other) = (Caller::of(1, &call(Request::Ping, 0)), AccountId([2; 32]));
-    let facts = vec![(FactId(other.0), bytes::Bytes::new())];
+    let facts = vec![(FactId(other.0), vec![0; 65].into())];
     let page = lanternpost_wire::EncodedFacts { facts, next: 1, ..Default::default() };
     node.share_journal(caller, other, 1);
     node.share_journal(caller, other, 1);
