@@ -40,7 +40,7 @@ pub(crate) fn read<T: DeserializeOwned>(table: u8, row: &[u8]) -> Option<T> {
 /// Checks that a row with the `fields` of 0.2.0 opens, unless it is cut or a malformed field follows.
 #[cfg(test)]
 pub(crate) fn assert_opens<T: DeserializeOwned>(table: u8, fields: impl serde::Serialize) {
-    let row = lanternpost_wire::to_bytes(&(fields, u8::MAX));
-    let opens = [0, 1, 2].map(|cut| read::<T>(table, &row[..row.len() - cut]).is_some());
+    let row = lanternpost_wire::to_bytes(&(fields, [u8::MAX; 11]));
+    let opens = [0, 11, 12].map(|cut| read::<T>(table, &row[..row.len() - cut]).is_some());
     assert_eq!(opens, [false, true, false]);
 }
