@@ -1,8 +1,7 @@
 //! Invitations. A node checks one by its signature; the store remembers which are used or revoked.
 //!
 //! A code is a nonce, its terms, the cluster's era, and the operator's signature on those. The terms
-//! are the expiry and a keyed digest of the name, each all zeros if there is none. A code of version
-//! 0.2.0 has no era, may have no terms, and ends in a tag under the key that all nodes share.
+//! are the expiry and a keyed digest of the name, each all zeros if there is none.
 
 use std::fmt;
 use std::sync::Arc;
@@ -10,15 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Secret};
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Denial, Retired};
+use lanternpost_wire::Denial;
 use rand::CryptoRng;
 
 const NONCE_BYTES: usize = 10;
-const TAG_BYTES: usize = 14;
 /// All that comes before a signature.
 const SIGNED_BYTES: usize = NONCE_BYTES + 16;
-/// The longest code of version 0.2.0.
-const TAGGED_BYTES: usize = NONCE_BYTES + 8 + TAG_BYTES;
 
 /// What invitations are checked with.
 #[derive(Clone)]
@@ -42,8 +38,8 @@ impl fmt::Debug for InvitationKeys {
 pub struct Invitation {
     /// What it is claimed under.
     pub id: Hash,
-    /// The era for which the operator has signed it. `None` if it is of version 0.2.0.
-    pub era: Option<u64>,
+    /// The era for which the operator has signed it.
+    pub era: u64,
     pub(crate) code: Bytes,
     nonce: [u8; NONCE_BYTES],
     expires_at_s: u32,
@@ -79,35 +75,19 @@ impl Invitation {
     }
 
     pub(crate) fn decode(keys: &InvitationKeys, code: Bytes) -> Option<Self> {
-        let (id, body, era) = if code.len() > TAGGED_BYTES {
-            let (signed, signature) = code.split_at(SIGNED_BYTES);
-            let (id, (body, era)) = (signed_id(signed), signed.split_last_chunk()?);
-            (keys.is_signed)(&id, signature).then_some((
-                id,
-                body,
-                Some(u64::from_be_bytes(*era)),
-            ))?
-        } else {
-            let (body, given) = code.split_last_chunk::<TAG_BYTES>()?;
-            // Comparing digests takes the same time however much of the tag was right.
-            let id = tagged_id(body, given);
-            (id == tagged_id(body, &tag(&keys.shared, body).0[..TAG_BYTES]))
-                .then_some((id, body, None))?
-        };
-        let (&nonce, terms) = body.split_first_chunk()?;
-        let (expires_at_s, name) = match terms.split_first_chunk() {
-            Some((expiry, name)) => (u32::from_be_bytes(*expiry), name.try_into().ok()?),
-            None => Default::default(),
-        };
+        let (signed, signature) = code.split_at_checked(SIGNED_BYTES)?;
+        let id = Some(signed_id(signed)).filter(|id| (keys.is_signed)(id, signature))?;
+        let (&nonce, rest) = signed.split_first_chunk()?;
+        let (&expiry, rest) = rest.split_first_chunk()?;
+        let (&name, era) = rest.split_first_chunk()?;
+        let (expires_at_s, era) =
+            (u32::from_be_bytes(expiry), u64::from_be_bytes(era.try_into().ok()?));
         Some(Self { id, era, code, nonce, expires_at_s, name })
     }
 
     /// The id of a code that has been checked before.
     pub(crate) fn id_of(code: &[u8]) -> Option<Hash> {
-        if code.len() > TAGGED_BYTES {
-            return code.get(..SIGNED_BYTES).map(signed_id);
-        }
-        code.split_last_chunk::<TAG_BYTES>().map(|(body, tag)| tagged_id(body, tag))
+        code.get(..SIGNED_BYTES).map(signed_id)
     }
 
     /// Whether its time has passed, at this Unix time.
@@ -115,16 +95,12 @@ impl Invitation {
         self.expires_at_s != 0 && now_ms >= u64::from(self.expires_at_s) * 1000
     }
 
-    /// Why it can begin no sign-up. A new era may have lost its use or its revocation, and a retired
-    /// node can make as many of the old kind as it likes.
-    pub(crate) fn lapse(&self, now_ms: u64, present: u64, retired: &Retired) -> Option<Denial> {
+    /// Why it can begin no sign-up. A new era may have lost its use or its revocation.
+    pub(crate) fn lapse(&self, now_ms: u64, present: u64) -> Option<Denial> {
         let why = match self.era {
             _ if self.has_expired(now_ms) => "has expired",
-            Some(era) if era != present => {
+            era if era != present => {
                 "is from before the cluster was restored or its disks were trusted"
-            }
-            None if present != 0 || !retired.nodes.is_empty() => {
-                "is from version 0.2, and those end once a node is removed, the cluster is restored or its disks are trusted"
             }
             _ => return None,
         };
@@ -139,14 +115,6 @@ impl Invitation {
 /// It leaves the signature out, since anyone can turn one signature of some kinds into another.
 fn signed_id(signed: &[u8]) -> Hash {
     Hash::of("lanternpost 2 invitation id", &[signed])
-}
-
-fn tagged_id(body: &[u8], tag: &[u8]) -> Hash {
-    Hash::of("lanternpost 1 invitation id", &[body, tag])
-}
-
-fn tag(key: &Secret, body: &[u8]) -> Hash {
-    Hash::of("lanternpost 1 invitation tag", &[key.as_bytes(), body])
 }
 
 /// Never all zeros. It is keyed, so another name that fits can only be looked for by asking a node.

@@ -110,15 +110,12 @@ impl Node {
                     (_, answer) => Start::Plan(Ok(Plan::Answer(answer))),
                 }
             }
-            Request::SignUp(sign_up) => {
-                let retired = &self.addresses.nodes.retired;
-                Start::Plan(plan::sign_up(
-                    *sign_up,
-                    &self.config,
-                    (self.host.era(), retired),
-                    self.clocks.date(self.now)?,
-                ))
-            }
+            Request::SignUp(sign_up) => Start::Plan(plan::sign_up(
+                *sign_up,
+                &self.config,
+                self.host.era(),
+                self.clocks.date(self.now)?,
+            )),
             Request::FindName(name) => {
                 Start::Step(Step::Ask(Query::Find(Claim::Name(name)), Freshness::Any))
             }

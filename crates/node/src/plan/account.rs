@@ -4,7 +4,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, Fact, FactSecrets, Invalid};
 use lanternpost_store::{Caller, Claim, Command, Origin, Outcome, Placed, Progress, Query, Times};
 use lanternpost_wire::{
-    Answer, Denial, Failure, LostFact, OfferId, Outage, Receipt, Removal, Retired, Role, SignUp,
+    Answer, Denial, Failure, LostFact, OfferId, Outage, Receipt, Removal, Role, SignUp,
 };
 
 use super::{Plan, Planned, Step, all, answer, each, unexpected};
@@ -17,12 +17,7 @@ const MAX_CUTS: usize = 16_384;
 
 /// Takes the invitation, the name and the recovery key, then creates the account. Every step is
 /// safe to repeat, so a device that is interrupted starts again with the same first fact.
-pub(crate) fn sign_up(
-    sign_up: SignUp,
-    config: &Config,
-    (era, retired): (u64, &Retired),
-    now_ms: u64,
-) -> Planned {
+pub(crate) fn sign_up(sign_up: SignUp, config: &Config, era: u64, now_ms: u64) -> Planned {
     let SignUp { fact, secrets, invitation } = sign_up;
     let account = fact.account();
     let name = fact.name().ok_or_else(|| Denial::Fact("it does not create an account".into()))?;
@@ -32,7 +27,7 @@ pub(crate) fn sign_up(
         None => Err(Denial::Invitation),
     };
     let invitation = config.invitation_key.as_ref().map(invited).transpose()?;
-    let lapse = |it: &Invitation| Some((Claim::Invitation(it.id), it.lapse(now_ms, era, retired)?));
+    let lapse = |it: &Invitation| Some((Claim::Invitation(it.id), it.lapse(now_ms, era)?));
     let lapsed = invitation.as_ref().and_then(lapse);
     let code = invitation.as_ref().map(|it| it.code.clone());
     let receipt = receipt::issue(&config.receipt_key, fact.id(), code.unwrap_or_default());
@@ -111,7 +106,7 @@ pub(crate) fn give_back(
     };
     // A retired node can make a receipt, but only the operator can sign an invitation.
     let invited = |keys| {
-        let genuine = Invitation::decode(keys, receipt.1.clone()).filter(|it| it.era.is_some());
+        let genuine = Invitation::decode(keys, receipt.1.clone());
         genuine.filter(|it| it.is_for(&keys.shared, name)).ok_or(Denial::Invitation)
     };
     let invitation = config.invitation_key.as_ref().map(invited).transpose()?;

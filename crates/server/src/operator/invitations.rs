@@ -115,7 +115,7 @@ impl Operator {
         {
             Some(name) => InvitationStatus::Used { used_by: name.clone() },
             None if owner == Some(Invitation::REVOKED) => InvitationStatus::Revoked,
-            None if invitation.has_expired(now_ms) || invitation.era.unwrap_or(0) != era => {
+            None if invitation.has_expired(now_ms) || invitation.era != era => {
                 InvitationStatus::Expired
             }
             None => InvitationStatus::Open,
@@ -130,11 +130,10 @@ impl Operator {
         let Invitation { id, era, .. } = parse(&self.invitation_keys()?, code)?;
         // The cluster's era counts, since the folder may have seen a restore that was given up.
         let present = self.contact(&mut self.roster()?)?.era();
-        let is_old = present.is_some_and(|it| era_rank(era.unwrap_or(0)) < era_rank(it));
-        let has_ended = is_old && era.is_some();
+        let is_old = present.is_some_and(|it| era_rank(era) < era_rank(it));
         let mut desk = self.desk()?;
         // Only whoever holds its claim can still use it. A free claim is left for a lost account.
-        if has_ended && desk.ask(Inquiry::Find(Claim::Invitation(id)))?.is_err() {
+        if is_old && desk.ask(Inquiry::Find(Claim::Invitation(id)))?.is_err() {
             return Ok(InvitationStatus::Expired);
         }
         if desk.ask(Inquiry::Revoke(id))?.is_err() {

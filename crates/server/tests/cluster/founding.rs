@@ -292,7 +292,7 @@ fn a_removed_node_can_make_no_invitation() {
         client.sign_up(SignUp { invitation, ..SignUp::new("ada", "phone") }).await
     });
     let refusal = signed_up.expect_err("a removed node's key made an invitation").to_string();
-    assert!(refusal.contains("once a node is removed"), "{refusal}");
+    assert!(refusal.contains("needs a valid, unused invitation"), "{refusal}");
 }
 
 #[test]

@@ -86,12 +86,12 @@ fn a_lost_account_returns_however_late_and_from_a_linked_device() {
 }
 
 #[test]
-fn invitations_of_version_0_2_0_work_until_a_node_is_removed() {
+fn invitations_of_version_0_2_0_which_any_node_can_forge_make_no_account() {
     let mut world = cluster();
     let signed = world.invite();
-    sign_up(&mut world, "ada", &World::tagged_code(1)).unwrap();
+    assert_refused(sign_up(&mut world, "ada", &World::tagged_code(1)), "valid, unused invitation");
     remove_a_node(&mut world);
-    assert_refused(sign_up(&mut world, "bob", &World::tagged_code(2)), "once a node is removed");
+    assert_refused(sign_up(&mut world, "bob", &World::tagged_code(2)), "valid, unused invitation");
     sign_up(&mut world, "bob", &signed).unwrap();
 }
 

@@ -277,18 +277,11 @@ fn a_name_whose_claim_was_lost_is_never_free() {
 
 #[test]
 fn an_invitation_whose_claim_was_lost_makes_no_second_account() {
-    assert_used_codes_stay_used(|world, _| world.invite(), true, |_, _| ());
+    assert_used_codes_stay_used(true, |_, _| ());
 }
 
 #[test]
-fn an_invitation_of_version_0_2_0_whose_claim_was_lost_makes_no_second_account() {
-    // Removing a node would end it anyway.
-    assert_used_codes_stay_used(|_, nonce| World::tagged_code(nonce), false, |_, _| ());
-}
-
-#[test]
-fn an_invitation_that_was_used_under_0_2_0_stays_used_although_its_claim_was_lost() {
-    // That version kept no record of an account's invitation, and an empty one reads the same.
+fn an_invitation_that_no_account_records_stays_used_although_its_claim_was_lost() {
     let forget = |world: &mut World, who| {
         let (account, shard) = (world.keys(who).0, shard_of(world, who));
         let blank = lanternpost_store::Command::Invited { account, code: Default::default() };
@@ -298,14 +291,10 @@ fn an_invitation_that_was_used_under_0_2_0_stays_used_although_its_claim_was_los
         });
         world.run_for(100);
     };
-    assert_used_codes_stay_used(|_, nonce| World::tagged_code(nonce), false, forget);
+    assert_used_codes_stay_used(false, forget);
 }
 
-fn assert_used_codes_stay_used(
-    invite: fn(&mut World, u8) -> String,
-    removes_nodes: bool,
-    after_sign_up: fn(&mut World, Who),
-) {
+fn assert_used_codes_stay_used(removes_nodes: bool, after_sign_up: fn(&mut World, Who)) {
     let setup = Setup { nodes: 7, shards: SHARDS, invitations: true, ..Setup::default() };
     let (mut world, lost) = (World::with(1, setup), 3);
     let sign_up = |world: &mut World, name: String, code: &String| {
@@ -316,7 +305,7 @@ fn assert_used_codes_stay_used(
     let is_spared = Vec::from_iter((0..SHARDS).map(|shard| spared_by(lost)(&world, shard)));
     let use_codes = |world: &mut World| {
         let spared = (0..40).filter_map(|number| {
-            let code = invite(world, number);
+            let code = world.invite();
             let who = sign_up(world, format!("ada{number}"), &code).expect("the code is good");
             let shard = shard_of(world, who);
             after_sign_up(world, who);
