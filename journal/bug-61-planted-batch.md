@@ -32,8 +32,21 @@ a log file's name. Spares that 0.2.0 left are recognised by their header, and ar
 ## Cost
 
 Each byte of the log is now written twice. The zeros are written 8 MiB at a time between flushes, off the path of a send.
-The effect on latency was not measured. The one file that 0.2.0 was writing when it stopped is still read as it is.
-`known_issue_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write` puts the old bytes back behind the last write, and gets the planted vote.
+The effect on latency was not measured.
+
+## The file that 0.2.0 was writing
+
+That one file may have old bytes behind its last write. A clean stop cuts them off, so the upgrade steps ask for one. The released 0.2.0 cut its last file from 4,194,373 to 2,232,406 bytes when it was asked to stop, and
+`a_clean_stop_cuts_off_the_old_bytes_of_a_file_that_was_not_wiped` shows that a planted vote goes with them.
+
+After a crash of 0.2.0, no later program can close this. `limit_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write` checks that the file with the planted vote has, to beyond that vote, the very bytes of one in which it
+was really cast. Whatever follows is a user's choice in both. In the second run the write may have been confirmed, and must be kept.
+
+| What we tried to tell them apart by | Why it fails |
+|---|---|
+| The old batch around the planted bytes | New writes have replaced its header and broken its checksum. Real writes lie inside old batches too. |
+| Dropping the last file, and catching up from peers | The upgrade from 0.2.0 stops every node, so all may have such a file, and a cluster may have one node. That would lose saved messages to prevent a forgery. |
+| Comparing with the other replicas | The message is in their old files as well. |
 
 ## Attempts to break it
 A model review found that the fix had brought a race. A survey could open a spare just as the log took it, read the new header, take the

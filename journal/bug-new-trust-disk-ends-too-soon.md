@@ -20,8 +20,7 @@ Putting the Raft term into the version would not do, since the lost nodes may ha
 An invitation is claimed at one shard, and its account lives at another. If the first lost the end of its log, the check that follows claimed the account's name and recovery key again, but not its invitation.
 It now does. Sign-ups already wait until every shard has been checked. `an_invitation_whose_claim_was_lost_makes_no_second_account` shows it.
 
-At first an account recorded only a signed invitation, so one of version 0.2.0 could still make a second account. A model review found that. Both kinds are now recorded, at no cost but their bytes.
-`an_invitation_of_version_0_2_0_whose_claim_was_lost_makes_no_second_account` shows it. An account that version 0.2.0 itself made has no such record. Its claim can be lost only with a replica that has been behind since before the upgrade, and its code ends once a node is removed.
+At first an account recorded only a signed invitation, so one of version 0.2.0 could still make a second account. A model review found that. Invitations of that version now make no account at all.
 A revocation in the lost stretch is lost like any other command.
 
 ## What it cost

@@ -256,7 +256,7 @@ fn a_clean_stop_cuts_off_the_old_bytes_of_a_file_that_was_not_wiped() {
 
 #[test]
 #[should_panic(expected = "a command was taken for a vote")]
-fn known_issue_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write() {
+fn limit_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write() {
     assert_eq!(vote_beside_a_planted_one(false, true), 1, "a command was taken for a vote");
 }
 
