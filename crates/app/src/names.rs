@@ -347,6 +347,7 @@ mod tests {
 
     fn book(id: u8, answered: bool) -> ChatInfo {
         ChatInfo {
+            former_titles: Vec::new(),
             chat: ChatId([id; 16]),
             title: "book".into(),
             group: true,

@@ -428,6 +428,7 @@ mod tests {
             is_repair: false,
         }));
         let info = move |with| ChatInfo {
+            former_titles: Vec::new(),
             chat: ChatId::direct(&me, &with),
             title: String::new(),
             group: false,

@@ -201,8 +201,8 @@ pub enum Warning {
     /// Background work failed.
     #[error("{0}")]
     Failed(crate::Error),
-    /// A restore undid a change of a group's members, and this device has no right to repeat it.
-    #[error("nothing is sent to {title:?} for now: {why}")]
+    /// A loss of the cluster's data has upset a change to a group, and a person may have to mend that.
+    #[error("in the group {title:?}, {why}")]
     GroupUndone {
         /// The group.
         chat: crate::ChatId,

@@ -1,6 +1,6 @@
 //! What the parts of a device share: time, randomness, storage, the connection and the journals.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 
 use lanternpost_crypto::SigningKey;
@@ -82,9 +82,8 @@ pub(crate) struct Ctx {
     pub(crate) signals: VecDeque<Signal>,
     pub(crate) open_commands: BTreeSet<CommandId>,
     pub(crate) confirmations: Confirmations,
-    /// Groups whose confirmation waits until any changes that a restore lost are saved again,
-    /// each with whether this account has been a member during that wait.
-    pub(crate) awaited_groups: BTreeMap<ChatId, bool>,
+    /// Groups whose confirmation waits until any facts that the store has lost are back.
+    pub(crate) awaited_groups: BTreeSet<ChatId>,
     pub(crate) standing: Standing,
     /// As of the latest flush or command.
     pub(crate) chats_are_current: bool,
@@ -137,7 +136,7 @@ impl Ctx {
             signals: VecDeque::new(),
             open_commands: BTreeSet::new(),
             confirmations: Confirmations::default(),
-            awaited_groups: BTreeMap::new(),
+            awaited_groups: BTreeSet::new(),
             standing: Standing::default(),
             chats_are_current: false,
             unfenced: Vec::new(),

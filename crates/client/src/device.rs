@@ -355,7 +355,7 @@ impl Device {
                 chats.flush(cx);
                 cx.unfenced = if cx.removed() { chats.unfenced() } else { Vec::new() };
                 let mut groups = std::mem::take(&mut cx.awaited_groups);
-                groups.retain(|chat, was_member| chats.may_lack_changes(cx, *chat, was_member));
+                groups.retain(|chat| chats.may_lack_changes(cx, *chat));
                 cx.awaited_groups = groups;
             }
             cx.chats_are_current = chats.is_current();

@@ -15,6 +15,8 @@ pub enum Rule {
     S2,
     /// The store admits sends without checking for barred devices and stale keys.
     S4,
+    /// Nodes let groups be written as version 0.3.0 wrote them, with no facts.
+    S5,
     /// The store lets one device remove any number of others.
     S7,
     /// The store takes no account of a restore when it judges facts.

@@ -7,6 +7,7 @@ mod audit;
 mod burglar;
 mod faults;
 mod follows;
+mod groups;
 mod ledger;
 mod liar;
 mod people;

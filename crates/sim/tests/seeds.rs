@@ -59,7 +59,12 @@ fn every_promise_holds_through_slow_nodes_and_lost_zones() {
 
 #[test]
 fn changes_of_members_outlast_restores() {
-    let reached = ["a change of members was repeated", "a witness of a going sent a message"];
+    let reached = [
+        "a group's facts were given back",
+        "a group ended with several admins",
+        "a joining was void",
+        "a witness of a going sent a message",
+    ];
     all_pass(Mode::Restores, 50, &reached);
 }
 
@@ -243,20 +248,17 @@ fn a_leaving_that_is_pushed_while_the_log_is_read_again_waits_for_its_record() {
 }
 
 #[test]
-#[should_panic(expected = "who has gone")]
-fn known_issue_a_past_admins_removal_of_the_rightful_one_outlasts_a_further_restore() {
+fn a_past_admins_removal_of_the_rightful_one_outlasts_a_further_restore() {
     run(Mode::Restores, 7_203_683).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "who has gone")]
-fn known_issue_no_one_who_has_gone_sends_after_many_restores() {
+fn no_one_who_has_gone_sends_after_many_restores() {
     run(Mode::Restores, 317_715).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "who has gone")]
-fn known_issue_no_one_who_has_gone_sends_after_four_restores() {
+fn no_one_who_has_gone_sends_after_four_restores() {
     run(Mode::Restores, 318_102).unwrap();
 }
 

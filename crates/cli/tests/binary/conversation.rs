@@ -34,7 +34,7 @@ fn members_read_from_their_joining_to_their_leaving() -> Result<()> {
         Ok(String::from_utf8(home.command().args(["group", "log", &id]).output()?.stdout)?)
     };
     let seen = "@alice added @carol\n@bob left or was removed\n@carol left or was removed\n";
-    assert_eq!([log(&alice)?, log(&carol)?], [seen; 2]);
+    assert_eq!([log(&alice)?, log(&carol)?], [&format!("@alice added @bob\n{seen}"), seen]);
     Ok(())
 }
 

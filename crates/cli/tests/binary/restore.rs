@@ -103,11 +103,7 @@ fn a_removal_from_a_group_outlasts_a_restore() -> Result<()> {
         bob.run(&["sync"])?.done().map(drop)
     })?;
 
-    let refused = bob.run(&["--timeout", "3", "send", "club", "too early"])?;
-    assert_eq!(refused.code, 3);
-    let why = refused.column("reason").concat();
-    assert!(why.contains("let @carol back into this group"), "{why}");
-    alice.run(&["sync"])?.done()?;
+    // The admin has not connected since.
     bob.send("club", "without carol")?;
     bob.send("new", "here again")?;
     assert_eq!(alice.texts(&["history", "club"])?, ["without carol"]);

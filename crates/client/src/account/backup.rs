@@ -18,12 +18,12 @@ impl From<BackedUp> for ChangeStatus {
 
 pub(super) fn confirm_chat(env: &mut Env<'_>, chat: ChatId) -> Flow {
     *env.at_deadline = Ok(Reply::Change(ChangeStatus::Removing));
-    env.cx.awaited_groups.entry(chat).or_default();
+    env.cx.awaited_groups.insert(chat);
     let confirm = move |env: &mut Env<'_>, status| {
         env.cx.db.delete(Table::Leaving.key().bytes(&chat.0));
         done(Reply::Change(status))
     };
-    when(move |env| !env.cx.awaited_groups.contains_key(&chat), move |env| ask(env, chat, confirm))
+    when(move |env| !env.cx.awaited_groups.contains(&chat), move |env| ask(env, chat, confirm))
 }
 
 pub(super) fn await_backup(env: &mut Env<'_>, chat: Option<ChatId>) -> Flow {

@@ -435,6 +435,8 @@ pub struct ChatInfo {
     pub chat: ChatId,
     /// A group's title, or `@name` of the other account.
     pub title: String,
+    /// The other titles that this device has seen a group have.
+    pub former_titles: Vec<String>,
     /// Whether it is a group.
     pub group: bool,
     /// The account that made it, if it is a group.

@@ -65,6 +65,9 @@ pub enum Purpose {
     /// To learn the last entries of the history that ends there.
     Rungs(Checkpoint),
     Register,
+    GroupFacts,
+    /// To give back so many of a group's facts.
+    ReturnFacts(usize),
     Append(SentCopy),
     Fence,
     /// To see what a message of this device's says.

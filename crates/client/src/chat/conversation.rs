@@ -14,7 +14,7 @@ use crate::chat::common::watchers::Topic;
 use crate::chat::keys::Keys;
 use crate::chat::log::{Lane, Log};
 use crate::chat::membership::MemberState;
-use crate::chat::membership::ledger::Losses;
+
 use crate::chat::receiving::check::Check;
 use crate::chat::receiving::fetch::Fetch;
 use crate::chat::receiving::holds::Holds;
@@ -22,24 +22,25 @@ use crate::chat::receiving::{Others, Receiver};
 use crate::chat::repair::Repair;
 use crate::chat::repair::keys::{KeyChore, Route};
 use crate::chat::rungs;
-use crate::chat::sending::job::{Outcome, Task};
+use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Outbox;
 use crate::chat::sending::own_ids::IdSearch;
 use crate::chat::sending::settle::Unsettled;
-use crate::chat::sending::{SavedJob, Sender};
+use crate::chat::sending::{SavedJob, Sender, Wish};
 use crate::chat::shared::{Mail, Shared};
 use crate::chat::wait::Waiter;
 use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
 
 /// The tables in which a conversation leaves unfinished work for the next run.
-pub const UNFINISHED_WORK: [Table; 6] = [
+pub const UNFINISHED_WORK: [Table; 7] = [
     Table::OwedSince,
     Table::Held,
     Table::Unsettled,
     Table::Requests,
     Table::MissingKeys,
     Table::Replays,
+    Table::Unreturned,
 ];
 
 pub struct Conversation {
@@ -77,19 +78,16 @@ pub struct Baseline {
     /// Where history ends in a conversation that is new to this device, once that is known.
     pub boundary: Option<u64>,
     /// Those that version 0.2.0 counted, for all conversations at once.
-    pub losses: Losses,
+    pub rollbacks: u64,
 }
 
 impl Conversation {
     pub fn load(db: &Db, chat: ChatId, baseline: Baseline) -> Self {
         let log = Log::load(db, chat, baseline.boundary);
-        let Losses { rewinds, rollbacks } = baseline.losses;
-        let losses =
-            Losses { rewinds: rewinds + log.rewinds, rollbacks: rollbacks + log.rollbacks };
         Self {
             chat,
             log,
-            members: MemberState::load(db, chat, losses),
+            members: MemberState::load(db, chat),
             keys: Keys::new(chat),
             chains: Chains::new(chat),
             fetch: Fetch::default(),
@@ -105,11 +103,11 @@ impl Conversation {
     }
 
     /// Takes up the [`UNFINISHED_WORK`] of an earlier run.
-    pub fn resume(&mut self, cx: &Ctx) {
+    pub fn resume(&mut self, cx: &mut Ctx) {
         self.holds.resume(&cx.db, self.chat);
         self.unsettled.resume(&cx.db, self.chat);
         self.repair.keys.resume(cx);
-        self.repair.members.resume(&cx.db);
+        self.members.resume(cx);
     }
 
     /// Writes what this batch has changed.
@@ -161,17 +159,17 @@ impl Conversation {
         self.alarm = Alarm::default();
         if cx.online() {
             self.repair_keys(cx, around);
+            self.mend_group(cx, around);
         }
         self.pass_on_missed(cx, around);
         self.send(cx, around);
         if self.log.wants_rewind {
             self.rewind(cx, around.shared, (u64::MAX, 0), None);
         }
+        self.receiver(around).await_group_facts(cx);
         if cx.online() {
-            while self.replay_members(cx, around) {
-                self.send(cx, around);
-            }
             self.receiver(around).probe(cx, probe_room);
+            self.members.exchange_facts(cx, &self.log, &mut self.alarm);
             self.fetch.step(cx, &self.log, &mut self.alarm);
             let is_stuck = self.log.is_read(Lane::Live) || self.fetch.has_loose_page();
             self.check.step(
@@ -187,6 +185,7 @@ impl Conversation {
         {
             self.members.roster.close(closed);
         }
+        self.members.warn(cx, &mut self.alarm);
         let held = self.holds.report(cx, self.chat, &mut self.alarm);
         if held != self.reported {
             self.reported.clone_from(&held);
@@ -208,6 +207,8 @@ impl Conversation {
                 | Purpose::Control { .. }
                 | Purpose::Probe(..)
                 | Purpose::Rungs(_)
+                | Purpose::GroupFacts
+                | Purpose::ReturnFacts(_)
                 | Purpose::OwnIds { .. } => {
                     return;
                 }
@@ -249,12 +250,15 @@ impl Conversation {
                     self.receiver(around).on_hinted_entry(cx, waiter.device, target, answer);
                 around.shared.mail.push_back(Mail::HintProbed { waiter, answered });
             }
-            Purpose::Open { for_outbox, .. } => self.sender(around).on_open(for_outbox, answer),
+            Purpose::Open { for_outbox, .. } => self.sender(around).on_open(cx, for_outbox, answer),
             Purpose::Check { question, serial } => {
                 if let Some((verdict, head)) =
                     self.check.on_answer(cx, &mut self.log, (&question, serial), answer)
                 {
                     self.on_verdict(cx, around, verdict, head);
+                    if question.iter().all(|it| it.seq < self.members.roster.listed_to()) {
+                        self.members.recheck();
+                    }
                 }
             }
             Purpose::Rungs(end) => {
@@ -262,13 +266,15 @@ impl Conversation {
                     rungs::keep(&mut cx.db, self.chat, end, found);
                 }
             }
+            Purpose::GroupFacts => self.receiver(around).on_group_facts(cx, answer),
+            Purpose::ReturnFacts(count) => self.members.on_returned(cx, count, answer),
             Purpose::Register => self.sender(around).on_register(answer),
             Purpose::Append(copy) => {
                 if let Some(SavedJob { job, entry }) =
                     self.sender(around).on_append(cx, copy, answer)
                 {
                     entry.into_iter().for_each(|entry| self.receiver(around).on_own(cx, entry));
-                    self.sender(around).finish(cx, job, Outcome::Done);
+                    self.sender(around).finish_saved(cx, job);
                 }
             }
             Purpose::OwnText => self.sender(around).on_own_text(cx, answer),
@@ -313,7 +319,9 @@ impl Conversation {
             self.log.checkpoints.doubt();
         }
         self.holds.renew(cx.now_ms);
-        self.repair.members.hurry();
+        if self.members.has_unreturned() {
+            self.members.recheck();
+        }
     }
 
     /// Takes the head that `Moved` has listed. The log was known to reach `seen` when that was asked.
@@ -347,10 +355,9 @@ impl Conversation {
             || jobs.any(|job| job.id == entry.id)
     }
 
-    /// The store may have lost changes of members, whether or not this log shows it.
-    pub fn remember_members(&mut self, cx: &mut Ctx) {
-        self.members.remember(cx);
-        self.repair.members.reconsider(&mut cx.db, &self.members);
+    /// The store has lost data, and this log's checkpoints may not cover all of the group's facts.
+    pub fn on_new_era(&mut self) {
+        self.members.suspect_loss(self.log.checkpoints.reach());
     }
 
     /// Notes what an answer shows of the log, and says whether it may be used (D10).
@@ -439,9 +446,7 @@ impl Conversation {
         let ends_at_rung = rungs::on_fork(&mut cx.db, self.chat, common) && is_line_lost;
         self.repair.overtaken.keep(&mut cx.db, self.chat, restores, is_rollback, ends_at_rung);
         self.members.read_title(cx, &mut self.keys);
-        self.remember_members(cx);
-        self.members.disown_unvouched(cx, &mut self.chains);
-        self.members.rewind(is_rollback);
+        self.members.rewind(cx, &mut self.chains);
         self.repair.keys.rewind(&mut cx.db);
         self.keys.rewind(&mut cx.db);
         self.chains.rewind(&mut cx.db);
@@ -475,29 +480,28 @@ impl Conversation {
         }
     }
 
-    /// Examines a group that may differ from its ledger, once every change that the store has is
-    /// verified. Says whether it has, since that may queue a step or let messages go.
-    fn replay_members(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) -> bool {
-        let (replay, alarm) = (&mut self.repair.members, &mut self.alarm);
-        let is_replaying = self.outbox.as_ref().is_some_and(|outbox| outbox.is_replaying());
-        replay.expect_leaving(|| self.outbox.as_ref().is_some_and(|outbox| outbox.is_leaving()));
-        if !replay.is_due(cx, alarm)
-            || !around.shared.knows_heads
-            || is_replaying
-            || self.log.checkpoints.are_doubted()
+    /// Queues what is due once facts that a group had lost are back, and its log has been read.
+    fn mend_group(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
+        if self.members.roster.facts().is_none()
+            || self.members.is_behind()
+            || self.holds.contains(Waiter::Roster(self.chat))
+            || !self.log.has_control(self.log.head.max(self.members.roster.listed_to()))
         {
-            return false;
+            return;
         }
-        if !self.log.has_control(self.log.head) || self.holds.contains(Waiter::Roster(self.chat)) {
-            if !self.fetch.is_reading_control() && replay.may_read(cx, alarm) {
-                self.fetch.want_control(self.members.roster.seq);
+        let (me, over) = (cx.me().account, self.members.roster.generation);
+        if self.members.must_leave_again(&cx.db, &self.log) {
+            self.sender(around).add_chore(cx, Task::Change(Wish::Leave));
+        } else if std::mem::take(&mut self.members.exchange.wants_key) {
+            let roster = &self.members.roster;
+            if roster.is_member(&me) && roster.is_outdated() {
+                self.sender(around).add_chore(cx, Task::Renew { over });
+            } else if roster.awaits_seat(&me)
+                || roster.is_member(&me) && self.members.can_supply_title(cx, &mut self.keys)
+            {
+                self.sender(around).add_chore(cx, Task::Rekey { over });
             }
-            return false;
         }
-        if let Some(step) = replay.examine(cx, &self.members, &self.log) {
-            self.sender(around).add_replay_step(cx, step);
-        }
-        true
     }
 
     /// Uses the keys that have been repaired, asks for those still missing, and answers others.

@@ -51,6 +51,8 @@ pub enum GroupAct {
     Renamed(Option<String>),
     /// The operator closed this account, which put it out.
     Closed(Named),
+    /// This account left or was removed before version 0.4.0, which did not keep which.
+    Departed(Named),
 }
 
 /// Whether a [`GroupEvent`] holds. Only a cluster that has lost data, or lies, causes the last two.
@@ -59,7 +61,8 @@ pub enum GroupAct {
 pub enum GroupStanding {
     /// It holds.
     Counts,
-    /// It would have given a seat or a post, but its author may have lost the right to by then.
+    /// It would have given a seat or a post, but it crossed its author's loss of the post, or
+    /// that account's departure.
     Void,
     /// It has taken a seat or a post away, although its author may have lost the right to by then.
     ByPastAdmin,
@@ -70,8 +73,16 @@ impl GroupEvent {
     pub fn remedy(&self) -> Option<String> {
         let cause = match self.standing {
             GroupStanding::Counts => return None,
-            GroupStanding::Void => "this does not count, since",
-            GroupStanding::ByPastAdmin => "this counts, although",
+            GroupStanding::Void => {
+                "this does not count, since it crossed a change that the cluster had lost"
+                    .to_owned()
+            }
+            GroupStanding::ByPastAdmin => {
+                format!(
+                    "this counts, although {} may no longer have been an admin",
+                    self.by.as_ref()?
+                )
+            }
         };
         let remedy = match &self.act {
             GroupAct::Added(who) | GroupAct::Removed(who) => format!("add {who} again"),
@@ -80,10 +91,7 @@ impl GroupEvent {
             }
             _ => "do it again".to_owned(),
         };
-        Some(format!(
-            "{cause} {} may no longer have been an admin; an admin can {remedy}",
-            self.by.as_ref()?
-        ))
+        Some(format!("{cause}; an admin can {remedy}"))
     }
 }
 
@@ -112,6 +120,7 @@ impl fmt::Display for GroupEvent {
             GroupAct::Succeeded(who) => write!(f, "{who} became the admin"),
             GroupAct::Renamed(Some(title)) => write!(f, "{by} renamed the group to \"{title}\""),
             GroupAct::Renamed(None) => write!(f, "{by} renamed the group"),
+            GroupAct::Departed(who) => write!(f, "{who} left or was removed"),
             GroupAct::Closed(who) => write!(f, "{by} closed the account of {who}"),
         }
     }

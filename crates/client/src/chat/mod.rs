@@ -17,7 +17,7 @@
 //! | `wait`, `calls` | Why an entry waits, and why a call was made |
 //! | `keys` | Key records, and opening their keys |
 //! | `membership` | Verifying who is in |
-//! | `repair` | Keys that do not open, and what a restore undid |
+//! | `repair` | Keys that do not open, and messages that a rewind would show late |
 //! | `history`, `shared` | The messages held, and all else that conversations share |
 //! | `receiving` | From entries to messages |
 //! | `sending` | From jobs to saved entries |
@@ -98,7 +98,7 @@ impl Chats {
     pub(crate) fn open(cx: &mut Ctx) -> Self {
         let heads = Heads::load(&cx.db);
         Self {
-            scheduler: Scheduler::open(cx, heads.baseline(&cx.db)),
+            scheduler: Scheduler::open(cx, heads.baseline()),
             heads,
             own_chat: OwnChat::default(),
             own_sends: FindOwnSends::default(),
@@ -336,27 +336,13 @@ impl Chats {
         self.scheduler.save(&mut cx.db);
     }
 
-    /// Whether the store may have lost changes of members that this device knows of. An account
-    /// that has gone puts none back. That does not matter to its own leaving, but it does to a change that it
-    /// made while it `was_member`.
-    pub(crate) fn may_lack_changes(
-        &mut self,
-        cx: &Ctx,
-        chat: ChatId,
-        was_member: &mut bool,
-    ) -> bool {
+    /// Whether the store may have lost changes to a group that this device knows of.
+    pub(crate) fn may_lack_changes(&mut self, cx: &Ctx, chat: ChatId) -> bool {
         let is_informed = cx.online() && self.scheduler.shared.has_heard_heads;
         let group = self.scheduler.get(&cx.db, chat);
         let is_compared = group.log.listed > 0 || self.heads.are_known();
-        let is_member = group.members.roster.is_member(&cx.me().account);
-        *was_member |= is_member;
-        if *was_member && !is_member && group.members.lost_changes(cx).iter().any(|it| it.is_out) {
-            return true;
-        }
-        !(is_informed
-            && is_compared
-            && group.log.checkpoints.are_sure()
-            && group.repair.members.allows_sending())
+        !(is_informed && is_compared && group.log.checkpoints.are_sure())
+            || group.members.has_unreturned()
     }
 
     /// Tells the conversations what the device as a whole has come to know.

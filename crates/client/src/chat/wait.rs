@@ -15,6 +15,8 @@ pub enum Wait {
     Facts(AccountId),
     /// A key record or a leaving.
     Record,
+    /// An exchange of the group's facts with the store.
+    GroupFacts,
     /// The line of admins before a joiner's record.
     Succession,
     /// A proof that the entry that put this account out leads to its author's cut.

@@ -1,9 +1,10 @@
-//! The three failures that Lanternpost is built to survive, each on real node processes.
+//! The hard cases that Lanternpost is built to survive, each on real node processes.
 
 mod compaction;
 pub(crate) mod probe;
 mod race;
 mod sleeper;
+mod turnover;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -25,7 +26,7 @@ use crate::{DeviceNo, Micros};
 const NODES: usize = 3;
 const MESSAGE_BYTES: u32 = 120;
 
-/// Plays one of the three named failures on three nodes, and checks what must hold.
+/// Plays one of the hard cases on three nodes, and checks what must hold.
 #[derive(clap::Args)]
 pub struct ScenarioArgs {
     scenario: Scenario,
@@ -45,6 +46,8 @@ enum Scenario {
     Sleeper,
     /// Two million facts are compacted while late ones arrive.
     Compaction,
+    /// New devices open a group of 1,000 that has had 10,000 changes of members.
+    Turnover,
 }
 
 impl ScenarioArgs {
@@ -61,6 +64,7 @@ impl ScenarioArgs {
         let findings = match self.scenario {
             Scenario::Race => race::run(&nodes, scale).await?,
             Scenario::Sleeper => sleeper::run(&nodes, scale).await?,
+            Scenario::Turnover => turnover::run(&nodes, scale).await?,
             Scenario::Compaction => compaction::run(&mut nodes, scale, self.other_accounts).await?,
         };
         out.print(&findings)?;

@@ -107,7 +107,7 @@ impl Run {
                     Request::Submit(batch) | Request::Resubmit(batch) => wire.facts.extend(
                         batch.iter().cloned().map(|(fact, secrets)| FullFact { fact, secrets }),
                     ),
-                    Request::Append(append) => {
+                    Request::Append(append) | Request::ChangeGroup { append, .. } => {
                         let Append { entry, seals, hints, .. } = append.clone();
                         wire.entries.push(SavedEntry {
                             bars: Vec::new(),

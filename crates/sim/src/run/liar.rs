@@ -40,6 +40,12 @@ impl Liar {
                     page.facts.extend(self.forged.iter().filter(asked).cloned());
                 }
                 Answer::Secrets(secrets) => self.list(secrets),
+                Answer::GroupFacts(page) => {
+                    self.list(&mut page.facts);
+                    if let Some(last) = page.facts.last_mut().filter(|_| self.lies()) {
+                        last.seq = self.rng.random_range(0..=last.seq + 2);
+                    }
+                }
                 Answer::Moved(moved) => {
                     self.list(&mut moved.heads);
                     self.list(&mut moved.backlog);

@@ -1,7 +1,9 @@
 //! A story of its own: people chat while the cluster is rolled back with no word to anyone, and
 //! while their homes are put back from copies or used in two places by turns.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use lanternpost_client::{
     ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Event, MemoryStorage, Reply, SendStatus,
@@ -13,6 +15,7 @@ use lanternpost_wire::{Body, ChatId, MessageId};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+use super::groups::{self, Deeds};
 use super::{Checked, Marks, Passed, audit};
 use crate::{Backup, SendOrder, Setup, Weather, Who, World};
 
@@ -62,7 +65,9 @@ enum Past {
 struct Story {
     world: World,
     accounts: Vec<AccountId>,
+    /// The members and admins of the last one change.
     groups: Vec<ChatId>,
+    deeds: Rc<RefCell<Deeds>>,
     devices: BTreeMap<Who, Device>,
     sends: Vec<Send>,
     past: Option<(Past, usize)>,
@@ -75,6 +80,9 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
     story.world.check_current(true);
     for _ in 0..story.world.rng.random_range(20..60) {
         story.act()?;
+        if story.world.chance(0.25) {
+            story.change_group();
+        }
         let most_ms = *[1, 20, 300].choose(&mut story.world.rng).unwrap_or(&1);
         let pause_ms = story.world.rng.random_range(0..most_ms);
         story.world.run_for(pause_ms);
@@ -87,6 +95,8 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
         story.check_holds_all(who)?;
         story.check_shown(who)?;
     }
+    let devices = story.devices.iter().map(|(who, it)| (*who, story.accounts[it.person])).collect();
+    Deeds::check(&story.deeds, &mut story.world, &devices, &mut story.marks)?;
     story.marks.insert("a device said \"current\", and was", story.world.current_claims());
     Ok(Passed { digest: story.world.digest(), marks: story.marks, agreed_ms: 0 })
 }
@@ -96,10 +106,11 @@ impl Story {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let nodes = [1, 1, 1, 3][rng.random_range(0..4)];
         let setup = Setup { nodes, shards: rng.random_range(1..=4), ..Setup::default() };
-        let world = World::with(rng.random(), setup);
+        let mut world = World::with(rng.random(), setup);
+        let deeds = Deeds::watch(&mut world);
         let (accounts, groups, devices, sends, marks) = Default::default();
         let mut story =
-            Self { world, accounts, groups, devices, sends, past: None, losses: 0, marks };
+            Self { world, accounts, groups, deeds, devices, sends, past: None, losses: 0, marks };
         for (person, name) in NAMES.into_iter().enumerate() {
             let who = story.world.sign_up(name).0;
             story.accounts.push(story.world.keys(who).0);
@@ -107,7 +118,7 @@ impl Story {
         }
         let laptop = story.world.link(&[Who(0)]);
         story.enter(laptop, 0);
-        for title in ["first", "second"] {
+        for title in ["first", "second", "third"] {
             story.groups.push(story.world.create_group(Who(0), title, &NAMES[1..]));
         }
         story.everyone().into_iter().for_each(|who| story.world.sync(who));
@@ -145,6 +156,27 @@ impl Story {
         Ok(())
     }
 
+    /// Someone leaves the last group, or one of its admins changes it.
+    fn change_group(&mut self) {
+        let (mut who, chat) = (self.pick(&self.everyone()), self.groups[self.groups.len() - 1]);
+        let group = self.world.is_up(who).then(|| groups::group(&mut self.world, who, chat));
+        let drawn = group
+            .flatten()
+            .and_then(|it| groups::draw_change(&mut self.world, &it, &self.accounts));
+        let Some((admin, mut command)) = drawn else { return };
+        if self.world.chance(0.15) {
+            command = ChatCommand::LeaveGroup(chat.into());
+        } else {
+            let mut devices = self.everyone();
+            devices.retain(|who| self.accounts[self.devices[who].person] == admin);
+            who = self.pick(&devices);
+        }
+        self.world.note(format_args!("d{} changes {chat:?}", who.0));
+        if self.world.is_up(who) && self.world.call(who, Command::Chat(command)).is_ok() {
+            self.deeds.borrow_mut().note_done(who);
+        }
+    }
+
     /// Notes the cluster as it is, or goes back to that. Those who sleep meanwhile may find each
     /// conversation as long as they left it.
     fn lose_data(&mut self) -> Checked {
@@ -158,6 +190,11 @@ impl Story {
         };
         let mut sleepers = self.everyone();
         sleepers.retain(|_| self.world.chance(0.5));
+        // The others may sleep through changes to a group, and then make some that cross those.
+        let (mut unaware, crosses) = (self.everyone(), self.world.chance(0.3));
+        unaware.retain(|who| crosses && !sleepers.contains(who) && self.world.is_up(*who));
+        unaware.iter().for_each(|who| self.world.stop(*who));
+        (0..4).filter(|_| crosses).for_each(|_| self.change_group());
         sleepers.iter().for_each(|who| self.world.stop(*who));
         self.losses += 1;
         match past {
@@ -171,6 +208,8 @@ impl Story {
                 self.world.run_for(8_000);
             }
         }
+        unaware.iter().for_each(|who| self.world.restart(*who));
+        (0..4).filter(|_| crosses).for_each(|_| self.change_group());
         let lost: Vec<_> = self.sends[sends..].iter().map(|send| (send.who, send.chat)).collect();
         if self.world.chance(0.6) {
             for (who, chat) in lost.into_iter().filter(|(who, _)| !sleepers.contains(who)) {
@@ -225,6 +264,7 @@ impl Story {
 
     fn begin_life(&mut self, who: Who) -> Checked {
         self.check_shown(who)?;
+        self.deeds.borrow_mut().note_forgotten(who);
         let (seen, sends) = (self.world.events(who).len(), self.sends.len());
         let device = self.device(who);
         (device.life_began, device.live_since) = (seen, sends);

@@ -202,7 +202,10 @@ impl World {
         self.note(format_args!("d{} c{conn} -> {call:?}", who.0));
         let bytes = call.frame(self.config(who).version());
         self.witness(&bytes);
-        let may_overtake = matches!(call.request, Request::Append(_) | Request::Fence { .. });
+        let may_overtake = matches!(
+            call.request,
+            Request::Append(_) | Request::ChangeGroup { .. } | Request::Fence { .. }
+        );
         self.connection(conn).requests.insert(call.id, call.request);
         let step = move |world: &mut World| world.reach_node(conn, &bytes);
         if self.chance(self.weather.repeated) {

@@ -42,14 +42,15 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
             panic!("no facts")
         };
         let found = |&nonce: &[u8; 16]| {
+            let root = lanternpost_group::Fact::create(account, nonce);
             let record = KeyRecord {
                 generation: 1,
                 origin: Origin::Group { creator: account, nonce },
-                roster: vec![Seat { account, epoch, admin: true }],
-                added: vec![account],
+                roster: vec![Seat { account, epoch, admin: false }],
+                added: Vec::new(),
                 removed: Vec::new(),
                 restated: Vec::new(),
-                heads: Vec::new(),
+                heads: vec![root.id()],
                 commitment: Default::default(),
                 previous: None,
                 info: Default::default(),
@@ -69,14 +70,15 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
             };
             entry.sign(thief.signing());
             let (seals, hints) = Default::default();
-            Request::Append(Append {
+            let append = Append {
                 run: None,
                 attempt: 0,
                 entry: entry.into(),
                 seals,
                 hints,
                 key_record: Default::default(),
-            })
+            };
+            Request::ChangeGroup { append, facts: vec![root.bytes().clone()] }
         };
         let appends = nonces.iter().take(GROUPS_PER_SHARD).map(found).collect();
         world.ask_all(1, (account, &thief), appends, 5_000);

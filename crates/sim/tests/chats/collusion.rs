@@ -4,6 +4,7 @@ use lanternpost_client::{ChatReply, Command};
 use lanternpost_identity::{FullFact, HolderKeys, Policy, create_account};
 use lanternpost_wire::{KeyRecord, Seat, SignUp, Tip};
 
+use super::by_hand::{OldGroup, Pen, Tale};
 use super::receiving::seal;
 use super::*;
 
@@ -37,11 +38,11 @@ fn lie_to(world: &mut World, victim: Who, lies: Vec<Stored>) {
 /// him to a roster of her own. Returns whether bob takes her for a member, and how many entries he
 /// then offers the store.
 fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
-    let (mut world, [ada, bob], chat) = club(1);
+    let (mut world, [ada, bob], OldGroup(chat)) = OldGroup::club(1);
     let (cyd, _) = world.sign_up("cyd");
     let owner = if as_admin { ada } else { world.link(&[bob]) };
     let phone = world.link(&[owner]);
-    world.say(phone, "club", "hello");
+    world.say(phone, &chat.to_string(), "hello");
     world.sync(bob);
     let before = log(&mut world, phone, chat);
     let Body::Key(first) = before[0].entry.body.clone() else { panic!("no record") };
@@ -57,7 +58,12 @@ fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
 
     // The store keeps the cut back, so the removal is known but not finished.
     world.filter(|_, frame| match frame {
-        Frame::Up(call) if matches!(call.request, Request::Append(_) | Request::Open(_)) => {
+        Frame::Up(call)
+            if matches!(
+                call.request,
+                Request::Append(_) | Request::ChangeGroup { .. } | Request::Open(_)
+            ) =>
+        {
             Verdict::Drop
         }
         _ => Verdict::Pass,
@@ -165,7 +171,7 @@ fn someone_removed_from_a_group_cannot_borrow_its_next_key_for_a_record_of_their
             Verdict::Pass
         }
         Frame::Up(call) => {
-            let Request::Append(append) = &call.request else { return Verdict::Pass };
+            let Some(append) = call.request.append() else { return Verdict::Pass };
             let has_key = match &append.entry.body {
                 Body::Key(record) => record.previous.is_some(),
                 body => matches!(body, Body::KeyRepair { .. }),
@@ -182,8 +188,8 @@ fn someone_removed_from_a_group_cannot_borrow_its_next_key_for_a_record_of_their
     let (Body::Key(first), Body::Key(second)) = (&told[0].entry.body, &real.entry.body) else {
         panic!("no records")
     };
-    let (roster, removed) = (first.roster.clone(), Vec::new());
-    let copy = Body::Key(KeyRecord { roster, removed, ..(**second).clone() }.into());
+    let (roster, heads) = (first.roster.clone(), first.heads.clone());
+    let copy = Body::Key(KeyRecord { roster, heads, ..(**second).clone() }.into());
     let copy = Stored { seal: real.seal, ..forge(&mut world, cyd, &told, |_| copy) };
     told.push(copy.clone());
     let ask = |entry: &Entry| Body::KeyRequest { generation: 2, epoch: entry.epoch };
@@ -196,7 +202,7 @@ fn someone_removed_from_a_group_cannot_borrow_its_next_key_for_a_record_of_their
 /// Found by the `device` fuzz target.
 #[test]
 fn an_entry_that_names_an_unknown_epoch_of_ones_own_account_starts_no_busy_loop() {
-    let (mut world, [ada, bob], chat) = club(3);
+    let (mut world, [ada, bob], OldGroup(chat)) = OldGroup::club(3);
     let before = log(&mut world, ada, chat);
     let mut lie = forge(&mut world, ada, &before, |_| Body::Leave);
     let entry = std::sync::Arc::make_mut(&mut lie.entry);
@@ -218,16 +224,23 @@ fn an_entry_that_names_an_unknown_epoch_of_ones_own_account_starts_no_busy_loop(
 #[test]
 fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
     // The store offers the true cut, or one that the removed device signs.
-    for signs_cut in [false, true] {
-        let (mut world, [ada, bob], chat) = club(5);
+    for (signs_cut, is_old) in [(false, false), (true, false), (false, true), (true, true)] {
+        let by_id = |(world, all, OldGroup(chat))| (world, all, chat);
+        let (mut world, [ada, bob], chat) = if is_old { by_id(OldGroup::club(5)) } else { club(5) };
         let (cyd, _) = world.sign_up("cyd");
         let phone = world.link(&[ada]);
-        world.say(phone, "club", "hello");
+        world.say(phone, &chat.to_string(), "hello");
         let mut told = log(&mut world, phone, chat);
         let Body::Key(mut record) = told[0].entry.body.clone() else { panic!("no record") };
         let (theirs, epoch) = (world.keys(cyd).0, journal(&mut world, cyd).heads()[0]);
         record.roster.push(Seat { account: theirs, epoch, admin: false });
-        (record.generation, record.added) = (2, vec![theirs]);
+        let mut tale = Tale::begin(&mut world, bob, chat);
+        if is_old {
+            (record.generation, record.added) = (2, vec![theirs]);
+        } else {
+            tale.then(&Pen::of(&mut world, phone), lanternpost_group::Change::Add(vec![theirs]));
+            (record.generation, record.heads) = (2, vec![tale.fact(0).id()]);
+        }
         let change = forge(&mut world, phone, &told, |_| Body::Key(record));
         told.push(change.clone());
         let tip = Tip { n: change.entry.n, hash: change.entry.hash() };
@@ -241,7 +254,13 @@ fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
         world.filter(move |who, frame| {
             let (proofs, appends) = seen.get();
             match frame {
-                Frame::Up(call) if who == bob && matches!(call.request, Request::Append(_)) => {
+                Frame::Up(call)
+                    if who == bob
+                        && matches!(
+                            call.request,
+                            Request::Append(_) | Request::ChangeGroup { .. }
+                        ) =>
+                {
                     seen.set((proofs, appends + 1));
                 }
                 Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) => match answer {
@@ -250,6 +269,9 @@ fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
                         page.entries.push(change.clone());
                     }
                     Answer::Moved(moved) => moved.backlog.clear(),
+                    Answer::GroupFacts(page) => {
+                        (page.from_start, page.facts) = (true, tale.facts.clone())
+                    }
                     Answer::Proof(proof) => {
                         seen.set((proofs + 1, appends));
                         proof.cut = proof.cut.take().filter(|_| !signs_cut).or(Some(cut.clone()));

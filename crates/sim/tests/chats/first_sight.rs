@@ -6,6 +6,7 @@ use std::rc::Rc;
 use lanternpost_client::{ChatReply, Command, Error, Sent};
 use lanternpost_wire::{KeyRecord, Seat};
 
+use super::by_hand::OldGroup;
 use super::*;
 
 fn leave(world: &mut World, who: Who, chat: ChatId) {
@@ -107,6 +108,46 @@ fn a_cold_device_sends_at_once_although_only_removed_devices_have_written_key_re
 }
 
 #[test]
+fn a_cold_device_needs_only_the_latest_key_records_of_a_group_that_has_often_changed() {
+    let (mut world, [ada, bob, _], chat) = club(8);
+    for round in 0..60 {
+        let name = if round % 7 == 3 { "bob" } else { "cyd" };
+        for change in [remove(chat, name), add(chat, name)] {
+            world.chat(ada, change);
+            say_all(&mut world, ada, "club", &numbered(20));
+        }
+        world.say(bob, "club", "own");
+    }
+    let all = [world.texts(bob, "club"), vec!["cold".into()]].concat();
+    let records = Rc::new(Cell::new(0));
+    let count = records.clone();
+    world.filter(move |_, frame| {
+        match frame {
+            Frame::Up(lanternpost_wire::Call { request: Request::Read(read), .. }) => {
+                match read.filter {
+                    Filter::Control => read.limit = 8,
+                    Filter::All if read.after < 2_000 => return Verdict::Drop,
+                    _ => {}
+                }
+            }
+            frame => {
+                let entries = fetched(frame).into_iter().flatten();
+                count.update(|n| {
+                    n + entries.filter(|it| matches!(it.entry.body, Body::Key(_))).count()
+                });
+            }
+        }
+        Verdict::Pass
+    });
+    world.rebuild(bob);
+    world.say(bob, "club", "cold");
+    assert!(records.get() < 60, "it read {} of 121 records", records.get());
+    world.filter(|_, _| Verdict::Pass);
+    world.restart(bob);
+    assert!(world.texts(bob, "club") == all);
+}
+
+#[test]
 fn old_history_stands_aside_for_a_cold_send_but_not_for_long() {
     let (mut world, [ada, bob]) = people(7);
     say_all(&mut world, bob, "@ada", &numbered(2_200));
@@ -182,7 +223,7 @@ fn more_keyed_sends_are_searched_once_each_and_not_with_the_whole_chain() {
     assert!(searched.get() <= 2 * 700 / 50, "{} reads", searched.get());
 }
 
-/// A group of three, which `gone` has left. A removed device of `victim`'s account then forges its
+/// An old group of three, which `gone` has left. A removed device of `victim`'s account then forges its
 /// leaving, and `gone` lets it in again beside dee, who is a stranger.
 struct Plot {
     world: World,
@@ -197,16 +238,22 @@ struct Plot {
 impl Plot {
     /// The victim is the creator, or else the creator is the one who has gone.
     fn new(is_creator: bool) -> Self {
-        let (mut world, [ada, bob, _], chat) = club(5);
+        let (mut world, [ada, bob, _], old @ OldGroup(chat)) = OldGroup::club(5);
         let (dee, _) = world.sign_up("dee");
         let (victim, gone) = if is_creator { (ada, bob) } else { (bob, ada) };
         let phone = world.link(&[victim]);
-        leave(&mut world, gone, chat);
-        world.say(phone, "club", "hello");
+        old.leave(&mut world, gone);
+        old.rekey(&mut world, phone);
+        world.say(phone, &chat.to_string(), "hello");
         let (keys, told) = (world.keys(phone).1, log(&mut world, phone, chat));
         let thief = told.last().expect("its message").clone();
+        on_appends(&mut world, victim, Verdict::Drop, |it| !it.entry.body.heads().is_empty());
         world.remove(&[victim], phone);
         world.run_for(1_000);
+        old.rekey(&mut world, victim);
+        world.restart(victim);
+        world.filter(|_, _| Verdict::Pass);
+        world.sync(victim);
         let told = log(&mut world, victim, chat);
         let records = told.iter().filter_map(|it| match &it.entry.body {
             Body::Key(record) => Some(record),
@@ -243,7 +290,7 @@ impl Plot {
             match frame {
                 _ if who != victim => {}
                 Frame::Up(call) => {
-                    if let Request::Append(append) = &call.request {
+                    if let Some(append) = call.request.append() {
                         seen.set(seen.get() || append.seals.iter().any(|(to, _)| *to == dee));
                         return Verdict::Drop;
                     }
@@ -353,7 +400,7 @@ fn a_leaving_that_is_news_counts_only_on_its_chain_even_if_a_present_device_sign
 fn after_a_true_leaving_only_the_admin_of_that_time_or_its_heirs_may_state_a_roster() {
     for (is_by_heir, is_rebuilt) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut plot = Plot::new(false);
-        leave(&mut plot.world, plot.victim, plot.chat);
+        OldGroup(plot.chat).leave(&mut plot.world, plot.victim);
         let left = log(&mut plot.world, plot.victim, plot.chat).pop().expect("the leaving");
         plot.lies[1].seq = left.seq + 1;
         plot.lies[0] = left;
@@ -422,8 +469,8 @@ fn a_relapse_brings_no_second_first_sight() {
         }
         _ => Verdict::Pass,
     });
-    // Adding a member again makes the device ask for the head.
-    plot.world.start(victim, Command::Chat(add(plot.chat, "cyd")));
+    // A change that is not allowed makes the device ask for the head.
+    plot.world.start(victim, Command::Chat(admins::appoint(plot.chat, "dee")));
     plot.world.run_for(1_000);
     assert!(claim.get());
     assert_eq!(plot.is_fooled(), (false, false));

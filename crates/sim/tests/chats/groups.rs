@@ -172,6 +172,7 @@ fn a_store_that_claims_a_restore_cannot_put_a_stranger_in_a_group() {
     let ((account, keys), epoch) = (world.keys(cyd), journal(&mut world, cyd).heads()[0]);
     record.roster[0] = lanternpost_wire::Seat { account, epoch, admin: true };
     (record.generation, record.added) = (2, vec![record.roster[1].account]);
+    record.heads.clear();
     let mut entry = Entry {
         account,
         device: keys.id(),

@@ -42,8 +42,8 @@ fn a_member_cannot_stall_a_group_by_naming_an_epoch_that_no_one_can_fetch() {
     world.change(&[cyd], lanternpost_client::Command::SetPolicy { grant: Some(1), revoke: None });
     let spares = [world.link(&[cyd]), world.link(&[cyd])];
     world.say(cyd, "club", "hello");
-    let (before, (account, keys)) = (log(&mut world, cyd, chat), world.keys(cyd));
-    let mut leave = (*forge(&mut world, cyd, &before, |_| Body::Leave).entry).clone();
+    let (tale, (account, keys)) = (by_hand::Tale::begin(&mut world, cyd, chat), world.keys(cyd));
+    let mut leaver = by_hand::Pen::of(&mut world, cyd);
     let targets = spares.map(|spare| world.keys(spare).1.id());
     let write = pen(&mut world, cyd, keys.clone());
     [cyd, spares[0], spares[1]].into_iter().for_each(|who| world.crash(who));
@@ -51,19 +51,13 @@ fn a_member_cannot_stall_a_group_by_naming_an_epoch_that_no_one_can_fetch() {
     // Two removals cross, and no device settles them, so contacts are not given the second.
     for target in targets {
         let removal = write(&mut world, Change::remove([target]));
-        leave.epoch = removal.fact.id();
+        leaver.signer.epoch = removal.fact.id();
         assert_eq!(world.ask(1, account, &keys, submission(removal)), Ok(Answer::Done));
     }
-    leave.sign(keys.signing());
-    let append = Append {
-        run: None,
-        attempt: 0,
-        key_record: Default::default(),
-        entry: leave.into(),
-        seals: Vec::new(),
-        hints: Vec::new(),
-    };
-    let answer = world.ask(1, account, &keys, Request::Append(append));
+    let leaving = leaver.fact(&tale.fact(0), lanternpost_group::Change::Leave);
+    let append = leaver.append(&mut world, chat, Body::Group { heads: vec![leaving.id()] });
+    let facts = vec![leaving.bytes().clone()];
+    let answer = world.ask(1, account, &keys, Request::ChangeGroup { append, facts });
     world.run_for(200);
     world.say(ada, "club", "still here");
     assert_eq!(world.texts(bob, "club"), ["hello", "still here"]);

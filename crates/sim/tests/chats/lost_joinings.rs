@@ -82,17 +82,14 @@ fn a_group_that_a_rollback_has_lost_whole_is_founded_again() {
 }
 
 #[test]
-fn someone_whose_joining_a_rollback_has_lost_is_told_what_brings_it_back() {
+fn someone_whose_joining_a_rollback_has_lost_brings_it_back() {
     let mut club = Club::new(3);
     club.change_late(club.ada, add);
     [club.ada, club.tablet].into_iter().for_each(|who| club.world.crash(who));
+    club.world.crash(club.bob);
     club.roll_back();
-    let is_true = |why: &str| why.contains("once a device of the group's admin connects");
-    let status = club.world.send(club.cyd, "club", "hello").status;
-    assert!(matches!(&status, SendStatus::Refused(why) if is_true(why)), "{status:?}");
-    let leaving = lanternpost_client::Command::Chat(ChatCommand::LeaveGroup(club.chat.into()));
-    let left = club.world.call(club.cyd, leaving);
-    assert!(left.clone().is_err_and(|why| is_true(&why.to_string())), "{left:?}");
+    club.world.say(club.cyd, "club", "hello");
+    club.wake(club.bob);
     [club.ada, club.tablet].into_iter().for_each(|who| club.wake(who));
     club.assert_cyd_is_in(true);
 }
@@ -310,9 +307,8 @@ fn a_leaving_that_overtakes_its_joining_after_a_rollback_is_not_undone() {
         panic!("no info")
     };
     assert_eq!(Vec::from_iter(info.members.iter().map(|it| &it.name)), ["bob"]);
-    let adds_cyd =
-        |it: &&Stored| matches!(&it.entry.body, Body::Key(record) if record.added.len() == 1);
-    assert_eq!(log(world, bob, chat).iter().filter(adds_cyd).count(), 1, "the joining is repeated");
+    let story = admins::story(world, bob, chat);
+    assert_eq!(story.iter().filter(|it| *it == "@ada added @cyd").count(), 2, "{story:?}");
 }
 
 /// The return follows a rollback, and so has a lower place than the removal before it.
@@ -411,8 +407,7 @@ fn a_leaving_that_is_confirmed_at_its_repeat_outlasts_a_joining_that_a_rollback_
 }
 
 #[test]
-#[should_panic(expected = "a change is undone")]
-fn known_issue_a_return_outlasts_two_rollbacks_although_no_device_saw_both_it_and_the_removal() {
+fn a_return_that_two_rollbacks_have_left_in_no_order_with_a_removal_is_shown_as_void() {
     let mut club = Club::new(19);
     [club.ada, club.bob, club.cyd].into_iter().for_each(|who| club.world.crash(who));
     for change in [add, remove] {
@@ -425,5 +420,9 @@ fn known_issue_a_return_outlasts_two_rollbacks_although_no_device_saw_both_it_an
     club.roll_back();
     club.world.run_for(10_000);
     [club.tablet, club.bob, club.cyd].into_iter().for_each(|who| club.wake(who));
+    club.assert_cyd_is_in(false);
+    let told = admins::warnings(&club.world, club.ada);
+    assert!(told.iter().any(|why| why.ends_with("can add @cyd again")), "{told:?}");
+    club.world.chat(club.ada, add(club.chat, "cyd"));
     club.assert_cyd_is_in(true);
 }

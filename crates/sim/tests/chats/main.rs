@@ -1,10 +1,13 @@
 //! Conversations, on real nodes in virtual time.
 
+mod admins;
 mod between_restores;
+mod by_hand;
 mod catching_up;
 mod clocks;
 mod collusion;
 mod first_sight;
+mod forged_facts;
 mod forks;
 mod groups;
 mod held;
@@ -14,6 +17,7 @@ mod keys;
 mod lost_joinings;
 mod lost_leavings;
 mod new_admins;
+mod old_groups;
 mod order;
 mod receiving;
 mod removal;
@@ -191,7 +195,7 @@ fn on_appends(
 ) {
     world.filter(move |who, frame| match frame {
         Frame::Up(call) if who == sender => match &mut call.request {
-            Request::Append(append) => {
+            Request::Append(append) | Request::ChangeGroup { append, .. } => {
                 if picked(append) {
                     verdict
                 } else {
@@ -207,7 +211,23 @@ fn on_appends(
 /// Loses the answers to the appends of `sender`.
 fn lose_answers(world: &mut World, sender: Who) {
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Append(_))) if who == sender => Verdict::Drop,
+        Frame::Down(_, Some(Request::Append(_) | Request::ChangeGroup { .. })) if who == sender => {
+            Verdict::Drop
+        }
         _ => Verdict::Pass,
+    });
+}
+
+/// Has the store refuse every fact that is given back to it.
+fn refuse_returns(world: &mut World) {
+    world.filter(|_, frame| {
+        if let Frame::Up(lanternpost_wire::Call {
+            request: Request::ReturnFacts { facts, .. },
+            ..
+        }) = frame
+        {
+            facts.iter_mut().for_each(|fact| fact.receipt = Default::default());
+        }
+        Verdict::Pass
     });
 }

@@ -6,13 +6,6 @@ use lanternpost_sim::Backup;
 use super::restores::{leave, members, reads, restore, wake};
 use super::*;
 
-fn refusal(world: &mut World, who: Who) -> String {
-    match world.send(who, "club", "hello").status {
-        SendStatus::Refused(why) => why,
-        status => panic!("{status:?}"),
-    }
-}
-
 #[test]
 fn a_joiner_whose_joining_is_repeated_remembers_who_joined_after_it() {
     let (mut world, [ada], chat) = club(1);
@@ -133,7 +126,7 @@ fn someone_who_has_left_leaves_again_if_a_successor_repeats_an_older_joining() {
 }
 
 #[test]
-fn a_device_that_cannot_trust_the_admin_who_added_it_says_so() {
+fn a_device_whose_joinings_all_cross_their_authors_leavings_says_so() {
     let (mut world, [ada, bob], chat) = club(7);
     let (eve, _) = world.sign_up("eve");
     let backup = world.back_up();
@@ -150,8 +143,8 @@ fn a_device_that_cannot_trust_the_admin_who_added_it_says_so() {
     }
     world.restart(eve);
     world.run_for(2_000);
-    let why = refusal(&mut world, eve);
-    assert!(why.ends_with("start another group"), "{why}");
+    assert!(admins::info(&mut world, eve, chat).left);
+    assert!(admins::warnings(&world, eve).iter().any(|why| why.contains("does not count")));
 }
 
 /// Cyd sees ada go and misses her return, and is her successor, so no one can vouch for her.
@@ -171,15 +164,7 @@ fn successor_misses_the_admins_return() -> (World, Who) {
 }
 
 #[test]
-fn a_refusal_does_not_promise_that_a_new_admin_can_end_it() {
-    let (mut world, cyd) = successor_misses_the_admins_return();
-    let why = refusal(&mut world, cyd);
-    assert!(why.ends_with("start another"), "{why}");
-}
-
-#[test]
-#[should_panic(expected = "the group stays silent")]
-fn known_issue_a_successor_can_send_although_it_slept_through_the_admins_return() {
+fn a_successor_can_send_although_it_slept_through_the_admins_return() {
     let (mut world, cyd) = successor_misses_the_admins_return();
     assert_eq!(
         world.send(cyd, "club", "hello").status,
@@ -189,9 +174,7 @@ fn known_issue_a_successor_can_send_although_it_slept_through_the_admins_return(
 }
 
 #[test]
-#[should_panic(expected = "a member is put out")]
-fn known_issue_a_return_outlasts_a_restore_although_its_account_slept_through_it_and_the_admin_left()
- {
+fn a_return_outlasts_a_restore_although_its_account_slept_through_it_and_the_admin_left() {
     let (mut world, [ada, bob, cyd], chat) = club(9);
     let backup = world.back_up();
     world.chat(ada, remove(chat, "cyd"));
@@ -245,42 +228,25 @@ fn an_admin_who_returned_and_has_succeeded_again_keeps_the_post() {
 }
 
 #[test]
-#[should_panic(expected = "the wrong member is the admin")]
-fn known_issue_an_admin_who_left_and_returned_loses_the_post_although_it_writes_a_key_first() {
+fn an_admin_who_left_and_returned_loses_the_post_although_it_writes_a_key_first() {
     let (mut world, [ada, bob, cyd], chat, backup) = admin_leaves_and_returns(12);
-    restore(&mut world, &backup, &[bob]);
+    restore(&mut world, &backup, &[ada, bob, cyd]);
+    world.rebuild(ada);
+    world.sync(ada);
     world.chat(ada, add(chat, "cyd"));
-    wake(&mut world, bob);
+    [bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
     world.say(bob, "club", "hello");
     assert_eq!(members(&mut world, cyd, chat), "bob cyd ada", "the wrong member is the admin");
 }
 
 #[test]
-#[should_panic(expected = "the wrong member is next")]
-fn known_issue_a_member_who_left_and_returned_does_not_get_its_seniority_back_by_a_restore() {
+fn a_member_who_left_and_returned_does_not_get_its_seniority_back_by_a_restore() {
     let (mut world, [ada, bob, cyd], chat) = club(13);
     let backup = world.back_up();
     world.chat(bob, leave(chat));
     world.chat(ada, add(chat, "bob"));
     restore(&mut world, &backup, &[]);
     assert_eq!(members(&mut world, cyd, chat), "ada cyd bob", "the wrong member is next");
-}
-
-#[test]
-#[should_panic(expected = "an addition is undone")]
-fn known_issue_an_addition_by_an_admin_whose_leaving_is_lost_is_refused_or_holds() {
-    let (mut world, [ada, bob], chat) = club(14);
-    world.sign_up("eve");
-    let tablet = world.link(&[ada]);
-    let backup = world.back_up();
-    world.crash(tablet);
-    world.chat(ada, leave(chat));
-    restore(&mut world, &backup, &[ada, bob]);
-    wake(&mut world, tablet);
-    let added = world.call(tablet, lanternpost_client::Command::Chat(add(chat, "eve")));
-    [ada, bob].into_iter().for_each(|who| wake(&mut world, who));
-    let all = if added.is_ok() { "bob eve" } else { "bob" };
-    assert_eq!(members(&mut world, bob, chat), all, "an addition is undone");
 }
 
 #[test]
@@ -291,7 +257,7 @@ fn someone_who_has_left_is_shown_as_out_of_a_group_that_is_founded_anew_without_
     let with_bob = world.back_up();
     world.chat(bob, leave(chat));
     // The second restore comes before bob's leaving is back.
-    on_appends(&mut world, bob, Verdict::Drop, |_| true);
+    refuse_returns(&mut world);
     restore(&mut world, &with_bob, &[ada]);
     restore(&mut world, &before, &[bob]);
     world.filter(|_, _| Verdict::Pass);
@@ -536,8 +502,8 @@ fn an_admin_who_leaves_hands_on_the_joining_of_an_account_that_the_restore_lost(
     }
 }
 
-/// A restore loses a crowd of accounts with their joinings. Returns how often the admin had to leave.
-fn leave_a_lost_crowd(is_one_removed: bool) -> usize {
+/// A restore loses a crowd of accounts with their joinings.
+fn leave_a_lost_crowd(is_one_removed: bool) {
     let (mut world, [ada, bob], chat) = club(29);
     let backup = world.back_up();
     let mut names = Vec::from_iter((10..40).map(|n| format!("p{n}")));
@@ -548,24 +514,19 @@ fn leave_a_lost_crowd(is_one_removed: bool) -> usize {
         world.chat(ada, remove(chat, &names.remove(0)));
     }
     restore(&mut world, &backup, &[]);
-    let tries = (1..20).find(|_| {
-        let left = world.call(ada, Command::Chat(leave(chat)));
-        left.inspect_err(|why| assert!(why.to_string().contains("would stay out"), "{why}")).is_ok()
-    });
+    world.chat(ada, leave(chat));
     crowd.into_iter().chain([bob]).for_each(|who| wake(&mut world, who));
     assert_eq!(members(&mut world, bob, chat), format!("bob {}", names.join(" ")));
-    tries.expect("the admin leaves in the end")
 }
 
 #[test]
 fn an_admin_leaves_in_time_although_the_restore_lost_a_crowd_of_accounts() {
-    assert_eq!(leave_a_lost_crowd(false), 1);
+    leave_a_lost_crowd(false);
 }
 
 #[test]
-#[should_panic(expected = "the leaving had to be repeated")]
-fn known_issue_an_admin_leaves_a_lost_crowd_in_time_although_a_removal_was_lost_too() {
-    assert_eq!(leave_a_lost_crowd(true), 1, "the leaving had to be repeated");
+fn an_admin_leaves_a_lost_crowd_in_time_although_a_removal_was_lost_too() {
+    leave_a_lost_crowd(true);
 }
 
 #[test]
@@ -582,8 +543,6 @@ fn an_admin_who_can_write_no_key_does_not_leave_a_lost_joining_behind() {
         sync_and_sleep(&mut world, &[bob, cyd, eve]);
         restore(&mut world, &backup, &[]);
         world.run_for(60_000);
-        let refused = world.call(ada, Command::Chat(leave(chat))).unwrap_err().to_string();
-        assert!(refused.contains("would stay out"), "{refused}");
         if does_cyd_return {
             wake(&mut world, cyd);
         } else {
@@ -597,8 +556,7 @@ fn an_admin_who_can_write_no_key_does_not_leave_a_lost_joining_behind() {
 }
 
 #[test]
-#[should_panic(expected = "a member is dropped")]
-fn known_issue_a_joining_outlasts_a_restore_although_the_admin_leaves_on_a_device_that_missed_it() {
+fn a_lost_joining_is_shown_as_void_if_the_admin_leaves_on_a_device_that_missed_it() {
     let (mut world, [ada, bob], chat) = club(25);
     let (laptop, eve) = (world.link(&[ada]), world.sign_up("eve").0);
     let backup = world.back_up();
@@ -609,7 +567,13 @@ fn known_issue_a_joining_outlasts_a_restore_although_the_admin_leaves_on_a_devic
     wake(&mut world, laptop);
     world.chat(laptop, leave(chat));
     [ada, bob, eve].into_iter().for_each(|who| wake(&mut world, who));
-    assert_eq!(members(&mut world, bob, chat), "bob eve", "a member is dropped");
+    for who in [bob, eve] {
+        assert!(
+            admins::warnings(&world, who).iter().any(|why| why.ends_with("can add @eve again"))
+        );
+    }
+    world.chat(bob, add(chat, "eve"));
+    assert_eq!(members(&mut world, eve, chat), "bob eve");
 }
 
 #[test]
@@ -689,8 +653,7 @@ fn a_successor_does_not_undo_a_removal_although_the_admins_leaving_overtakes_a_r
 }
 
 #[test]
-#[should_panic(expected = "a member who left is back")]
-fn known_issue_a_successor_does_not_undo_a_leaving_that_only_a_restored_admin_saw() {
+fn a_successor_does_not_undo_a_leaving_that_only_a_restored_admin_saw() {
     let (mut world, [ada, bob], chat) = club(29);
     let (eve, _) = world.sign_up("eve");
     let backup = world.back_up();

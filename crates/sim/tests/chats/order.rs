@@ -322,7 +322,9 @@ fn hints_past_their_limits_are_refused() {
     use lanternpost_wire::{Audience, Failure, Hint, Target};
     let (mut world, [ada, _], [x, y, _], _) = three_groups(10);
     let (log, (account, keys)) = (log(&mut world, ada, x), world.keys(ada));
-    let entry = forge(&mut world, ada, &log, |_| Body::Leave).entry;
+    let entry =
+        forge(&mut world, ada, &log, |it| Body::KeyRequest { generation: 1, epoch: it.epoch })
+            .entry;
     let each = MAX_HINT_READERS / MAX_HINTS;
     for (count, named, fits) in
         [(MAX_HINTS + 1, 0, false), (MAX_HINTS, each + 1, false), (MAX_HINTS, each, true)]

@@ -185,11 +185,21 @@ fn refuse_the_accomplice(is_shown_first: bool) {
         admin: false,
     };
     let roster = [&first.roster[..], &[accomplice]].concat();
-    let record = KeyRecord { generation: 2, roster, added: vec![accomplice.account], ..*first };
+    let mut tale = by_hand::Tale::begin(&mut world, bob, chat);
+    tale.then(
+        &by_hand::Pen::of(&mut world, phone),
+        lanternpost_group::Change::Add(vec![accomplice.account]),
+    );
+    let record = KeyRecord { generation: 2, roster, heads: vec![tale.fact(0).id()], ..*first };
     let forged = forge(&mut world, phone, &before, |_| Body::Key(Box::new(record)));
+    *tale.log.last_mut().expect("its entry") = forged.clone();
+    let show = |world: &mut World| {
+        tale.tell(world, bob, Vec::new());
+        push(world, bob, &forged);
+    };
     if is_shown_first {
         world.sync(bob);
-        push(&mut world, bob, &forged);
+        show(&mut world);
     }
     withhold(&mut world, bob, move |stored| {
         is_shown_first || matches!(stored.entry.body, Body::Cut { .. })
@@ -201,7 +211,7 @@ fn refuse_the_accomplice(is_shown_first: bool) {
         let cut = entries.find(|it| matches!(it.entry.body, Body::Cut { .. })).expect("a cut");
         push(&mut world, bob, &Stored { seq: forged.seq + 1, ..cut });
     } else {
-        push(&mut world, bob, &forged);
+        show(&mut world);
     }
     let Body::Key(record) = forged.entry.body.clone() else { panic!("no record") };
     let published = journal(&mut world, ada).sending_epoch().expect("settled");
@@ -210,7 +220,7 @@ fn refuse_the_accomplice(is_shown_first: bool) {
     world.filter(move |_, frame| {
         match frame {
             Frame::Up(call) => {
-                assert!(!matches!(call.request, Request::Append(_)), "bob sent something")
+                assert!(call.request.append().is_none(), "bob sent something")
             }
             Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) => match answer {
                 Answer::Chat(state) => {
@@ -218,6 +228,9 @@ fn refuse_the_accomplice(is_shown_first: bool) {
                 }
                 Answer::Page(page) => page.entries.retain(|stored| stored.seq < forged.seq),
                 Answer::Moved(moved) => moved.backlog.clear(),
+                Answer::GroupFacts(page) => {
+                    (page.from_start, page.facts) = (true, tale.facts.clone())
+                }
                 Answer::Stale(stale) => stale.reason = StaleReason::Roster(seats.clone()),
                 _ => {}
             },

@@ -1,9 +1,11 @@
 //! Groups and places after the cluster has been restored from a backup.
 
 use lanternpost_client::{ChatReply, Warning};
+use lanternpost_group::Change;
 use lanternpost_sim::Backup;
-use lanternpost_wire::{KeyRecord, Seat};
+use lanternpost_wire::Call;
 
+use super::by_hand::{Pen, Tale};
 use super::*;
 
 pub(super) fn leave(chat: ChatId) -> ChatCommand {
@@ -61,12 +63,19 @@ fn a_member_who_saw_a_removal_sends_nothing_until_it_is_back_and_says_why() {
     let (mut world, [ada, bob, cyd], chat) = club(2);
     let backup = world.back_up();
     world.chat(ada, remove(chat, "cyd"));
+    refuse_returns(&mut world);
     restore(&mut world, &backup, &[ada, cyd]);
     let is_told = |event: &Event| matches!(event, Event::Warning(Warning::GroupUndone { .. }));
     assert!(world.events(bob).iter().any(is_told));
-    on_appends(&mut world, bob, Verdict::Pass, |append| {
-        assert!(!matches!(append.entry.body, Body::Message { .. }), "bob sent a message");
-        true
+    world.filter(|_, frame| {
+        match frame {
+            Frame::Up(Call { request: Request::ReturnFacts { facts, .. }, .. }) => {
+                facts[0].receipt = Default::default()
+            }
+            Frame::Up(call) => assert!(call.request.append().is_none(), "bob sent something"),
+            Frame::Down(..) => {}
+        }
+        Verdict::Pass
     });
     for _ in 0..2 {
         let status = world.send(bob, "club", "secret").status;
@@ -93,19 +102,30 @@ fn a_leaving_is_confirmed_although_the_leaver_never_sees_another_put_back() {
 }
 
 #[test]
-fn someone_whose_joining_was_lost_leaves_once_it_is_back() {
+fn someone_whose_joining_was_lost_gives_it_back_and_leaves() {
     let (mut world, [ada, bob], chat) = club(2);
     let (cyd, _) = world.sign_up("cyd");
     let backup = world.back_up();
     world.chat(ada, add(chat, "cyd"));
-    restore(&mut world, &backup, &[ada]);
-    let command = || lanternpost_client::Command::Chat(leave(chat));
-    let why = world.call(cyd, command()).unwrap_err().to_string();
-    assert!(why.contains("lost your place"), "{why}");
-    let ticket = world.start(cyd, command());
-    wake(&mut world, ada);
-    world.finish(ticket).expect("it has left");
+    restore(&mut world, &backup, &[ada, bob, cyd]);
+    world.restart(cyd);
+    world.chat(cyd, leave(chat));
+    [ada, bob].into_iter().for_each(|who| wake(&mut world, who));
     assert_eq!(members(&mut world, bob, chat), "ada bob");
+}
+
+#[test]
+fn a_plain_member_puts_back_the_admins_changes() {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    let (dee, _) = world.sign_up("dee");
+    let backup = world.back_up();
+    world.chat(ada, remove(chat, "cyd"));
+    world.chat(ada, add(chat, "dee"));
+    restore(&mut world, &backup, &[ada, bob, cyd, dee]);
+    world.restart(bob);
+    world.say(bob, "club", "after");
+    [cyd, dee].into_iter().for_each(|who| wake(&mut world, who));
+    assert!(reads(&mut world, dee, "after") && !reads(&mut world, cyd, "after"));
 }
 
 #[test]
@@ -222,8 +242,7 @@ fn conversations_newer_than_the_backup_stay_listed_and_come_back() {
     let direct = world.say(bob, "@cyd", "lost too").chat.to_string();
     restore(&mut world, &backup, &[ada, dee]);
     assert_eq!(members(&mut world, bob, chat), "ada dee bob");
-    let status = world.send(bob, "club", "early").status;
-    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("restore")), "{status:?}");
+    world.say(bob, "club", "early");
     world.say(cyd, &direct, "by its id");
     assert_eq!(world.texts(bob, "@cyd"), ["lost too", "by its id"]);
 
@@ -233,7 +252,7 @@ fn conversations_newer_than_the_backup_stay_listed_and_come_back() {
     wake(&mut world, dee);
     world.run_for(10_000);
     world.say(dee, "club", "late");
-    assert_eq!(world.texts(ada, "club"), ["lost", "after", "late"]);
+    assert_eq!(world.texts(ada, "club"), ["lost", "early", "after", "late"]);
     assert_eq!(world.texts(cyd, "club"), ["lost"]);
 }
 
@@ -317,58 +336,29 @@ fn a_push_that_overtakes_the_news_of_a_restore_is_not_opened_with_a_lost_key() {
     assert!(reads(&mut world, bob, "pushed"));
 }
 
-/// The id that makes `claim` about the account at `seat`.
-fn stamp(claim: u8, seat: u8, date: u64) -> MessageId {
-    let bytes = [[0xff, 0xff, 0xff, claim, 0, seat, 0, 0], date.to_be_bytes()].concat();
-    MessageId(bytes.try_into().expect("16 bytes"))
-}
-
-/// Ada removes her phone, and after a backup cyd. The phone then tells bob that cyd is back: by
-/// adding her before the restore, or else by answering his question after it. Returns how his next
-/// send ends.
-fn after_a_false_return(adds: bool) -> SendStatus {
-    let (mut world, [ada, bob, cyd], chat) = club(14);
-    let phone = world.link(&[ada]);
-    let ((account, keys), epoch) = (world.keys(phone), journal(&mut world, ada).heads()[0]);
-    world.remove(&[ada], phone);
-    world.say(bob, "club", "before");
-    let (backup, theirs) = (world.back_up(), world.keys(cyd).0);
-    let seat = Seat { account: theirs, epoch: journal(&mut world, cyd).heads()[0], admin: false };
-    world.chat(ada, remove(chat, "cyd"));
-    world.sync(bob);
-    if !adds {
-        restore(&mut world, &backup, &[ada, cyd]);
-    }
-    let last = log(&mut world, bob, chat).pop().expect("a record");
-    let Body::Key(record) = last.entry.body.clone() else { panic!("no record") };
-    let (generation, seq) = (record.generation + 1, last.seq + 1);
-    let mut record = KeyRecord { generation, removed: Vec::new(), ..*record };
-    record.roster.extend(adds.then_some(seat));
-    record.added.extend(adds.then_some(theirs));
-    let mut entry = Entry {
-        account,
-        device: keys.id(),
-        epoch,
-        n: 1,
-        prev: Default::default(),
-        id: if adds { MessageId([1; 16]) } else { stamp(0xfd, 2, seq) },
-        body: Body::Key(record.into()),
-        ..(*last.entry).clone()
-    };
-    entry.sign(keys.signing());
-    push(&mut world, bob, &Stored { seq, prev_seq: 0, entry: entry.into(), ..last });
-    if adds {
-        restore(&mut world, &backup, &[ada, cyd]);
-    }
-    world.send(bob, "club", "secret").status
-}
-
+/// Ada removes her phone, and after a backup cyd. The phone then tells bob that cyd is back.
 #[test]
 fn an_admins_removed_device_cannot_make_a_member_forget_who_went() {
-    let statuses = [true, false].map(after_a_false_return);
-    let names_her =
-        |it: &SendStatus| matches!(it, SendStatus::Refused(why) if why.contains("@cyd"));
-    assert!(statuses.iter().all(names_her), "{statuses:?}");
+    for is_told_first in [true, false] {
+        let (mut world, [ada, bob, cyd], chat) = club(14);
+        let phone = world.link(&[ada]);
+        let (thief, theirs) = (Pen::of(&mut world, phone), world.keys(cyd).0);
+        world.remove(&[ada], phone);
+        world.say(bob, "club", "before");
+        let backup = world.back_up();
+        world.chat(ada, remove(chat, "cyd"));
+        world.sync(bob);
+        if !is_told_first {
+            restore(&mut world, &backup, &[ada]);
+        }
+        let mut tale = Tale::begin(&mut world, bob, chat);
+        assert!(!tale.then(&thief, Change::Add(vec![theirs])).fools(&mut world, bob, cyd, false).1);
+        world.filter(|_, _| Verdict::Pass);
+        restore(&mut world, &backup, &[ada, cyd]);
+        world.send(bob, "club", "secret");
+        wake(&mut world, cyd);
+        assert!(!reads(&mut world, cyd, "secret"));
+    }
 }
 
 #[test]
@@ -397,22 +387,16 @@ fn a_return_that_the_store_still_has_stands_although_its_author_was_removed_sinc
 #[test]
 fn a_leaving_that_is_dated_back_earns_no_return_at_the_next_restore() {
     let (mut world, [ada, _, cyd], chat) = club(15);
-    world.say(cyd, "club", "hello");
-    let before = log(&mut world, cyd, chat);
-    let leaving = forge(&mut world, cyd, &before, |_| Body::Leave).entry;
-    let mut entry = Entry { id: stamp(0xff, 0, 0), ..(*leaving).clone() };
-    entry.sign(world.keys(cyd).1.signing());
-    let append = Append {
-        run: None,
-        attempt: 0,
-        key_record: Default::default(),
-        entry: entry.into(),
-        seals: Vec::new(),
-        hints: Vec::new(),
-    };
-    assert!(matches!(ask_as(&mut world, cyd, Request::Append(append)), Answer::Saved(_)));
-    assert_eq!(members(&mut world, ada, chat), "ada bob");
     let backup = world.back_up();
+    restore(&mut world, &backup, &[]);
+    world.chat(ada, add(chat, "cyd"));
+    // It names an earlier era than the joining that it follows.
+    let pen = Pen::of(&mut world, cyd);
+    let leaving = pen.fact(&Tale::begin(&mut world, cyd, chat).fact(0), Change::Leave);
+    let append = pen.append(&mut world, chat, Body::Group { heads: vec![leaving.id()] });
+    let change = Request::ChangeGroup { append, facts: vec![leaving.bytes().clone()] };
+    assert!(matches!(ask_as(&mut world, cyd, change), Answer::Saved(_)));
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
     restore(&mut world, &backup, &[cyd]);
     assert_eq!(members(&mut world, ada, chat), "ada bob");
 }
@@ -427,12 +411,12 @@ fn a_removal_that_ends_in_an_error_keeps_no_one_out() {
     world.set_online(ada, false);
     world.restart(ada);
     world.filter(|_, frame| match frame {
-        Frame::Down(_, Some(Request::Open(_))) => Verdict::Drop,
+        Frame::Up(Call { request: Request::ChangeGroup { .. }, .. }) => Verdict::Drop,
         _ => Verdict::Pass,
     });
     world.set_online(ada, true);
     let removal = lanternpost_client::Command::Chat(remove(chat, "cyd"));
-    world.call(ada, removal).expect_err("the store does not say who is in");
+    world.call(ada, removal).expect_err("the store does not hear of it");
     world.release();
     wake(&mut world, cyd);
     wake(&mut world, ada);
@@ -478,7 +462,7 @@ fn a_change_that_is_answered_just_after_a_rewind_outlasts_a_second_restore() {
         world.filter(move |_, frame| match frame {
             Frame::Down(_, Some(Request::Moved { .. } | Request::Check { .. })) => Verdict::Hold,
             Frame::Down(_, Some(Request::Read(_))) => Verdict::Drop,
-            Frame::Down(answer, Some(Request::Append(_))) => {
+            Frame::Down(answer, Some(Request::Append(_) | Request::ChangeGroup { .. })) => {
                 kept.replace(Some(answer.clone()));
                 Verdict::Drop
             }
@@ -595,15 +579,7 @@ fn after_the_admins_leaving_is_lost(seed: u64) -> (World, [Who; 4], ChatId) {
     let (eve, _) = world.sign_up("eve");
     let backup = world.back_up();
     world.chat(ada, leave(chat));
-    world.filter(|_, frame| {
-        if let Frame::Up(call) = frame
-            && let Request::Append(append) = &mut call.request
-            && matches!(append.entry.body, Body::GivenBack { .. })
-        {
-            std::sync::Arc::make_mut(&mut append.entry).signature = Default::default();
-        }
-        Verdict::Pass
-    });
+    refuse_returns(&mut world);
     restore(&mut world, &backup, &[ada]);
     (world, [ada, bob, cyd, eve], chat)
 }
@@ -621,6 +597,7 @@ fn whoever_a_departed_admin_adds_after_a_restore_is_sent_nothing_and_put_out() {
     let status = world.send(cyd, "club", "secret").status;
     assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@eve")), "{status:?}");
 
+    world.filter(|_, _| Verdict::Pass);
     wake(&mut world, bob);
     world.say(cyd, "club", "after");
     assert_eq!(members(&mut world, cyd, chat), "bob cyd");
@@ -632,19 +609,12 @@ fn a_departed_admin_cannot_declare_its_own_return() {
     let (mut world, [ada, bob, ..], chat) = after_the_admins_leaving_is_lost(34);
     world.rebuild(ada);
     world.say(ada, "club", "I am back");
-    let before = log(&mut world, bob, chat);
-    let newest = before.iter().rev().find_map(|it| match &it.entry.body {
-        Body::Key(record) => Some((**record).clone()),
-        _ => None,
-    });
-    let record = newest.expect("a record");
-    let generation = record.generation + 1;
-    let record = KeyRecord { generation, added: Vec::new(), ..record };
-    let mut answer = forge(&mut world, ada, &before, |_| Body::Key(record.into()));
-    answer.seq = before.last().expect("an entry").seq + 1;
-    let mut entry = Entry { id: stamp(0xfd, 0, answer.seq), ..(*answer.entry).clone() };
-    entry.sign(world.keys(ada).1.signing());
-    push(&mut world, bob, &Stored { entry: entry.into(), ..answer });
+    let pen = Pen::of(&mut world, ada);
+    let back = pen
+        .fact(&Tale::begin(&mut world, ada, chat).fact(0), Change::Add(vec![pen.signer.account]));
+    let append = pen.append(&mut world, chat, Body::Group { heads: vec![back.id()] });
+    let change = Request::ChangeGroup { append, facts: vec![back.bytes().clone()] };
+    assert!(matches!(ask_as(&mut world, ada, change), Answer::Saved(_)));
     let status = world.send(bob, "club", "secret").status;
     assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@ada")), "{status:?}");
 }
@@ -667,7 +637,7 @@ fn a_member_who_slept_through_the_admins_return_takes_its_successors_word() {
 }
 
 #[test]
-fn a_lost_removal_is_not_confirmed_once_the_admins_other_device_has_left_the_group() {
+fn a_lost_removal_is_put_back_and_confirmed_although_the_admins_other_device_has_left_the_group() {
     let (mut world, [ada, bob, _], chat) = club(37);
     let tablet = world.link(&[ada]);
     let backup = world.back_up();
@@ -680,14 +650,15 @@ fn a_lost_removal_is_not_confirmed_once_the_admins_other_device_has_left_the_gro
     world.chat(tablet, leave(chat));
     world.set_online(ada, true);
     let status = world.finish(ticket);
-    let is_removing = |reply| {
+    let is_confirmed = |reply| {
         matches!(
             reply,
-            lanternpost_client::Reply::Change(lanternpost_client::ChangeStatus::Removing)
+            lanternpost_client::Reply::Change(lanternpost_client::ChangeStatus::Confirmed)
         )
     };
-    assert!(status.clone().is_ok_and(is_removing), "{status:?}");
-    assert_eq!(members(&mut world, ada, chat), "bob cyd");
+    assert!(status.clone().is_ok_and(is_confirmed), "{status:?}");
+    wake(&mut world, bob);
+    assert_eq!(members(&mut world, bob, chat), "bob");
 }
 
 #[test]

@@ -595,7 +595,7 @@ fn a_key_that_version_0_2_has_used_is_still_saved_only_once() {
 /// Runs `change` until it is given up, while the network holds back all that it writes.
 fn give_up(world: &mut World, who: Who, change: ChatCommand) {
     world.filter(move |of, frame| match frame {
-        Frame::Up(call) if of == who && matches!(call.request, Request::Append(_)) => Verdict::Hold,
+        Frame::Up(call) if of == who && call.request.append().is_some() => Verdict::Hold,
         // The device is gone before it can do anything about it.
         Frame::Up(call) if of == who && matches!(call.request, Request::Fence { .. }) => {
             Verdict::Drop

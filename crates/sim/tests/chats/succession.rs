@@ -1,4 +1,4 @@
-//! A device's first sight of a group needs a signed line of admins back to its creator (D1).
+//! A device's first sight of a group that is older than facts needs a signed line of admins back to its creator (D1).
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -6,11 +6,8 @@ use std::rc::Rc;
 use lanternpost_client::{ChatReply, Command};
 use lanternpost_wire::{KeyRecord, Seat};
 
+use super::by_hand::OldGroup;
 use super::*;
-
-fn leave(world: &mut World, who: Who, chat: ChatId) {
-    world.chat(who, ChatCommand::LeaveGroup(ChatRef::Id(chat)));
-}
 
 /// `body`, signed by `who` as its first entry, in the place of `like`.
 fn signed_by(world: &mut World, who: Who, like: &Stored, body: Body) -> Stored {
@@ -44,7 +41,7 @@ fn is_fooled(world: &mut World, victim: Who, lie: Stored, line: Vec<Stored>) -> 
     world.filter(move |who, frame| {
         match frame {
             Frame::Up(call) if who == victim => {
-                if let Request::Append(append) = &call.request {
+                if let Some(append) = call.request.append() {
                     seen.set(seen.get() || append.seals.iter().any(|(to, _)| *to == usurper));
                     return Verdict::Drop;
                 }
@@ -75,7 +72,7 @@ fn is_fooled(world: &mut World, victim: Who, lie: Stored, line: Vec<Stored>) -> 
 
 #[test]
 fn a_stranger_and_the_store_cannot_give_a_rebuilt_device_a_false_roster() {
-    let (mut world, [ada, bob], chat) = club(1);
+    let (mut world, [ada, bob], OldGroup(chat)) = OldGroup::club(1);
     let (cyd, _) = world.sign_up("cyd");
     let real = log(&mut world, ada, chat);
     let lie = usurping(&mut world, cyd, bob, &real[0]);
@@ -86,8 +83,8 @@ fn a_stranger_and_the_store_cannot_give_a_rebuilt_device_a_false_roster() {
 fn a_line_of_admins_counts_only_if_each_link_is_signed_by_its_own_account() {
     // Ada and bob leave, so cyd is the admin. The store then gives dee a part of that story.
     let fools = |tell: fn(&mut World, Who, &mut Vec<Stored>)| {
-        let (mut world, [ada, bob, cyd, dee], chat) = club(2);
-        [ada, bob].into_iter().for_each(|who| leave(&mut world, who, chat));
+        let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(2);
+        [ada, bob].into_iter().for_each(|who| old.leave(&mut world, who));
         let mut line = log(&mut world, cyd, chat);
         let lie = Stored { seq: 3, ..usurping(&mut world, cyd, dee, &line[0]) };
         tell(&mut world, cyd, &mut line);
@@ -115,22 +112,23 @@ fn a_line_of_admins_counts_only_if_each_link_is_signed_by_its_own_account() {
 
 #[test]
 fn a_joiner_follows_several_changes_of_admin_on_any_device() {
-    let (mut world, [ada, bob, cyd, dee], chat) = club(3);
+    let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(3);
     let [eve, fay] = ["eve", "fay"].map(|name| world.sign_up(name).0);
     // A leaving still counts once the device that signed it has been removed.
     let phone = world.link(&[ada]);
-    leave(&mut world, phone, chat);
+    old.leave(&mut world, phone);
     world.remove(&[ada], phone);
-    world.chat(bob, add(chat, "eve"));
-    world.chat(bob, add(chat, "ada"));
+    old.add(&mut world, bob, eve);
+    old.add(&mut world, bob, ada);
     // Cyd is the admin for a time, and writes no record.
-    leave(&mut world, bob, chat);
+    old.leave(&mut world, bob);
+    old.rekey(&mut world, eve);
     world.say(eve, "club", "before");
-    leave(&mut world, cyd, chat);
+    old.leave(&mut world, cyd);
     world.chat(dee, add(chat, "fay"));
-    world.say(fay, "club", "after");
+    world.say(fay, &chat.to_string(), "after");
     let laptop = world.link(&[fay]);
-    world.say(laptop, "club", "from the laptop");
+    world.say(laptop, &chat.to_string(), "from the laptop");
     world.rebuild(ada);
     assert_eq!(world.texts(laptop, "club"), ["after", "from the laptop"]);
     assert_eq!(world.texts(ada, "club"), ["before", "after", "from the laptop"]);
@@ -145,11 +143,11 @@ fn is_listed(world: &mut World, who: Who, chat: ChatId, name: &str) -> bool {
 
 #[test]
 fn an_old_leaving_does_not_put_out_someone_who_has_come_back() {
-    let (mut world, [ada, bob], chat) = club(4);
+    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(4);
     let (cyd, _) = world.sign_up("cyd");
-    leave(&mut world, bob, chat);
+    old.leave(&mut world, bob);
     let leaving = log(&mut world, ada, chat).pop().expect("it is there");
-    ["bob", "cyd"].into_iter().for_each(|name| _ = world.chat(ada, add(chat, name)));
+    [bob, cyd].into_iter().for_each(|who| old.add(&mut world, ada, who));
     let seq = log(&mut world, ada, chat).len() as u64 + 1;
     let again = Stored { seq, hash: Default::default(), ..leaving };
     world.sync(cyd);
@@ -168,17 +166,17 @@ fn an_old_leaving_does_not_put_out_someone_who_has_come_back() {
 #[test]
 fn an_old_leaving_does_not_hand_the_admins_post_on() {
     let fools = |is_replayed: bool| {
-        let (mut world, [ada, bob], chat) = club(5);
+        let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(5);
         let [cyd, dee] = ["cyd", "dee"].map(|name| world.sign_up(name).0);
-        leave(&mut world, ada, chat);
-        world.chat(bob, add(chat, "ada"));
-        leave(&mut world, bob, chat);
+        old.leave(&mut world, ada);
+        old.add(&mut world, bob, ada);
+        old.leave(&mut world, bob);
         // Ada is the admin once more, and cyd is next.
-        ["cyd", "dee"].into_iter().for_each(|name| _ = world.chat(ada, add(chat, name)));
+        [cyd, dee].into_iter().for_each(|who| old.add(&mut world, ada, who));
         if is_replayed {
             world.say(ada, "club", "still here");
         } else {
-            leave(&mut world, ada, chat);
+            old.leave(&mut world, ada);
         }
         let mut line = log(&mut world, ada, chat);
         let seq = line.len() as u64;
@@ -200,7 +198,7 @@ fn someone_who_has_missed_a_key_record_can_still_leave() {
         _ => Verdict::Pass,
     });
     world.set_online(bob, true);
-    leave(&mut world, bob, chat);
+    world.chat(bob, ChatCommand::LeaveGroup(chat.into()));
     world.release();
     world.sync(ada);
     assert!(!is_listed(&mut world, ada, chat, "bob"));

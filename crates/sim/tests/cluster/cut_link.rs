@@ -122,7 +122,7 @@ fn a_link_that_dies_under_a_large_upload_is_soon_given_up() {
     let state = is_dead.clone();
     world.filter(move |_, frame| {
         match frame {
-            Frame::Up(call) if matches!(call.request, Request::Append(_)) => state.set(true),
+            Frame::Up(call) if call.request.append().is_some() => state.set(true),
             Frame::Up(call) if matches!(call.request, Request::SignIn(_)) => state.set(false),
             _ => {}
         }

@@ -21,6 +21,7 @@ const CYDS_GROUP: ChatId = ChatId([8; 16]);
 
 fn group(chat: ChatId, founder: AccountId) -> ChatReply {
     ChatReply::Info(ChatInfo {
+        former_titles: Vec::new(),
         chat,
         title: "club".into(),
         group: true,

@@ -6,7 +6,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::{Body, ChatId, Member, Members, Origin};
 
 use crate::Ctx;
-use crate::chat::api::{ChatInfo, ChatMember, MemberChange};
+use crate::chat::api::{ChatInfo, ChatMember, GroupAct, GroupEvent, GroupStanding, MemberChange};
 use crate::chat::common::facts;
 use crate::chat::conversation::Conversation;
 use crate::chat::history::last_active_ms;
@@ -26,8 +26,12 @@ pub fn info(
     let (left, group) = (members.get(&me).is_none(), members.origin != Origin::Direct);
     let (creator, roster) = (creator(members.origin), &conversation.members.roster);
     let added_by = creator.map(|creator| roster.added_by(&cx.db, chat, &me).unwrap_or(creator));
-    let has_quit = roster.left_at(&me).is_some();
-    let named = |Member { account, admin }| ChatMember { account, name: name(cx, account), admin };
+    let has_quit = roster.has_quit(&me);
+    let named = |Member { account, admin }| ChatMember {
+        account,
+        name: facts::name_or_fetch(cx, account),
+        admin,
+    };
     let members: Vec<_> = members.list.into_iter().map(named).collect();
 
     let title = match members.iter().find(|member| member.account != me).or(members.first()) {
@@ -40,6 +44,7 @@ pub fn info(
     Some(ChatInfo {
         chat,
         title,
+        former_titles: conversation.members.former_titles(&cx.db),
         group,
         creator,
         added_by,
@@ -59,24 +64,30 @@ pub fn creator(origin: Origin) -> Option<AccountId> {
     }
 }
 
-pub fn member_changes(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) -> Vec<MemberChange> {
-    let roster = &scheduler.get(&cx.db, chat).members.roster;
-    let changes = roster.is_group().then(|| roster.changes(&cx.db, chat, &cx.me().account));
-    let named = |(seq, account, by): (_, _, Option<_>)| MemberChange {
-        seq,
-        name: name(cx, account),
-        added_by: by.map(|admin| name(cx, admin)),
-    };
-    changes.into_iter().flatten().map(named).collect()
+pub fn group_log(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) -> Vec<GroupEvent> {
+    scheduler.update(cx, chat, |cx, conversation, around| {
+        let mut events = conversation.members.events(cx);
+        for event in events.iter_mut().filter(|event| event.seq > 0) {
+            let at = around.shared.history.place_of(cx, &conversation.log, event.seq, event.at_ms);
+            event.seq = at.seq;
+        }
+        events
+    })
 }
 
-/// Empty until the account's facts have come, which this asks for.
-fn name(cx: &mut Ctx, account: AccountId) -> String {
-    let name = facts::name(cx, account);
-    if name.is_empty() {
-        cx.want_facts(account);
-    }
-    name
+/// The comings and goings in `log` that this account was there for.
+pub fn member_changes(log: Vec<GroupEvent>) -> Vec<MemberChange> {
+    let change = |GroupEvent { seq, by, act, .. }| {
+        let (who, added_by) = match act {
+            GroupAct::Added(who) => (who, by.map(|by| by.name)),
+            GroupAct::Removed(who) | GroupAct::Closed(who) | GroupAct::Departed(who) => (who, None),
+            GroupAct::Left => (by?, None),
+            _ => return None,
+        };
+        Some(MemberChange { seq, name: who.name, added_by })
+    };
+    let seen = log.into_iter().filter(|it| it.seq > 0 && it.standing != GroupStanding::Void);
+    seen.filter_map(change).collect()
 }
 
 fn best_known_members(
@@ -85,7 +96,7 @@ fn best_known_members(
     peer: Option<AccountId>,
 ) -> Option<Members> {
     let (me, chat) = (cx.me().account, conversation.chat);
-    if let Some(verified) = conversation.members.roster.members(u64::MAX) {
+    if let Some(verified) = conversation.members.roster.members() {
         return Some(verified);
     }
     // Messages can show while the first record waits for a fact.
@@ -97,10 +108,7 @@ fn best_known_members(
     {
         return Members::stated(&chat, record).ok();
     }
-    // They may be from a restored log, which lacked this account's departure.
-    let has_gone = conversation.members.ledger().has_departed(&cx.db, &me);
-    let last = conversation.members.last_members(&cx.db);
-    last.map(|it| if has_gone { it.after_leave(&me).unwrap_or(it) } else { it }).or_else(|| {
+    conversation.members.last_members(&cx.db).or_else(|| {
         let peer = peer.or((chat == ChatId::direct(&me, &me)).then_some(me))?;
         let accounts: Vec<_> = BTreeSet::from([me, peer]).into_iter().collect();
         Members::founded(Origin::Direct, &me, &accounts).ok()

@@ -1,6 +1,7 @@
 //! Commands: those that wait for a name keep their order here, and the rest are `run` at once.
 
 mod describe;
+mod groups;
 mod handle;
 mod keys;
 mod names;

@@ -174,7 +174,8 @@ impl Names<'_> {
 
 /// Being a group's admin is no sign of it: whoever adds this account can hand it the post by leaving.
 fn is_accepted(cx: &Ctx, Conversation { chat, log, members, .. }: &Conversation) -> bool {
-    let origin = members.roster.origin.or_else(|| Some(members.last_members(&cx.db)?.origin));
+    let known = || members.roster.members().or_else(|| members.last_members(&cx.db));
+    let origin = members.roster.origin.or_else(|| Some(known()?.origin));
     log.answered
         || origin.and_then(creator) == Some(cx.me().account)
         || cx.db.get::<()>(&Table::Accepted.key().bytes(&chat.0)).is_some()

@@ -2,15 +2,14 @@
 
 use std::cmp::Reverse;
 
-use lanternpost_wire::limits::{MAX_CIPHERTEXT_BYTES, MAX_GROUP_ACCOUNTS, MAX_TEXT_BYTES};
-use lanternpost_wire::{ChatId, Denial, Members, MessageId, Origin};
-use rand::RngExt;
+use lanternpost_wire::limits::{MAX_CIPHERTEXT_BYTES, MAX_TEXT_BYTES};
+use lanternpost_wire::{ChatId, Members, MessageId, Origin};
 
-use super::describe::info;
+use super::describe::{group_log, info, member_changes};
 use super::keys::former_id;
 use super::names::{Halt, Intent, Names, Target, unknown};
 use crate::chat::api::{
-    Abandoned, ChatCommand, ChatRef, ChatReply, Content, Person, SendKeys, SendStatus, Sent,
+    Abandoned, ChatCommand, ChatRef, ChatReply, Content, SendKeys, SendStatus, Sent,
 };
 use crate::chat::common::tables::Table;
 use crate::chat::history;
@@ -18,8 +17,6 @@ use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Founding;
 use crate::chat::sending::settle;
 use crate::{CommandId, Ctx, Error};
-
-const MAX_TITLE_BYTES: usize = 256;
 
 /// A command that has no answer yet.
 pub struct OpenCommand {
@@ -101,47 +98,20 @@ impl Runner<'_> {
                 }
                 ChatReply::Chat(target.chat)
             }
-            ChatCommand::CreateGroup { title, people } => {
-                return self.create_group(cx, open, title, people);
-            }
-            ChatCommand::AddToGroup { chat, people } => {
-                let (target, added) =
-                    (self.names.group(cx, chat, Intent::Write)?, self.names.accounts(cx, people)?);
-                return self.queue(
-                    cx,
-                    open,
-                    &target,
-                    None,
-                    Task::Change { added, removed: Vec::new() },
-                );
-            }
-            ChatCommand::RemoveFromGroup { chat, people } => {
-                let (target, removed) =
-                    (self.names.group(cx, chat, Intent::Write)?, self.names.accounts(cx, people)?);
-                if removed.contains(&cx.me().account) {
-                    return Err(Error::invalid(
-                        "you can't remove yourself from a group; leave it instead",
-                    )
-                    .into());
-                }
-                return self.queue(
-                    cx,
-                    open,
-                    &target,
-                    None,
-                    Task::Change { added: Vec::new(), removed },
-                );
-            }
-            ChatCommand::LeaveGroup(chat) => {
-                let target = self.names.group(cx, chat, Intent::Leave)?;
-                return self.queue(cx, open, &target, None, Task::Leave);
-            }
-            ChatCommand::AppointAdmins { .. }
+            ChatCommand::CreateGroup { .. }
+            | ChatCommand::AddToGroup { .. }
+            | ChatCommand::RemoveFromGroup { .. }
+            | ChatCommand::LeaveGroup(_)
+            | ChatCommand::AppointAdmins { .. }
             | ChatCommand::DemoteAdmins { .. }
             | ChatCommand::HandOver { .. }
-            | ChatCommand::RenameGroup { .. }
-            | ChatCommand::GroupLog(_) => {
-                return Err(Error::invalid("this version can't do that to a group").into());
+            | ChatCommand::RenameGroup { .. } => {
+                let (target, wish) = self.names.wish(cx, &open.command)?;
+                return self.queue(cx, open, &target, None, Task::Change(wish));
+            }
+            ChatCommand::GroupLog(chat) => {
+                let chat = self.names.known(cx, chat)?;
+                ChatReply::GroupLog(group_log(cx, self.names.scheduler, chat))
             }
             ChatCommand::List => {
                 let chats = self.names.scheduler.all(&cx.db).into_iter();
@@ -187,11 +157,7 @@ impl Runner<'_> {
             ),
             ChatCommand::MemberChanges(chat) => {
                 let chat = self.names.known(cx, chat)?;
-                ChatReply::MemberChanges(super::describe::member_changes(
-                    cx,
-                    self.names.scheduler,
-                    chat,
-                ))
+                ChatReply::MemberChanges(member_changes(group_log(cx, self.names.scheduler, chat)))
             }
             ChatCommand::ReadOwnChat { .. } | ChatCommand::FindGroups => {
                 unreachable!("it waits elsewhere")
@@ -337,38 +303,5 @@ impl Runner<'_> {
             sender.enqueue(cx, id, task, Some(open.id), open.deadline_ms);
         });
         Err(Halt::Queued)
-    }
-
-    fn create_group(
-        &mut self,
-        cx: &mut Ctx,
-        open: &OpenCommand,
-        title: &str,
-        people: &[Person],
-    ) -> Result<ChatReply, Halt> {
-        let title = title.trim().to_owned();
-        if title.len() > MAX_TITLE_BYTES
-            || title.is_empty()
-            || title.parse() != Ok(ChatRef::Title(title.clone()))
-        {
-            let rule = format!(
-                "a group's name has 1 to {MAX_TITLE_BYTES} bytes, does not start with @, and is not an id"
-            );
-            return Err(Error::invalid(rule).into());
-        }
-        let creator = cx.me().account;
-        let mut accounts = self.names.accounts(cx, people)?;
-        accounts.retain(|&account| account != creator);
-        accounts.insert(0, creator);
-        if accounts.len() > MAX_GROUP_ACCOUNTS {
-            return Err(Error::refused(Denial::GroupFull).into());
-        }
-        let nonce = cx.rng.random();
-        let chat = ChatId::group(&creator, &nonce);
-        let founding = Founding { origin: Origin::Group { creator, nonce }, accounts, title };
-        self.names
-            .scheduler
-            .update(cx, chat, |_, it, around| it.sender(around).outbox.founding = Some(founding));
-        self.queue(cx, open, &Target { chat, peer: None }, None, Task::Rekey { over: 0 })
     }
 }

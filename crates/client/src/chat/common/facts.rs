@@ -1,6 +1,7 @@
 //! The questions that conversations put to journals.
 
 use lanternpost_crypto::{Hash, KemPublic};
+use lanternpost_group::Signer;
 use lanternpost_identity::{AccountId, DeviceId, DeviceState, EpochId, Journal};
 use lanternpost_wire::Entry;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,10 @@ impl Author {
         Self { account: entry.account, device: entry.device, epoch: entry.epoch }
     }
 
+    pub fn signer(self) -> Signer {
+        Signer { account: self.account, device: self.device, epoch: self.epoch }
+    }
+
     pub fn status(&self, cx: &mut Ctx) -> AuthorStatus {
         let Some(journal) = journal(cx, self.account) else { return AuthorStatus::Unknown };
         match journal.is_member_at(self.device, self.epoch) {
@@ -55,6 +60,12 @@ impl Author {
             Some(true) if journal.is_out(self.device) => AuthorStatus::Out,
             Some(true) => AuthorStatus::Member,
         }
+    }
+}
+
+impl From<Signer> for Author {
+    fn from(Signer { account, device, epoch }: Signer) -> Self {
+        Self { account, device, epoch }
     }
 }
 
@@ -78,6 +89,15 @@ pub fn name(cx: &mut Ctx, account: AccountId) -> String {
         cx.load_journal(&account);
     }
     cx.name_of(&account).unwrap_or_default().to_owned()
+}
+
+/// As [`name`], and has the account's facts fetched if that is empty.
+pub fn name_or_fetch(cx: &mut Ctx, account: AccountId) -> String {
+    let name = name(cx, account);
+    if name.is_empty() {
+        cx.want_facts(account);
+    }
+    name
 }
 
 pub fn root_at(cx: &mut Ctx, account: AccountId, epoch: EpochId) -> Option<Hash> {

@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 
 use crate::storage::{Db, Key, Space};
 
-/// A table. The numbers are part of the stored format. A home may have rows under 65, which
-/// nothing reads.
+/// A table. The numbers are part of the stored format. A home may have rows under 54, 56, 57, 61, 64,
+/// 65, 111, 112, 132, 171 and 172, which nothing reads.
 #[derive(Clone, Copy)]
 pub enum Table {
     /// One row: the catch-up cursor and the store's era.
@@ -60,25 +60,18 @@ pub enum Table {
     Unverified = 52,
     /// In the vault, by chat and cohort: who can read a message of `LastSent`.
     LastSentReaders = 53,
-    /// By chat: who may let this account in again once the store has been restored.
-    KnownAdmins = 54,
     /// By chat: how many of the last entries of its history may follow news elsewhere.
     Overlaps = 55,
-    // 56 and 57 have been used.
     /// By chat and count: its keys and skipped messages, each time that it was rewound.
     Overtaken = 58,
     /// By chat and device: the generation in which its live chain began, if that was in the middle.
     Beginnings = 59,
-    /// By chat and account: its latest joining or departure.
+    /// By chat and account: its latest joining or departure, as versions before 0.4.0 kept it.
     Ledger = 60,
-    /// By chat and entry hash: changes that the ledger has counted, and the dates of repeats.
-    Dates = 61,
-    /// By chat: its members before a restore.
+    /// By chat, if it has no facts: its members before a rewind.
     LastMembers = 62,
-    /// By chat: groups that may differ from their ledgers.
+    /// By chat: groups that differed from their ledgers when this home was upgraded.
     Replays = 63,
-    /// One row or none: the cluster's count of restores, as version 0.2.0 last saw it.
-    Restores = 64,
     /// By chat and entry hash: out devices' changes of members that a proof has led to a cut.
     Proved = 66,
     /// By chat and id: what this device's own messages said.
@@ -93,18 +86,8 @@ pub enum Table {
     Moves = 90,
     /// By chat, device and id: a message's `seq`. A row under the chat alone says that all are listed.
     Places = 97,
-    /// By chat and account: its latest leaving as it was signed, and the date.
-    Leavings = 111,
-    /// By chat: whom this device knew as members when an admin who had departed removed its account.
-    Ousted = 112,
     /// By chat: the checkpoints just below the end of history, as this device's link noted them.
     Rungs = 131,
-    /// By chat: present once a repeated joining has seated this account after its user's last leaving.
-    Defied = 132,
-    /// By chat, account and tag: how many of `Returns` came before that departure was seen.
-    Departures = 171,
-    /// By chat and account: how many joinings are known to have followed all its departures till then.
-    Returns = 172,
     /// In the vault, by chat and id: a send has ended with no way to tell whether it was saved.
     Unknowable = 150,
     /// By chat, amended `seq` and account: edits and deletions that a past member has missed.
@@ -113,6 +96,20 @@ pub enum Table {
     OwedSince = 201,
     /// By chat: the date of the first key record that this device has read.
     Begun = 202,
+    /// By chat, first fact and count: a group's facts.
+    GroupFacts = 180,
+    /// By chat: what follows from those.
+    GroupViews = 181,
+    /// By chat and `seq`: the entries that may have brought facts into the log.
+    Carriers = 182,
+    /// By chat and commitment.
+    Titles = 183,
+    /// By chat: present while the store lacks facts that it has been offered.
+    Unreturned = 184,
+    /// By chat: an old group's members before the store lost key records.
+    Acquaintances = 185,
+    /// By chat: who has had the keys whose records were left to the backfill.
+    OlderRosters = 186,
 }
 
 impl Table {

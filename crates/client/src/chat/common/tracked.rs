@@ -24,6 +24,10 @@ impl<T: Serialize> Tracked<T> {
         self.is_stored || self.is_changed
     }
 
+    pub fn is_changed(&self) -> bool {
+        self.is_changed
+    }
+
     pub fn save(&mut self, db: &mut Db, key: impl FnOnce() -> Key) {
         if std::mem::take(&mut self.is_changed) {
             db.put(key(), &self.value);

@@ -89,21 +89,26 @@ impl Row {
 }
 
 impl History {
-    /// Where the message of `stored` belongs. What was saved after a rollback sorts after all that
+    /// Where an entry with this `seq` and time belongs. What was saved after a rollback sorts after all that
     /// was held by then. A message that is older than one of those has outlasted the rollback, and
     /// sorts among them, unless an earlier entry has already shown the log to have forked.
-    pub(super) fn place(&self, cx: &Ctx, log: &Log, stored: &Stored) -> Position {
-        let within = |count: u64| Position { chat: log.chat, seq: count << SHIFT | stored.seq };
+    pub fn place_of(&self, cx: &Ctx, log: &Log, own_seq: u64, at_ms: u64) -> Position {
+        let within = |count: u64| Position { chat: log.chat, seq: count << SHIFT | own_seq };
         let mut count = self.rollbacks + log.rollbacks;
         while count > 0
             && let Some((seq, row)) = below(&cx.db, within(count), 1).pop()
             && seq >> SHIFT < count
-            && seq % (1 << SHIFT) >= stored.seq
-            && row.at_ms >= stored.at_ms
+            && seq % (1 << SHIFT) >= own_seq
+            && row.at_ms >= at_ms
         {
             count = seq >> SHIFT;
         }
-        let mut at = within(count);
+        within(count)
+    }
+
+    /// Where the message of `stored` belongs.
+    pub(super) fn place(&self, cx: &Ctx, log: &Log, stored: &Stored) -> Position {
+        let mut at = self.place_of(cx, log, stored.seq, stored.at_ms);
         // A store that uses a `seq` again must not displace what is held, even before that is noticed.
         while (cx.era() > 0 || log.rewinds > 0 || !log.checkpoints.are_sure())
             && at.seq <= log.last_message

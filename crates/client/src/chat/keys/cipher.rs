@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::{CryptoRng, Hash, KemPublic, KemSecret, Seal, Secret};
+use lanternpost_group::Title;
 use lanternpost_identity::DeviceId;
 use lanternpost_wire::{ChatId, MessageId, Seat, to_bytes};
 
@@ -16,7 +17,9 @@ const SEAL: &str = "lanternpost 1 channel key seal";
 const LINK_KEY: &str = "lanternpost 1 link key";
 const INFO_KEY: &str = "lanternpost 1 info key";
 const RATCHET_KEY: &str = "lanternpost 1 ratchet key";
-const INFO_VERSION: u8 = 1;
+/// The first byte of a key record's `info`.
+const PLAIN_TITLE: u8 = 1;
+const SALTED_TITLE: u8 = 2;
 
 /// One generation of one conversation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,16 +81,29 @@ impl Channel {
         key.derive(LINK_KEY, &[]).open_wrapped(&self.label(), link)
     }
 
-    /// A key record's `info`.
+    /// A key record's `info`, where no fact commits to a title.
     pub fn encrypt_title(self, key: &Secret, title: &str, rng: &mut impl CryptoRng) -> Bytes {
-        let info = [&[INFO_VERSION], title.as_bytes()].concat();
-        key.derive(INFO_KEY, &[]).encrypt(&self.label(), &info, rng).into()
+        self.encrypt_info(key, PLAIN_TITLE, title.as_bytes(), rng)
     }
 
     /// Undoes [`encrypt_title`](Self::encrypt_title).
     pub fn decrypt_title(self, key: &Secret, info: &[u8]) -> Option<String> {
-        let info = key.derive(INFO_KEY, &[]).decrypt(&self.label(), info)?;
-        String::from_utf8(info.strip_prefix(&[INFO_VERSION])?.to_vec()).ok()
+        String::from_utf8(self.decrypt_info(key, PLAIN_TITLE, info)?).ok()
+    }
+
+    /// A key record's `info`, which opens a fact's commitment.
+    pub fn encrypt_salted_title(
+        self,
+        key: &Secret,
+        title: &Title,
+        rng: &mut impl CryptoRng,
+    ) -> Bytes {
+        self.encrypt_info(key, SALTED_TITLE, &title.to_bytes(), rng)
+    }
+
+    /// Undoes [`encrypt_salted_title`](Self::encrypt_salted_title).
+    pub fn decrypt_salted_title(self, key: &Secret, info: &[u8]) -> Option<Title> {
+        Title::from_bytes(&self.decrypt_info(key, SALTED_TITLE, info)?)
     }
 
     /// Encrypts a message's envelope.
@@ -109,6 +125,15 @@ impl Channel {
     /// The same, with only that message's [ratchet key](Ratchet::key).
     pub fn decrypt_alone(self, key: &Secret, at: &Ratchet, ciphertext: &[u8]) -> Option<Vec<u8>> {
         key.decrypt(&self.message_label(at), ciphertext)
+    }
+
+    fn encrypt_info(self, key: &Secret, kind: u8, bytes: &[u8], rng: &mut impl CryptoRng) -> Bytes {
+        key.derive(INFO_KEY, &[]).encrypt(&self.label(), &[&[kind], bytes].concat(), rng).into()
+    }
+
+    fn decrypt_info(self, key: &Secret, kind: u8, info: &[u8]) -> Option<Vec<u8>> {
+        let info = key.derive(INFO_KEY, &[]).decrypt(&self.label(), info)?;
+        Some(info.strip_prefix(&[kind])?.to_vec())
     }
 
     fn label(self) -> [u8; 24] {

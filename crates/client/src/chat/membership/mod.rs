@@ -1,30 +1,45 @@
-//! Who is in a conversation, as far as signatures show it (D1, D2, S5).
+//! Who is in a conversation, as far as signatures show it (D1, D2, D7).
 //!
-//! The members are stated by key records and leavings. `verify` follows those in order and moves
-//! the `roster` on. A device that joins late has to start somewhere: `joining` and
-//! `succession` say what it may believe. `ledger`, `departures` and `memory` keep what must outlast a restore.
+//! A group's members follow from its facts. `exchange` fetches those and gives lost ones back,
+//! `admit` checks them, `held` keeps them, and `view` is what follows from them. Key records say who
+//! has been given each key: `verify` checks those against the facts and moves the `roster` on.
+//! `older` defers those of a long history, `ratify` deals with the changes of stolen devices, and
+//! `migrate` with groups that are older than facts.
 
-mod departures;
-mod joining;
-pub mod ledger;
-mod memory;
+mod admit;
+mod events;
+mod exchange;
+mod held;
+mod migrate;
+mod older;
 mod ratify;
 pub mod roster;
-mod succession;
+mod title;
 mod verify;
+mod view;
 
-use lanternpost_wire::ChatId;
+use std::collections::BTreeSet;
 
-use self::ledger::{Ledger, Losses};
+use lanternpost_group::{Event, Fact, FactId, State};
+use lanternpost_identity::AccountId;
+use lanternpost_identity::sabotage::{Rule, broken};
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::{ChatId, Members};
+
+use self::exchange::Exchange;
+use self::held::HeldFacts;
+use self::migrate::Succession;
+pub use self::ratify::Warrant;
 use self::roster::Roster;
-use self::succession::Succession;
 pub use self::verify::Evidence;
+use self::view::GroupView;
 use crate::Ctx;
+use crate::chat::chains::Chains;
 use crate::chat::common::tables::Table;
 use crate::chat::common::tracked::Tracked;
-use crate::chat::keys::Keys;
 use crate::chat::keys::cipher::Channel;
-use crate::chat::keys::generation::{Generation, NoKey};
+use crate::chat::keys::generation::Generation;
+use crate::chat::log::Log;
 use crate::storage::Db;
 
 /// A conversation's verified members, and the state of verifying more.
@@ -34,31 +49,78 @@ pub struct MemberState {
     /// If the latest generation has passed D3 on other accounts' facts as they are now: how many
     /// facts this account had then.
     pub safe_with_own_facts: Option<usize>,
+    pub exchange: Exchange,
+    pub news: News,
+    /// Loaded when they are first needed.
+    held: Option<Box<HeldFacts>>,
     /// The line of admins, while a joiner reads it.
     succession: Option<Box<Succession>>,
-    losses: Losses,
-    /// Whether the ledger has changed since [`take_ledger_change`](Self::take_ledger_change).
-    is_ledger_changed: bool,
+    /// The `seq` of an import that waits for that line.
+    import_seq: Option<u64>,
+}
+
+/// What has happened to a group that others have yet to hear of.
+#[derive(Default)]
+pub struct News {
+    pub has_changed: bool,
+    pub is_retitled: bool,
+    /// The store does not take back facts that it has lost.
+    is_refused: bool,
+    /// Changes that are void, or a past admin's.
+    upsets: Vec<Event>,
+    /// Until when those wait for the names of the people concerned.
+    names_due_ms: Option<u64>,
 }
 
 impl MemberState {
-    pub fn load(db: &Db, chat: ChatId, losses: Losses) -> Self {
+    pub fn load(db: &Db, chat: ChatId) -> Self {
         Self {
             chat,
             roster: Roster::load(db, chat),
             safe_with_own_facts: None,
+            exchange: Exchange::default(),
+            news: News::default(),
+            held: None,
             succession: None,
-            losses,
-            is_ledger_changed: false,
+            import_seq: None,
         }
     }
 
-    pub fn ledger(&self) -> Ledger {
-        Ledger::new(self.chat, self.losses)
+    /// Takes up the work that an earlier run left.
+    pub fn resume(&mut self, cx: &mut Ctx) {
+        self.resume_exchange(cx);
+        self.take_over_ledger(&mut cx.db);
     }
 
-    pub fn take_ledger_change(&mut self) -> bool {
-        std::mem::take(&mut self.is_ledger_changed)
+    pub fn save(&mut self, db: &mut Db) {
+        if let Some(view) = self.roster.view.as_deref().filter(|_| self.roster.is_changed()) {
+            db.put(Table::GroupViews.of(self.chat), &Tagged(view));
+            if let Some(older) = &self.roster.older {
+                db.put(Table::OlderRosters.of(self.chat), older);
+            }
+        }
+        self.roster.save(db, || Table::Rosters.of(self.chat));
+    }
+
+    /// Forgets all that was read of the log. The facts stay.
+    pub fn rewind(&mut self, cx: &mut Ctx, chains: &mut Chains) {
+        self.keep_verdicts(cx, chains);
+        if self.roster.facts().is_none()
+            && let Some(members) = self.roster.members()
+        {
+            self.keep_acquaintances(&mut cx.db);
+            cx.db.put(Table::LastMembers.of(self.chat), &members);
+        }
+        if broken(Rule::D7) {
+            (self.roster.view, self.held) = (None, None);
+            Table::GroupFacts.clear_of(&mut cx.db, self.chat);
+        }
+        self.roster.rewind();
+        Table::Carriers.clear_of(&mut cx.db, self.chat);
+        (self.exchange, self.succession, self.import_seq) = Default::default();
+        self.restart_listing();
+        self.suspect_loss(0);
+        self.exchange.wants_key = self.is_behind();
     }
 
     /// What is kept of the key record of `generation`.
@@ -66,32 +128,69 @@ impl MemberState {
         Generation::load(db, Channel { chat: self.chat, generation })
     }
 
-    pub fn lacks_title(&self) -> bool {
-        self.roster.is_group() && self.roster.title.is_none()
+    /// The members of a conversation with no facts, before the latest rewind that found them known.
+    pub fn last_members(&self, db: &Db) -> Option<Members> {
+        db.get(&Table::LastMembers.of(self.chat))
     }
 
-    /// Opens a group's title. Every record repeats it, and the first that opens counts.
-    pub fn read_title(&mut self, cx: &mut Ctx, keys: &mut Keys) {
-        if !self.lacks_title() {
-            return;
-        }
-        for generation in [self.roster.first, self.roster.generation] {
-            let key = keys.get(cx, generation);
-            if key == Err(NoKey::Fact) {
-                return;
-            }
-            if let Ok(key) = key
-                && let Some(row) = self.record(&cx.db, generation)
-                && let Some(title) = keys.channel(generation).decrypt_title(&key, &row.info)
-                && !title.is_empty()
-            {
-                self.roster.title = Some(title);
-                return;
+    /// What the store's facts reduce to. If it has none, that is the import that must come first.
+    pub fn store_state(&mut self, db: &Db) -> Option<(State, Option<Fact>)> {
+        match self.roster.facts().filter(|view| view.listing.first_seq > 0) {
+            Some(view) if view.is_listed() => Some((view.state.clone(), None)),
+            Some(_) => Some((self.held(db)?.0.listed_state().clone(), None)),
+            None => {
+                let (mut state, import) =
+                    (State::default(), Fact::import(&self.roster.seated(u64::MAX)?)?);
+                state.push(&import).ok()?;
+                Some((state, Some(import)))
             }
         }
     }
 
-    pub fn save(&mut self, db: &mut Db) {
-        self.roster.save(db, || Table::Rosters.of(self.chat));
+    /// Those of `accounts` who are no members by all that this device knows, whatever the store has lost.
+    pub fn outsiders(
+        &mut self,
+        db: &Db,
+        accounts: impl Iterator<Item = AccountId>,
+    ) -> Vec<AccountId> {
+        let acquaintances = self.acquaintances(db);
+        let members = self.roster.facts().map(|view| view.state.members().collect::<BTreeSet<_>>());
+        let sets = [acquaintances, members];
+        accounts.filter(|it| sets.iter().flatten().any(|set| !set.contains(it))).collect()
+    }
+
+    pub fn holds_any(&mut self, db: &Db, facts: &[FactId]) -> bool {
+        !facts.is_empty()
+            && self.held(db).is_some_and(|(held, _)| facts.iter().any(|it| held.group.contains(it)))
+    }
+
+    /// The user has repeated a leaving, and an account that is out can sign nothing. A rollback may
+    /// have lost a joining in between, so the device leaves again if that is given back.
+    pub fn stay_out(&mut self, log: &Log) {
+        self.view_mut().stays_out_since = Some(log.head);
+    }
+
+    /// Whether that has now happened. It says so once.
+    pub fn must_leave_again(&mut self, db: &Db, log: &Log) -> bool {
+        let Some(since) = self.roster.facts().and_then(|view| view.stays_out_since) else {
+            return false;
+        };
+        let joined =
+            self.roster.joined_by(u64::MAX).filter(|it| *it > since && log.has_control(*it));
+        joined.is_some_and(|seq| {
+            self.view_mut().stays_out_since = None;
+            !self.has_carrier(db, seq)
+        })
+    }
+
+    fn view_mut(&mut self) -> &mut GroupView {
+        self.roster.view.get_or_insert_default()
+    }
+
+    fn held(&mut self, db: &Db) -> Option<(&mut HeldFacts, &GroupView)> {
+        let view = self.roster.view.as_deref()?;
+        let root = view.root?;
+        let load = || Box::new(HeldFacts::load(db, self.chat, root, &view.listing));
+        Some((self.held.get_or_insert_with(load), view))
     }
 }

@@ -1,84 +1,181 @@
-//! Changes of members that rest on one device's word (D2).
+//! Additions and appointments that rest on the word of a device that is out (D2).
 //!
-//! If that device turns out to be stolen, the thief may have seated an accomplice. So nothing is
-//! sealed to the members until the change leads to the device's cut, or another has built on it.
-//! A device that verified the change before it heard of the removal need not wait for the cut.
-//! A store that lies could have had it build on the change then, so waiting would protect nothing.
+//! A thief may have seated an accomplice. So nothing is sealed to such a member until the change
+//! leads to the device's cut, or an earlier member has built on it. A device that took the fact
+//! before it heard of the removal need not wait for the cut. A store that lies could have had it
+//! build on the change then, so waiting would protect nothing.
 
 use std::collections::BTreeSet;
 
+use lanternpost_group::{Change, Fact, FactId, Signer};
+use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_wire::{KeyRecord, Origin};
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::limits::MAX_NEW_GROUP_FACTS;
+use lanternpost_wire::{ChatId, Tip};
+use minicbor::{Decode, Encode};
 
 use super::MemberState;
-use super::roster::{Roster, UnratifiedChange};
+use super::held::HeldFacts;
+use super::view::GroupView;
 use crate::Ctx;
+use crate::chat::chains::signed::Signed;
 use crate::chat::chains::{Chains, proof};
 use crate::chat::common::facts::{Author, AuthorStatus};
-use crate::chat::keys::generation::Generation;
+use crate::chat::common::tables::Table;
+use crate::storage::{Db, Key};
+
+/// The authors of so many latest key records are remembered.
+const MAX_WITNESSES: usize = 8;
+
+/// A device's entry that names heads. It may be the one that brought them into the log.
+#[derive(Encode, Decode)]
+struct Carrier {
+    #[n(0)]
+    by: Signer,
+    #[n(1)]
+    tip: Tip,
+    #[n(2)]
+    head: FactId,
+    /// Whether its author's chain has accepted it.
+    #[n(3)]
+    is_chained: bool,
+}
+
+/// Members whom a thief may have brought in.
+pub struct Doubt {
+    /// `None` if it may be any of them.
+    pub accounts: Option<BTreeSet<AccountId>>,
+    /// An entry that would lessen the doubt if it led to its author's cut.
+    pub entry: Option<(Author, Tip)>,
+}
+
+/// What a device takes for enough to build on an out device's change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Warrant {
+    /// Only a cut, or another member.
+    Proof,
+    /// Also that it took the change while its author was in, until there is a cut to judge by.
+    OwnSight,
+}
+
+fn carrier_key(chat: ChatId, seq: u64) -> Key {
+    Table::Carriers.of(chat).u64(seq)
+}
+
+fn carrier_at(db: &Db, chat: ChatId, seq: u64) -> Option<Carrier> {
+    db.get(&carrier_key(chat, seq)).map(|Tagged(carrier)| carrier)
+}
 
 impl MemberState {
-    /// The latest change by an out device that no cut vouches for yet.
-    pub fn unvouched_change(&self, cx: &mut Ctx, chains: &mut Chains) -> Option<Generation> {
-        self.unvouched_but(cx, chains, &BTreeSet::new())
+    pub fn note_carrier(&self, db: &mut Db, signed: &Signed, is_chained: bool) {
+        let (entry, seq, tip) = (&signed.stored.entry, signed.stored.seq, signed.tip());
+        if let &[head] = entry.body.heads()
+            && (is_chained || carrier_at(db, self.chat, seq).is_none_or(|it| it.tip != tip))
+        {
+            let carrier = Carrier { by: Author::of(entry).signer(), tip, head, is_chained };
+            db.put(carrier_key(self.chat, seq), &Tagged(carrier));
+        }
     }
 
-    /// The same, but for those that this device verified while their authors were in.
-    pub fn doubtful_change(&self, cx: &mut Ctx, chains: &mut Chains) -> Option<Generation> {
-        self.unvouched_but(cx, chains, &self.roster.witnessed)
+    /// Whether a device wrote the entry at `seq`, which brought facts and has been read.
+    pub(super) fn has_carrier(&self, db: &Db, seq: u64) -> bool {
+        carrier_at(db, self.chat, seq).is_some()
     }
 
-    /// The generations in `trusted` are passed over only until there is a cut to judge them by.
-    fn unvouched_but(
-        &self,
-        cx: &mut Ctx,
-        chains: &mut Chains,
-        trusted: &BTreeSet<u64>,
-    ) -> Option<Generation> {
-        let mut earlier = &self.roster.unratified[..];
-        while let Some((change, rest)) = earlier.split_last().filter(|_| !broken(Rule::D2)) {
-            earlier = rest;
-            let Some(row) = self.record(&cx.db, change.generation) else { continue };
-            if row.author.status(cx) != AuthorStatus::Out
-                || row.chained && chains.has_reached_cut(cx, &row.author)
-            {
-                continue;
-            }
-            if !proof::is_proved(&cx.db, self.chat, &row.hash) {
-                if !trusted.contains(&change.generation)
-                    || chains.counting_cut(cx, &row.author).is_some()
-                {
-                    return Some(row);
-                }
-                continue;
-            }
-            // Its author was a member when it built on the earlier ones.
-            if may_vouch(earlier, &row.author) {
-                break;
+    /// The members who are in doubt, if any are.
+    pub fn doubt(&mut self, cx: &mut Ctx, chains: &mut Chains, warrant: Warrant) -> Option<Doubt> {
+        if broken(Rule::D2) {
+            return None;
+        }
+        if let Some(row) = self.doubtful_old_change(cx, chains, warrant) {
+            return Some(Doubt { accounts: None, entry: Some((row.author, row.tip())) });
+        }
+        if !self.has_out_granter(cx) {
+            return None;
+        }
+        let (me, chat) = (cx.me().account, self.chat);
+        let (held, view) = self.held(&cx.db)?;
+        let sound = view.witnesses.iter().filter(|(by, _)| is_in(cx, *by));
+        let witnesses: Vec<_> = sound.map(|(by, heads)| (by.account, &heads[..])).collect();
+        let judge = Judge { chat, held, view };
+        let is_sound = |fact: &Fact| judge.is_sound(cx, chains, fact, warrant);
+        let doubtful = held.group.doubtful(&me, is_sound, &witnesses);
+        if doubtful.is_empty() {
+            // A joiner takes all that came before on the word of whoever added it.
+            let adds_me = |it: &&Fact| matches!(it.change(), Change::Add(all) if all.contains(&me));
+            let joining = held.group.facts().find(adds_me).filter(|_| witnesses.is_empty())?;
+            let entry = judge.carrier(&cx.db, joining).map(|it| (it.by.into(), it.tip));
+            return (!judge.is_sound(cx, chains, joining, warrant))
+                .then_some(Doubt { accounts: None, entry });
+        }
+        // The latest vouches for those before it.
+        let carriers = doubtful.iter().filter_map(|(_, fact)| judge.carrier(&cx.db, fact));
+        let entry = carriers.max_by_key(|it| it.tip.n).map(|it| (it.by.into(), it.tip));
+        Some(Doubt { accounts: Some(doubtful.iter().map(|(it, _)| *it).collect()), entry })
+    }
+
+    /// Keeps what cuts have shown of out devices' facts, before the cuts are forgotten.
+    pub(super) fn keep_verdicts(&mut self, cx: &mut Ctx, chains: &mut Chains) {
+        let chat = self.chat;
+        if self.has_out_granter(cx)
+            && let Some((held, view)) = self.held(&cx.db)
+        {
+            let judge = Judge { chat, held, view };
+            let verdict = |it: &Fact| (it.id(), judge.is_sound(cx, chains, it, Warrant::OwnSight));
+            for (fact, is_sound) in held.group.facts().map(verdict).collect::<Vec<_>>() {
+                held.set_witnessed(&mut cx.db, &fact, is_sound);
             }
         }
-        None
+    }
+
+    fn has_out_granter(&self, cx: &mut Ctx) -> bool {
+        self.roster.facts().is_some_and(|view| view.granters.iter().any(|it| !is_in(cx, *it)))
     }
 }
 
-/// Drops the changes that `record` vouches for by building on them, and notes its own.
-pub fn ratify(roster: &mut Roster, author: &Author, is_sound: bool, record: &KeyRecord) {
-    let changes = &mut roster.unratified;
-    if is_sound && may_vouch(changes, author) {
-        changes.retain(|change| change.device == author.device);
+impl GroupView {
+    /// Notes that `author` has written a key record on `heads`.
+    pub(super) fn witness(&mut self, cx: &Ctx, author: Author, heads: &[FactId]) {
+        self.witnesses.retain(|(by, _)| by.device != author.device);
+        self.witnesses.truncate(MAX_WITNESSES - 1);
+        self.witnesses.insert(0, (author.signer(), heads.to_vec()));
+        // This device builds on a change only after it has seen that the change counts.
+        if author.device == cx.me().device && heads == self.state.heads() {
+            self.granters.clear();
+        }
     }
-    if record.origin == Origin::Direct || record.added.is_empty() && record.removed.is_empty() {
-        return;
-    }
-    let earlier = changes.iter().position(|change| change.device == author.device);
-    let mut added = earlier.map(|at| changes.remove(at).added).unwrap_or_default();
-    added.extend(record.added.iter().filter(|account| **account != author.account));
-    changes.push(UnratifiedChange { generation: record.generation, device: author.device, added });
-    roster.witnessed.extend(is_sound.then_some(record.generation));
-    roster.witnessed.retain(|generation| changes.iter().any(|it| it.generation == *generation));
 }
 
-/// Whether `author`'s account is in the group without the help of `changes`.
-fn may_vouch(changes: &[UnratifiedChange], author: &Author) -> bool {
-    !changes.iter().any(|change| change.added.contains(&author.account))
+fn is_in(cx: &mut Ctx, signer: Signer) -> bool {
+    Author::from(signer).status(cx) == AuthorStatus::Member
+}
+
+struct Judge<'a> {
+    chat: ChatId,
+    held: &'a HeldFacts,
+    view: &'a GroupView,
+}
+
+impl Judge<'_> {
+    /// Whether a thief is ruled out as the signer, or the device is in.
+    fn is_sound(&self, cx: &mut Ctx, chains: &mut Chains, fact: &Fact, warrant: Warrant) -> bool {
+        let Some(author) = fact.signer().filter(|it| !is_in(cx, *it)).map(Author::from) else {
+            return true;
+        };
+        let is_seen = warrant == Warrant::OwnSight && self.held.is_witnessed(&fact.id());
+        let Some(carrier) = self.carrier(&cx.db, fact) else { return is_seen };
+        carrier.is_chained && chains.has_reached_cut(cx, &author)
+            || proof::is_proved(&cx.db, self.chat, &carrier.tip.hash)
+            || is_seen && chains.counting_cut(cx, &author).is_none()
+    }
+
+    /// The entry with which a fact's own signer brought it into this log.
+    fn carrier(&self, db: &Db, fact: &Fact) -> Option<Carrier> {
+        let (group, seq) = (&self.held.group, self.held.seq_of(&fact.id(), &self.view.listing)?);
+        let carrier = carrier_at(db, self.chat, seq).filter(|it| Some(it.by) == fact.signer())?;
+        let line =
+            std::iter::successors(group.get(&carrier.head), |it| group.get(it.parents().first()?));
+        line.take(MAX_NEW_GROUP_FACTS).any(|it| it.id() == fact.id()).then_some(carrier)
+    }
 }

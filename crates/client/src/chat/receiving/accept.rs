@@ -78,6 +78,7 @@ impl Receiver<'_> {
     /// A key record, leaving or cut took effect when it came. Its author's chain now vouches for it
     /// too, which is what D2 asks of it if the author is ever out.
     fn note_chained(&mut self, cx: &mut Ctx, signed: &Signed) {
+        self.members.note_carrier(&mut cx.db, signed, true);
         match &signed.stored.entry.body {
             Body::Key(record) => {
                 let row = self.members.record(&cx.db, record.generation);
@@ -185,18 +186,22 @@ impl Receiver<'_> {
     ) -> Result<Fate, Wait> {
         let (stored, entry) = (&signed.stored, &signed.stored.entry);
         let (me, roster) = (cx.me().account, &self.members.roster);
-        let verified = generation <= roster.generation;
+        let verified = generation <= roster.of(generation).generation;
         if verified {
             if [entry.account, me].iter().any(|account| !roster.had_seat(account, generation)) {
                 return Ok(Fate::Pass);
             }
             // Only a store that lies has more from someone who has gone.
-            let gone = roster.departure(&cx.db, self.keys.channel(generation), &entry.account);
+            let gone = roster.of(generation).departure(
+                &cx.db,
+                self.keys.channel(generation),
+                &entry.account,
+            );
             let is_live = self.log.lane_of(stored.seq) == Lane::Live;
             if gone.is_some_and(|(at, is_read)| stored.seq > at || is_read && is_live) {
                 return Ok(Fate::Pass);
             }
-        } else if entry.device == cx.me().device {
+        } else if entry.device == cx.me().device || generation < roster.first {
             // Later messages must hint at it, for readers whom only the verified roster names.
             return Err(Wait::Record);
         } else if !roster.is_member(&entry.account)

@@ -49,7 +49,9 @@ enum Control {
     Due {
         after: u64,
     },
-    Asked,
+    Asked {
+        skips_to: u64,
+    },
 }
 
 /// A read that a conversation will start once the device has room for it.
@@ -93,7 +95,7 @@ impl Fetch {
     pub fn open_reads(&self) -> (usize, usize) {
         let slots = self.reads.iter().flatten();
         let long = slots.clone().filter(|(after, slot)| slot.until - **after > SHORT_RANGE);
-        (slots.count() + usize::from(self.control == Control::Asked), long.count())
+        (slots.count() + usize::from(matches!(self.control, Control::Asked { .. })), long.count())
     }
 
     /// Asks for nothing before `due_ms`.
@@ -109,6 +111,15 @@ impl Fetch {
         if self.retry.tries == 0 {
             self.retry.due_ms = 0;
         }
+    }
+
+    /// The reading of key records goes on above `seq`, since the backfill will bring the rest.
+    pub fn skip_control(&mut self, log: &mut Log, seq: u64) {
+        log.control_cursor = seq;
+        self.control = match self.control {
+            Control::Idle | Control::Due { .. } => Control::Due { after: seq },
+            Control::Asked { .. } => Control::Asked { skips_to: seq },
+        };
     }
 
     pub fn next_read(&self, log: &Log, now_ms: u64) -> Option<NextRead> {
@@ -164,7 +175,7 @@ impl Fetch {
             Request::Read(Read { chat: log.chat, after, until, from: End::Oldest, filter, limit })
         };
         if let Control::Due { after } = self.control {
-            self.control = Control::Asked;
+            self.control = Control::Asked { skips_to: 0 };
             let request = read(after, u64::MAX, Filter::Control, PAGE_ENTRIES);
             calls::call(cx, log, Purpose::Control { after }, request);
         }
@@ -187,14 +198,16 @@ impl Fetch {
         after: u64,
         answer: Result<Answer, Lost>,
     ) -> Option<Page> {
+        let skips_to = if let Control::Asked { skips_to } = self.control { skips_to } else { 0 };
+        let due = |after: u64| Control::Due { after: after.max(skips_to) };
         let Ok(Answer::Page(page)) = answer else {
             let is_final = calls::denial(&answer).is_some();
-            self.control = if is_final { Control::Idle } else { Control::Due { after } };
+            self.control = if is_final { Control::Idle } else { due(after) };
             self.retry.back_off(cx, 0, MAX_RETRY_MS);
             return None;
         };
         let has_more = after < page.until && page.until < page.head;
-        self.control = if has_more { Control::Due { after: page.until } } else { Control::Idle };
+        self.control = if has_more { due(page.until) } else { Control::Idle };
         log.control_cursor = log.control_cursor.max(page.until.min(page.head));
         if !has_more && !log.has_control(log.split) {
             self.retry.back_off(cx, 0, MAX_RETRY_MS);

@@ -124,7 +124,7 @@ impl Hold {
                     _ => (HeldFor::Removal, Some(account)),
                 }
             }
-            Wait::Record | Wait::Succession => (HeldFor::Members, None),
+            Wait::Record | Wait::GroupFacts | Wait::Succession => (HeldFor::Members, None),
             Wait::Key { .. } => (HeldFor::Key, None),
             Wait::Gap { .. } | Wait::Hint { .. } => (HeldFor::EarlierMessage, self.author),
         };
@@ -240,7 +240,7 @@ impl Holds {
                     of == account
                 }
                 Wait::Key { .. } | Wait::Record => is_own,
-                Wait::Gap { .. } | Wait::Succession | Wait::Hint { .. } => false,
+                Wait::Gap { .. } | Wait::GroupFacts | Wait::Succession | Wait::Hint { .. } => false,
             }
         });
     }
@@ -315,11 +315,11 @@ impl Holds {
         self.all.iter().filter(matters).map(|(_, hold)| (hold.wait, hold.answers >= FAIR_TRIES))
     }
 
-    /// Those for which it is time to ask the store. Facts are fetched by the account's own rules.
+    /// Those for which it is time to ask the store. Facts are fetched by rules of their own.
     pub fn due_probes(&self, cx: &Ctx, alarm: &mut Alarm) -> Vec<Waiter> {
         let due = self.all.iter().filter(|(waiter, hold)| {
             !self.probing.contains(waiter)
-                && !matches!(hold.wait, Wait::Facts(_))
+                && !matches!(hold.wait, Wait::Facts(_) | Wait::GroupFacts)
                 && alarm.is_due(cx, hold.retry.due_ms)
         });
         due.map(|(&waiter, _)| waiter).collect()

@@ -1,6 +1,6 @@
 //! The way in for entries, from any source and in any order.
 //!
-//! Each is looked at twice. Key records, leavings, cuts and repairs first take effect by
+//! Each is looked at twice. Key records, changes of groups, cuts and repairs first take effect by
 //! themselves, so that a gap in their author's chain holds back no one else (P9). Then every entry
 //! is offered to its author's chain, where it is accepted or parked.
 
@@ -48,11 +48,18 @@ impl Receiver<'_> {
             return calls::open(cx, self.log, false);
         }
         if self.arrive(cx, &signed.stored) {
+            self.members.cue(&signed.stored);
             self.take_signed(cx, &[signed]);
-        } else {
-            // The store has built on the members as they are known here, and the user will be told
-            // that they have changed. That must outlast a restore that comes before the log is read.
-            self.note_all(cx, &[signed]);
+        }
+    }
+
+    /// Takes a page of the group's facts.
+    pub fn on_group_facts(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
+        let is_answered = answer.is_ok();
+        self.members.on_facts(cx, answer);
+        self.verify(cx);
+        if is_answered && self.members.exchange.fault.is_some() {
+            self.holds.end_probe(cx, Waiter::Roster(self.chat), true);
         }
     }
 
@@ -112,6 +119,7 @@ impl Receiver<'_> {
 
     /// Takes entries that came in rising order.
     pub(super) fn take_in(&mut self, cx: &mut Ctx, mut entries: Vec<Stored>) {
+        self.take_cues(cx, &entries);
         if self.log.boundary.is_some() {
             entries.retain(|stored| {
                 let lane = self.log.lane_of(stored.seq);
@@ -126,8 +134,23 @@ impl Receiver<'_> {
     /// Takes key records and the like ahead of the messages around them. Their authors' chains
     /// meet them again later.
     pub(super) fn take_control(&mut self, cx: &mut Ctx, entries: Vec<Stored>) {
+        self.take_cues(cx, &entries);
         let entries = vouched(cx, self.chat, entries);
         self.note_all(cx, &entries);
+    }
+
+    /// An entry that names other heads has the group's facts fetched. That needs no signature, and
+    /// the store's markers have none.
+    fn take_cues(&mut self, cx: &mut Ctx, entries: &[Stored]) {
+        entries.iter().for_each(|stored| self.members.cue(stored));
+        self.await_group_facts(cx);
+    }
+
+    /// Holds the roster while the device is behind on the group's facts.
+    pub fn await_group_facts(&mut self, cx: &mut Ctx) {
+        if self.members.is_behind() && !self.holds.contains(Waiter::Roster(self.chat)) {
+            self.hold(cx, Waiter::Roster(self.chat), Wait::GroupFacts, None);
+        }
     }
 
     pub(super) fn note_cut(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) {
@@ -183,9 +206,10 @@ impl Receiver<'_> {
 
     fn note(&mut self, cx: &mut Ctx, signed: &Signed) {
         let (me, stored) = (cx.me().account, &signed.stored);
-        self.members.ledger().note_repeat(&mut cx.db, stored.entry.id, &signed.hash, stored.seq);
+        self.members.note_carrier(&mut cx.db, signed, false);
+
         match &stored.entry.body {
-            Body::Key(record) if record.generation > self.members.roster.generation => {
+            Body::Key(record) if self.members.roster.expect(record.generation, stored.seq) => {
                 self.keys.add_record(cx, signed, record)
             }
             body if body.leaves_by().is_some() => self.members.add_leaving(cx, self.chains, signed),
@@ -204,23 +228,40 @@ impl Receiver<'_> {
         let state = |receiver: &Self| {
             let roster = &receiver.members.roster;
             let leavings = roster.leavings.values().filter(|it| it.checked).count();
-            (roster.generation, roster.cohort, leavings)
+            (
+                [roster.generation, roster.of(0).generation],
+                roster.cohort,
+                leavings,
+                roster.listed_to(),
+            )
         };
-        let (generation, cohort, leavings) = state(self);
+        let before @ (_, cohort, leavings, listed_to) = state(self);
         let mut evidence = Evidence { log: self.log, keys: self.keys, chains: self.chains };
-        match self.members.verify(cx, &mut evidence) {
+        let verdict = self.members.verify(cx, &mut evidence);
+        let older = self.members.verify_older(cx, &mut evidence);
+        let deferred_to = self.members.roster.deferred_to();
+        if deferred_to > self.log.control_cursor {
+            self.fetch.skip_control(self.log, deferred_to);
+        }
+        // The backfill brings the older records that are missing, but not their authors' facts.
+        match verdict.and(if matches!(older, Err(Wait::Facts(_))) { older } else { Ok(()) }) {
             Ok(()) => self.holds.release(&mut cx.db, Waiter::Roster(self.chat)),
             Err(wait) => self.hold(cx, Waiter::Roster(self.chat), wait, None),
         }
         self.read_title(cx);
-        if self.members.take_ledger_change() {
-            self.repair.members.reconsider(&mut cx.db, self.members);
-        }
+
         let after = state(self);
-        if after.1 != cohort || after.2 > leavings {
+        if after.3 != listed_to && after.3 > self.log.checkpoints.reach() {
+            // No checkpoint would show the loss of these facts.
+            self.log.checkpoints.doubt();
+        }
+        if std::mem::take(&mut self.members.news.has_changed)
+            || after.1 != cohort
+            || after.2 > leavings
+        {
             cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
         }
-        if after != (generation, cohort, leavings) {
+        if after != before {
             self.holds.wake_chains();
         }
         self.announce_advance();
@@ -297,7 +338,11 @@ impl Receiver<'_> {
             Wait::Cut { of, .. } => Topic::Facts(of.account),
             Wait::Departure { account, .. } => Topic::Facts(account),
             Wait::Hint { target, .. } => Topic::Advanced(target.chat),
-            Wait::Gap { .. } | Wait::Record | Wait::Succession | Wait::Key { .. } => return,
+            Wait::Gap { .. }
+            | Wait::Record
+            | Wait::GroupFacts
+            | Wait::Succession
+            | Wait::Key { .. } => return,
         };
         self.shared.watchers.watch(self.chat, topic);
     }

@@ -87,7 +87,8 @@ impl Receiver<'_> {
         let roster = Waiter::Roster(self.chat);
         // If the records wait for a fact, more of them would not help.
         if !self.holds.get(roster).is_some_and(|hold| matches!(hold.wait, Wait::Facts(_))) {
-            self.fetch.want_control(self.members.roster.seq);
+            self.fetch.want_control(self.members.records_wanted_after(self.log));
+            self.members.recheck();
         }
         Attempt::Done
     }

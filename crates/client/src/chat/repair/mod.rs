@@ -1,39 +1,35 @@
-//! Mending what went wrong in a conversation: keys that do not open, and what a restore undid.
+//! Mending what went wrong in a conversation: keys that do not open, and messages that a rewind would show late.
 //!
 //! These parts decide what is needed. The outbox writes it.
 
 pub mod keys;
-pub mod members;
 pub mod missed;
 pub mod overtaken;
 
 use lanternpost_wire::ChatId;
 
 use self::keys::KeyRepair;
-use self::members::Replay;
 use self::missed::Missed;
 use self::overtaken::Overtaken;
 use crate::storage::Db;
 
 pub struct Repair {
     pub keys: KeyRepair,
-    pub members: Replay,
     pub overtaken: Overtaken,
     pub missed: Missed,
 }
 
 impl Repair {
-    /// With no repair under way. Each part's `resume` loads one that an earlier run left.
+    /// With no repair under way. [`KeyRepair::resume`] loads one that an earlier run left.
     pub fn load(db: &Db, chat: ChatId) -> Self {
         Self {
             keys: KeyRepair::new(chat),
-            members: Replay::new(chat),
             overtaken: Overtaken::load(db, chat),
             missed: Missed::new(chat),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.keys.is_idle() && self.members.is_idle() && self.missed.is_idle()
+        self.keys.is_idle() && self.missed.is_idle()
     }
 }

@@ -90,15 +90,20 @@ impl Load {
 impl Work {
     /// `None` if the conversation is idle.
     pub fn of(cx: &Ctx, conversation: &Conversation) -> Option<Self> {
-        let Conversation { chat, log, fetch, holds, unsettled, repair, .. } = conversation;
+        let Conversation { chat, log, fetch, holds, unsettled, repair, members, .. } = conversation;
         let outbox = conversation.outbox.as_deref().filter(|outbox| !outbox.jobs.is_empty());
         let is_reading = fetch.is_reading(log) || !log.checkpoints.are_sure();
         let is_idle = !is_reading && holds.is_empty() && outbox.is_none();
-        if is_idle && unsettled.is_empty() && repair.is_idle() {
+        if is_idle
+            && unsettled.is_empty()
+            && repair.is_idle()
+            && members.exchange.is_idle()
+            && !members.has_warning()
+        {
             return None;
         }
         let (reads, long_reads) = fetch.open_reads();
-        let is_mending = outbox.is_some_and(|it| it.is_repairing() || it.is_replaying());
+        let is_mending = outbox.is_some_and(|it| it.is_repairing());
         let holds_own = cx.member().is_some_and(|me| holds.contains_device(*chat, me.device));
         let has_caller =
             outbox.is_some_and(|it| it.jobs.iter().any(|job| !job.commands.is_empty()));
@@ -106,6 +111,7 @@ impl Work {
             unfinished: (is_reading
                 || !holds.are_reported()
                 || !unsettled.is_empty()
+                || members.has_warning()
                 || is_mending)
                 .into(),
             holding: holds.hide_something().into(),

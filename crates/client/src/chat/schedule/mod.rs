@@ -42,7 +42,7 @@ pub struct Scheduler {
     pub unlisted: BTreeSet<ChatId>,
     directory: Directory,
     agenda: Agenda,
-    /// Groups by title, in lower case. Built when a title is first looked for.
+    /// Groups by each title that they have had, in lower case. Built when a title is first looked for.
     titles: Option<BTreeMap<String, BTreeSet<ChatId>>>,
 }
 
@@ -50,7 +50,7 @@ impl Scheduler {
     /// Loads the conversations that have a backlog or other unfinished work.
     pub fn open(cx: &mut Ctx, baseline: Baseline) -> Self {
         let mut scheduler = Self {
-            shared: Shared::load(cx, baseline.losses.rollbacks),
+            shared: Shared::load(cx, baseline.rollbacks),
             unlisted: BTreeSet::new(),
             directory: Directory::new(baseline),
             agenda: Agenda::default(),
@@ -159,11 +159,18 @@ impl Scheduler {
                 self.read_title(cx, chat);
             }
         }
-        self.titles
-            .as_ref()
-            .and_then(|all| all.get(&title.to_lowercase()))
-            .cloned()
-            .unwrap_or_default()
+        let title = title.to_lowercase();
+        let mut found =
+            self.titles.as_ref().and_then(|all| all.get(&title)).cloned().unwrap_or_default();
+        found.retain(|chat| {
+            self.get(&cx.db, *chat)
+                .members
+                .roster
+                .title
+                .as_ref()
+                .is_some_and(|it| it.to_lowercase() == title)
+        });
+        found
     }
 
     pub fn read_title(&mut self, cx: &mut Ctx, chat: ChatId) {
@@ -250,10 +257,10 @@ impl Scheduler {
         work: impl FnOnce(&mut Ctx, &mut Conversation, &mut Surroundings<'_>) -> T,
     ) -> T {
         let mut conversation = self.directory.lend(&cx.db, chat, self.load().reading > 0);
-        let lacked_title = conversation.members.roster.title.is_none();
+
         let mut around = Surroundings { shared: &mut self.shared, others: &mut self.directory };
         let result = work(cx, &mut conversation, &mut around);
-        if lacked_title {
+        if std::mem::take(&mut conversation.members.news.is_retitled) {
             index_title(&mut self.titles, &conversation);
         }
         if conversation.log.is_unlisted() {

@@ -1,14 +1,14 @@
 //! What the store's answers mean for an outbox.
 
 use lanternpost_wire::{
-    Answer, Body, ChatState, Checkpoint, Denial, Failure, Members, Outage, Saved, Stale,
-    StaleReason, Stored, Target,
+    Answer, Body, ChatState, Checkpoint, Denial, Failure, Outage, Saved, Stale, StaleReason,
+    Stored, Target,
 };
 
 use super::Sender;
 use super::compose::refusal;
 use super::job::{Job, Task};
-use super::outbox::{Founding, MAX_WINDOW, Outbox, RekeyTurn};
+use super::outbox::{MAX_WINDOW, Outbox, RekeyTurn};
 use crate::chat::calls::{self, SentCopy};
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::timing::Retry;
@@ -43,12 +43,14 @@ impl Sender<'_> {
             return None;
         };
         let is_this_round = copy.round == self.outbox.round;
+        let is_disputed =
+            calls::is_absent(&answer) && self.members.disputes_absence(&cx.me().account);
         let job = &mut self.outbox.jobs[index];
         job.flying -= 1;
         match answer {
             Ok(Answer::Saved(saved)) => return self.on_saved(cx, index, &copy, saved),
             Ok(Answer::Stale(stale)) => self.on_stale(cx, index, stale, is_this_round),
-            Err(Lost::Failed(Failure::Denied(denial))) if is_lasting(&denial) => {
+            Err(Lost::Failed(Failure::Denied(denial))) if is_lasting(&denial) && !is_disputed => {
                 job.denied = Some(refusal(&denial));
                 self.outbox.new_round();
             }
@@ -102,7 +104,6 @@ impl Sender<'_> {
             self.remember_saved(cx, &saved, draft.as_ref().map(|it| it.coverage));
         }
         let Some(entry) = draft.map(|draft| draft.append.entry) else {
-            self.note_unread(cx, &job.task, seq);
             calls::open(cx, self.log, false);
             return Some(SavedJob { job, entry: None });
         };
@@ -124,33 +125,6 @@ impl Sender<'_> {
         let stored =
             Stored { seq, prev_seq: seq, at_ms, hash, entry, hints: Vec::new(), seal: None };
         Some(SavedJob { job, entry: Some(Signed { stored, hash: tip.hash }) })
-    }
-
-    /// Notes what a saved entry does to the members, when a rewind has dropped its draft. The user is
-    /// about to be told that it is done, and a restore may come before it is read back.
-    fn note_unread(&mut self, cx: &mut Ctx, task: &Task, seq: u64) {
-        let (me, db) = (cx.me().account, &mut cx.db);
-        match (task, &self.outbox.founding) {
-            (Task::Change { added, removed }, _) => {
-                self.members.note_saved_change(db, seq, added, removed)
-            }
-            (Task::Leave, _) => self.members.note_saved_change(db, seq, &[], &[me]),
-            (Task::Rekey { over: 0 }, Some(Founding { origin, accounts, title })) => {
-                if let Ok(members) = Members::founded(*origin, &me, accounts) {
-                    self.members.note_saved_founding(db, seq, &members, title);
-                }
-            }
-            // A replay's change is in the ledger already, and the rest change no one.
-            (
-                Task::Replay(_)
-                | Task::Rekey { .. }
-                | Task::Renew { .. }
-                | Task::Message { .. }
-                | Task::Cut { .. }
-                | Task::KeyRepair(_),
-                _,
-            ) => {}
-        }
     }
 
     /// Notes a saved message for later ones to hint at. If the conversation has been forgotten since
@@ -208,11 +182,12 @@ impl Sender<'_> {
         match stale.reason {
             StaleReason::Chain => outbox.window = (outbox.window / 2).max(8),
             StaleReason::Cut => job.denied = Some(Error::refused("the cut is not due")),
+            StaleReason::Heads => {
+                self.members.fall_behind();
+                self.want_records();
+            }
             _ if stale.generation != store.generation => {}
-            StaleReason::Attempt
-            | StaleReason::Generation
-            | StaleReason::Heads
-            | StaleReason::Run { .. } => {}
+            StaleReason::Attempt | StaleReason::Generation | StaleReason::Run { .. } => {}
             StaleReason::Unregistered(accounts) => store.unregistered = accounts,
             StaleReason::TooSoon { retry_ms } => {
                 store.wait_until_ms = cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS);
@@ -226,13 +201,13 @@ impl Sender<'_> {
             }
             StaleReason::Roster(seats) => {
                 store.turn = RekeyTurn::Ours;
-                store.epochs.extend(seats.iter().map(|seat| (seat.account, seat.epoch)));
+                store.take_seats(&seats);
                 let wrote_record = job
                     .drafts
                     .last()
                     .is_some_and(|it| matches!(it.append.entry.body, Body::Key(_)));
                 // Someone may have left.
-                if wrote_record || seats.len() + roster.leavings.len() != roster.seats.len() {
+                if wrote_record || seats.len() != roster.member_count() {
                     self.want_records();
                 }
             }
@@ -240,12 +215,17 @@ impl Sender<'_> {
     }
 
     /// Takes the answer to an `Open`, which the outbox itself has asked for if `is_own_question`.
-    pub fn on_open(&mut self, is_own_question: bool, answer: Result<Answer, Lost>) {
+    pub fn on_open(&mut self, cx: &Ctx, is_own_question: bool, answer: Result<Answer, Lost>) {
+        let mut is_absent = calls::is_absent(&answer);
         if let Ok(Answer::Chat(state)) = &answer {
+            is_absent = state.key.is_none() && state.reseat.is_none();
             self.take_state(state);
         }
         match answer {
             _ if !is_own_question => {}
+            _ if is_absent && self.members.disputes_absence(&cx.me().account) => {
+                self.outbox.asking = false
+            }
             Ok(Answer::Chat(state)) => {
                 self.outbox.asking = false;
                 self.outbox.learn(*state);
@@ -276,16 +256,20 @@ impl Sender<'_> {
 
 impl Outbox {
     fn learn(&mut self, state: ChatState) {
-        let Some(Body::Key(record)) = state.key.as_ref().map(|key| &key.entry.body) else {
+        let record = state.key.as_ref().and_then(|key| match &key.entry.body {
+            Body::Key(record) => Some(record),
+            _ => None,
+        });
+        // A member whose joining has been given back is shown no earlier record.
+        let Some(seats) = state.reseat.as_ref().or(record.map(|it| &it.roster)) else {
             return self.on_failed_question(Err(Lost::Failed(Denial::NotInChat.into())));
         };
-        self.store_generation = record.generation;
+        self.store_generation = record.map_or(self.store_generation, |it| it.generation);
         let store = &mut self.store;
-        if record.generation == store.generation {
+        if record.is_none_or(|it| it.generation == store.generation) {
             store.opened = true;
             store.own_seq = state.recent.last().map_or(0, |(_, saved)| saved.seq);
-            let seats = state.reseat.as_ref().unwrap_or(&record.roster);
-            store.epochs.extend(seats.iter().map(|seat| (seat.account, seat.epoch)));
+            store.take_seats(seats);
             if state.reseat.is_some() && store.turn == RekeyTurn::Unknown {
                 store.turn = RekeyTurn::Stale;
             }

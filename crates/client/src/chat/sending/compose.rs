@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_crypto::{Seal, Secret, Signature};
+use lanternpost_group::Signer;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{Append, Body, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, Tip};
 
@@ -17,6 +18,7 @@ use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
 use crate::chat::common::watchers::Topic;
 use crate::chat::keys::cipher::{Channel, Ratchet};
 use crate::chat::keys::generation::NoKey;
+use crate::chat::membership::Warrant;
 use crate::chat::receiving::fetch::newest;
 use crate::chat::repair::keys::{KeyChore, KeyNews, KeyRequest};
 use crate::chat::shared::Mail;
@@ -72,7 +74,8 @@ impl Sender<'_> {
         }
         let n = after.n.saturating_add(1);
         let epoch = facts::own_epoch(cx).ok_or(Stop::Wait)?;
-        let (mut generation, mut hints) = (self.members.roster.generation, Vec::new());
+        let (mut generation, mut hints) = (self.generation(cx), Vec::new());
+        let mut group_facts = Vec::new();
         let run = (job.is_message() && !facts::plays_thief(cx)).then(|| cx.runs.sending());
         let (body, seals) = match job.task.clone() {
             Task::Message { envelope, keyed, .. } => {
@@ -96,23 +99,19 @@ impl Sender<'_> {
                 (Body::Message { generation, ciphertext }, Vec::new())
             }
             Task::Cut { device, tip } => (Body::Cut { device, tip }, Vec::new()),
-            Task::Rekey { over } | Task::Renew { over } if generation > over => {
+            Task::Rekey { over } | Task::Renew { over }
+                if self.members.roster.generation > over =>
+            {
                 return Err(Stop::Needless);
             }
-            Task::Renew { .. } => self.renew(cx)?,
-            Task::Rekey { .. } => self.rekey(cx)?,
-            Task::Change { added, removed } => self.change(cx, added, removed, true)?,
-            Task::Replay(step) => self.replay(cx, step)?,
-            Task::Leave if !job.drafts.is_empty() && !self.members.roster.is_member(&account) => {
-                return Err(Stop::Needless);
-            }
-            Task::Leave if !self.repair.members.allows_leaving() => {
-                if let Some(why) = self.repair.members.obstacle_to_leaving() {
-                    self.outbox.obstacle = Error::refused(why);
-                }
-                return Err(self.await_replay());
-            }
-            Task::Leave => self.leave(cx)?,
+            Task::Renew { .. } => self.renew(cx, &mut group_facts)?,
+            Task::Rekey { .. } => self.rekey(cx, &mut group_facts)?,
+            Task::Change(wish) => self.change(
+                cx,
+                (index, &wish),
+                Signer { account, device, epoch },
+                &mut group_facts,
+            )?,
             Task::KeyRepair(KeyChore::Ask(channel)) => self.key_request(cx, channel)?,
             Task::KeyRepair(KeyChore::Answer(request, key)) => {
                 self.key_answer(cx, request, &key)?
@@ -147,7 +146,7 @@ impl Sender<'_> {
         let tip = entry.sign(&cx.me().signing);
         let append = Append { attempt: 0, entry: Arc::new(entry), seals, hints, key_record, run };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
-        Ok(Draft { append, tip, generation, coverage })
+        Ok(Draft { append, facts: group_facts, tip, generation, coverage })
     }
 
     /// The generation and key under which the message at `index` may be sealed now.
@@ -165,51 +164,47 @@ impl Sender<'_> {
         if keyed || job.maybe {
             self.check_unsaved(cx, index)?;
         }
-        if !self.repair.members.allows_sending() {
-            let stop = self.await_replay();
-            self.name_unknown_admin(cx);
-            return Err(stop);
-        }
         match self.outbox.ahead.clone() {
             Some(ahead) => Ok(ahead),
             None => Ok((self.members.roster.generation, self.sending_key(cx)?)),
         }
     }
 
-    /// Waits for what a restore has lost of the members to be put back (D7).
-    fn await_replay(&mut self) -> Stop {
-        if let Some(why) = self.repair.members.obstacle() {
-            self.outbox.obstacle = Error::refused(why);
-        }
-        Stop::Wait
-    }
-
-    /// Waiting does not end this, and the cluster is not at fault.
-    fn name_unknown_admin(&mut self, cx: &Ctx) {
-        if self.members.is_let_in_by_stranger(&cx.db) {
-            self.outbox.obstacle = Error::refused(
-                "a restore of the cluster lost your place in this group, and this device can't trust the admin who has added you since; start another group",
-            );
-        }
-    }
-
     /// Stops unless the members are known, verified, and include this account.
     pub(super) fn check_members(&mut self, cx: &mut Ctx) -> Result<(), Stop> {
-        let generation = self.members.roster.generation;
-        if let Some(hold) = self.holds.get(Waiter::Roster(self.chat)) {
-            if hold.wait != Wait::Record {
-                return Err(Stop::Wait);
-            }
-            self.name_unknown_admin(cx);
+        let (me, roster) = (cx.me().account, &self.members.roster);
+        if let Some(fault) = &self.members.exchange.fault {
+            self.outbox.obstacle = fault.clone();
+        }
+        match self.holds.get(Waiter::Roster(self.chat)).map(|hold| hold.wait) {
+            Some(Wait::Record) => return Err(self.ask(cx, Question::Records)),
+            None if !self.members.is_behind() => {}
+            _ => return Err(Stop::Wait),
+        }
+        if roster.facts().is_some_and(|it| !it.listing.is_in() && it.state.is_member(&me))
+            && roster.is_absent_before(&me, u64::MAX)
+        {
+            self.outbox.obstacle = Error::refused(
+                "a restore of the cluster lost your place in this group; that ends once the account that added you is back, or an admin adds you again",
+            );
+            return Err(Stop::Wait);
+        }
+        if roster.awaits_seat(&me) {
+            let has_all = self.log.has_control(self.log.head.max(roster.listed_to()));
+            return if has_all { Ok(()) } else { Err(self.ask(cx, Question::Records)) };
+        }
+        if roster.facts().is_some() && !roster.is_member(&me) {
+            return Err(self.deny_if_current(cx, Denial::NotInChat));
+        }
+        if roster.generation < self.outbox.store_generation
+            || roster.generation == 0 && self.log.head > 0
+        {
             return Err(self.ask(cx, Question::Records));
         }
-        if generation < self.outbox.store_generation || generation == 0 && self.log.head > 0 {
-            return Err(self.ask(cx, Question::Records));
-        }
-        if generation == 0 && self.outbox.founding.is_some() {
+        if roster.generation == 0 && self.outbox.founding.is_some() {
             return Err(Stop::Rekey);
         }
-        if !self.members.roster.is_member(&cx.me().account) {
+        if !roster.is_member(&me) {
             // The account may have been added since.
             return Err(self.ask(cx, Question::State));
         }
@@ -219,7 +214,9 @@ impl Sender<'_> {
     /// The current generation's key, if this device may send under it.
     fn sending_key(&mut self, cx: &mut Ctx) -> Result<Secret, Stop> {
         self.check_members(cx)?;
-        if self.outbox.store.turn != RekeyTurn::Unknown || !self.members.roster.leavings.is_empty()
+        if self.outbox.store.turn != RekeyTurn::Unknown
+            || self.members.roster.is_outdated()
+            || !self.members.roster.is_seated(&cx.me().account)
         {
             return Err(Stop::Rekey);
         }
@@ -259,11 +256,13 @@ impl Sender<'_> {
         if !self.outbox.awaited.is_empty() {
             return Err(Stop::Wait);
         }
+        let seated = self.members.roster.accounts.clone();
         // An out device may have chosen the key, whatever epochs it seated.
         let generation = self.members.roster.generation;
         let author = self.members.record(&cx.db, generation).map(|row| row.author.status(cx));
         if author != Some(AuthorStatus::Member)
-            || self.members.unvouched_change(cx, self.chains).is_some()
+            || self.members.doubt(cx, self.chains, Warrant::Proof).is_some()
+            || !self.members.outsiders(&cx.db, seated.iter().copied()).is_empty()
             || self.repair.overtaken.is_spent(&cx.db, generation)
             || self.may_reuse_numbers(cx)?
         {
@@ -283,12 +282,6 @@ impl Sender<'_> {
             Some(_) => Err(self.ask(cx, Question::State)),
             None => Ok(false),
         }
-    }
-
-    pub(super) fn leave(&mut self, cx: &mut Ctx) -> Result<Parts, Stop> {
-        self.check_members(cx)?;
-        let roster = &self.members.roster;
-        Ok((Body::LeaveAt { generation: roster.generation, record_seq: roster.seq }, Vec::new()))
     }
 
     fn key_request(&mut self, cx: &mut Ctx, channel: Channel) -> Result<Parts, Stop> {
@@ -318,7 +311,7 @@ impl Sender<'_> {
         let is_due = group != self.chat
             || self.repair.keys.is_unanswered(&request)
                 && self.members.roster.are_members([account, cx.me().account])
-                && self.members.unvouched_change(cx, self.chains).is_none();
+                && self.members.doubt(cx, self.chains, Warrant::Proof).is_none();
         let seat = self.members.roster.seats.iter().find(|seat| seat.account == account);
         if is_due && seat.is_some_and(|seat| is_unknown(cx, seat)) {
             return Err(self.await_facts(cx, account));

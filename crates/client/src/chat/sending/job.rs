@@ -1,14 +1,16 @@
 //! One entry that a device wants saved, and every copy of it that it has signed.
 
 use bytes::Bytes;
-use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_group::{Fact, FactId};
+use lanternpost_identity::DeviceId;
 use lanternpost_wire::{Append, MessageId, Tip};
 
+use super::Wish;
 use crate::chat::content::DISCLOSURE;
 use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::TextDigest;
 use crate::chat::repair::keys::KeyChore;
-use crate::chat::repair::members::ReplayStep;
+
 use crate::{CommandId, Error};
 
 /// A node holds a call for most of a second before it says that there is no majority.
@@ -31,17 +33,11 @@ pub enum Task {
     Rekey {
         over: u64,
     },
-    Change {
-        added: Vec<AccountId>,
-        removed: Vec<AccountId>,
-    },
+    Change(Wish),
     /// As `Rekey`, but only if the store says that the generation is stale.
     Renew {
         over: u64,
     },
-    Leave,
-    /// Repeats a change of members that a restore lost.
-    Replay(ReplayStep),
     Cut {
         device: DeviceId,
         tip: Tip,
@@ -74,8 +70,7 @@ impl Task {
 
     /// Whether a user is told how it ends, so that no copy may outlive the device's memory of it.
     pub fn needs_note(&self) -> bool {
-        matches!(self, Self::Message { .. } | Self::Change { .. } | Self::Leave)
-            && !self.is_disclosure()
+        matches!(self, Self::Message { .. } | Self::Change(_)) && !self.is_disclosure()
     }
 }
 
@@ -83,6 +78,8 @@ impl Task {
 #[derive(Clone)]
 pub struct Draft {
     pub append: Append,
+    /// The group's facts that it brings into the log.
+    pub facts: Vec<Fact>,
     pub tip: Tip,
     /// The generation that was current when it was made.
     pub generation: u64,
@@ -101,6 +98,8 @@ pub struct Job {
     /// After this, none leaves while it is overloaded.
     pub last_crowded_call_ms: u64,
     pub drafts: Vec<Draft>,
+    /// The last fact of each copy of a change. The change is made once any of them is held.
+    pub heads: Vec<FactId>,
     /// The draft that the store's chain is known to hold, though no answer has said where.
     pub landed: Option<usize>,
     /// The round in which it was last sent.
@@ -143,6 +142,7 @@ impl Job {
             last_call_ms: deadline_ms - half_ms.min(ANSWER_MS),
             last_crowded_call_ms: deadline_ms - half_ms.min(CROWDED_ANSWER_MS),
             drafts: Vec::new(),
+            heads: Vec::new(),
             landed: None,
             round: 0,
             flying: 0,

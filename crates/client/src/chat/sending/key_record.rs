@@ -1,11 +1,12 @@
-//! Writing key records: founding a conversation, replacing its key, changing its members (K3, S5).
+//! Writing key records: a conversation's first key, and each that replaces it (K3, S5).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 
-use lanternpost_crypto::{KemPublic, Seal, Secret};
+use lanternpost_crypto::{Hash, KemPublic, Seal, Secret};
+use lanternpost_group::{Fact, FactId, State};
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Body, Denial, KeyRecord, Members, Origin, Seat};
+use lanternpost_wire::{Body, Denial, KeyRecord, Origin, Seat};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -13,57 +14,61 @@ use super::Sender;
 use super::compose::{Parts, Question, Stop, bid};
 use super::outbox::RekeyTurn;
 use crate::chat::common::facts::{self, Safety};
+use crate::chat::group_event::Named;
 use crate::chat::keys::cipher::{self, Channel};
-use crate::chat::repair::members::{Act, ReplayStep};
+use crate::chat::membership::Warrant;
 use crate::{Ctx, Error};
 
 /// In a larger group a key record is costly enough to ask the store whose turn it is.
 const SMALL_GROUP_ACCOUNTS: usize = 16;
 const SEALS_PER_THREAD: usize = 250;
+/// The most accounts that a refusal names.
+const MAX_NAMES: usize = 5;
 
-/// A key record's effect on the members.
-struct Plan {
-    members: Members,
-    added: Vec<AccountId>,
-    removed: Vec<AccountId>,
-    restated: Vec<AccountId>,
-}
-
-impl Plan {
-    fn keeping(members: Members) -> Self {
-        Self { members, added: Vec::new(), removed: Vec::new(), restated: Vec::new() }
-    }
+/// Whom a key record is for.
+struct Plan<'a> {
+    origin: Origin,
+    members: Vec<AccountId>,
+    /// Those of them whom the store may not know here yet.
+    added: &'a [AccountId],
+    heads: &'a [FactId],
+    title: Option<Hash>,
 }
 
 impl Sender<'_> {
-    pub(super) fn rekey(&mut self, cx: &mut Ctx) -> Result<Parts, Stop> {
+    /// A record that changes no member. Adds an old group's first fact to `facts`, if that has to go with it.
+    pub(super) fn rekey(&mut self, cx: &mut Ctx, facts: &mut Vec<Fact>) -> Result<Parts, Stop> {
+        let direct =
+            |members| Plan { origin: Origin::Direct, members, added: &[], heads: &[], title: None };
         match (self.check_members(cx), &self.outbox.founding) {
             (Err(Stop::Rekey), Some(founding)) => {
-                return self.found(cx, founding.origin, founding.accounts.clone());
+                let accounts = founding.accounts.clone();
+                return self.record(cx, Plan { added: &accounts, ..direct(accounts.clone()) });
             }
             (checked, _) => checked?,
         }
         let roster = &self.members.roster;
-        if roster.seats.len() > SMALL_GROUP_ACCOUNTS && self.outbox.store.turn != RekeyTurn::Ours {
-            if self.outbox.store.turn == RekeyTurn::Stale || !roster.leavings.is_empty() {
-                return Ok(bid(roster.generation));
+        let is_large = roster.member_count() > SMALL_GROUP_ACCOUNTS;
+        if is_large && self.outbox.store.turn != RekeyTurn::Ours {
+            if self.outbox.store.turn == RekeyTurn::Stale || roster.is_outdated() {
+                return Ok(bid(self.generation(cx)));
             }
             if !self.outbox.store.opened {
                 return Err(self.ask(cx, Question::State));
             }
         }
-        self.reseat(cx)
-    }
-
-    /// A record that changes no member.
-    fn reseat(&mut self, cx: &mut Ctx) -> Result<Parts, Stop> {
-        let roster = &self.members.roster;
-        let members = roster.members(u64::MAX).ok_or(Denial::NoSuchChat)?;
-        self.record(cx, Plan::keeping(members))
+        let seated = roster.seats.iter().map(|seat| seat.account).collect();
+        match self.members.store_state(&cx.db) {
+            Some((state, import)) => {
+                facts.extend(import);
+                self.group_record(cx, &state, &[])
+            }
+            None => self.record(cx, direct(seated)),
+        }
     }
 
     /// As [`rekey`](Self::rekey), but only if the store says that the generation is stale.
-    pub(super) fn renew(&mut self, cx: &mut Ctx) -> Result<Parts, Stop> {
+    pub(super) fn renew(&mut self, cx: &mut Ctx, facts: &mut Vec<Fact>) -> Result<Parts, Stop> {
         // A job behind it will write the record if one is needed, and must not wait otherwise.
         if self.outbox.jobs.len() > 1
             || self.outbox.store.opened && self.outbox.store.turn == RekeyTurn::Unknown
@@ -74,93 +79,76 @@ impl Sender<'_> {
             self.check_members(cx)?;
             return Err(self.ask(cx, Question::State));
         }
-        self.rekey(cx)
+        self.rekey(cx, facts)
     }
 
-    /// A record for whatever part of the change has not happened yet.
-    ///
-    /// If the user `is_asking`, there is a record even if it all has. An earlier change that was given
-    /// up, on any device, may be on its way to the store and would undo this one, but can't follow it.
-    /// The record names the rest too, so that no repeat of a lost change undoes that (D7).
-    pub(super) fn change(
+    /// A record for the members of `state`, of whom the user has just `added` some.
+    pub(super) fn group_record(
         &mut self,
         cx: &mut Ctx,
-        mut added: Vec<AccountId>,
-        mut removed: Vec<AccountId>,
-        is_asking: bool,
+        state: &State,
+        added: &[AccountId],
     ) -> Result<Parts, Stop> {
-        self.check_members(cx)?;
-        let roster = &self.members.roster;
-        let before = roster.members(u64::MAX).ok_or(Denial::NoSuchChat)?;
-        let present: BTreeSet<_> = before.list.iter().map(|member| member.account).collect();
-        let mut restated: Vec<_> = added.extract_if(.., |it| present.contains(it)).collect();
-        restated.extend(removed.extract_if(.., |it| !present.contains(it)));
-        let is_admin = before.get(&cx.me().account).is_some_and(|me| me.admin);
-        let after = before.changed(&cx.me().account, &added, &removed);
-        // No answer that the change is needless, or is not allowed, rests on an old view of the members.
-        if !after.as_ref().is_ok_and(|members| *members != before) {
-            if !self.outbox.store.opened {
-                return Err(self.ask(cx, Question::State));
-            }
-            if !self.log.has_control(self.log.head) {
-                return Err(self.ask(cx, Question::Records));
-            }
-        }
-        let members = after?;
-        if members == before && !is_asking {
-            return Err(Stop::Needless);
-        }
-        restated.retain(|account| is_asking && is_admin && *account != cx.me().account);
-        self.record(cx, Plan { members, added, removed, restated })
+        let newcomers: BTreeSet<_> = added.iter().collect();
+        self.check_no_outsider(cx, state.members().filter(|it| !newcomers.contains(it)))?;
+        self.check_no_doubt(cx, state)?;
+        // The shard does not follow this account if a restore had lost it.
+        let me = Some(cx.me().account).filter(|me| self.members.roster.awaits_seat(me));
+        let added = &[added, me.as_slice()].concat();
+        let (origin, members) =
+            (state.origin().ok_or(Denial::NoSuchChat)?, state.members().collect());
+        self.record(cx, Plan { origin, members, added, heads: state.heads(), title: state.title() })
     }
 
-    /// The entry for `step`, unless the group has changed so that it is no longer the next.
-    pub(super) fn replay(&mut self, cx: &mut Ctx, step: ReplayStep) -> Result<Parts, Stop> {
-        if !self.repair.members.is_next(cx, self.members, self.log, &step) {
-            return Err(Stop::Needless);
-        }
-        match step.act {
-            Act::Found(_) if self.outbox.store_generation > 0 => {
-                self.check_members(cx).and(Err(Denial::BadRoster.into()))
-            }
-            Act::Found(origin) => {
-                self.found(cx, origin, [vec![cx.me().account], step.accounts].concat())
-            }
-            Act::Remove => self.change(cx, Vec::new(), step.accounts, false),
-            Act::Add => self.change(cx, step.accounts, Vec::new(), false),
-            Act::Ask { .. } | Act::Answer { .. } | Act::HandOn { .. } => {
-                self.check_members(cx)?;
-                self.reseat(cx)
-            }
-            Act::Leave => self.leave(cx),
-            Act::GiveBack(leaving) => {
-                self.check_members(cx)?;
-                let generation = self.members.roster.generation;
-                Ok((Body::GivenBack { generation, leaving }, Vec::new()))
-            }
-        }
-    }
-
-    fn found(
+    /// Stops if the store counts someone among `readers` whom this device knows to be out (D7).
+    pub(super) fn check_no_outsider(
         &mut self,
         cx: &mut Ctx,
-        origin: Origin,
-        added: Vec<AccountId>,
-    ) -> Result<Parts, Stop> {
-        let members = Members::founded(origin, &cx.me().account, &added)?;
-        self.record(cx, Plan { added, ..Plan::keeping(members) })
+        readers: impl Iterator<Item = AccountId>,
+    ) -> Result<(), Stop> {
+        let outsiders = self.members.outsiders(&cx.db, readers);
+        if outsiders.is_empty() {
+            return Ok(());
+        }
+        self.outbox.obstacle = Error::refused(format!(
+            "the cluster has lost changes to this group, and counts {} as in it; an admin can remove them, or add them again",
+            names(cx, &outsiders)
+        ));
+        Err(self.ask(cx, Question::Records))
     }
 
-    fn record(&mut self, cx: &mut Ctx, plan: Plan) -> Result<Parts, Stop> {
+    /// Stops if building on `state` would vouch for someone whom a thief may have added (D2).
+    pub(super) fn check_no_doubt(&mut self, cx: &mut Ctx, state: &State) -> Result<(), Stop> {
+        let Some(doubt) = self.members.doubt(cx, self.chains, Warrant::OwnSight) else {
+            return Ok(());
+        };
+        let staying = doubt
+            .accounts
+            .map(|all| Vec::from_iter(all.into_iter().filter(|it| state.is_member(it))));
+        let remedy = match staying {
+            Some(staying) if staying.is_empty() => return Ok(()),
+            Some(staying) => format!(", or an admin removes {}", names(cx, &staying)),
+            None => String::new(),
+        };
+        let (cause, question) = match doubt.entry {
+            Some((author, tip)) => (
+                "its removal has not finished; that ends once another device of that account connects",
+                Question::Proof(author, tip),
+            ),
+            None => (
+                "the cluster has lost what shows when; that ends once a member who saw it writes here",
+                Question::Records,
+            ),
+        };
+        self.outbox.obstacle =
+            Error::refused(format!("a removed device changed this group, and {cause}{remedy}"));
+        Err(self.ask(cx, question))
+    }
+
+    fn record(&mut self, cx: &mut Ctx, plan: Plan<'_>) -> Result<Parts, Stop> {
         let (chat, me) = (self.chat, cx.me().account);
-        if let Some(change) = self.members.doubtful_change(cx, self.chains) {
-            self.outbox.obstacle = Error::refused(
-                "a removed device changed this group, and its removal has not finished; that ends once another device of that account connects",
-            );
-            return Err(self.ask(cx, Question::Proof(change.author, change.tip())));
-        }
         let roster = self.seats(cx, &plan)?;
-        let previous = self.members.roster.generation;
+        let previous = self.generation(cx);
         let channel = Channel { chat, generation: previous + 1 };
         let epoch = roster.iter().find(|seat| seat.account == me).ok_or(Denial::NotInChat)?.epoch;
         let root = facts::root_at(cx, me, epoch).ok_or(Stop::Wait)?;
@@ -177,32 +165,33 @@ impl Sender<'_> {
         let seals = seal_all(channel, &key, &readers, &mut cx.rng);
         let mut seated = self.members.roster.seats.iter();
         let stays: BTreeSet<_> = roster.iter().map(|seat| seat.account).collect();
-        let may_link = plan.added.is_empty()
+        let before = &self.members.roster;
+        let may_link = roster.iter().all(|seat| !before.is_absent_before(&seat.account, u64::MAX))
             && !seated.any(|seat| stays.contains(&seat.account) && is_unknown(cx, seat));
         let earlier = may_link.then(|| self.keys.get(cx, previous).ok()).flatten();
         self.members.read_title(cx, self.keys);
-        let title = self.members.roster.title.as_ref();
-        let title = title.or(self.outbox.founding.as_ref().map(|founding| &founding.title));
         let record = KeyRecord {
             generation: channel.generation,
-            origin: plan.members.origin,
+            origin: plan.origin,
             roster,
-            added: plan.added,
-            removed: plan.removed,
-            restated: plan.restated,
-            heads: Vec::new(),
+            heads: plan.heads.to_vec(),
+            added: if plan.heads.is_empty() { plan.added.to_vec() } else { Vec::new() },
+            removed: Vec::new(),
+            restated: Vec::new(),
             commitment: cipher::commitment(&key, &roster_digest),
             previous: earlier.map(|earlier| channel.link(&key, &earlier, &mut cx.rng)),
-            info: channel.encrypt_title(&key, title.map_or("", String::as_str), &mut cx.rng),
+            info: self.members.seal_title(cx, (channel, &key), plan.title),
         };
-        if self.members.roster.keeps_members(&record) {
+        let is_plain =
+            self.members.roster.facts().map_or(&[][..], |view| view.state.heads()) == plan.heads;
+        if is_plain && self.members.roster.keeps_members(&record) {
             self.outbox.ahead = Some((channel.generation, key));
         }
         Ok((Body::Key(Box::new(record)), seals))
     }
 
     /// Seats every member at its published epoch, which must be safe by the facts held (D3).
-    fn seats(&mut self, cx: &mut Ctx, plan: &Plan) -> Result<Vec<Seat>, Stop> {
+    fn seats(&mut self, cx: &mut Ctx, plan: &Plan<'_>) -> Result<Vec<Seat>, Stop> {
         if !self.outbox.awaited.is_empty() || self.outbox.asking || self.fetch.is_reading_control()
         {
             return Err(Stop::Wait);
@@ -220,10 +209,17 @@ impl Sender<'_> {
         let mut epochs: BTreeMap<_, _> =
             seated.iter().map(|seat| (seat.account, seat.epoch)).collect();
         epochs.extend(&store.epochs);
-        let (mut seats, mut outdated) = (Vec::with_capacity(plan.members.list.len()), Vec::new());
-        for member in &plan.members.list {
-            let (account, admin) = (member.account, member.admin);
-            let epoch = *epochs.get(&account).ok_or(Denial::BadRoster)?;
+        // The store says whose accounts it has lost, and the epochs of those whom no record has seated.
+        let (seatable, mut members) = (
+            store.seatable.as_ref().filter(|_| plan.origin != Origin::Direct),
+            plan.members.clone(),
+        );
+        members.retain(|it| seatable.is_none_or(|all| all.contains(it)) || plan.added.contains(it));
+        let (mut seats, mut outdated) = (Vec::with_capacity(members.len()), Vec::new());
+        for account in members {
+            let Some(&epoch) = epochs.get(&account) else {
+                return Err(self.ask(cx, Question::State));
+            };
             match facts::safety(cx, account, epoch) {
                 Safety::Safe => {}
                 Safety::Unsafe if facts::plays_thief(cx) => {}
@@ -231,7 +227,7 @@ impl Sender<'_> {
                 Safety::NoFacts | Safety::Unknown => _ = self.await_facts(cx, account),
                 Safety::Upgrade => return Err(self.stop_for_upgrade(cx, account)),
             }
-            seats.push(Seat { account, epoch, admin });
+            seats.push(Seat { account, epoch, admin: false });
         }
         if outdated.iter().any(|account| plan.added.contains(account)) {
             self.outbox.store.epochs.retain(|account, _| !outdated.contains(account));
@@ -247,6 +243,12 @@ impl Sender<'_> {
         }
         if self.outbox.awaited.is_empty() { Ok(seats) } else { Err(Stop::Wait) }
     }
+}
+
+/// The first few of `accounts`, for a refusal.
+fn names(cx: &mut Ctx, accounts: &[AccountId]) -> String {
+    let named = |&account| Named { account, name: facts::name_or_fetch(cx, account) }.to_string();
+    accounts.iter().take(MAX_NAMES).map(named).collect::<Vec<_>>().join(", ")
 }
 
 /// Whether a seat's epoch may follow a removal that this device has not heard of. The store could then

@@ -1,10 +1,11 @@
 //! From a command to an entry that the store has saved.
 //!
 //! A `job` waits in the `outbox`, and `pump` sends what it can. `compose` signs a job, with
-//! `key_record` for those that change the key or the members. A job ends in `answer`, or in
+//! `change` for a group's facts and `key_record` for a new key. A job ends in `answer`, or in
 //! `settle` if no answer came. `own_ids` keeps a repeated send from being saved twice.
 
 mod answer;
+mod change;
 mod compose;
 pub mod job;
 mod key_record;
@@ -16,6 +17,7 @@ pub mod settle;
 use lanternpost_wire::{ChatId, Limit};
 
 pub use self::answer::SavedJob;
+pub use self::change::Wish;
 use self::outbox::Outbox;
 use self::own_ids::IdSearch;
 use self::settle::Unsettled;
@@ -76,6 +78,17 @@ impl Sender<'_> {
         self.shared.knows_heads
             && self.log.is_caught_up()
             && !self.holds.contains_device(self.chat, cx.me().device)
+    }
+
+    /// The generation that the next key record follows. A member with no seat may not read its record.
+    fn generation(&self, cx: &Ctx) -> u64 {
+        let roster = &self.members.roster;
+        match self.outbox.store_generation > roster.generation
+            && roster.awaits_seat(&cx.me().account)
+        {
+            true => self.outbox.store_generation,
+            false => roster.generation,
+        }
     }
 
     /// Reads the key records after the verified one.

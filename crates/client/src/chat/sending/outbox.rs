@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
-use lanternpost_wire::{MessageId, Origin, Tip};
+use lanternpost_wire::{MessageId, Seat, Tip};
 
 use super::job::{Job, Task};
 use crate::Error;
@@ -19,18 +19,15 @@ use crate::chat::repair::keys::KeyChore;
 /// Half of what the store remembers, so that a retry always finds its id there.
 pub const MAX_WINDOW: usize = PIPELINE_WINDOW / 2;
 
-/// What it takes to found a conversation.
+/// What it takes to found a one-to-one conversation.
 pub struct Founding {
-    pub origin: Origin,
     pub accounts: Vec<AccountId>,
-    pub title: String,
 }
 
 impl Founding {
     /// That of the conversation of two accounts, or of one with itself.
     pub fn direct(accounts: [AccountId; 2]) -> Self {
-        let accounts = BTreeSet::from(accounts).into_iter().collect();
-        Self { origin: Origin::Direct, accounts, title: String::new() }
+        Self { accounts: BTreeSet::from(accounts).into_iter().collect() }
     }
 }
 
@@ -49,6 +46,8 @@ pub enum RekeyTurn {
 #[derive(Default)]
 pub struct StoreView {
     pub generation: u64,
+    /// The `seq` of the group's last fact at that time.
+    pub listed_to: u64,
     pub turn: RekeyTurn,
     /// Whether `Open` has been answered.
     pub opened: bool,
@@ -56,6 +55,8 @@ pub struct StoreView {
     pub own_seq: u64,
     /// Published epochs.
     pub epochs: BTreeMap<AccountId, EpochId>,
+    /// The members whose accounts the store has, once it has said.
+    pub seatable: Option<BTreeSet<AccountId>>,
     /// Accounts that the store wants registered.
     pub unregistered: Vec<AccountId>,
     /// When to send again, while another device writes the key record.
@@ -64,6 +65,14 @@ pub struct StoreView {
     pub waited_since_ms: Option<u64>,
     /// Accounts with a fact of a later version, whose facts have been asked for again.
     pub asked_of_version: BTreeSet<AccountId>,
+}
+
+impl StoreView {
+    /// Takes the seats that the store wants in a key record.
+    pub fn take_seats(&mut self, seats: &[Seat]) {
+        self.epochs.extend(seats.iter().map(|seat| (seat.account, seat.epoch)));
+        self.seatable = Some(seats.iter().map(|seat| seat.account).collect());
+    }
 }
 
 pub struct Outbox {
@@ -210,15 +219,6 @@ impl Outbox {
             self.jobs[index].landed = Some(at);
             hash = prev;
         }
-    }
-
-    pub fn is_replaying(&self) -> bool {
-        let mut first = self.jobs.iter().take_while(|job| !job.is_message());
-        first.any(|job| matches!(job.task, Task::Replay(_)))
-    }
-
-    pub fn is_leaving(&self) -> bool {
-        self.jobs.iter().any(|job| job.task == Task::Leave)
     }
 
     /// Whether a key request or a repair is on its way.

@@ -1,17 +1,16 @@
 //! Queueing jobs, sending them in rounds, and ending them.
 
 use lanternpost_wire::{Denial, MessageId, MissingCut, Outage, Request};
-use rand::RngExt;
 
-use super::Sender;
 use super::compose::{Stop, refusal};
 use super::job::{Draft, Job, Outcome, Task};
 use super::outbox::{MAX_WINDOW, StoreView};
 use super::settle;
+use super::{Sender, Wish};
 use crate::chat::api::{ChatReply, SendStatus, Sent};
 use crate::chat::calls::{self, Purpose, SentCopy};
 use crate::chat::common::timing::Retry;
-use crate::chat::repair::members::ReplayStep;
+
 use crate::storage::Table;
 use crate::{CommandId, Ctx, Error, Reply};
 
@@ -19,8 +18,6 @@ use crate::{CommandId, Ctx, Error, Reply};
 const MAX_JOBS: usize = 100_000;
 /// How long a device persists with an entry that no one is waiting for.
 const CHORE_MS: u64 = 10_000;
-/// How long one step of a replay may hold up the messages behind it, and a sync.
-const REPLAY_STEP_MS: u64 = 3_000;
 
 impl Sender<'_> {
     pub fn enqueue(
@@ -77,11 +74,6 @@ impl Sender<'_> {
             let id = self.shared.next_id(cx);
             self.push_front(cx, id, task, cx.now_ms + CHORE_MS);
         }
-    }
-
-    pub fn add_replay_step(&mut self, cx: &mut Ctx, step: ReplayStep) {
-        let id = step.stamp().id(cx.rng.random());
-        self.push_front(cx, id, Task::Replay(step), cx.now_ms + REPLAY_STEP_MS);
     }
 
     fn is_queued(&self, task: &Task) -> bool {
@@ -151,7 +143,7 @@ impl Sender<'_> {
             cause = settle::is_unknowable(&cx.db, chat, job.id).then(|| why.clone());
             self.doubt(cx, job.id, &job.task);
         }
-        if job.task == Task::Leave {
+        if job.task == Task::Change(Wish::Leave) {
             outcome = self.finish_leaving(cx, outcome);
         }
         if self.unsettled.contains(job.id) && !matches!(outcome, Outcome::Done) {
@@ -179,28 +171,28 @@ impl Sender<'_> {
     }
 
     /// A repeat resumes this device's unconfirmed leaving. No other leaving will do, since the store
-    /// may have lost a later joining, which the admin will put back.
-    fn finish_leaving(&self, cx: &mut Ctx, outcome: Outcome) -> Outcome {
+    /// may have lost a later joining, which will be given back.
+    fn finish_leaving(&mut self, cx: &mut Ctx, outcome: Outcome) -> Outcome {
         let (key, roster) = (Table::Leaving.key().bytes(&self.chat.0), &self.members.roster);
         let stay = (cx.era(), roster.joined_by(u64::MAX));
         let Outcome::Refused(why) = &outcome else {
             cx.db.put(key, &stay);
             return outcome;
         };
-        let has_left =
-            *why == refusal(&Denial::NotInChat) && roster.left_at(&cx.me().account).is_some();
+        let has_left = *why == refusal(&Denial::NotInChat) && roster.has_quit(&cx.me().account);
         if !has_left || cx.db.get(&key) != Some(stay) {
             return outcome;
         }
-        self.members.stay_out(cx, self.log);
+        self.members.stay_out(self.log);
         Outcome::Done
     }
 
     /// Sends what the window allows of the jobs that this round has not sent.
     pub(super) fn pump(&mut self, cx: &mut Ctx) {
-        let (generation, outbox) = (self.members.roster.generation, &mut *self.outbox);
-        if generation != outbox.store.generation {
-            outbox.store = StoreView { generation, ..StoreView::default() };
+        let (generation, listed_to) = (self.generation(cx), self.members.roster.listed_to());
+        let outbox = &mut *self.outbox;
+        if (generation, listed_to) != (outbox.store.generation, outbox.store.listed_to) {
+            outbox.store = StoreView { generation, listed_to, ..StoreView::default() };
             outbox.awaited.clear();
             (outbox.retry.due_ms, outbox.ask_retry) = (0, Retry::default());
         }
@@ -235,8 +227,10 @@ impl Sender<'_> {
                         continue;
                     }
                     Err(Stop::Rekey) => {
-                        let (id, task) =
-                            (self.shared.next_id(cx), Task::Rekey { over: generation });
+                        let (id, task) = (
+                            self.shared.next_id(cx),
+                            Task::Rekey { over: self.members.roster.generation },
+                        );
                         self.push_front(cx, id, task, self.outbox.jobs[0].deadline_ms);
                         continue;
                     }
@@ -284,7 +278,13 @@ impl Sender<'_> {
         }
         (job.round, job.flying) = (round, job.flying + 1);
         let copy = SentCopy { serial: job.serial, id: job.id, round, hash: draft.tip.hash };
-        calls::call(cx, self.log, Purpose::Append(copy), Request::Append(append));
+        let facts: Vec<_> = draft.facts.iter().map(|fact| fact.bytes().clone()).collect();
+        let request = if facts.is_empty() {
+            Request::Append(append)
+        } else {
+            Request::ChangeGroup { append, facts }
+        };
+        calls::call(cx, self.log, Purpose::Append(copy), request);
     }
 }
 

@@ -15,7 +15,7 @@ use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::conversation::Baseline;
 use crate::chat::log::Log;
-use crate::chat::membership::ledger::Losses;
+
 use crate::chat::schedule::Scheduler;
 use crate::ctx::NotedHead;
 use crate::storage::Db;
@@ -84,11 +84,8 @@ impl Heads {
         heads
     }
 
-    pub fn baseline(&self, db: &Db) -> Baseline {
-        let (restores, rollbacks) =
-            (db.get(&Table::Restores.key()).unwrap_or(0u64), self.rollbacks);
-        let losses = Losses { rewinds: restores + rollbacks, rollbacks };
-        Baseline { boundary: self.knows_boundary.then_some(0), losses }
+    pub fn baseline(&self) -> Baseline {
+        Baseline { boundary: self.knows_boundary.then_some(0), rollbacks: self.rollbacks }
     }
 
     /// Whether the head of every conversation is known, and kept up by pushes.
@@ -129,8 +126,7 @@ impl Heads {
             Some(era) if era == cx.era() => {}
             Some(_) => {
                 for chat in scheduler.all(&cx.db) {
-                    scheduler
-                        .update(cx, chat, |cx, conversation, _| conversation.remember_members(cx));
+                    scheduler.update(cx, chat, |_, conversation, _| conversation.on_new_era());
                 }
                 cx.runs.forget(&mut cx.db);
                 self.reset(cx, scheduler);

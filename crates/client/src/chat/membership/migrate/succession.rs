@@ -6,15 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lanternpost_group::Fact;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Body, End, Entry, Filter, KeyRecord, Members, Origin, Page, Read};
 
-use super::MemberState;
-use super::verify::Candidate;
 use crate::Ctx;
 use crate::chat::chains::signed::vouched;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::keys::generation::Generation;
+use crate::chat::membership::MemberState;
+use crate::chat::membership::verify::Candidate;
 use crate::chat::wait::Wait;
 
 /// A longer line is not followed.
@@ -60,6 +61,7 @@ impl Succession {
     /// Takes the next entry, if it continues the line.
     fn push(&mut self, entry: &Entry) {
         match &entry.body {
+            body if !body.heads().is_empty() => {}
             Body::Key(record) if record.generation > self.generation => {
                 if self.witnesses.len() < MAX_WITNESSES
                     && let Ok(stated) = Members::stated(&entry.chat, record)
@@ -102,6 +104,23 @@ impl Succession {
     }
 }
 
+fn check_witnesses<'a>(
+    cx: &mut Ctx,
+    witnesses: impl Iterator<Item = &'a Witness>,
+) -> Result<(), Wait> {
+    let mut unknown = None;
+    for witness in witnesses {
+        let (account, status) = witness.status(cx);
+        match status {
+            AuthorStatus::Stranger => return Err(Wait::Succession),
+            AuthorStatus::Unknown => cx.want_facts(*unknown.insert(account)),
+            // Waiting for its cut would let anyone who has left stop all later joiners.
+            AuthorStatus::Member | AuthorStatus::Out => {}
+        }
+    }
+    unknown.map_or(Ok(()), |account| Err(Wait::Facts(account)))
+}
+
 fn is_creator(origin: Origin, account: AccountId) -> bool {
     matches!(origin, Origin::Group { creator, .. } if creator == account)
 }
@@ -120,17 +139,21 @@ impl MemberState {
         let line = self.succession.as_ref().filter(|line| line.generation <= generation);
         let line = line.ok_or(Wait::Succession)?;
         let leavers = line.leavers_before(origin, author).ok_or(Wait::Succession)?;
-        let mut unknown = None;
-        for witness in line.witnesses.iter().chain(&leavers) {
-            let (account, status) = witness.status(cx);
-            match status {
-                AuthorStatus::Stranger => return Err(Wait::Succession),
-                AuthorStatus::Unknown => cx.want_facts(*unknown.insert(account)),
-                // Waiting for its cut would let anyone who has left stop all later joiners.
-                AuthorStatus::Member | AuthorStatus::Out => {}
-            }
+        check_witnesses(cx, line.witnesses.iter().chain(&leavers))?;
+        self.succession = None;
+        Ok(())
+    }
+
+    /// Stops unless the line ends with exactly the members that `import` has.
+    pub(super) fn check_line_to_import(&mut self, cx: &mut Ctx, import: &Fact) -> Result<(), Wait> {
+        let line = self.succession.as_ref().ok_or(Wait::Succession)?;
+        let stated = line.members.clone().ok_or(Wait::Succession)?;
+        let members =
+            line.left.keys().fold(stated, |it, leaver| it.after_leave(leaver).unwrap_or(it));
+        if Fact::import(&members).as_ref() != Some(import) {
+            return Err(Wait::Succession);
         }
-        unknown.map_or(Ok(()), |account| Err(Wait::Facts(account)))?;
+        check_witnesses(cx, line.witnesses.iter().chain(line.left.values()))?;
         self.succession = None;
         Ok(())
     }
@@ -138,15 +161,16 @@ impl MemberState {
     /// Where a line to the entry at `seq` begins: at the verified members, if there are any. From the
     /// creator, a past admin could pass over all that the device has seen since its time.
     fn line_so_far(&self, seq: u64) -> Succession {
-        let (members, generation) = (self.roster.members(seq), self.roster.generation);
+        let (members, generation) = (self.roster.seated(seq), self.roster.generation);
         let (last_joining, _) = self.roster.last_joining;
         Succession { members, generation, last_joining, ..Succession::default() }
     }
 
-    /// Starts the line afresh, and returns its first read, which ends at the record that waits.
+    /// Starts the line afresh, and returns its first read, which ends at what waits.
     pub fn begin_succession(&mut self, cx: &Ctx) -> Read {
         let waiting = Generation::after(&cx.db, self.chat, self.roster.generation);
-        let (until, filter) = (waiting.map_or(0, |(_, row)| row.seq), Filter::Succession);
+        let until = waiting.map(|(_, row)| row.seq).into_iter().chain(self.import_seq).min();
+        let (until, filter) = (until.unwrap_or(0), Filter::Succession);
         self.succession = Some(Box::new(self.line_so_far(until)));
         Read { chat: self.chat, after: 0, until, from: End::Oldest, filter, limit: u32::MAX }
     }

@@ -6,12 +6,12 @@
 
 use lanternpost_wire::{Members, Origin, Tip};
 
-use super::MemberState;
-use super::roster::Leaving;
-use super::verify::{Candidate, Evidence};
 use crate::Ctx;
 use crate::chat::chains::proof;
 use crate::chat::common::facts::{Author, AuthorStatus};
+use crate::chat::membership::MemberState;
+use crate::chat::membership::roster::Leaving;
+use crate::chat::membership::verify::{Candidate, Evidence};
 use crate::chat::wait::Wait;
 
 impl MemberState {
@@ -29,7 +29,6 @@ impl MemberState {
         let is_first_stay = self.roster.generation == 0;
         let fits = evidence.log.has_control(row.seq - 1)
             && !(is_first_stay && is_creator)
-            && self.is_by_known_admin(cx, row)
             && record.added.contains(&me)
             && Members::stated(&self.chat, record).is_ok_and(by_admin);
         if !fits {
@@ -44,7 +43,7 @@ impl MemberState {
     /// Stops unless the entry that has put this account out counts under D2. Otherwise a thief
     /// could put it out with a removed device, and have it let in again beside accomplices.
     fn check_departure(&self, cx: &mut Ctx, evidence: &mut Evidence<'_>) -> Result<(), Wait> {
-        let Some(seq) = self.roster.left_at(&cx.me().account) else {
+        let Some(seq) = self.roster.old_leaving(&cx.me().account) else {
             let removal = self.record(&cx.db, self.roster.generation).ok_or(Wait::Record)?;
             return if removal.chained {
                 Ok(())

@@ -1,0 +1,261 @@
+//! Fetching a group's facts, and giving back those that the store has lost (D7).
+
+use std::collections::BTreeSet;
+
+use lanternpost_crypto::Hash;
+use lanternpost_group::{Fact, FactId, Invalid};
+use lanternpost_identity::AccountId;
+use lanternpost_wire::limits::{MAX_RETURNED_FACTS, PAGE_BYTES};
+use lanternpost_wire::{Answer, FactCursor, GroupFacts, HeldFact, Origin, Request, Stored};
+
+use super::MemberState;
+use super::view::GroupView;
+use crate::chat::calls::{self, Purpose};
+
+use crate::chat::common::tables::Table;
+use crate::chat::common::timing::{Alarm, Retry};
+use crate::chat::log::Log;
+use crate::{Ctx, Error, Lost};
+
+const MAX_RETRY_MS: u64 = 1_000;
+/// The longest pause before facts that the store has not taken are offered again.
+const MAX_REST_MS: u64 = 10 * 60 * 1000;
+/// The first such pause is about a second.
+const FIRST_REST_DOUBLINGS: u32 = 7;
+
+#[derive(Default)]
+pub struct Exchange {
+    is_due: bool,
+    is_asking: bool,
+    retry: Retry,
+    /// The latest entry that tells of facts which have not been asked for, and its heads.
+    cue: Option<(u64, Vec<FactId>)>,
+    /// The entries that have been cues since a fact last came. Reading one again asks nothing.
+    cued: BTreeSet<u64>,
+    pub(super) incoming: Option<Incoming>,
+    /// What is left to give back, parents first.
+    lost: Vec<HeldFact>,
+    /// Whether that has just been done, so that the next list is the store's answer.
+    has_offered: bool,
+    /// Whether the store has turned the last offer down.
+    is_refused: bool,
+    /// Set while the store lacks facts that it has been offered.
+    rest: Option<Retry>,
+    /// Whether facts may have come back after a loss, so that the key may need bringing up to date.
+    pub wants_key: bool,
+    /// What was wrong with the store's last list.
+    pub fault: Option<Error>,
+}
+
+/// Pages of the store's list whose signatures are good. Nothing else of them is checked or kept yet.
+#[derive(Default)]
+pub(super) struct Incoming {
+    pub from_start: bool,
+    /// Each with its receipt and its `seq`.
+    pub facts: Vec<(Fact, Hash, u64)>,
+    pub next: FactCursor,
+    pub is_complete: bool,
+}
+
+impl Exchange {
+    pub fn is_idle(&self) -> bool {
+        !self.is_due && !self.is_asking && self.incoming.is_none() && self.rest.is_none()
+    }
+}
+
+impl MemberState {
+    /// Whether nothing may be sent or verified until facts have been exchanged.
+    pub fn is_behind(&self) -> bool {
+        self.roster.view.as_ref().is_some_and(|view| view.is_behind)
+    }
+
+    /// Takes the heads that an entry names, which may call for a fetch.
+    pub fn cue(&mut self, stored: &Stored) {
+        let (seq, heads) = (stored.seq, stored.entry.body.heads());
+        let is_known = heads.is_empty()
+            || self.roster.origin == Some(Origin::Direct)
+            || self.roster.view.as_ref().is_some_and(|it| it.listing.covers(seq, heads));
+        if !is_known && self.exchange.cued.insert(seq) {
+            self.exchange.cue = self.exchange.cue.take().max(Some((seq, heads.to_vec())));
+            self.view_mut().is_behind = true;
+        }
+    }
+
+    /// The store has other facts than it has listed, or may have.
+    pub fn fall_behind(&mut self) {
+        (self.exchange.is_due, self.exchange.has_offered) = (true, false);
+        self.view_mut().is_behind = true;
+    }
+
+    /// As [`fall_behind`](Self::fall_behind), if the store may have lost facts although its log
+    /// stands up to `seq`.
+    pub fn suspect_loss(&mut self, seq: u64) {
+        let is_beyond = |view: &GroupView| !view.is_listed() || view.listing.last_seq > seq;
+        if self.roster.facts().is_some_and(is_beyond) || self.is_behind() {
+            self.fall_behind();
+        }
+    }
+
+    /// The store has said that this account is not in the group. If the facts held say otherwise, one
+    /// side lacks some, so this has them exchanged and returns true.
+    pub fn disputes_absence(&mut self, me: &AccountId) -> bool {
+        let is_in = self.roster.facts().is_some_and(|view| view.state.is_member(me));
+        if is_in {
+            self.fall_behind();
+        }
+        is_in
+    }
+
+    /// Whether the store may lack facts that this device holds.
+    pub fn has_unreturned(&self) -> bool {
+        self.is_behind() || self.exchange.rest.is_some()
+    }
+
+    /// Asks for the store's list again, and holds nothing up for it.
+    pub fn recheck(&mut self) {
+        self.exchange.is_due |= self.roster.view.is_some() && self.exchange.lost.is_empty();
+    }
+
+    /// Makes the next call, if one is due.
+    pub fn exchange_facts(&mut self, cx: &mut Ctx, log: &Log, alarm: &mut Alarm) {
+        let (Some(view), it) = (&self.roster.view, &mut self.exchange) else { return };
+        let has_page_due = it.incoming.as_ref().map(|incoming| !incoming.is_complete);
+        let is_due = it.is_due
+            || has_page_due.unwrap_or_else(|| {
+                view.is_behind || it.rest.is_some_and(|rest| alarm.is_due(cx, rest.due_ms))
+            });
+        if !is_due || it.is_asking || !alarm.is_due(cx, it.retry.due_ms) {
+            return;
+        }
+        it.is_asking = true;
+        if std::mem::take(&mut it.is_due) {
+            it.lost.clear();
+        }
+        let chat = self.chat;
+        if it.lost.is_empty() {
+            it.cue = None;
+            it.incoming.iter_mut().for_each(|incoming| incoming.is_complete = false);
+            let after = it.incoming.as_ref().map_or(view.listing.cursor, |incoming| incoming.next);
+            return calls::call(cx, log, Purpose::GroupFacts, Request::GroupFacts { chat, after });
+        }
+        let mut bytes = 0;
+        let fits = |fact: &&HeldFact| {
+            bytes += fact.bytes.len();
+            bytes <= PAGE_BYTES
+        };
+        let facts: Vec<_> =
+            it.lost.iter().take(MAX_RETURNED_FACTS).take_while(fits).cloned().collect();
+        calls::call(
+            cx,
+            log,
+            Purpose::ReturnFacts(facts.len()),
+            Request::ReturnFacts { chat, facts },
+        );
+    }
+
+    pub fn on_facts(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
+        self.exchange.is_asking = false;
+        let page = match answer {
+            Ok(Answer::GroupFacts(page)) => page,
+            _ if calls::is_absent(&answer) => GroupFacts { from_start: true, ..<_>::default() },
+            _ => {
+                self.exchange.is_due = true;
+                return self.exchange.retry.back_off(cx, 1, MAX_RETRY_MS);
+            }
+        };
+        let encoded = page.facts.iter().map(|it| it.bytes.clone()).collect();
+        let facts = match Fact::verify_all(encoded, &cx.config.operator_key, &mut cx.rng) {
+            Ok(facts) => facts,
+            Err(invalid) => return self.reject_list(cx, invalid),
+        };
+        let earlier = self.exchange.incoming.take().filter(|_| !page.from_start);
+        let listed = self.roster.view.as_ref().filter(|_| !page.from_start);
+        let next = listed.map(|view| view.listing.cursor).unwrap_or_default();
+        let mut incoming = earlier.unwrap_or(Incoming {
+            from_start: page.from_start,
+            next,
+            ..Incoming::default()
+        });
+        incoming.is_complete = !page.more || facts.is_empty();
+        for (fact, HeldFact { receipt, seq, .. }) in facts.into_iter().zip(page.facts) {
+            // The store's own cursor could cover facts that it has left out.
+            incoming.next = incoming.next.after(fact.id(), seq);
+            incoming.facts.push((fact, receipt, seq));
+        }
+        self.exchange.incoming = Some(incoming);
+    }
+
+    /// Takes the answer to giving `count` facts back.
+    pub fn on_returned(&mut self, cx: &mut Ctx, count: usize, answer: Result<Answer, Lost>) {
+        let it = &mut self.exchange;
+        it.is_asking = false;
+        it.is_refused = answer.is_err();
+        if answer.is_ok() {
+            it.lost.drain(..count);
+            it.wants_key = true;
+        } else if calls::denial(&answer).is_some() {
+            it.lost.clear();
+        } else {
+            return it.retry.back_off(cx, 1, MAX_RETRY_MS);
+        }
+        it.has_offered = it.lost.is_empty() && !it.is_due;
+    }
+
+    /// Drops a list that no honest store would give. It may hide a departure, so nothing is sent.
+    pub(super) fn reject_list(&mut self, cx: &mut Ctx, invalid: Invalid) {
+        let it = &mut self.exchange;
+        it.fault = Some(match invalid {
+            Invalid::Unsupported => Error::Upgrade,
+            _ => Error::refused(format!("the cluster's record of this group is wrong: {invalid}")),
+        });
+        it.incoming = None;
+        it.retry.back_off(cx, 1, MAX_RETRY_MS);
+        self.view_mut().is_behind = true;
+    }
+
+    /// The store's list has been taken to its end. Plans to give back what it lacks.
+    pub(super) fn end_fetch(&mut self, cx: &mut Ctx, has_grown: bool) {
+        let (me, key) = (cx.me().account, Table::Unreturned.of(self.chat));
+        let lost = match self.roster.facts().is_some_and(|view| !view.is_listed()) {
+            true => self.held(&cx.db).map(|(held, view)| held.unlisted(&view.listing)),
+            false => None,
+        };
+        let (view, it) = (self.roster.view.get_or_insert_default(), &mut self.exchange);
+        let (was_resting, has_offered) = (it.rest.is_some(), std::mem::take(&mut it.has_offered));
+        match lost {
+            Some(lost) if !has_offered => {
+                // Others must be able to check the signers, whose own facts may be lost too.
+                let facts = lost.iter().filter_map(|it| Fact::from_trusted(it.bytes.clone()).ok());
+                let authors: BTreeSet<_> = facts.filter_map(|fact| fact.author()).collect();
+                authors.into_iter().filter(|it| *it != me).for_each(|it| cx.want_facts(it));
+                it.lost = lost;
+            }
+            // A past member is not told whether they have been taken.
+            Some(_) if it.is_refused || view.listing.is_in() => {
+                self.news.is_refused |= !was_resting;
+                let rest = it.rest.get_or_insert(Retry { tries: FIRST_REST_DOUBLINGS, due_ms: 0 });
+                rest.back_off(cx, 0, MAX_REST_MS);
+                cx.db.put(key, &());
+            }
+            _ if was_resting => {
+                it.rest = None;
+                cx.db.delete(key);
+            }
+            _ => {}
+        }
+        if has_grown {
+            it.cued.retain(|seq| *seq > view.listing.last_seq);
+        }
+        it.cue.take_if(|(seq, heads)| view.listing.covers(*seq, heads));
+        (it.retry, it.fault) = (Retry::default(), None);
+        view.is_behind = view.is_behind && it.is_due || it.cue.is_some() || !it.lost.is_empty();
+        it.wants_key |= has_grown && self.roster.awaits_seat(&me);
+    }
+
+    /// Takes up offering the facts that the store did not take in an earlier run.
+    pub(super) fn resume_exchange(&mut self, cx: &Ctx) {
+        if cx.db.get::<()>(&Table::Unreturned.of(self.chat)).is_some() {
+            self.exchange.rest = Some(Retry { tries: FIRST_REST_DOUBLINGS, due_ms: 0 });
+        }
+    }
+}

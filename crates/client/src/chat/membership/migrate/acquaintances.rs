@@ -1,0 +1,103 @@
+//! Whom a device may seal to once the store has lost a group's old key records.
+//!
+//! No fact can bring such a change back. So the device keeps the members that it knew, and beyond
+//! them believes only in those whom one of them has added since.
+
+use std::collections::BTreeSet;
+
+use lanternpost_group::Change;
+use lanternpost_identity::AccountId;
+use lanternpost_wire::cbor::Tagged;
+use minicbor::{Decode, Encode};
+
+use crate::chat::common::tables::Table;
+use crate::chat::membership::MemberState;
+use crate::chat::membership::verify::Candidate;
+use crate::storage::Db;
+
+#[derive(Encode, Decode)]
+struct Acquaintances {
+    /// That of the latest key record that had been read.
+    #[n(0)]
+    seq: u64,
+    #[n(1)]
+    accounts: BTreeSet<AccountId>,
+}
+
+/// How a row of [`Table::Ledger`] begins: a date, whether the account is out, a rank and the account.
+type LedgerRow = (u64, bool, usize, AccountId);
+
+impl MemberState {
+    /// `None` if the store has lost nothing that facts don't cover.
+    pub fn acquaintances(&mut self, db: &Db) -> Option<BTreeSet<AccountId>> {
+        let mut accounts = self.stored_acquaintances(db)?.accounts;
+        for fact in self.held(db).iter().flat_map(|(held, _)| held.group.facts()) {
+            if let Change::Add(added) = fact.change()
+                && fact.author().is_some_and(|author| accounts.contains(&author))
+            {
+                accounts.extend(added);
+            }
+        }
+        Some(accounts)
+    }
+
+    /// Notes a group's present members, before what shows them is given up.
+    pub fn keep_acquaintances(&mut self, db: &mut Db) {
+        let Some(members) = self.roster.members().filter(|_| self.roster.is_group()) else {
+            return;
+        };
+        let known = self.acquaintances(db);
+        let accounts = members.list.iter().map(|member| member.account);
+        let accounts = accounts.filter(|it| known.as_ref().is_none_or(|known| known.contains(it)));
+        let seq = self.stored_acquaintances(db).map_or(0, |it| it.seq).max(self.roster.seq);
+        self.put_acquaintances(db, &Acquaintances { seq, accounts: accounts.collect() });
+    }
+
+    /// Once the facts seat no stranger, they alone keep the group safe.
+    pub fn drop_needless_acquaintances(&mut self, db: &mut Db) {
+        if let Some(known) = self.acquaintances(db)
+            && self
+                .roster
+                .facts()
+                .is_some_and(|it| it.state.members().all(|it| known.contains(&it)))
+        {
+            db.delete(Table::Acquaintances.of(self.chat));
+        }
+    }
+
+    /// An earlier version was still making up for lost changes in this group.
+    pub fn take_over_ledger(&mut self, db: &mut Db) {
+        if db.get::<()>(&Table::Replays.of(self.chat)).is_some() {
+            let rows = Table::Ledger.all_of::<LedgerRow>(db, self.chat);
+            let seq = rows.iter().map(|(date, ..)| *date).max().unwrap_or(0);
+            let accounts = rows.iter().filter(|(_, is_out, ..)| !is_out).map(|row| row.3).collect();
+            self.put_acquaintances(db, &Acquaintances { seq, accounts });
+            db.delete(Table::Replays.of(self.chat));
+        }
+    }
+
+    /// Takes a verified old record, which `joins` if it lets this account in.
+    pub(super) fn introduce(
+        &self,
+        db: &mut Db,
+        Candidate { row, record }: Candidate<'_>,
+        joins: bool,
+    ) {
+        if let Some(mut known) = self.stored_acquaintances(db)
+            && row.seq > known.seq
+            && known.accounts.contains(&row.author.account)
+        {
+            known.accounts.extend(&record.added);
+            known.accounts.extend(record.roster.iter().filter(|_| joins).map(|seat| seat.account));
+            self.put_acquaintances(db, &known);
+        }
+    }
+
+    fn stored_acquaintances(&self, db: &Db) -> Option<Acquaintances> {
+        db.get(&Table::Acquaintances.of(self.chat)).map(|Tagged(known)| known)
+    }
+
+    fn put_acquaintances(&self, db: &mut Db, known: &Acquaintances) {
+        db.put(Table::Acquaintances.of(self.chat), &Tagged(known));
+    }
+}

@@ -1,0 +1,136 @@
+//! Turning a user's wish into signed facts, and the entry that brings them into the log (S5).
+
+use lanternpost_group::{Change, Draft, Fact, Signer, State, Title};
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{Body, Denial};
+
+use super::Sender;
+use super::compose::{Parts, Question, Stop};
+use super::job::{Job, Outcome, Task};
+use crate::Ctx;
+use crate::chat::wait::Waiter;
+
+/// What a user wants done to a group.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Wish {
+    Create { nonce: [u8; 16], title: Title, others: Vec<AccountId> },
+    Add(Vec<AccountId>),
+    Remove(Vec<AccountId>),
+    Leave,
+    Appoint(Vec<AccountId>),
+    Demote(Vec<AccountId>),
+    HandOver(AccountId),
+    Rename(Title),
+}
+
+impl Wish {
+    /// A change is signed even if it changes nothing, since it then overrides one that the store has lost.
+    fn changes(&self, me: AccountId) -> Vec<Change> {
+        match self.clone() {
+            Self::Create { title, others, .. } => {
+                vec![Change::Rename(title.commitment()), Change::Add(others)]
+            }
+            Self::Add(mut accounts) => {
+                accounts.retain(|account| *account != me);
+                vec![Change::Add(accounts)]
+            }
+            Self::Remove(accounts) => vec![Change::Remove(accounts)],
+            Self::Leave => vec![Change::Leave],
+            Self::Appoint(accounts) => accounts.into_iter().map(Change::Appoint).collect(),
+            Self::Demote(mut accounts) => {
+                accounts.sort_by_key(|account| *account == me);
+                accounts.into_iter().map(Change::Demote).collect()
+            }
+            Self::HandOver(heir) => vec![Change::Appoint(heir), Change::Demote(me)],
+            Self::Rename(title) => vec![Change::Rename(title.commitment())],
+        }
+    }
+}
+
+impl Sender<'_> {
+    /// The entry for the job at `index`. Adds the `facts` that go with it.
+    pub(super) fn change(
+        &mut self,
+        cx: &mut Ctx,
+        (index, wish): (usize, &Wish),
+        signer: Signer,
+        facts: &mut Vec<Fact>,
+    ) -> Result<Parts, Stop> {
+        if self.members.holds_any(&cx.db, &self.outbox.jobs[index].heads) {
+            return Err(Stop::Needless);
+        }
+        let (mut state, root) = self.starting_point(cx, wish)?;
+        facts.extend(root);
+        for change in wish.changes(signer.account) {
+            let (chat, parents) = (self.chat, state.heads().to_vec());
+            let (era, at_ms) = (cx.standing.cluster_era, cx.now_ms);
+            let fact =
+                Fact::sign(Draft { chat, parents, era, at_ms, signer, change }, &cx.me().signing);
+            state.push(&fact).map_err(|invalid| self.deny_if_current(cx, invalid.into()))?;
+            facts.push(fact);
+        }
+        if let Wish::Create { title, .. } | Wish::Rename(title) = wish {
+            self.members.keep_title(&mut cx.db, title);
+        }
+        let heads = state.heads().to_vec();
+        let parts = match wish {
+            Wish::Leave => (Body::Group { heads }, Vec::new()),
+            Wish::Appoint(_) | Wish::Demote(_) | Wish::HandOver(_) => {
+                self.check_no_doubt(cx, &state)?;
+                (Body::Group { heads }, Vec::new())
+            }
+            Wish::Create { .. } => {
+                self.group_record(cx, &state, &Vec::from_iter(state.members()))?
+            }
+            Wish::Add(accounts) => self.group_record(cx, &state, accounts)?,
+            Wish::Remove(_) | Wish::Rename(_) => self.group_record(cx, &state, &[])?,
+        };
+        self.outbox.jobs[index].heads.extend(state.heads());
+        Ok(parts)
+    }
+
+    /// The state that new facts build on, and the first fact if that is to go with them.
+    fn starting_point(&mut self, cx: &mut Ctx, wish: &Wish) -> Result<(State, Option<Fact>), Stop> {
+        let &Wish::Create { nonce, .. } = wish else {
+            self.check_members(cx)?;
+            return Ok(self.members.store_state(&cx.db).ok_or(Denial::NotAGroup)?);
+        };
+        if self.members.is_behind() || self.holds.contains(Waiter::Roster(self.chat)) {
+            return Err(Stop::Wait);
+        }
+        let (mut state, root) = (State::default(), Fact::create(cx.me().account, nonce));
+        state.push(&root).map_err(Denial::from)?;
+        Ok((state, Some(root)))
+    }
+
+    /// No answer that a change is not allowed rests on an old view of the group.
+    pub(super) fn deny_if_current(&mut self, cx: &mut Ctx, denial: Denial) -> Stop {
+        if !self.log.has_control(self.log.head)
+            || self.generation(cx) < self.outbox.store_generation
+        {
+            self.ask(cx, Question::Records)
+        } else if !self.outbox.store.opened {
+            self.ask(cx, Question::State)
+        } else {
+            denial.into()
+        }
+    }
+
+    /// Ends a job that the store has saved. A change goes on until its facts have been fetched with
+    /// their receipts, so that this device can give back whatever it has called done.
+    pub fn finish_saved(&mut self, cx: &mut Ctx, job: Job) {
+        if !matches!(job.task, Task::Change(_)) {
+            return self.finish(cx, job, Outcome::Done);
+        }
+        self.close_note(cx, job.id, false);
+        self.members.fall_behind();
+        let (serial, id) = (self.shared.next_serial(), self.shared.next_id(cx));
+        let rest = Job::new(serial, id, job.task, None, (cx.now_ms, job.deadline_ms));
+        self.outbox.push_front(Job {
+            commands: job.commands,
+            heads: job.heads,
+            maybe: true,
+            ..rest
+        });
+    }
+}

@@ -1,0 +1,229 @@
+//! Several admins, titles, and a group's log of who did what.
+
+use lanternpost_client::{ChatInfo, ChatReply, Command, Warning};
+
+use super::restores::{leave, members, reads, restore, wake};
+use super::*;
+
+fn named(name: &str) -> Vec<Person> {
+    vec![Person::Name(name.into())]
+}
+
+pub(super) fn appoint(chat: ChatId, name: &str) -> ChatCommand {
+    ChatCommand::AppointAdmins { chat: chat.into(), people: named(name) }
+}
+
+fn demote(chat: ChatId, name: &str) -> ChatCommand {
+    ChatCommand::DemoteAdmins { chat: chat.into(), people: named(name) }
+}
+
+pub(super) fn rename(chat: ChatId, title: &str) -> ChatCommand {
+    ChatCommand::RenameGroup { chat: chat.into(), title: title.into() }
+}
+
+pub(super) fn info(world: &mut World, who: Who, chat: ChatId) -> ChatInfo {
+    world.sync(who);
+    let ChatReply::Info(info) = world.chat(who, ChatCommand::Info(chat.into())) else {
+        panic!("no info")
+    };
+    info
+}
+
+pub(super) fn admins(world: &mut World, who: Who, chat: ChatId) -> String {
+    let admins = info(world, who, chat).members.into_iter().filter(|it| it.admin);
+    Vec::from_iter(admins.map(|it| it.name)).join(" ")
+}
+
+pub(super) fn story(world: &mut World, who: Who, chat: ChatId) -> Vec<String> {
+    world.sync(who);
+    // The first asking has the names fetched.
+    world.chat(who, ChatCommand::GroupLog(chat.into()));
+    world.run_for(500);
+    let ChatReply::GroupLog(log) = world.chat(who, ChatCommand::GroupLog(chat.into())) else {
+        panic!("no log")
+    };
+    log.iter().map(ToString::to_string).collect()
+}
+
+pub(super) fn warnings(world: &World, who: Who) -> Vec<String> {
+    let why = |event: &Event| match event {
+        Event::Warning(Warning::GroupUndone { why, .. }) => Some(why.clone()),
+        _ => None,
+    };
+    world.events(who).iter().filter_map(why).collect()
+}
+
+fn refusal(world: &mut World, who: Who, command: ChatCommand) -> String {
+    world.call(who, Command::Chat(command)).expect_err("it is refused").to_string()
+}
+
+#[test]
+fn an_admin_changes_the_group_but_cannot_touch_an_earlier_admin() {
+    let (mut world, [ada, bob, cyd], chat) = club(1);
+    let (dee, _) = world.sign_up("dee");
+    assert!(refusal(&mut world, ada, demote(chat, "ada")).contains("needs an admin"));
+    assert!(refusal(&mut world, ada, appoint(chat, "dee")).contains("add that person first"));
+    world.chat(ada, appoint(chat, "bob"));
+    for change in [add(chat, "dee"), remove(chat, "cyd"), appoint(chat, "dee")] {
+        world.chat(bob, change);
+    }
+    for change in [remove(chat, "ada"), demote(chat, "ada")] {
+        assert!(refusal(&mut world, bob, change).contains("appointed later"));
+    }
+    world.chat(ada, demote(chat, "bob"));
+    assert!(refusal(&mut world, bob, add(chat, "cyd")).contains("admin"));
+    world.say(dee, "club", "hello");
+    assert_eq!([ada, bob, cyd].map(|who| reads(&mut world, who, "hello")), [true, true, false]);
+    assert_eq!([ada, bob, dee].map(|who| admins(&mut world, who, chat)), ["ada dee"; 3]);
+}
+
+#[test]
+fn two_admins_who_act_at_once_both_succeed() {
+    for seed in 0..8 {
+        let (mut world, [ada, bob, cyd], chat) = club(seed);
+        let (dee, _) = world.sign_up("dee");
+        world.chat(ada, appoint(chat, "bob"));
+        world.sync(bob);
+        let adding = world.start(ada, Command::Chat(add(chat, "dee")));
+        world.run_for(seed * 3);
+        world.chat(bob, remove(chat, "cyd"));
+        world.finish(adding).expect("dee is added");
+        world.say(bob, "club", "hello");
+        assert_eq!(members(&mut world, dee, chat), "ada bob dee");
+        assert!(reads(&mut world, dee, "hello") && !reads(&mut world, cyd, "hello"));
+    }
+}
+
+#[test]
+fn a_handing_over_and_a_new_title_outlast_a_restore_and_reach_later_members() {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    let (dee, backup) = (world.sign_up("dee").0, world.back_up());
+    world.crash(cyd);
+    world.chat(ada, rename(chat, "choir"));
+    world.chat(ada, ChatCommand::HandOver { chat: chat.into(), to: Person::Name("cyd".into()) });
+    restore(&mut world, &backup, &[ada]);
+    world.crash(bob);
+    wake(&mut world, cyd);
+    world.chat(cyd, add(chat, "dee"));
+    for who in [cyd, dee] {
+        assert_eq!(info(&mut world, who, chat).title, "choir");
+        assert_eq!(admins(&mut world, who, chat), "cyd");
+    }
+    assert_eq!(info(&mut world, cyd, chat).former_titles, ["club"]);
+    let by_title = |title: &str| Command::Chat(ChatCommand::Info(ChatRef::Title(title.into())));
+    assert!(
+        world.call(dee, by_title("choir")).is_ok() && world.call(dee, by_title("club")).is_err()
+    );
+}
+
+#[test]
+fn every_device_has_the_same_log_although_one_was_out_meanwhile() {
+    let (mut world, [ada, bob, cyd], chat) = club(3);
+    let (eve, _) = world.sign_up("eve");
+    for change in [remove(chat, "cyd"), add(chat, "eve"), leave(chat)] {
+        world.chat(ada, change);
+    }
+    ["ada", "cyd"].into_iter().for_each(|name| _ = world.chat(bob, add(chat, name)));
+    let expected = [
+        "@ada created the group",
+        "@ada added @bob",
+        "@ada added @cyd",
+        "@ada removed @cyd",
+        "@ada added @eve",
+        "@ada left",
+        "@bob became the admin",
+        "@bob added @ada",
+        "@bob added @cyd",
+    ];
+    for who in [ada, bob, cyd, eve, world.link(&[cyd])] {
+        assert_eq!(story(&mut world, who, chat), expected);
+    }
+}
+
+/// Ada's tablet slept through her leaving, which a restore has lost. It makes `change`.
+fn acts_after_a_lost_leaving(change: fn(ChatId) -> ChatCommand) -> (World, [Who; 3], ChatId) {
+    let (mut world, [ada, bob, cyd], chat) = club(4);
+    let (eve, tablet) = (world.sign_up("eve").0, world.link(&[ada]));
+    let backup = world.back_up();
+    world.crash(tablet);
+    world.chat(ada, leave(chat));
+    restore(&mut world, &backup, &[ada, bob, cyd]);
+    wake(&mut world, tablet);
+    world.chat(tablet, change(chat));
+    [bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    (world, [bob, cyd, eve], chat)
+}
+
+#[test]
+fn a_joining_that_crosses_its_authors_leaving_is_shown_as_void_with_its_remedy() {
+    let (mut world, [bob, cyd, eve], chat) = acts_after_a_lost_leaving(|chat| add(chat, "eve"));
+    world.say(cyd, "club", "secret");
+    assert!(!reads(&mut world, eve, "secret") && info(&mut world, eve, chat).left);
+    for who in [bob, cyd, eve] {
+        let [why] = &warnings(&world, who)[..] else { panic!("{:?}", warnings(&world, who)) };
+        assert!(why.starts_with("@ada added @eve") && why.ends_with("can add @eve again"), "{why}");
+    }
+    world.chat(bob, add(chat, "eve"));
+    world.say(cyd, "club", "welcome");
+    assert!(reads(&mut world, eve, "welcome"));
+}
+
+#[test]
+fn a_removal_by_a_past_admin_counts_and_is_shown_with_its_remedy() {
+    let (mut world, [bob, cyd, _], chat) = acts_after_a_lost_leaving(|chat| remove(chat, "cyd"));
+    assert_eq!(members(&mut world, bob, chat), "bob");
+    for who in [bob, cyd] {
+        let [why] = &warnings(&world, who)[..] else { panic!("{:?}", warnings(&world, who)) };
+        assert!(
+            why.starts_with("@ada removed @cyd") && why.ends_with("can add @cyd again"),
+            "{why}"
+        );
+    }
+    world.chat(bob, add(chat, "cyd"));
+    world.say(cyd, "club", "back");
+}
+
+/// One restore makes ada the admin again, and she removes the sleeping cyd. The next loses that,
+/// and makes cyd the admin.
+#[test]
+fn a_removal_of_the_rightful_admin_outlasts_a_restore_that_gives_it_the_post_again() {
+    let (mut world, [ada, bob, cyd, dee], chat) = club(5);
+    let older = world.back_up();
+    world.crash(dee);
+    [bob, ada].into_iter().for_each(|who| _ = world.chat(who, leave(chat)));
+    let newer = world.back_up();
+    restore(&mut world, &older, &[ada, bob, cyd]);
+    world.rebuild(ada);
+    world.sync(ada);
+    world.chat(ada, remove(chat, "cyd"));
+    wake(&mut world, dee);
+    restore(&mut world, &newer, &[ada]);
+    wake(&mut world, cyd);
+    assert!(matches!(world.send(cyd, "club", "no").status, SendStatus::Refused(_)));
+    world.say(dee, "club", "secret");
+    assert!(!reads(&mut world, cyd, "secret"));
+    assert_eq!(admins(&mut world, dee, chat), "dee");
+}
+
+#[test]
+fn a_closed_admin_is_shown_and_its_group_goes_on_under_a_successor_and_a_new_key() {
+    for is_old in [false, true] {
+        let by_id = |(world, all, by_hand::OldGroup(chat))| (world, all, chat);
+        let (mut world, [ada, bob, cyd], chat) =
+            if is_old { by_id(by_hand::OldGroup::club(6)) } else { club(6) };
+        let (dee, account) = (world.sign_up("dee").0, world.keys(ada).0);
+        world.set_closed(account, "ada", true);
+        world.run_for(2_000);
+        world.say(cyd, "club", "after");
+        let last = log(&mut world, bob, chat).pop().expect("the message");
+        assert!(matches!(last.entry.body, Body::Message { generation: 2, .. }));
+        world.chat(bob, add(chat, "dee"));
+        let end =
+            ["the operator closed the account of @ada", "@bob became the admin", "@bob added @dee"];
+        for who in [bob, cyd, dee] {
+            let story = story(&mut world, who, chat);
+            assert_eq!(story[story.len() - end.len()..], end);
+        }
+        assert!(reads(&mut world, bob, "after"));
+    }
+}
