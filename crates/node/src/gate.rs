@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Signature, Verifier};
+use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_identity::{Fact, MAX_MEMBERS};
 use lanternpost_wire::{
-    Act, Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Request,
+    Act, Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Origin, Request,
     VERSION, Version, decode, limits::*, next,
 };
 
@@ -212,11 +213,6 @@ impl Parsed {
         {
             self.call.request = Err(denial);
         }
-        if let Some(entry) = self.append().map(|append| &append.entry)
-            && matches!(&entry.body, Body::GivenBack { leaving, .. } if !leaving.is_signed(entry.chat))
-        {
-            self.call.request = Err(Denial::BadSignature);
-        }
         if let Ok(request) = &self.call.request
             && let Err(denial) =
                 group_facts(request).into_iter().try_for_each(well_signed_for_group)
@@ -259,8 +255,19 @@ fn well_signed_for_group(bytes: &Bytes) -> Result<(), Denial> {
     }
 }
 
+/// Whether `body` changes a group as versions 0.2.0 and 0.3.0 did.
+fn predates_facts(body: &Body) -> bool {
+    match body {
+        Body::Key(record) => {
+            record.origin != Origin::Direct && record.heads.is_empty()
+                || !record.restated.is_empty()
+        }
+        _ => body.leaves_by().is_some(),
+    }
+}
+
 fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(), Denial> {
-    if entry.version != ENTRY_VERSION {
+    if entry.version != ENTRY_VERSION || predates_facts(&entry.body) && !broken(Rule::S5) {
         return Err(Denial::Malformed("the entry is in the format of an earlier release".into()));
     }
     Denial::check_limit("the number of hints", hints.len(), MAX_HINTS)?;
@@ -275,7 +282,7 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
             0
         }
         Body::Key(record) => {
-            let lists = [&record.added, &record.removed, &record.restated].map(Vec::len);
+            let lists = [&record.added, &record.removed].map(Vec::len);
             if lists.into_iter().chain([record.roster.len()]).any(|len| len > MAX_GROUP_ACCOUNTS) {
                 return Err(Denial::GroupFull);
             }

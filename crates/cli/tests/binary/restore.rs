@@ -200,3 +200,32 @@ fn each_kind_of_removal_says_when_the_backup_has_stopped() -> Result<()> {
     assert_eq!(remove_all(&shares)?.0, [None; 3]);
     Ok(())
 }
+
+#[test]
+fn a_closing_outlasts_a_restore_and_undoing_it_returns_no_seat() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    let club = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    alice.send("club", "before")?;
+    bob.send("@alice", "hello")?;
+    let operator = stage.cluster.dir().join("operator").to_string_lossy().into_owned();
+    let operate =
+        |verb| bob.run(&["cluster", "--operator", &operator, "account", verb, "alice"])?.done();
+    let _nodes = restore_after(&mut stage, || operate("close").map(drop))?;
+
+    assert_eq!(operate("show")?.last()?["closed"], true);
+    for (home, chat) in [(&alice, "club"), (&bob, "@alice")] {
+        let ran = home.run(&["send", chat, "refused", "--timeout", "60"])?;
+        let said = format!("{:?} {}", ran.lines, ran.stderr);
+        assert!(ran.code != 0 && said.contains("operator has closed"), "{said}");
+    }
+    bob.send(&club, "without her")?;
+
+    operate("reopen")?;
+    alice.send("@bob", "back")?;
+    assert_ne!(alice.run(&["send", &club, "refused"])?.code, 0);
+    bob.run(&["group", "add", &club, "@alice"])?.done()?;
+    alice.send(&club, "after")?;
+    assert_eq!(alice.texts(&["history", &club])?, ["before", "after"]);
+    assert_eq!(alice.texts(&["history", "@bob"])?, ["hello", "back"]);
+    Ok(())
+}

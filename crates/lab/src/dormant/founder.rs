@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_client::cipher::{self, Channel};
 use lanternpost_crypto::{Hash, KemPublic, RecoverySecret, Secret, Signature};
+use lanternpost_group::{self as group, Draft, Fact, Signer, Title};
 use lanternpost_identity::{
     AccountId, Change, EpochId, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy,
     create_account,
@@ -100,26 +101,53 @@ impl Founder {
         };
         let accounts = members.iter().map(|member| member.account).collect();
         line.call(self.caller(), Request::Register { chat, accounts }).await?;
-        let append = self.first_record(chat, origin, members, title.unwrap_or_default())?;
-        match line.call(self.caller(), Request::Append(append)).await? {
+        let title = title.map(|text| Title::new(text, &mut rand::rng()));
+        let facts =
+            title.as_ref().map(|it| self.first_facts(nonce, it, members)).unwrap_or_default();
+        let append = self.first_record(chat, origin, members, title.as_ref().zip(facts.last()))?;
+        let facts: Vec<_> = facts.iter().map(|fact| fact.bytes().clone()).collect();
+        let request = if facts.is_empty() {
+            Request::Append(append)
+        } else {
+            Request::ChangeGroup { append, facts }
+        };
+        match line.call(self.caller(), request).await? {
             Answer::Saved(_) => Ok(()),
             other => bail!("a key record was answered {other:?}"),
         }
     }
 
+    fn first_facts(&self, nonce: [u8; 16], title: &Title, members: &[&Self]) -> Vec<Fact> {
+        let signer =
+            Signer { account: self.account, device: self.first_device.id(), epoch: self.latest };
+        let after = |parent: &Fact, change| {
+            let (chat, parents) = (parent.chat(), vec![parent.id()]);
+            Fact::sign(
+                Draft { chat, parents, era: 0, at_ms: 0, signer, change },
+                self.first_device.signing(),
+            )
+        };
+        let root = Fact::create(self.account, nonce);
+        let naming = after(&root, group::Change::Rename(title.commitment()));
+        let others = members[1..].iter().map(|member| member.account).collect();
+        let joining = after(&naming, group::Change::Add(others));
+        vec![root, naming, joining]
+    }
+
+    /// A `group` has a title and a last fact.
     fn first_record(
         &self,
         chat: ChatId,
         origin: Origin,
         members: &[&Self],
-        title: &str,
+        group: Option<(&Title, &Fact)>,
     ) -> Result<Append> {
         let rng = &mut rand::rng();
         let added: Vec<_> = members.iter().map(|member| member.account).collect();
         let seated = Members::founded(origin, &self.account, &added)?.list;
         let roster = seated.iter().map(|seat| {
             let member = members.iter().find(|member| member.account == seat.account)?;
-            Some(Seat { account: seat.account, epoch: member.published.id, admin: seat.admin })
+            Some(Seat { account: seat.account, epoch: member.published.id, admin: false })
         });
         let roster: Vec<_> = roster.collect::<Option<_>>().context("a seat has no member")?;
         let (channel, digest) = (Channel { chat, generation: 1 }, cipher::roster_digest(&roster));
@@ -130,13 +158,16 @@ impl Founder {
             generation: channel.generation,
             origin,
             roster,
-            added,
+            added: if group.is_some() { Vec::new() } else { added },
             removed: Vec::new(),
             restated: Vec::new(),
-            heads: Vec::new(),
+            heads: Vec::from_iter(group.map(|(_, head)| head.id())),
             commitment: cipher::commitment(&key, &digest),
             previous: None,
-            info: channel.encrypt_title(&key, title, rng),
+            info: match group {
+                Some((title, _)) => channel.encrypt_salted_title(&key, title, rng),
+                None => channel.encrypt_title(&key, "", rng),
+            },
         };
         let mut entry = Entry {
             version: ENTRY_VERSION,

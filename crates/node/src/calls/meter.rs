@@ -96,9 +96,7 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
         Request::Append(append) => match &append.entry.body {
             // The store takes one cut for each removed writer, but any number of hints beside it.
             Body::Cut { .. } if append.hints.is_empty() => (Class::Vital, stores(0)),
-            Body::Leave | Body::LeaveAt { .. } => (Class::Exempt, stores(0)),
             Body::Key(record) if !record.added.is_empty() => (Class::Limited, stores(1)),
-            Body::Key(record) if !record.removed.is_empty() => (Class::Exempt, stores(0)),
             _ => (Class::Limited, stores(0)),
         },
         Request::ChangeGroup { facts, .. } => {

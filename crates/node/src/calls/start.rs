@@ -209,14 +209,6 @@ impl Node {
                         let adder = Adder { account, chat: entry.chat, at_ms };
                         return Ok(Start::Plan(adder.add(&record.added, step)));
                     }
-                    Body::GivenBack { leaving, .. } => {
-                        let shard = entry.chat.shard(shards);
-                        return Ok(Start::Plan(plan::give_back_leaving(
-                            shard,
-                            leaving.account,
-                            step,
-                        )));
-                    }
                     _ => step,
                 }
             }

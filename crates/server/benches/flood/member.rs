@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use lanternpost_crypto::{Hash, Seal, Signature};
+use lanternpost_group::{Change, Draft, Fact, Signer};
 use lanternpost_identity::{
     AccountId, DeviceId, EpochId, FullFact, HolderKeys, Policy, create_account,
 };
@@ -79,19 +80,23 @@ pub async fn found(dialler: &Dialler, group: usize, dues: Vec<Dues>) -> Vec<Memb
     let (creator, nonce) = (accounts[0], [0; 16]);
     let chat = ChatId::group(&creator, &nonce);
     members.iter_mut().for_each(|member| member.chat = chat);
-    let seat = |member: &Member| Seat {
-        account: member.account,
-        epoch: member.epoch,
-        admin: member.account == creator,
-    };
+    let seat =
+        |member: &Member| Seat { account: member.account, epoch: member.epoch, admin: false };
+    let (root, founder) = (Fact::create(creator, nonce), &members[0]);
+    let signer = Signer { account: creator, device: founder.keys.id(), epoch: founder.epoch };
+    let (parents, change) = (vec![root.id()], Change::Add(accounts[1..].into()));
+    let joining = Fact::sign(
+        Draft { chat, parents, era: 0, at_ms: 0, signer, change },
+        founder.keys.signing(),
+    );
     let record = KeyRecord {
         generation: 1,
         origin: Origin::Group { creator, nonce },
         roster: members.iter().map(seat).collect(),
-        added: accounts.clone(),
+        added: Vec::new(),
         removed: Vec::new(),
         restated: Vec::new(),
-        heads: Vec::new(),
+        heads: vec![joining.id()],
         commitment: Hash::default(),
         previous: None,
         info: Default::default(),
@@ -100,7 +105,11 @@ pub async fn found(dialler: &Dialler, group: usize, dues: Vec<Dues>) -> Vec<Memb
     append.seals =
         accounts[1..].iter().map(|&account| (account, Seal::junk(&mut rand::rng()))).collect();
     members[0].ask(Request::Register { chat, accounts }).await;
-    assert!(matches!(members[0].ask(Request::Append(append)).await, Answer::Saved(_)));
+    let facts = vec![root.bytes().clone(), joining.bytes().clone()];
+    assert!(matches!(
+        members[0].ask(Request::ChangeGroup { append, facts }).await,
+        Answer::Saved(_)
+    ));
     members
 }
 

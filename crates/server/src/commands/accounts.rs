@@ -6,6 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, value_parser};
 use lanternpost_store::{OwnLimits, Restriction};
+use lanternpost_wire::BackedUp;
 use serde::Serialize;
 use serde_json::{json, to_value};
 
@@ -31,7 +32,7 @@ pub(super) enum Command {
     /// List and revoke invitations
     #[command(subcommand)]
     Invitation(InvitationCommand),
-    /// List accounts, change their limits, and suspend them
+    /// List accounts, change their limits, and suspend or close them
     #[command(subcommand)]
     Account(AccountCommand),
 }
@@ -72,6 +73,16 @@ pub(super) enum AccountCommand {
     Suspend(Named),
     /// End a suspension
     Resume(Named),
+    /// Shut an account's devices out, and take it out of its groups. It erases nothing
+    Close {
+        #[command(flatten)]
+        who: Named,
+        /// Don't ask first. It asks only at a terminal
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Undo a closing. The account has its history again, but is in none of its groups
+    Reopen(Named),
 }
 
 #[derive(Args, Debug)]
@@ -168,6 +179,16 @@ impl AccountCommand {
             Self::Limit { who, limits } => operator.restrict(&who.name, limits.restriction()),
             Self::Suspend(who) => operator.restrict(&who.name, Restriction::Suspend),
             Self::Resume(who) => operator.restrict(&who.name, Restriction::Resume),
+            Self::Close { who, yes } => {
+                if !yes && !json {
+                    let name = operator.account(&who.name)?.name;
+                    super::confirm(format!(
+                        "Close @{name}? It leaves all its groups, and only their admins can add it again."
+                    ))?;
+                }
+                operator.close_account(&who.name).map(note_backup)
+            }
+            Self::Reopen(who) => operator.reopen_account(&who.name).map(note_backup),
         }?;
         let limits = info.limits;
         let text = format!(
@@ -182,12 +203,25 @@ impl AccountCommand {
     }
 }
 
+fn note_backup((info, backed_up): (AccountInfo, BackedUp)) -> AccountInfo {
+    if backed_up != BackedUp::Yes {
+        super::remark(
+            "No backup has this yet. Until one does, it outlasts a restore only if that is made with this operator's folder.",
+        );
+    }
+    info
+}
+
 fn usage(info: &AccountInfo) -> String {
     let [stored, total] =
         [info.stored_bytes, info.limits.total_bytes].map(|bytes| ByteSize(bytes).to_string());
     let plural = if info.devices == 1 { "" } else { "s" };
     let suspended = if info.suspended { ", suspended" } else { "" };
-    format!("{stored:>10} of {total}  @{}, {} device{plural}{suspended}", info.name, info.devices)
+    let closed = if info.closed { ", closed" } else { "" };
+    format!(
+        "{stored:>10} of {total}  @{}, {} device{plural}{suspended}{closed}",
+        info.name, info.devices
+    )
 }
 
 fn show_invitation(issued: &Issued, status: &InvitationStatus, json: bool) -> Result<()> {

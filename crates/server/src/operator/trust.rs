@@ -65,9 +65,16 @@ impl Operator {
         self.status().map(drop)
     }
 
-    /// The same for one node's replicas alone, without the wait.
+    /// The same for one node's replicas alone. It waits only if accounts have to be closed again.
     pub fn trust_disk(&self, status: &ClusterStatus, name: &str) -> Result<()> {
-        self.begin_era(status, [status.node(name)?])
+        self.begin_era(status, [status.node(name)?])?;
+        if !self.closures()?.is_empty() {
+            let hint = "Closed accounts may be open again until this command has succeeded";
+            self.wait(ELECTIONS, |status| {
+                (status.unavailable > 0).then(|| format!("{}. {hint}", status.summary()))
+            })?;
+        }
+        self.repeat_closures()
     }
 
     /// The folder spends the era first, so that no loss of disks can have it given out again.

@@ -103,26 +103,8 @@ impl Scene<'_> {
             body @ Body::Unknown { .. } => {
                 is_under_current_key(next::message(body).ok_or(Denial::Unsupported)?.0)?
             }
-            body if body.leaves_by().is_some() && has_facts(&entry.chat, self.kv) => {
-                return Err(StaleReason::Heads.into());
-            }
-            Body::LeaveAt { generation, record_seq }
-                if (*generation, *record_seq) != (log.generation, log.generation_seq) =>
-            {
-                return Err(StaleReason::Generation.into());
-            }
-            Body::GivenBack { generation, leaving } => {
-                require(*generation == log.generation, StaleReason::Generation)?;
-                let standing = held(&leaving.account, self.kv);
-                // It takes an admin's record to come back, so this is a leaving from the present stay.
-                let is_due = leaving.follows(log.last_by_admin())
-                    && leaving.account != entry.account
-                    && standing.is_some_and(|it| it.devices.contains(&leaving.device));
-                require(is_due, Denial::NotAdmin)?;
-                members = Some(circle.members.after_leave(&leaving.account)?)
-            }
-            Body::Leave | Body::LeaveAt { .. } => {
-                members = Some(circle.members.after_leave(&entry.account)?)
+            Body::Leave | Body::LeaveAt { .. } | Body::GivenBack { .. } => {
+                members = Some(self.admit_old_leaving(entry, &circle.members)?)
             }
             Body::Cut { tip, .. } => {
                 let due = self.target.is_some_and(|out| {

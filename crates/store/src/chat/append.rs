@@ -6,7 +6,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, Denial, ERA_SHIFT, Entry, LogHash, Members, Origin, Saved, Stale,
+    Answer, Append, Body, ChatId, Denial, Entry, LogHash, Members, Origin, Saved, Stale,
     StaleReason, Tip,
 };
 
@@ -15,7 +15,6 @@ use super::admit::{Effect, Objection, Scene};
 use super::authors::Authors;
 use super::group::{NewFacts, take_turn};
 use super::moved::Commit;
-use super::pace;
 use super::reader::Reader;
 use super::record;
 use super::requests::{Screen, keep_answer};
@@ -23,6 +22,7 @@ use super::standing::{enrol, newcomer, seats, writer_key};
 use super::state::{
     Access, Circle, KeyState, Log, Status, StoredCircle, Writer, fingerprint, sorted,
 };
+use super::{migrate, pace};
 use crate::keys::Space;
 use crate::{Asker, Caller, Change, SavedEntry};
 
@@ -87,16 +87,7 @@ impl Chats {
         }
         let asker = Asker { device: who.device, voucher: proposed.voucher };
         self.bars.check(&who.account, asker, proposed.index)?;
-        if let Body::GivenBack { leaving, .. } = &entry.body {
-            let author = Asker { device: leaving.device, voucher: 0 };
-            let is_barred = self.bars.check(&leaving.account, author, proposed.index).is_err();
-            // A rollback uses a `seq` again, so only a restore shows a leaving to be later than a return.
-            let is_restored = before.last_by_admin().1 >> ERA_SHIFT < proposed.restores;
-            let access = Access::key(&leaving.account, &chat).get::<Access>(kv);
-            if is_barred || !is_restored && access.is_none_or(|it| it.left_at().is_some()) {
-                return Err(Denial::NotAdmin);
-            }
-        }
+        migrate::check_given_back(&proposed, &before, &self.bars, kv)?;
 
         let scene =
             Scene { log: &before, circle, writer, target: target.as_ref(), new: &proposed.new, kv };

@@ -8,6 +8,7 @@ mod append;
 mod authors;
 mod bars;
 mod group;
+mod migrate;
 mod moved;
 mod pace;
 mod query;

@@ -1,0 +1,55 @@
+//! The rules by which versions 0.2.0 and 0.3.0 admitted a leaving. No node takes such an entry now,
+//! but their logs and backups hold commands that must give the same state when they are replayed.
+
+use lanternpost_replica::Kv;
+use lanternpost_wire::{Body, Denial, ERA_SHIFT, Entry, Members, StaleReason};
+
+use super::admit::{Objection, Scene, require};
+use super::bars::Bars;
+use super::group::has_facts;
+use super::standing::held;
+use super::state::{Access, Log};
+use super::{Asker, Proposed};
+
+impl Scene<'_> {
+    /// The members after a leaving.
+    pub(super) fn admit_old_leaving(
+        &self,
+        entry: &Entry,
+        before: &Members,
+    ) -> Result<Members, Objection> {
+        let log = self.log;
+        require(!has_facts(&entry.chat, self.kv), StaleReason::Heads)?;
+        if let Body::LeaveAt { generation, record_seq } = entry.body {
+            let is_current = (generation, record_seq) == (log.generation, log.generation_seq);
+            require(is_current, StaleReason::Generation)?;
+        } else if let Body::GivenBack { generation, leaving } = &entry.body {
+            require(*generation == log.generation, StaleReason::Generation)?;
+            let standing = held(&leaving.account, self.kv);
+            // It takes an admin's record to come back, so this is a leaving from the present stay.
+            let is_due = leaving.follows(log.last_by_admin())
+                && leaving.account != entry.account
+                && standing.is_some_and(|it| it.devices.contains(&leaving.device));
+            require(is_due, Denial::NotAdmin)?;
+        }
+        Ok(before.after_leave(&entry.leaver().unwrap_or(entry.account))?)
+    }
+}
+
+/// Refuses another account's leaving if a barred device signed it, or the account may have returned since.
+pub(super) fn check_given_back(
+    proposed: &Proposed,
+    log: &Log,
+    bars: &Bars,
+    kv: &Kv,
+) -> Result<(), Denial> {
+    let entry = &proposed.append.entry;
+    let Body::GivenBack { leaving, .. } = &entry.body else { return Ok(()) };
+    let author = Asker { device: leaving.device, voucher: 0 };
+    let is_barred = bars.check(&leaving.account, author, proposed.index).is_err();
+    // A rollback uses a `seq` again, so only a restore shows a leaving to be later than a return.
+    let is_restored = log.last_by_admin().1 >> ERA_SHIFT < proposed.restores;
+    let access = Access::key(&leaving.account, &entry.chat).get::<Access>(kv);
+    let may_be_back = !is_restored && access.is_none_or(|it| it.left_at().is_some());
+    if is_barred || may_be_back { Err(Denial::NotAdmin) } else { Ok(()) }
+}
