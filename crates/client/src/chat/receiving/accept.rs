@@ -8,6 +8,7 @@ use crate::Ctx;
 use crate::chat::chains::signed::Signed;
 use crate::chat::chains::{Chain, ChainId};
 use crate::chat::common::facts::{self, Author, AuthorStatus};
+use crate::chat::content::Amendment;
 use crate::chat::history::Text;
 use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::NoKey;
@@ -232,8 +233,10 @@ impl Receiver<'_> {
             return Ok(Fate::Show(Text::Locked { generation, root, ciphertext }));
         };
         match self.keys.channel(generation).decrypt(&key, &at, ciphertext) {
-            Some(envelope) => {
-                let message = (stored, generation);
+            // Only the verified roster says who has missed it.
+ Some(envelope) if !verified && Amendment::of(&envelope).is_some() => Err(Wait::Record),
+ Some(envelope) => {
+ let message = (stored, generation);
                 if let Some(disclosure) = Disclosure::parse(&envelope) {
                     let opened = self.open_disclosure(cx, message, disclosure)?;
                     return Ok(Fate::Disclose(opened.map(Box::new)));
