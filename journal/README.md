@@ -79,6 +79,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [What no design closes](what-no-design-closes.md)
 - [Facts after a restore](facts-after-a-restore.md)
 - [Groups and places after a restore](groups-after-a-restore.md)
+- [A group's facts on the device](groups-on-the-device.md)
 - [A status that can be acted on](true-status.md)
 - [Reaching a node](reaching-a-node.md)
 - [Upgrading from 0.2.0](upgrading.md)

@@ -1,5 +1,7 @@
 # Bug 60: after a restore, an admin who had gone is the admin again
 
+The ledger, stamps and repeats that this file describes are gone. [Signed facts](groups-on-the-device.md) have replaced them.
+
 ## How it showed
 
 It was admitted in the manual, and tests then showed three forms. An admin leaves after the backup, and the restore seats
@@ -110,36 +112,15 @@ Two ways to take an unknown admin's record were rejected without being built. Ta
 
 ## What is left
 
-The leaving can't be given back if version 0.2.0 wrote it, if a rollback lost it and the log has an earlier departure of that account, or if the admin has written a key record since the restore. Nothing signed then shows it to be later than the admin's stay.
-The tests are `known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0`, `known_issue_a_group_carries_on_although_a_rollback_has_lost_its_admins_second_leaving`
-and `known_issue_a_group_carries_on_although_its_departed_admin_wrote_a_key_after_the_restore`.
-And if the admin's other changes were lost too, and its successor saw none of that, a later member waits: giving the leaving back would lose those changes for good
-(`known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave`). The members' sends are then refused with the reason, and they can start another group.
+Any member now gives the admin's leaving back, with all that came before it. Nine expected failures of this bug became plain tests, with their assertions. Two things stay.
 
-An attempt to take the leaving back after the admin's new key failed. The store went by the last record that added anyone, as members do, and the test passed. But random stories showed that no one could join afterwards: a joiner is shown only each admin's
-last record, and so must ask that the leaving is no older than that. Without that check, a store that lies could use any old leaving to hand the admin's post on. Every record would have to sign the place of the last joining, which was not built.
+**An addition by a departed admin is undone: impossible.** A device of the admin's that never saw it go can add someone while the leaving is lost. Neither that device nor the store holds anything to refuse it by. When the leaving is back,
+every member holds the same facts as if the past admin had dated an addition back on purpose, and that one must not count. So the joining is void, and the members and the joiner are told to have it made again
+(`a_joining_that_crosses_its_authors_leaving_is_shown_as_void_with_its_remedy`).
 
-Only the present admin can repeat a joining, and only one that it has seen. So a joining is lost if whoever made it is not the admin again, as when they repeat their own leaving first, and no later admin saw it
-(`known_issue_a_joining_outlasts_a_restore_although_whoever_made_it_has_left_too`). A past admin can likewise repeat a removal, not knowing of the return that followed. Letting any member repeat a joining would let any member add anyone.
-And someone whose whole stay a restore has lost takes no record from an admin who neither added them before nor was a member with them at the end, since a store that lies could offer them a past admin's
-(`known_issue_someone_whose_stay_a_restore_has_lost_can_be_added_by_an_admin_who_is_new_to_them`). A member who saw the admin go also waits if the successor slept through that admin's return
-(`known_issue_a_successor_can_send_although_it_slept_through_the_admins_return`). And a device that slept through its own account's return leaves again. If the admin who knew better has left, nobody undoes that
-(`known_issue_a_return_outlasts_a_restore_although_its_account_slept_through_it_and_the_admin_left`).
-
-All these need a lost joining as well as a change of admin. About 4 in 100 stories end in one of them. So the mode `restores` exempts a group from the check of its members only if its creator has left, and
-a restore has lost a joining there or a departed admin has made one. Even there, all devices that can send must list the same members, and a refusal must give its true cause.
-That list may be wrong only about those joiners, or by lacking someone who had gone and returned. This last check found [a removed member who was added again](bug-new-successor-undoes-a-removal.md).
-One seed in 4,000 still fails it (7203683). There, over four restores, a past admin removes the rightful one, who sleeps. The removal is lost, and its target is the admin again and sends. Only the admin could repeat that removal, and it never saw it
-(`known_issue_a_past_admins_removal_of_the_rightful_one_outlasts_a_further_restore`).
-
-The forms in which a device can't rejoin were thought through once more, and nothing was built. In each, the device holds nothing that tells the true admin from a past one whom a store that lies has brought back.
-So any rule that lets it go on in the one case lets it send to a removed member in the other. A fix needs records that sign the line of admins across restores, which is a new format.
-
-A device that never saw the admin go can't know any of this. That includes the admin's own other device. Its `group add` succeeds while the leaving is lost, and the members who know better then put the newcomer out as a guest
-(`known_issue_an_addition_by_an_admin_whose_leaving_is_lost_is_refused_or_holds`). Neither that device nor the store holds anything to refuse it by, and letting the addition stand would bring the first form back.
-
-A member who dates its leaving back is still added again in a group that has been through a restore. It looks just
-like a sleeping device that repeats a leaving from before its account's return.
+**Changes that 0.2.0 or 0.3.0 wrote don't come back: not reached, on purpose.** They are no facts, and have no receipts. This is worse than 0.3.0, whose admins repeated most of them, but keeping that meant keeping the whole ledger.
+It takes a restore from a backup that is older than the upgrade. Devices that saw someone go still send them nothing, and an admin can make the change again. If the lost change is the leaving of an admin who never connects, the group stays silent
+(`known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0`).
 
 ## Attempts to break it
 

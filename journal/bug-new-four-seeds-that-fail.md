@@ -5,7 +5,7 @@ Seeds 300,000 to 319,999 of all ten modes were played at `8ea8431`, and four of 
 
 | Story | What failed | Cause |
 |---|---|---|
-| `restores` 317715 and 318102 | A device sent in a group from which its account had gone. | One restore made a past admin the admin again, who removed a sleeping member. The next lost that removal and made the sleeper the admin, so no witness had the right to repeat it. This belongs to [the departed admin's bug](bug-60-departed-admin-returns.md). |
+| `restores` 317715 and 318102 | A device sent in a group from which its account had gone. | One restore made a past admin the admin again, who removed a sleeping member. The next lost that removal and made the sleeper the admin, so no witness had the right to repeat it. Fixed by [signed facts](groups-on-the-device.md). Those seeds now play other stories, so `a_removal_of_the_rightful_admin_outlasts_a_restore_that_gives_it_the_post_again` scripts this one. |
 | `slow` 311204 | A message was shown twice. | A woken node took its time from old readings. Fixed. |
 | `cluster` 312439 | A shard did not serve after the faults had ended. | A sound replica was doubted. Fixed. |
 

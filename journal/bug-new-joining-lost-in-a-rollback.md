@@ -1,5 +1,7 @@
 # A rollback lost a joining for good
 
+The ledger, stamps and repeats that this file describes are gone. [Signed facts](groups-on-the-device.md) have replaced them.
+
 ## How it showed
 
 An independent model tester found it, on real processes. An account was added to a group, and every disk was then put back. The account stayed out, although the admin's device knew better. That broke G3, and
@@ -97,6 +99,8 @@ The four tests above that were expected to fail now pass, and `an_add_that_chang
 
 ## What is left
 
-In the story that fails, one device of the admin's removed someone, and a rollback lost that. Another device, which never saw the removal, added them, and a second rollback lost that before the first device had read it.
-With the two changes in the other order, every device holds the same signed entries, and the removal must win. Only a clock tells the two apart, so the departure wins, and the admin can add the member again.
-The test is `known_issue_a_return_outlasts_two_rollbacks_although_no_device_saw_both_it_and_the_removal`.
+One device of the admin's removes someone, and a rollback loses that. Another device, which never saw the removal, adds them, and a second rollback loses that before the first device has read it.
+With the two changes in the other order, every device holds the same facts, and the removal must win. Only a clock tells the two apart, so the departure wins. The members are now shown that the joining is void, and that an admin can add the member again.
+The test is `a_return_that_two_rollbacks_have_left_in_no_order_with_a_removal_is_shown_as_void`.
+
+Someone whose removal is lost is also seated until a device that holds it connects. Until then, the store and every waking device hold what they would had there been no removal.

@@ -1,5 +1,7 @@
 # A successor dropped a member whose account a restore had lost
 
+The ledger, stamps and repeats that this file describes are gone. [Signed facts](groups-on-the-device.md) have replaced them.
+
 ## How it showed
 An independent model tester found it, on real processes. After a backup, eve signs up, and ada adds bob and eve. After a restore, ada leaves before eve has connected. Eve, whom no one had removed, then stayed out, and no one was told.
 [The fix for a removed member who was added again](bug-new-successor-undoes-a-removal.md) had brought this in. Version 0.2.0 loses her too.
@@ -33,5 +35,5 @@ Another independent model tester found two regressions, on real processes. Both 
   `an_admin_leaves_in_time_although_the_restore_lost_a_crowd_of_accounts` shows it. Without that last condition, a removed member would come back with the crowd.
 
 ## What is left
-If a departure was lost as well, each account still takes its own record, so the leaving is refused until it has been repeated often enough. `known_issue_an_admin_leaves_a_lost_crowd_in_time_although_a_removal_was_lost_too` shows that, and that it ends rightly.
-By reading, an admin's device that slept through both a joining and its removal hands that joining on with the crowd.
+
+Nothing. A lost account is a member by the facts, and gets its seat when it returns. A leaving waits for no one, and the expected failure is now a plain test.

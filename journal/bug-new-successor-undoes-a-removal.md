@@ -1,5 +1,7 @@
 # After a restore, a successor added a removed member again
 
+The ledger, stamps and repeats that this file describes are gone. [Signed facts](groups-on-the-device.md) have replaced them.
+
 ## How it showed
 The simulator found it, in 1 of 2,000 stories, once the mode `restores` checked the lists of groups whose admin has changed. It was then shown on real processes, with one restore.
 After a backup, ada adds bob and eve, and both sync. She removes eve while both are offline. After a restore she repeats bob's joining, and later leaves. Bob's device then added eve again, and she read what he sent. Version 0.2.0 kept her out.
@@ -75,6 +77,5 @@ So it counted the leaving at once, and forgot nothing. In a conversation that ha
 It still can't ask that a lost joining returns, since an admin's sleeping device may rightly lose one, and its stories lose no account.
 
 ## What is left
-If an admin who has the post only by a restore leaves, a successor that stood before it still adds again someone whose leaving it slept through (`known_issue_a_successor_does_not_undo_a_leaving_that_only_a_restored_admin_saw`).
-Forgetting there too was tried, and dropped a true member in the tester's stories. By reading, the same can happen if a rollback has lost the admin's leaving as well, or if the successor's own joining is repeated only after that leaving.
-Someone whose own device saw them go leaves again when it connects.
+
+Nothing. No device makes a lost change anew, so none can undo a later one that it slept through. Someone whose removal is lost is seated only until any device that holds it connects.

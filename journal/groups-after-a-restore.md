@@ -1,5 +1,7 @@
 # Groups and places after a restore
 
+The ledger, stamps and repeats that this file describes are gone. [Signed facts](groups-on-the-device.md) have replaced them.
+
 ## The problem
 
 A restore took every group back to the backup, with no notice, so a removed member read new messages

@@ -175,3 +175,19 @@ The thief of the mode `thieves` has two more moves. These tests changed in other
 | `known_issue_a_removed_device_repeats_a_vote_that_a_restore_has_lost` | No other device had seen the vote, and a device that is out connects only for a command. | `a_removed_devices_vote_comes_back_from_that_device_or_from_another` has it sync, or has another device see the vote. It asks for no work in the background. |
 | `known_issue_a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them` | It took the thief's first refused fact for its removal. A bar now comes first. | The thief must be shut out in the first turn, and still be removed within the 20. |
 | `a_lost_answer_is_not_cast_under_another_devices_bar` | One seed tried one order of return. | Eight seeds, with that one |
+
+## When groups became facts
+
+Tests that are not listed only lost their `should_panic`, or had a filter widened from `Append` to `ChangeGroup` too.
+
+| Test | Change, and why |
+|---|---|
+| The mode `restores` | Its exemption for groups that lost a joining is gone, and so is the check on successors that made up for it. The new check demands exact members of every group, but allows a joining to be void if facts have forked and all members are shown it. It also asks for one list of admins, one log, no fact left lost, and no key sealed to someone whose departure its author held. Its stories gained admins, titles and changes that cross lost ones, and `rollbacks` gained all that too. Its test plays 150 seeds, since 50 no longer reached one rare mark. |
+| Seeds 7203683, 317715, 318102 and 203005 of `restores` | They now play other stories. `a_removal_of_the_rightful_admin_outlasts_a_restore_that_gives_it_the_post_again` scripts that of the first three, and `a_successor_does_not_undo_a_removal_although_the_admins_leaving_overtakes_a_record` that of the last. |
+| `succession.rs`, the plots of `first_sight.rs`, and three tests of `collusion.rs` | They forge the old kinds of entry, so they now run on a group in the old format, with the same assertions. `forged_facts.rs` tells the same lies with facts. **One is weaker with facts:** a removed device's forged leaving makes the next member the admin, since [a departure always counts](groups-on-the-device.md#what-is-weaker). |
+| `a_member_who_saw_a_removal_sends_nothing_until_it_is_back_and_says_why`, the three tests of a departed admin's guest or return, `someone_who_has_left_is_shown_as_out_of_a_group_that_is_founded_anew_without_them` | A member now mends the group at once, so the store is made to refuse that. Where the past admin has removed the sender, the refusal no longer names the guest: that removal counts, and the sender is out. |
+| `a_removal_from_a_group_outlasts_a_restore`, `conversations_newer_than_the_backup_stay_listed_and_come_back`, three tests of someone whose joining was lost, `an_admin_who_can_write_no_key_does_not_leave_a_lost_joining_behind`, the lost removal whose author has left | Each demanded a refusal until the admin was back. Each now demands success without the admin, and the right members afterwards. `a_refusal_does_not_promise_that_a_new_admin_can_end_it` is deleted with its refusal. |
+| The two tests of an old leaving that is given back, `an_admins_removed_device_cannot_make_a_member_forget_who_went`, `a_leaving_that_is_dated_back_earns_no_return_at_the_next_restore`, the two of an accomplice in `removal.rs` | They forged stamps and records, and now forge facts. The third asks that nothing is sealed or readable, in place of a refusal's words. |
+| Three expected failures about a joining that is undone, and `a_device_that_cannot_trust_the_admin_who_added_it_says_so` | They asked for [what no design can give](bug-60-departed-admin-returns.md#what-is-left). Their successors demand that the joining is shown as void, and that the remedy works. |
+| `a_removal_that_ends_in_an_error_keeps_no_one_out`, `a_relapse_brings_no_second_first_sight`, `an_admin_who_left_and_returned_loses_the_post_although_it_writes_a_key_first` | Only the staging changed. |
+| `members_read_from_their_joining_to_their_leaving`, and the fixture of 0.3.0 | A creator's log now has the first members. A returning member's old log no longer guesses who added the others. |

@@ -99,7 +99,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 57 | [A stranger could put an accepted chat in anyone's list](bug-57-stranger-escapes-request.md) | fixed |  |
 | 58 | [A group's name could forge another person's line](bug-58-title-forges-a-line.md) | fixed |  |
 | 59 | [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md) | fixed |  |
-| 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | The admin's leaving can't be given back once it has written a key: *tried and failed*. Nor can it if 0.2.0 wrote it, if a rollback lost a second one, or if its successor missed the other lost changes: *not reached*. Where the admin has changed, a joining, a return or a past admin's removal can stay lost, or a member can't send: *not reached*. A departed admin's `group add` succeeds and is undone: *impossible*. A member who dates its leaving back is added again after a restore: *impossible*. |
+| 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | A departed admin's addition is undone: *impossible*. Lost changes that 0.2.0 or 0.3.0 wrote don't come back: *not reached*. |
 | 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The one log file that 0.2.0 was writing when it stopped is read as it is: *not reached*. |
 | 62 | [What a lying store can do with old keys](bug-62-a-store-that-lies.md) | partly fixed | Replaced shares void the new ones: *impossible*. A removed device stops sending for as long as the store lies: *impossible*. A past member posts to a device that has not seen it go: *tried and failed*. |
 | 63 | [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md) | fixed |  |
@@ -171,7 +171,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md) | partly fixed | Where no rung stands, history is shown as new: *tried and failed*. After a deep rollback and a restore, a long history is shown out of order: *tried and failed*. A link that 0.2.0 approved can take new messages for history: *not reached*. |
 | [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md) | partly fixed | After a rollback, an invitation that was used since is open until its account returns: *impossible*. |
 | [After a rollback, a new admin forgot a member whom it had added](bug-new-joiner-forgets-after-a-rollback.md) | fixed |  |
-| [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md) | partly fixed | After two rollbacks, a return that no device saw together with the removal is undone: *impossible*. Someone whose joining and removal were both lost is seated until a device that saw the removal connects: *not reached*. One story in which a member refused to send may remain, and has no test. |
+| [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md) | partly fixed | A return that two rollbacks leave in no order with a removal is void: *impossible*. Someone whose removal was lost is seated until a device that holds it connects: *impossible*. |
 | [A key's repair waited because of answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md) | fixed |  |
 | [The lab waited for ever for a send that had ended as unconfirmed](bug-new-lab-waits-for-an-unknowable-send.md) | fixed † |  |
 | [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md) | fixed |  |
@@ -183,7 +183,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md) | fixed |  |
 | [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md) | fixed |  |
 | [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md) | fixed | Such an account needs a new invitation. |
-| [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md) | partly fixed | If a restore lost a crowd of a group's accounts and a departure, the admin's leaving has to be repeated: *tried and failed*. |
+| [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md) | fixed | |
 | [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md) | fixed | |
 | [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
@@ -208,7 +208,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
 | [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
-| [Four stories of the simulator failed](bug-new-four-seeds-that-fail.md) | partly fixed | In two, a removed member sends after several restores: *not reached*. |
+| [Four stories of the simulator failed](bug-new-four-seeds-that-fail.md) | fixed | |
 | [After a rollback, a running follower kept its old list of nodes](bug-new-follower-keeps-a-lost-list.md) | fixed | By reading, it keeps the old address of a node that moves before the map has passed its old version. |
 | [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md) | fixed |  |
 | [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md) | fixed |  |
@@ -239,7 +239,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md) | fixed |  |
 | [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until a device that saw the vote connects: *impossible*. No one holds a vote whose device never heard that it had arrived: *tried and failed*. |
-| [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | partly fixed | The admin keeps the post if it writes a key first: *tried and failed*. It does so too if 0.2.0 wrote its leaving or a rollback lost it, and any other member gets their seniority back: *not reached*. |
+| [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | fixed | |
 | [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | fixed | After a rollback, [a used invitation counts as unused](bug-new-invitation-open-after-a-restore.md), which has its own row. |
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
@@ -252,7 +252,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md) | fixed |  |
 | [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md) | fixed † |  |
 | [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md) | fixed † |  |
-| [After a restore, a successor added a removed member again](bug-new-successor-undoes-a-removal.md) | partly fixed | The successor still adds someone who had left if the admin before it had the post only by a restore: *tried and failed*. Two more cases were only read: *not reached*. The fix drops a member if the admin leaves on a device that slept through their joining. |
+| [After a restore, a successor added a removed member again](bug-new-successor-undoes-a-removal.md) | fixed | |
 | [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md) | fixed |  |
 | [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md) | fixed |  |
 | [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md) | partly fixed | If all nodes take each other's addresses, they can still take 10 s to meet: *not reached*. |

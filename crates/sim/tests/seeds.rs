@@ -114,7 +114,7 @@ fn nothing_is_missed_or_reordered_through_rollbacks_and_copies_of_homes() {
         "a home was cloned",
         "a user was told that a home is a copy",
     ];
-    all_pass(Mode::Rollbacks, 50, &reached);
+    all_pass(Mode::Rollbacks, 150, &reached);
 }
 
 #[test]
@@ -240,26 +240,6 @@ fn a_story_goes_on_when_an_unconfirmed_recovery_lands_late() {
 fn members_are_compared_with_a_fact_that_is_stored_while_they_are_asked() {
     let marks = run(Mode::Aftermath, 106_255).unwrap().marks;
     assert!(marks.contains_key("a fact was stored while the members were compared"));
-}
-
-#[test]
-fn a_leaving_that_is_pushed_while_the_log_is_read_again_waits_for_its_record() {
-    run(Mode::Restores, 203_005).unwrap();
-}
-
-#[test]
-fn a_past_admins_removal_of_the_rightful_one_outlasts_a_further_restore() {
-    run(Mode::Restores, 7_203_683).unwrap();
-}
-
-#[test]
-fn no_one_who_has_gone_sends_after_many_restores() {
-    run(Mode::Restores, 317_715).unwrap();
-}
-
-#[test]
-fn no_one_who_has_gone_sends_after_four_restores() {
-    run(Mode::Restores, 318_102).unwrap();
 }
 
 #[test]

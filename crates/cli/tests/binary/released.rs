@@ -42,6 +42,9 @@ impl Released {
             // It counted a group as accepted once the reader had become its admin.
             expected = expected.replace(r#""request": false, "#, "");
         }
+        // cy came back with this record, which does not show who else had been added in its absence.
+        let guess = r#""dee", "added_by": null}, {"seq": 14, "name": "fay", "added_by": "ada"}"#;
+        expected = expected.replace(guess, r#""dee", "added_by": null}"#);
         let expected = serde_json::from_str(&expected)?;
         let stage = Stage::within(PROGRAM.as_ref(), folder, "ab".repeat(32), |_| {})?;
         stage.cluster.wait_settled(PATIENCE)?;

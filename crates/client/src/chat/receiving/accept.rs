@@ -234,9 +234,9 @@ impl Receiver<'_> {
         };
         match self.keys.channel(generation).decrypt(&key, &at, ciphertext) {
             // Only the verified roster says who has missed it.
- Some(envelope) if !verified && Amendment::of(&envelope).is_some() => Err(Wait::Record),
- Some(envelope) => {
- let message = (stored, generation);
+            Some(envelope) if !verified && Amendment::of(&envelope).is_some() => Err(Wait::Record),
+            Some(envelope) => {
+                let message = (stored, generation);
                 if let Some(disclosure) = Disclosure::parse(&envelope) {
                     let opened = self.open_disclosure(cx, message, disclosure)?;
                     return Ok(Fate::Disclose(opened.map(Box::new)));
