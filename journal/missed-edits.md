@@ -23,4 +23,4 @@ The entry is filed as history, because later messages of its sender may have bee
 The chain from an entry to its device's cut may lie in the absence. Without it, a removed device's edit can't be told from one that its thief has forged with a member's help,
 so only its deletions count. Such a pair can therefore hide that account's old messages from a returned member. Amendments that every member read under 0.3.0 have no rows.
 
-The tests are `a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time` and `an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time`. In both, the author never connects again.
+The tests are `a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time` and `an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time`. In both, the author never connects again. `crates/sim/tests/chats/missed.rs` has an adder who dies, and false disclosures.

@@ -16,6 +16,7 @@ mod hostile;
 mod keys;
 mod lost_joinings;
 mod lost_leavings;
+mod missed;
 mod new_admins;
 mod old_groups;
 mod order;
