@@ -78,7 +78,10 @@ pub(crate) enum PeerMessage {
     /// The sender's Unix time in milliseconds.
     #[n(6)]
     Clock(#[n(0)] u64),
-    /// The same as most nodes have it. It is sent as a link opens, and now and then.
+    /// The receiver's last `Clock` was so many milliseconds ahead when it came.
+    #[n(50)]
+    ClockLead(#[n(0)] u64),
+    /// The time as most nodes have it. It is sent as a link opens, and now and then.
     #[n(7)]
     VotedClock(#[n(0)] u64),
     #[n(8)]
@@ -123,6 +126,7 @@ impl PeerMessage {
             // These matter only to what follows them on the link, or can wait.
             Self::Presence { .. }
             | Self::Clock(_)
+            | Self::ClockLead(_)
             | Self::VotedClock(_)
             | Self::RunningTime(_)
             | Self::Backup(_)

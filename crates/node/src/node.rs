@@ -385,7 +385,13 @@ impl Node {
                 self.feed.follow((from, id), shard, (since, heard), &self.host, &mut self.links);
             }
             PeerMessage::Clock(_) if from == self.config.me => {}
-            PeerMessage::Clock(unix_ms) => self.clocks.hear(from, unix_ms, self.now),
+            PeerMessage::Clock(unix_ms) => {
+                self.clocks.hear(from, unix_ms, self.now);
+                if let Some(lead_ms) = Clocks::lead_of(unix_ms, self.now) {
+                    self.links.send(from, PeerMessage::ClockLead(lead_ms));
+                }
+            }
+            PeerMessage::ClockLead(lead_ms) => self.clocks.hear_lead(from, lead_ms, self.now),
             PeerMessage::VotedClock(unix_ms) => self.clocks.borrow_vote(unix_ms, self.now),
             PeerMessage::RunningTime(count) => self.running_time.hear(count),
             PeerMessage::Backup(word) => self.hear_of_backups(word),

@@ -188,3 +188,13 @@ fn a_node_whose_clock_jumps_while_it_is_cut_off_dates_no_message() {
         world.after(20, move |world| cut(world, false));
     });
 }
+
+#[test]
+fn a_clock_that_is_off_by_under_two_seconds_dates_no_message() {
+    for skew_ms in [-1_900, -312, 312, 1_900] {
+        assert_dated_right_after(|world, node| {
+            world.skew_clock(node, skew_ms);
+            world.run_for(500);
+        });
+    }
+}
