@@ -66,7 +66,7 @@ The reader still goes on, with a warning, if the store answers and withholds an 
 No reader can do better. Take two runs that differ only in whether the withheld entry is a block of bob or a read mark. The device gets the same answers in both, so it acts alike.
 P9 demands bob's message in the second, and so it is printed in the first. Nor would waiting protect anyone, since such a store can as well withhold the end of the log, which leaves no gap.
 `a_message_that_the_store_withholds_from_the_own_chat_holds_back_no_other_sender` keeps that side,
-and `known_issue_a_store_that_withholds_part_of_the_own_chat_cannot_hide_a_block` shows the other.
+and `limit_a_store_that_withholds_part_of_the_own_chat_cannot_hide_a_block` shows the other.
 
 **`ready` too early.** A model review suspected that `watch` says `ready` while a message waits for the blocks, if another chat is held. It did: the reader
 looked for a waiting message only after a sync that had ended well. It now does so after one that ends as held too. A running `watch` also counts as `offline`

@@ -26,14 +26,14 @@ The test in the simulator was still weaker than it had to be. It took any failur
 It now asks that each send during the lie is refused for the upgrade and adds nothing to the log, that the very first send afterwards is saved, and that the account can be changed.
 That needed a fix: a send used to be refused first, and only then ask the store.
 
-The stop that remains is shown by `known_issue_a_removed_devices_later_version_stops_nothing_while_the_store_lies`, and no fix is safe. Take two histories with the same fact, by the same signer on the same parents.
+The stop that remains is shown by `limit_a_removed_devices_later_version_stops_nothing_while_the_store_lies`, and no fix is safe. Take two histories with the same fact, by the same signer on the same parents.
 In one it is junk. In the other the signer is a newer, honest device, the fact removes a stolen one, and it crossed the signer's own removal, so it counts (J3). A device that can't read it gets the same bytes in both.
 To send in the first is to send to a removed device in the second. The stop gives the two attackers nothing new either: such a store can refuse every send, and such a device can date a real removal back.
 
 ## Open: replaced shares void the new ones
 
 The old recovery key signs a second replacement on the parents of the first, and each voids the other (J4). Test:
-`known_issue_replaced_shares_and_a_store_that_lies_cannot_void_the_new_shares`.
+`limit_replaced_shares_and_a_store_that_lies_cannot_void_the_new_shares`.
 
 No rule over the facts can fix this. The two have the same signer and the same parents, so nothing in them says which is the
 owner's, and a rank by id or depth is the attacker's to choose. A rule that lets one win therefore lets the attacker's win, which is
@@ -52,7 +52,7 @@ Such an entry still uses up its number, so nothing waits behind it. Tests: `a_st
 **Cost.** One more write of the roster for each change of members. If a lying store leaves out a member's last message until that member has gone, the device never shows it.
 
 **What is left.** A device that has yet to read that part of the log, or is made to read it again, can be given a new message at a place before the departure
-(`known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader`). It gets the same bytes as for a message that was signed in time and delayed, so no rule over today's entries can tell the two apart.
+(`limit_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader`). It gets the same bytes as for a message that was signed in time and delayed, so no rule over today's entries can tell the two apart.
 Some member would have to sign the tips of all that account's chains. In the removal itself, that lets a member who keeps writing outrun it, as in [bug 54](bug-54-member-outruns-the-group.md).
 In a later entry, as a cut does for a device, it would hold back every past member's messages from new devices until an admin had written it, and for good in a group whose admin is gone. Neither was built.
 
@@ -70,7 +70,7 @@ It lost saved messages with an honest store. A message can be saved while the re
 
 And it did not stop the attack. The store gives the reader the log up to the removal, then the new message, and only then the removal. Until then the reader has the very bytes of an honest log in which the member never went and wrote that
 message, which it must show. So nothing that a removal, or any later entry, could sign can keep the message from being shown. It could at most be taken out of history afterwards.
-`known_issue_a_store_that_withholds_a_removal_cannot_let_the_removed_member_post` shows this, and failed in the same way with the tips.
+`limit_a_store_that_withholds_a_removal_cannot_let_the_removed_member_post` shows this, and failed in the same way with the tips.
 
 ## Attempts to break the rule on past members
 

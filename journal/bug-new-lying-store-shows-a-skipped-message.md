@@ -16,7 +16,7 @@ It costs 32 bytes and a device's id for each such chain, each time that a log is
 
 ## What is left
 The fix does not reach the entries before that one, and the test of two skipped messages still fails with it:
-`known_issue_a_store_that_lies_about_times_cannot_have_an_earlier_skipped_message_shown_late`. [The security model](../docs/security.md) states this limit.
+`limit_a_store_that_lies_about_times_cannot_have_an_earlier_skipped_message_shown_late`. [The security model](../docs/security.md) states this limit.
 
 No fix is possible with today's entries. The reader knows the hash of entry 2, and is given entry 1 with a later time, and nothing more. Either the store is holding entry 2 back, or the sender was rolled back with the store and has written a new entry 1.
 The reader gets the same bytes in both, and must show the second. It can't wait for entry 2, which that sender may never write. A sender's own signed time would not tell either, since clocks may be set back.

@@ -37,8 +37,13 @@ The readings and the vote now run on by the node's steady clock, so it is behind
 Seed 31820 at `53d1cd1` seemed to need no wrong clock, because the trace did not mention nodes' clocks, as it now does. One had been set back by three days, and that node's sign-in was 208 ms behind.
 With only that change applied, the same story has it 4 ms behind, and passes.
 
+## A clock that is less than 2 s out
+The vote left such a clock alone, since a late reading looks like a slow clock, and going by the median would set right clocks back under load. But a reading is never early. So a node that sees most readings
+ahead of its clock knows that it is slow, and by how much at least. A node that is fast can't see that, so its peers now tell it. Either moves its dates by what most nodes prove, and right clocks send nothing more.
+What stays is the delay of a reading, which is some tens of milliseconds. `a_clock_that_is_off_by_under_two_seconds_dates_no_message` shows it.
+
 ## What is left
-Both edges need a clock that no vote corrects: half or more of the nodes' at once, or one that is less than 2 s out. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
+Both edges need a clock that no vote corrects, so half or more of the nodes' clocks must be wrong or out of reach. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
 - `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`
 - `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_the_clocks_have_no_majority`
@@ -47,7 +52,7 @@ The simulator found both kinds again, in two seeds of `cluster` at `cda6ebc`, an
 
 | Seed | What happened |
 |---|---|
-| 104732 | The node of the sign-in was 312 ms slow, which no vote corrects. So the line lay 285 ms before a message that had been shown 9 ms before the cache was lost. |
+| 104732 | The node of the sign-in was 312 ms slow, which no vote then corrected. So the line lay 285 ms before a message that had been shown 9 ms before the cache was lost. |
 | 89296 | Of four nodes, one was 40 s slow and one nearly six years fast. All were killed, and the last vote went with them. No three clocks agreed afterwards, so the fast node dated two messages by its own. The device showed them, lost its cache, signed in at a node that was right, and showed them again. |
 
 We weighed two narrow fixes, and built neither. Taking a date far in the future for history would mend 89296, but the same node dated the next messages only 79 and 232 ms later, and those were news.

@@ -15,9 +15,11 @@ could tell the runs apart. Those that hold are [limits](../docs/promises.md#what
 | A lost addition that crosses its author's departure is void. | The author dated it back. | Holds. Receipts could order the two only by trusting a store that may lie. |
 | A send stays unconfirmed after a restore, or is printed under two `seq`s. | It never arrived, and no one showed it. | Holds for a restore. A removed device that can't ask about its send is another matter, and stays a known issue. |
 | A cut-off copy of a home refuses a key that the other copy has saved. | It is the only home, and P2 demands the refusal. | Holds. |
-| A store withholds a removal, a block or a cut. | It has not been written yet. | Holds for withholding alone. Fetching the key before a send would narrow a contact's offer under an old key, and dating back is not withholding, so those stay known issues. |
+| A store withholds a removal, a block or a cut. | It has not been written yet. | Holds for withholding alone. A contact's offer under an old key can be narrowed by fetching the key first. |
+| A store dates a past member's message back, or shows a skipped one late. | It was signed in time and delayed, or its sender was rolled back. | Holds. [Signing the tips in the removal failed](bug-62-a-store-that-lies.md), since the store can give the removal last. |
+| Replaced shares and a lying store void the new shares. | The second replacement is the owner's. | Holds. Both have the same signer and parents, so a rule that picks one can pick the thief's. |
 | A lost bar or decline is missing while every device that saw it is away. | It was never made. | Holds. [Ballots](ballots.md) bring it back from any one of them. |
 | A lost fact of 0.2.0 with no receipt misses today's threshold, or waits. | A thief signed it today, or kept one that was declined. | Holds. [Two attempts](bug-new-lost-policy-has-no-receipt.md) let that thief in. One sign-in after the upgrade fetches the receipts. |
-| A node's key changes the list of nodes. | An honest voter has a dead peer. | Too wide. No protocol of three replicas survives a liar, so the key must be trusted with its shards. But maps that the operator signs could keep it from removing nodes, so that stays a known issue. |
+| A node's key has a peer given up. | An honest voter has a dead peer. | Holds while dead nodes are replaced with no operator. Maps that the operator signs would end that, and the key would still lead shards: no protocol of three replicas survives a liar. |
 
 What devices get wrong after a rollback that no follower saw is not impossible to mend case by case. It stays one known issue, which now needs two things to go wrong.

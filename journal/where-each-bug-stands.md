@@ -213,7 +213,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md) | fixed |  |
 | [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md) | fixed |  |
 | [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md) | fixed | By reading, a node that dies at that moment can still stop the command halfway. |
-| [Three of the operator's tasks need a step by hand](bug-new-operator-steps-need-a-hand.md) | not reached | A load that was cut short needs an emptied folder, a follower needs a restart after all nodes move, and some programs of 0.2.0 don't say to upgrade. |
+| [Three of the operator's tasks need a step by hand](bug-new-operator-steps-need-a-hand.md) | partly fixed | Some programs of 0.2.0 don't say to upgrade: *not reached*. |
 | [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md) | fixed |  |
 | [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md) | fixed |  |
 | [A home whose disk stalled was said to be open in another process](bug-new-owner-greets-no-one.md) | fixed | That this was the cause in the first run is likely, and not shown. |

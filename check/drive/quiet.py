@@ -26,8 +26,8 @@ SCRIPTS: list[Script] = [
     copies.reused_key,
     copies.outage,
     copies.all_nodes_put_back,
-    copies.further_backup,
     rollback.beside_a_follower,
+    copies.further_backup,
     theft.second_voter,
 ]
 

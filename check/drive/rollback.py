@@ -12,6 +12,7 @@ from check.record import Line, now
 
 
 def beside_a_follower(ann: Bystander, bob: Bystander, cluster: Cluster) -> None:
+    """It must come before any other restore, after which one device can remove no other."""
     follower = Follower(cluster, cluster.folder / f"follower of {ann.name}")
     try:
         follower.start()
@@ -32,7 +33,7 @@ class Rollback:
         ann.say(bob.at)
         for person in self._people:
             person.say(self._group)
-        ann.insist(self._stolen, "sync")
+        ann.insist(ann.live.pop(), "sync")
 
     def play(self, follower: Follower) -> None:
         kept = self._change_and_put_back()

@@ -10,7 +10,7 @@ from contextlib import closing
 from dataclasses import replace
 from unittest.mock import patch
 
-from check.drive import copies, quiet, theft
+from check.drive import copies, quiet, rollback, theft
 from check.drive.cluster import Cluster, Operator
 from check.drive.device import Device
 from check.judge import features_as_documented
@@ -47,6 +47,7 @@ FAULTS: list[tuple[quiet.Script, Fault, list[str]]] = [
     (copies.reused_key, ignored("order-1"), ["`saved` is said"]),
     (copies.outage, ignored("refused"), ["in an outage"]),
     (copies.all_nodes_put_back, DROP, ["a reader notices"]),
+    (rollback.beside_a_follower, ignored("remove"), ["both removals", "neither reads nor sends"]),
     (
         copies.further_backup,
         instead("history", lambda args: (*args, "--last", "1")),

@@ -330,7 +330,7 @@ fn a_fact_cannot_gather_more_branches_than_the_journal_may_have() {
 
 #[test]
 #[should_panic(expected = "the new shares are void")]
-fn known_issue_replaced_shares_and_a_store_that_lies_cannot_void_the_new_shares() {
+fn limit_replaced_shares_and_a_store_that_lies_cannot_void_the_new_shares() {
     let (mut store, [mut a], old) = Store::with_members(23, Policy::default());
     let [(new, replacement), (_, rival)] = [(); 2].map(|()| {
         let key = store.newcomer();

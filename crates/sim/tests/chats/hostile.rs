@@ -370,7 +370,7 @@ fn a_store_that_lies_cannot_put_a_past_members_message_after_its_going_in_histor
 
 #[test]
 #[should_panic(expected = "a past member has posted")]
-fn known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader() {
+fn limit_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader() {
     let texts = history_with_a_late_message(0);
     assert!(!texts.contains(&"late".to_owned()), "a past member has posted");
 }
@@ -378,7 +378,7 @@ fn known_issue_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_l
 /// Until it gets the removal, the reader has the very bytes of a log from which bob never went.
 #[test]
 #[should_panic(expected = "a past member has posted")]
-fn known_issue_a_store_that_withholds_a_removal_cannot_let_the_removed_member_post() {
+fn limit_a_store_that_withholds_a_removal_cannot_let_the_removed_member_post() {
     let (mut world, [ada, bob, cyd], chat) = club(11);
     world.say(bob, "club", "hello");
     world.sync(cyd);
@@ -491,7 +491,7 @@ fn a_message_that_waits_is_shown_although_its_author_has_gone_meanwhile() {
 
 #[test]
 #[should_panic(expected = "its reader goes on without a saved setting")]
-fn known_issue_a_store_that_withholds_part_of_the_own_chat_cannot_hide_a_block() {
+fn limit_a_store_that_withholds_part_of_the_own_chat_cannot_hide_a_block() {
     let (mut world, [ada]) = people(14);
     let tablet = world.link(&[ada]);
     world.say(ada, "@ada", "first");

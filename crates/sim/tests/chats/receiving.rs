@@ -371,6 +371,6 @@ fn a_store_that_lies_about_times_cannot_have_the_last_skipped_message_shown_late
 
 #[test]
 #[should_panic(expected = "a skipped message was shown late")]
-fn known_issue_a_store_that_lies_about_times_cannot_have_an_earlier_skipped_message_shown_late() {
+fn limit_a_store_that_lies_about_times_cannot_have_an_earlier_skipped_message_shown_late() {
     assert_eq!(shown_after_skipping(2), ["later", "last"], "a skipped message was shown late");
 }

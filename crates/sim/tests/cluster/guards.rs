@@ -400,7 +400,7 @@ fn guests_who_repeat_a_holders_refused_fact_do_not_hold_up_its_own_changes() {
 
 #[test]
 #[should_panic(expected = "a removed device has stopped the account")]
-fn known_issue_a_removed_devices_later_version_stops_nothing_while_the_store_lies() {
+fn limit_a_removed_devices_later_version_stops_nothing_while_the_store_lies() {
     use lanternpost_client::{ChatReply, Command, Reply, SendStatus};
 
     let mut world = World::new(1, 3);
