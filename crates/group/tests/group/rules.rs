@@ -87,6 +87,19 @@ fn a_past_admin_who_has_put_everyone_out_only_stands_in() {
 }
 
 #[test]
+fn a_skipped_member_cannot_go_back_to_heads_at_which_it_was_the_heir() {
+    let mut lost = founded(3);
+    act(&mut lost, 0, ADA, Appoint(BOB)).unwrap();
+    let mut restored = lost.clone();
+    act(&mut restored, 1, BOB, Add(vec![DEE])).unwrap();
+    act(&mut lost, 0, ADA, Demote(BOB)).unwrap();
+    act(&mut lost, 0, ADA, Leave).unwrap();
+    act(&mut lost, 2, BOB, Add(vec![DEE])).unwrap();
+    let all = union(&restored, &lost);
+    assert_eq!((members(&all), all.state().admins()), (vec![BOB, CYD], vec![CYD]));
+}
+
+#[test]
 fn an_earlier_members_key_record_ends_a_doubt() {
     let (mut group, thief) = (founded(3), device(ADA, true));
     group.extend([sign(&thief, group.state().heads(), 0, Add(vec![DEE]))]).unwrap();
