@@ -78,6 +78,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [The backup as a witness](backup-as-witness.md)
 - [What no design closes](what-no-design-closes.md)
 - [Facts after a restore](facts-after-a-restore.md)
+- [Groups as signed facts, and closing an account](groups-as-facts.md)
 - [Groups and places after a restore](groups-after-a-restore.md)
 - [A group's facts on the device](groups-on-the-device.md)
 - [A status that can be acted on](true-status.md)

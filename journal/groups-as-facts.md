@@ -72,6 +72,8 @@ heir had carried on, and in that run the group must have an admin. The accomplic
 
 ## At the store
 
+Here and for closing, only the chosen option was built. The others were ruled out by reasoning.
+
 | Option | Verdict |
 |---|---|
 | Facts as entries of the log | A joiner may read nothing from before it joined, but needs every fact. It would also have to pass over key records of up to 70 KB each. |
@@ -81,6 +83,9 @@ heir had carried on, and in that run the group must have an admin. The accomplic
 
 Only facts that cross load the whole history. For 10,000 facts the parts of that add up to about 75 ms on the shard's thread.
 It takes a receipt for a fact that the store lacks, so it happens once for each call that brings something lost back.
+
+A message reads none of this. The store's benchmark, alternating `55f7bce` and `9aea9e1` on a quiet machine, took a median of 5.32 µs (4.73 to 6.89)
+to apply one before, and 5.39 µs (4.85 to 7.31) after, in ten runs each. An earlier five runs that were not pinned to cores gave 5.02 and 5.82 µs, also with overlapping ranges.
 
 A returned fact has no entry of its own, and its bringer may be no member. Having the bringer sign one would have made
 the right to give back depend on the state that is being mended. So the store writes a marker, which proves nothing, and only

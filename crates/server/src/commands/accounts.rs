@@ -190,6 +190,9 @@ impl AccountCommand {
             }
             Self::Reopen(who) => operator.reopen_account(&who.name).map(note_backup),
         }?;
+        if info.closed {
+            return say(json, to_value(&info)?, usage(&info).trim_start());
+        }
         let limits = info.limits;
         let text = format!(
             "{}\nIt may store {} at once, and then {} a second.\nIt may start {} conversations at once, and then {} an hour.",
