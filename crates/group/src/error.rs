@@ -40,8 +40,6 @@ pub enum Invalid {
     Caretaker,
     #[error("the group is full")]
     Full,
-    #[error("a key record seats someone who is not a member")]
-    BadRoster,
 }
 
 impl From<Invalid> for Denial {
@@ -51,7 +49,6 @@ impl From<Invalid> for Denial {
             Invalid::NotMember => Self::NotInChat,
             Invalid::NotAdmin => Self::NotAdmin,
             Invalid::Full => Self::GroupFull,
-            Invalid::BadRoster => Self::BadRoster,
             other => Self::Group(other.to_string()),
         }
     }

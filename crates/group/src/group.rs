@@ -1,11 +1,10 @@
 //! A set of facts, and their union.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use lanternpost_identity::AccountId;
-use lanternpost_wire::{ChatId, Seat};
+use lanternpost_wire::ChatId;
 
 use crate::graph::{Graph, Index};
 use crate::reduce::reduce;
@@ -60,39 +59,9 @@ impl Group {
         Some(Cow::Owned(state))
     }
 
-    /// Whether `author` may seal a key to `roster` at `heads`. A roster lists members in their
-    /// order, and leaves out those whose accounts the store has lost.
-    pub fn check_record(
-        &self,
-        author: &AccountId,
-        heads: &[FactId],
-        roster: &[Seat],
-    ) -> Result<(), Invalid> {
-        let state = self.state_at(heads).ok_or(Invalid::Missing)?;
-        let mut members = state.members();
-        require(
-            roster.iter().all(|seat| members.any(|it| it == seat.account)),
-            Invalid::BadRoster,
-        )?;
-        require(roster.iter().any(|seat| seat.account == *author), Invalid::NotMember)
-    }
-
     /// Who did what, oldest first. The same facts give the same log.
     pub fn log(&self) -> Vec<Event> {
         reduce(&self.graph, &self.graph.indices(&self.graph.heads).unwrap_or_default()).1
-    }
-
-    /// The group less the facts that are `unwanted`, and all that build on them.
-    pub fn without(&self, mut unwanted: impl FnMut(&Fact) -> bool) -> Self {
-        let mut dropped = HashSet::new();
-        let is_kept = |fact: &&Fact| {
-            let goes = unwanted(fact) || fact.parents().iter().any(|it| dropped.contains(it));
-            dropped.extend(goes.then(|| fact.id()));
-            !goes
-        };
-        let mut rest = Self::new(self.chat);
-        rest.extend(self.facts().filter(is_kept).cloned()).expect("a fact keeps all its past");
-        rest
     }
 
     /// In the order in which they came, so parents are first.

@@ -3,7 +3,7 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
-use lanternpost_wire::{ChatId, Origin, cbor};
+use lanternpost_wire::{ChatId, Origin, Seat, cbor};
 use minicbor::{Decode, Encode};
 
 use crate::{Change, Effect, Event, Fact, FactId, Invalid, Kind};
@@ -121,6 +121,14 @@ impl State {
                 Err(Invalid::Malformed)
             }
         }
+    }
+
+    /// Whether `author` may seal a key to `roster`. A roster lists members in their order, and leaves
+    /// out those whose accounts the store has lost.
+    pub fn may_seal(&self, author: &AccountId, roster: &[Seat]) -> bool {
+        let mut members = self.members();
+        roster.iter().all(|seat| members.any(|it| it == seat.account))
+            && roster.iter().any(|seat| seat.account == *author)
     }
 
     /// Takes a fact whose parents are these heads. Any other is `Missing` something.

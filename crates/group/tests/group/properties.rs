@@ -59,7 +59,7 @@ fn attack(real: &Group, keys: &[(Signer, SigningKey)], rng: &mut ChaCha8Rng) -> 
 fn takes_key(group: &Group, author: AccountId, reader: AccountId) -> bool {
     [[author, reader], [reader, author]].iter().any(|pair| {
         let roster = pair.map(|account| Seat { account, epoch: Default::default(), admin: false });
-        group.check_record(&author, group.state().heads(), &roster).is_ok()
+        group.state().may_seal(&author, &roster)
     })
 }
 

@@ -197,13 +197,11 @@ impl MemberState {
 }
 
 impl Candidate<'_> {
-    /// A roster lists members in their order, and leaves out those whose accounts the store has lost.
     fn fits(self, state: &State) -> bool {
-        let (Self { row, record }, mut members) = (self, state.members());
+        let Self { row, record } = self;
         record.heads == state.heads()
             && Some(record.origin) == state.origin()
-            && record.roster.iter().all(|seat| members.any(|it| it == seat.account))
-            && record.roster.iter().any(|seat| seat.account == row.author.account)
+            && state.may_seal(&row.author.account, &record.roster)
     }
 }
 
