@@ -18,6 +18,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [One ballot for each device](ballots.md)
 
 ## Sending and reading
+- [An envelope that lets versions mix](envelope.md)
 - [When a send may be called refused](refused-means-never.md)
 - [Each sender's chain decides what is shown](chains-not-cursors.md)
 - [Hints that cover what was saved, not what was sent](order-across-conversations.md)

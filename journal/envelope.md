@@ -8,7 +8,7 @@ fetched that page. Signatures covered a re-encoding of the body, so an unknown b
 
 ## Choosing the library
 
-`scripts/envelope-bench` at `BENCH` times the frames of a send and of a connection. Each cell is bytes, then nanoseconds to encode and to decode. They are the best of 903 rounds in three runs
+`scripts/envelope-bench` at `2c197a6` times the frames of a send and of a connection. Each cell is bytes, then nanoseconds to encode and to decode. They are the best of 903 rounds in three runs
 of a release build, on a Xeon that was busy with other work, where medians were up to 1.7 times as high.
 
 | Frame | postcard (0.3.0) | minicbor | prost |

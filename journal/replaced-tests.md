@@ -191,3 +191,13 @@ Tests that are not listed only lost their `should_panic`, or had a filter widene
 | Three expected failures about a joining that is undone, and `a_device_that_cannot_trust_the_admin_who_added_it_says_so` | They asked for [what no design can give](bug-60-departed-admin-returns.md#what-is-left). Their successors demand that the joining is shown as void, and that the remedy works. |
 | `a_removal_that_ends_in_an_error_keeps_no_one_out`, `a_relapse_brings_no_second_first_sight`, `an_admin_who_left_and_returned_loses_the_post_although_it_writes_a_key_first` | Only the staging changed. |
 | `members_read_from_their_joining_to_their_leaving`, and the fixture of 0.3.0 | A creator's log now has the first members. A returning member's old log no longer guesses who added the others. |
+
+## The envelope, and the invitations of 0.2.0
+
+| Test | Change, and why |
+|---|---|
+| `invitations_of_version_0_2_0_work_until_a_node_is_removed` | **The promise has changed:** they have ended. The new test asks for a refusal both before and after the removal. |
+| `an_invitation_of_version_0_2_0_whose_claim_was_lost_makes_no_second_account` | Deleted, since such a code now makes no first account. |
+| `an_invitation_that_was_used_under_0_2_0_stays_used_although_its_claim_was_lost` | It has the same faults and checks with signed codes, as `an_invitation_that_no_account_records_stays_used_although_its_claim_was_lost`. |
+| `a_removed_node_can_make_no_invitation` | The refusal has other words. |
+| `known_issue_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write` | It is now a `limit_`, and also checks that the two runs leave the same bytes. |

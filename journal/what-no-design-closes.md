@@ -20,6 +20,7 @@ could tell the runs apart. Those that hold are [limits](../docs/promises.md#what
 | Replaced shares and a lying store void the new shares. | The second replacement is the owner's. | Holds. Both have the same signer and parents, so a rule that picks one can pick the thief's. |
 | A lost bar or decline is missing while every device that saw it is away. | It was never made. | Holds. [Ballots](ballots.md) bring it back from any one of them. |
 | A lost fact of 0.2.0 with no receipt misses today's threshold, or waits. | A thief signed it today, or kept one that was declined. | Holds. [Two attempts](bug-new-lost-policy-has-no-receipt.md) let that thief in. One sign-in after the upgrade fetches the receipts. |
+| A message passes for a write in a log that 0.2.0 left in a crash. | That write was made, and confirmed. | [The files are the same](bug-61-planted-batch.md#the-file-that-020-was-writing). No second model has checked this one. |
 | A node's key has a peer given up. | An honest voter has a dead peer. | Holds while dead nodes are replaced with no operator. Maps that the operator signs would end that, and the key would still lead shards: no protocol of three replicas survives a liar. |
 
 What devices get wrong after a rollback that no follower saw is not impossible to mend case by case. It stays one known issue, which now needs two things to go wrong.

@@ -11,7 +11,7 @@ use lanternpost_store::{
 };
 use lanternpost_wire::{
     Answer, Append, Audience, Body, ChatId, End, Entry, Filter, Hint, KeyRecord, MessageId, Origin,
-    Read, Seat, Tip, to_bytes,
+    Read, Seat, Tip, next, to_bytes,
 };
 
 const ACCOUNTS: [AccountId; 3] = [AccountId([1; 32]), AccountId([2; 32]), AccountId([3; 32])];
@@ -50,7 +50,7 @@ pub fn check(mut input: &[u8]) -> bool {
         entry.account = ACCOUNTS[usize::from(entry.account.0[0].wrapping_sub(1)) % 3];
         entry.device = DeviceId(entry.account.0);
         let tip = tips.entry(entry.device).or_default();
-        (entry.version, entry.chat, entry.n, entry.prev) = (1, chat(), tip.n + 1, tip.hash);
+        (entry.chat, entry.n, entry.prev) = (chat(), tip.n + 1, tip.hash);
         let (n, hash) = (entry.n, entry.hash());
         let command = Command::Append { append, hash, voucher: 1, at_ms: index };
         if let Some(Change::Entry { saved, audience }) =
@@ -188,5 +188,17 @@ pub(crate) fn script() -> Vec<Append> {
 /// Each prefix of a group's life.
 pub fn seeds() -> Vec<Vec<u8>> {
     let script = script();
-    (1..=script.len()).map(|len| script[..len].iter().flat_map(to_bytes).collect()).collect()
+    let run = |appends: &[Append]| appends.iter().flat_map(to_bytes).collect();
+    let newer = NEXT_TEXTS.map(|text| run(&next_script(text)));
+    (1..=script.len()).map(|len| run(&script[..len])).chain(newer).collect()
+}
+
+/// One for each way in which the made-up next version sends a message.
+pub(crate) const NEXT_TEXTS: [&[u8]; 3] = [b"plain", b"next:", b"next!"];
+
+/// The [`script`], with its messages as that version would send `text`.
+pub(crate) fn next_script(text: &[u8]) -> Vec<Append> {
+    let mut script = script();
+    script.iter_mut().for_each(|it| next::rewrite(Arc::make_mut(&mut it.entry), text));
+    script
 }

@@ -2,8 +2,8 @@
 
 use lanternpost_node::Gate;
 use lanternpost_wire::{
-    Act, Answer, Call, Cast, ChatId, ClusterFile, End, Facts, Filter, FromNode, Notice, Page, Read,
-    Request, SignIn, SignUp, Stored, decode, encode,
+    Act, Answer, Call, Cast, ChatId, ClusterFile, ENTRY_VERSION, End, Facts, Filter, FromNode,
+    Notice, Page, Read, Request, SignIn, SignUp, Stored, decode, encode,
 };
 
 use crate::{device, entries, facts};
@@ -14,6 +14,10 @@ pub fn check(input: &[u8]) -> bool {
     assert_eq!(Gate::new([0; 32]).check(input).is_ok(), call.is_ok());
     if let Ok(call) = &call {
         assert_eq!(decode::<Call>(&encode(call)).as_ref(), Ok(call));
+        if let Some(append) = call.request.append().filter(|it| it.entry.version == ENTRY_VERSION) {
+            let payload = append.entry.payload();
+            assert!(input.windows(payload.len()).any(|it| it == payload), "a payload has changed");
+        }
         if let Request::Cast(cast) = &call.request {
             _ = cast.signed.check(cast.signed.ballot.account);
             if let Act::Sign(proposal) = &cast.act {
@@ -33,7 +37,8 @@ pub fn check(input: &[u8]) -> bool {
 pub fn seeds() -> Vec<Vec<u8>> {
     let chat = ChatId([1; 16]);
     let first = facts::FIXTURE.history[0].clone();
-    let appends = entries::script();
+    let appends =
+        [entries::script(), entries::NEXT_TEXTS.map(entries::next_script).concat()].concat();
     let stored = appends.iter().map(|append| Stored {
         seq: 1,
         prev_seq: 0,

@@ -106,12 +106,3 @@ pub fn to_bytes<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
             .expect("protocol types serialise to memory"),
     }
 }
-
-/// Reads a last field that an earlier version did not store. For `#[serde(deserialize_with)]`.
-pub fn or_default<'de, T, D>(from: D) -> Result<T, D::Error>
-where
-    T: Default + serde::Deserialize<'de>,
-    D: serde::Deserializer<'de>,
-{
-    Ok(T::deserialize(from).unwrap_or_default())
-}

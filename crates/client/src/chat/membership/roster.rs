@@ -6,9 +6,7 @@ use std::sync::Arc;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::cbor::Tagged;
-use lanternpost_wire::{
-    ChatId, KeyRecord, Member, Members, Origin, Position, Seat, SignedLeaving, or_default,
-};
+use lanternpost_wire::{ChatId, KeyRecord, Member, Members, Origin, Position, Seat, SignedLeaving};
 use serde::{Deserialize, Serialize};
 
 use super::view::{GroupView, Listing};
@@ -45,23 +43,17 @@ pub struct Roster {
     /// Past stays, as first and last generations.
     former: BTreeMap<AccountId, Vec<(u64, u64)>>,
     /// For each of the `leavings` that says so, the latest generation that it counts against.
-    #[serde(deserialize_with = "or_default")]
     pub leaves_by: BTreeMap<u64, u64>,
     /// The generations of the `unratified` changes that were verified while their authors were in.
-    #[serde(deserialize_with = "or_default")]
     pub witnessed: BTreeSet<u64>,
     /// The latest generation up to whose record the log has been read with nothing held back, and
     /// those who had left since that record.
-    #[serde(deserialize_with = "or_default")]
     closed: (u64, BTreeSet<AccountId>),
     /// Each of the `leavings` as it was signed, unless version 0.2.0 wrote it.
-    #[serde(deserialize_with = "or_default")]
     pub signed: BTreeMap<u64, SignedLeaving>,
     /// The generation and `seq` of the latest record that added anyone.
-    #[serde(deserialize_with = "or_default")]
     pub last_joining: (u64, u64),
     /// The generation of this account's latest return, or 0.
-    #[serde(deserialize_with = "or_default")]
     rejoined: u64,
     /// The seated accounts, in order.
     #[serde(skip)]
