@@ -176,6 +176,10 @@ The thief of the mode `thieves` has two more moves. These tests changed in other
 | `known_issue_a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them` | It took the thief's first refused fact for its removal. A bar now comes first. | The thief must be shut out in the first turn, and still be removed within the 20. |
 | `a_lost_answer_is_not_cast_under_another_devices_bar` | One seed tried one order of return. | Eight seeds, with that one |
 
+## A removed device's send under a key
+
+`a_removed_device_that_cannot_search_its_chain_for_a_key_says_that_it_will_never_know` had a chain of one entry, which such a device can now search. It has 257, and the same assertions.
+
 ## When groups became facts
 
 Tests that are not listed only lost their `should_panic`, or had a filter widened from `Append` to `ChangeGroup` too.

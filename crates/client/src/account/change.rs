@@ -1,18 +1,17 @@
 //! Changes that a member device makes: proposing, signing and completing them.
 
 mod decline;
+mod voting;
 
 use lanternpost_identity::{
     Change, DeviceId, FullFact, Invalid, Journal, MAX_MEMBERS, Policy, Proposal, ProposalId,
 };
-use lanternpost_wire::{Act, Answer, Ballot, Denial, Pending, Request, restored_ms};
+use lanternpost_wire::{Answer, Denial, Pending, Request, restored_ms};
 
 pub(super) use self::decline::{decline, is_declining};
+use self::voting::{cast_approval, put_on_ballot, with_facts_or_bars};
 use super::code::{Ends, LinkCode, Note};
-use super::flow::{
-    Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when, when_if_soon,
-    with_facts_of,
-};
+use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{ballots, describe, link_note, pending};
 use crate::storage::Table;
@@ -67,46 +66,6 @@ pub(super) fn remove(devices: Vec<DeviceId>) -> Flow {
         }
         remove_now(env, devices)
     })
-}
-
-/// As [`synced_facts`]. A thief can write facts faster than this device fetches them, so if many are
-/// still to come after a while, it first bars `devices`, which takes none.
-fn with_facts_or_bars(
-    devices: Vec<DeviceId>,
-    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
-) -> Flow {
-    sleep(0, |env| {
-        let (round, me) = (env.own.want_urgent_round(), env.cx.me().device);
-        let has_facts =
-            move |env: &Env<'_>| env.has_facts_of(round) || env.cx.standing.lost.is_some();
-        let go_on = move |env: &mut Env<'_>| match has_facts(env)
-            || devices.contains(&me)
-            || check_targets(env, &devices).is_err()
-        {
-            true => with_facts_of(round, then),
-            false => bar(env, devices, |_, _| synced_facts(then)),
-        };
-        when_if_soon(has_facts, move |_| {
-            when(move |it| has_facts(it) || it.own.is_far_behind, go_on)
-        })
-    })
-}
-
-/// Votes against `devices`. Where removals take several, it first signs one on the heads that it holds.
-fn bar(
-    env: &mut Env<'_>,
-    devices: Vec<DeviceId>,
-    then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static,
-) -> Flow {
-    let cx = &mut *env.cx;
-    let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
-    let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
-    let change = Change::remove(devices.iter().copied().filter(|it| journal.is_member(*it)));
-    let own = me.keyring.propose(&cx.db, journal, change, &[], &mut cx.rng);
-    match journal.signatures_missing(&own, None)? {
-        0 => pending::vote(devices, then),
-        _ => cast_approval(own, |_, _| pending::vote(devices, then)),
-    }
 }
 
 fn remove_known(env: &mut Env<'_>, devices: Vec<DeviceId>) -> Flow {
@@ -375,23 +334,6 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
     })
 }
 
-fn cast_approval(
-    proposal: Proposal,
-    then: impl FnOnce(&mut Env<'_>, Result<Pending, Denial>) -> Flow + Send + 'static,
-) -> Flow {
-    ballots::fetch(move |env, pending| {
-        let (id, seen) = (proposal.id(), ballots::all(env.cx));
-        let round = seen.signed_round(id).max(seen.open_round(id, &proposal.change));
-        let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
-            let journal = env.journal()?;
-            ballot.approvals.retain(|it| it.adds.is_none_or(|new| journal.device(new).is_none()));
-            Ok(ballot.approve(&proposal, round, env.cx.standing.cluster_era))
-        };
-        decline::forget(env.cx, id);
-        ballots::cast(env, &pending, edit, then)
-    })
-}
-
 fn complete_if_signed(mut proposal: Proposal, too_few: usize) -> Flow {
     call(Request::Proposals, move |env, answer| {
         let Answer::Proposals(stored) = answer else { return Err(unexpected()) };
@@ -470,34 +412,6 @@ fn author_now(
             _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
             (Verdict::Denied(denial), _) => Err(env.denied(denial)),
         }
-    })
-}
-
-/// Lists the votes of a removal that has to wait. If the device's ballot spares a target, the fact
-/// has counted for nothing, so it lifts that and begins again. It does neither over a later decline
-/// than the first `declines`.
-fn put_on_ballot(
-    env: &mut Env<'_>,
-    pending: &Pending,
-    proposal: Proposal,
-    remakes: Option<u32>,
-    declines: usize,
-) -> Flow {
-    let targets = proposal.change.removed().to_vec();
-    let was_spared = ballots::own(env.cx).spares.iter().any(|it| targets.contains(it));
-    let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
-        if env.own.spared[declines..].iter().any(|it| targets.contains(it)) {
-            return Err(Error::refused("another command has declined this removal meanwhile"));
-        }
-        ballot.spares.retain(|it| !targets.contains(it));
-        Ok(if was_spared { Act::Renew } else { ballot.ask(&targets) })
-    };
-    ballots::cast(env, pending, edit, move |env, cast| match cast {
-        Ok(_) if was_spared => complete(env, proposal, remakes),
-        Ok(pending) => {
-            synced_facts(move |env| pending::report(env, &pending, proposal.change.removed()))
-        }
-        Err(denial) => Err(env.denied(denial)),
     })
 }
 

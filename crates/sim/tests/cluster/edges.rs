@@ -7,6 +7,7 @@ use lanternpost_client::{
 };
 use lanternpost_crypto::Seal;
 use lanternpost_sim::{Backup, Frame, Verdict, Who, World};
+use lanternpost_wire::limits::PIPELINE_WINDOW;
 use lanternpost_wire::{Answer, FromNode, Request};
 
 /// Ada, bob and cyd, in ada's group `club`.
@@ -91,17 +92,26 @@ fn limit_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
 
 #[test]
 #[should_panic(expected = "the send stays unconfirmed for good")]
-fn known_issue_a_removed_devices_send_under_a_new_key_ends_as_refused() {
+fn known_issue_a_removed_devices_send_under_a_new_key_ends_as_refused_after_a_long_chain() {
+    send_under_a_new_key_when_removed(1 + PIPELINE_WINDOW);
+}
+
+#[test]
+fn a_removed_devices_send_under_a_new_key_ends_as_refused() {
+    send_under_a_new_key_when_removed(1);
+}
+
+fn send_under_a_new_key_when_removed(earlier: usize) {
     let (mut world, [ada, bob, _], chat) = club(17);
     let laptop = world.link(&[ada]);
     let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
-    world.say(laptop, "club", "before");
+    (0..earlier).for_each(|_| _ = world.say(laptop, "club", "before"));
     world.crash(laptop);
     assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
     world.restart(laptop);
     let first = send_under_key(&mut world, laptop, chat).status;
     world.run_for(30_000);
-    assert_eq!(world.texts(bob, "club"), ["before"]);
+    assert_eq!(world.texts(bob, "club"), vec!["before"; earlier]);
     let end = settled(&world, laptop).pop().unwrap_or(first);
     assert!(matches!(end, SendStatus::Refused(_)), "the send stays unconfirmed for good");
 }
@@ -476,7 +486,7 @@ fn a_removed_device_that_cannot_search_its_chain_for_a_key_says_that_it_will_nev
     let (mut world, [ada, _, _], chat) = club(17);
     let laptop = world.link(&[ada]);
     let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
-    world.say(laptop, "club", "before");
+    (0..=PIPELINE_WINDOW).for_each(|_| _ = world.say(laptop, "club", "before"));
     world.crash(laptop);
     assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
     world.restart(laptop);

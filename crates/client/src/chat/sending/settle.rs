@@ -316,12 +316,17 @@ impl Sender<'_> {
         let ended = self.unsettled.unfenced.extract_if(.., |_, note| note.attempt < *attempt);
         let forgotten_n = tip.n.saturating_sub(recent.len() as u64);
         for (id, note) in ended.collect::<Vec<_>>() {
+            // A device that is out can't read its chain, but the store may have listed all of it.
+            let is_ruled_out = |former| {
+                cx.removed() && forgotten_n == 0 && recent.iter().all(|(it, _)| *it != former)
+            };
+            let has_one_id = note.former.is_none_or(is_ruled_out);
             match recent.iter().find(|(other, _)| *other == id) {
                 _ if note.is_change => cx.db.delete(key(self.chat, id)),
                 Some((_, saved)) => self.settle_saved(cx, id, saved),
                 // The store has lost the entry before it.
                 None if tip.n < note.after_n => self.settled(cx, id, Finding::Unknowable),
-                None if forgotten_n <= note.after_n && note.former.is_none() => {
+                None if forgotten_n <= note.after_n && has_one_id => {
                     self.settled(cx, id, Finding::Absent)
                 }
                 None => self.unsettled.fenced.push(id),
