@@ -42,4 +42,6 @@ It also expected open proposals to lapse at the upgrade, which proved needless.
 
 ## Checks
 The simulator's `account/ballots.rs` has the attacks. In the mode `thieves`, the thief also casts ballots, and returns any that it has ever seen.
-Seeds 500,000 to 501,999 of `thieves`, `aftermath` and `devices` passed.
+Seeds 500,000 to 501,999 of `thieves`, `aftermath` and `devices` passed. With the later fixes, so did 4,000 of `thieves` and 1,000 each of `rollbacks` and `follows`, from 600,000.
+With six of the rules taken out at once, seven of the twelve tests in that file failed.
+On real processes, one `sync` of another device brought back a lost bar, and a second vote waited until the first voter had synced.
