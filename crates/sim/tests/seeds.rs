@@ -46,8 +46,12 @@ fn every_promise_holds_through_node_faults() {
 
 #[test]
 fn every_promise_holds_among_mixed_versions() {
-    let reached =
-        ["a node went back", "the next version was activated", "a node went back too late"];
+    let reached = [
+        "a device was updated",
+        "a node went back",
+        "the next version was activated",
+        "a node went back too late",
+    ];
     all_pass(Mode::Upgrades, 50, &reached);
 }
 

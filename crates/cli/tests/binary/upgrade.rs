@@ -113,6 +113,8 @@ fn a_loaded_cluster_goes_to_the_next_version_and_back_and_on_and_no_send_fails()
     let [ada, bob, cy, dee] = [sign_up("ada")?, sign_up("bob")?, sign_up("cy")?, sign_up("dee")?];
     let created = ada.run(&["group", "create", "all", "@bob", "@cy", "@dee"])?.done()?;
     let chat = created.field("chat")?;
+    let created_side = dee.run(&["group", "create", "side", "@ada", "@bob"])?.done()?;
+    let side = created_side.field("chat")?;
     let watch = |home: &Home, version| {
         let watcher = start(home.command(), version, &["watch"])?;
         watcher.until(|line| line["event"] == "ready").map(|_| watcher)
@@ -139,6 +141,9 @@ fn a_loaded_cluster_goes_to_the_next_version_and_back_and_on_and_no_send_fails()
     it.is_refused(NEXT, &["upgrade"], "n3")?;
     assert_eq!(it.versions()?, (VERSION, vec![NEXT, NEXT, VERSION]));
     it.replace(2, NEXT)?;
+    // A text that begins so goes as the new kind of entry, once that is active.
+    let send_next = |text| start(dee.command(), NEXT, &["send", side, text])?.finish()?.done();
+    send_next("next: early")?;
     it.operate(NEXT, &["upgrade"])?.finish()?.done()?;
     assert_eq!(it.versions()?, (NEXT, vec![NEXT; 3]));
 
@@ -151,22 +156,34 @@ fn a_loaded_cluster_goes_to_the_next_version_and_back_and_on_and_no_send_fails()
     assert!(refusal.contains("install the newer release"), "{refusal}");
     it.replace(2, NEXT)?;
     drop(follower);
+    it.follow(NEXT)?;
     let backup = it.stage.cluster.backup_dir().display().to_string();
     it.is_refused(VERSION, &["verify", &backup], "upgrade Lanternpost")?;
+    it.is_refused(VERSION, &["backup", &format!("{backup}-old")], "newer release")?;
     it.operate(NEXT, &["verify", &backup])?.finish()?.done()?;
 
     let threads = Vec::from_iter(it.talkers.drain(..).map(|talker| talker.thread));
     let sent: Vec<_> = threads.into_iter().map(|it| it.join().unwrap()).collect::<Result<_>>()?;
+    let is_talk = |line: &serde_json::Value| line["chat"] == chat && line["text"].is_string();
     for watcher in &watchers {
         let mut awaited = sent.concat().len();
         let lines = watcher.until(|line| {
-            awaited -= usize::from(line["text"].is_string());
+            awaited -= usize::from(is_talk(line));
             awaited == 0
         })?;
-        let mut shown = Vec::from_iter(lines.iter().filter(|line| line["text"].is_string()));
+        let mut shown = Vec::from_iter(lines.iter().filter(|line| is_talk(line)));
         shown.sort_by_key(|line| line["from"].as_str());
         assert!(shown.iter().map(|line| &line["text"]).eq(&sent.concat()));
     }
+
+    send_next("next: late")?;
+    send_next("with the new field")?;
+    let read = |home: &Home, version| -> Result<Vec<_>> {
+        let lines = start(home.command(), version, &["history", side])?.finish()?.done()?.lines;
+        Ok(lines.iter().map(|line| line.get("text").unwrap_or(&line["event"]).clone()).collect())
+    };
+    assert_eq!(read(&ada, VERSION)?, ["next: early", "unreadable", "with the new field"]);
+    assert_eq!(read(&bob, NEXT)?, ["next: early", "next: late", "with the new field"]);
     println!("{} sends were saved and shown", sent.concat().len());
     Ok(())
 }

@@ -4,6 +4,7 @@ use lanternpost_wire::{VERSION, next};
 use rand::RngExt;
 
 use super::Run;
+use super::ledger::Actor;
 
 const ACTIVATED: &str = "the next version was activated";
 
@@ -20,6 +21,13 @@ impl Run {
                     false => "a node went back",
                 });
                 self.replace_program(any, VERSION);
+            }
+            (8..=9, _) => {
+                if let Some(who) = self.pick_actor(Actor::is_active) {
+                    self.mark("a device was updated");
+                    self.world.config(who).version = Some(next::VERSION);
+                    self.world.restart(who);
+                }
             }
             _ if self.world.activate(any, next::VERSION) => self.mark(ACTIVATED),
             _ => {}
