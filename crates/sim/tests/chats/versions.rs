@@ -118,7 +118,11 @@ fn a_stop_that_the_store_made_up_ends_with_the_lie() {
     let entries = log(&mut world, ada, chat);
     let forged = forge(&mut world, ada, &entries, |_| next::body(false, 1, b"x"));
     push(&mut world, bob, &forged);
+    world.set_online(bob, false);
     world.say(ada, "club", "one");
+    // Too long for the true entry to come with the heads.
+    world.skip(24 * 60 * 60 * 1000);
+    world.set_online(bob, true);
     assert_eq!(world.texts(bob, "club"), ["one"]);
     world.say(bob, &chat.to_string(), "two");
 }
