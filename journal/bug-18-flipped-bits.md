@@ -67,8 +67,10 @@ That test still failed once the copy was whole. A damaged voter came back, repla
 
 The shard stays down if a command that is already committed needs a damaged key, which
 `known_issue_a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key` shows. The two replicas then stop at
-different commands, and each has the other's missing keys only as of its own. The one that is ahead would have to show that no command in between wrote to its bad block, and the one behind can't run those commands to find out.
-Neither the piecing together nor the gap reaches that form, and nothing else was built. It takes a fault on all three disks.
+different commands, and each has the other's missing keys only as of its own. Neither the piecing together nor the gap reaches that form.
+
+Once the one that is ahead has flushed and compacted, no design can always mend it. The command may have overwritten the key that it read, and have put its result into that replica's bad block. Then no disk holds either.
+Before that flush, it could replay its log up to the command and supply the key. That takes new messages and a second instance of the shard, helps for at most 30 s, and needs a fault on all three disks, so it was not built.
 
 ## Attempts to break it
 

@@ -13,3 +13,5 @@ A model that followed the manual as a new operator found these.
 
 No wait can tell a node that is about to start from one that never will. Waiting for ever would hang every rolling restart beside a spare token, and failing would break the same scripts.
 Leaders may never hand back under load. So both are waited for, but only for a while.
+
+With 64 shards on a busy machine, three nodes were added in turn. The waits took 2.0 to 6.7 s, and every node then said that it was safe to stop. A wait at rest took 49 ms.

@@ -47,6 +47,8 @@ Only the last was built. The others were weighed on paper.
 | A later restore | `a_restore_from_an_old_folder_counts_the_trusted_disks_in_its_backup` |
 | Founding | `a_first_token_that_is_used_twice_founds_once` |
 
+On real processes, 0.3.0 ran `trust-disk` on one node of three, and was upgraded. The other two returned, and one of them was then trusted alone. The command took 0.4 s with 64 shards, and both devices had all four messages under the same `seq`s.
+
 ## Cost
 
 Each `trust-disk` ends open invitations, opens the three days and spends one of 255 eras, even if nothing was lost. A shard whose replicas were all given up needs a second word if they return.

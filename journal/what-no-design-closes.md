@@ -8,6 +8,7 @@ could tell the runs apart. Those that hold are [limits](../docs/promises.md#what
 | An old majority that reaches no new node goes on saving. | A minority has died, and the majority must serve. | Holds. A lease from the follower or the operator would tell them apart, but its loss would stop a sound majority. |
 | A machine that was paused with its clocks saves before it has looked around. | It was never paused. | Holds until something reaches it from outside, unless every write waits for every address. A broken link is now taken as such a sign. |
 | Old disks serve after a reboot. | A power cut, which must heal by itself. | Holds only with no follower in reach. [Our first proofs were too wide](backup-as-witness.md). |
+| An operator's folder and a backup that have both missed an era count it again. | That era never began. | Holds, [short of a clock](bug-35-operator-loses-its-cluster.md#still-open-and-why-no-fix-is-possible), for which a count of 255 has no room. |
 | After a restore, a removed device or replaced shares work. | The change was never made. | Holds until a device that knows of it connects. Freezing all accounts would also stop an owner from removing a thief. |
 | A device that rejoins can't read what was sent while its link was lost. | It was never linked, and must not read. | Holds. The sender sealed to the members that it could know of. |
 | A contact who holds a lost link and its removal can't write. | A hidden fact has sealed the newer keys to the removed device. | Holds until the author of those facts connects or is removed. |
