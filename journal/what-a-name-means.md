@@ -40,3 +40,12 @@ The post passes to the user, and the name, even a blocked account's, led to the 
 Names are compared by one function, which search and device labels share: compatibility decomposition,
 no invisible characters, lower case and then capitals, and composition. Capitals alone missed `ẞ`, and
 lower case alone has two sigmas. Accents still count, since "año" is not "ano". ASCII skips all of it.
+
+## Renaming
+
+An admin of two of the user's groups could swap their titles, and a send by title would reach the other one. So a title that another of the user's groups has had sends nothing, unless this account gave it
+to the group that has it now. A group that others rename to a person's name does not catch a forgotten `@` either.
+
+Pinning a title at its first use would miss a title that the user knew and had never typed, and would cost a setting for each. The rule needs only the titles that the device has read.
+It costs this: when someone else reuses an old group's name, the user needs the id.
+The tests are `no_one_elses_renaming_leads_a_name_to_another_group` and, for the library, `a_title_that_has_passed_to_another_group_sends_nothing`.

@@ -199,9 +199,10 @@ impl App {
             Command::Seen { chat, seq } => self.mark_seen(&chat, seq).await,
             Command::Accept { chat } => self.accept(&chat, out).await,
             Command::Group(command) => {
-                let is_new = matches!(command, GroupCommand::Create { .. });
+                let gives_title =
+                    matches!(command, GroupCommand::Create { .. } | GroupCommand::Rename { .. });
                 let outcome = self.manage_group(command, out).await?;
-                if is_new && let Ok(all) = self.chat_infos().await {
+                if gives_title && let Ok(all) = self.chat_infos().await {
                     self.tell_namesakes(&all).await.ok();
                 }
                 Ok(outcome)

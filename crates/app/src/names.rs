@@ -100,13 +100,23 @@ impl App {
     /// The conversation that `typed` means, among those that the device holds.
     pub(crate) async fn find_chat(&self, typed: &str, purpose: Purpose) -> Result<ChatInfo, Error> {
         match typed.parse() {
-            Ok(ChatRef::Title(title)) => pick(self.groups(&title).await?, &title, purpose),
+            Ok(ChatRef::Title(title)) => {
+                self.if_fit(pick(self.groups(&title).await?, &title, purpose)?, purpose).await
+            }
             Ok(ChatRef::Name(name)) if purpose == Purpose::Write => {
                 self.check_recipient(&name).await?;
                 ask_chat!(self.device, ChatCommand::Info(ChatRef::Name(name)) => Info).await
             }
             Ok(chat) => ask_chat!(self.device, ChatCommand::Info(chat) => Info).await,
         }
+    }
+
+    /// The group that a title has led to, if it may serve for `purpose`.
+    async fn if_fit(&self, group: ChatInfo, purpose: Purpose) -> Result<ChatInfo, Error> {
+        if purpose == Purpose::Write {
+            self.check_not_passed_on(&group).await?;
+        }
+        Ok(group)
     }
 
     pub(crate) async fn chat_info(&self, typed: &str) -> Result<ChatInfo, Error> {
@@ -130,12 +140,14 @@ impl App {
         let (circle, folded) = (Circle::new(me.account, &settings, &all), fold(&title));
         let is_chosen =
             |it: &ChatInfo| it.chat == *id && circle.welcome_by_host(it) == Welcome::Chosen;
-        if all.iter().any(is_chosen) {
+        if let Some(chosen) = all.iter().find(|it| is_chosen(it))
+            && (chosen.former_titles.is_empty() || self.has_named(chosen).await?)
+        {
             return Ok(chat);
         }
         match circle.names(&all).chain([me.name.as_str()]).find(|name| fold(name) == folded) {
             Some(name) => Err(Error::Invalid(format!(
-                "{title:?} is both a person and a group that you have not accepted; write @{name} for the person, or use the group's id: {id}"
+                "{title:?} is both a person and a group that you have not accepted under that name; write @{name} for the person, or use the group's id: {id}"
             ))),
             None => Ok(chat),
         }
@@ -157,7 +169,9 @@ impl App {
                 let mut accepted = self.groups(title).await?;
                 accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
                 match pick(accepted, title, purpose) {
-                    Ok(info) if !info.left => return Ok(info.chat.into()),
+                    Ok(info) if !info.left => {
+                        return Ok(self.if_fit(info, purpose).await?.chat.into());
+                    }
                     _ => despite_held(self.device.call(Ask::Sync).await)?,
                 }
                 self.read_namesakes(title, deadline).await?;

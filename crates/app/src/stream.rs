@@ -59,7 +59,8 @@ struct Reader<'a> {
     aside: Aside,
     /// Whether the last batch was left empty, because a block has ended whose messages come first.
     is_preceded: bool,
-    titles: BTreeMap<ChatId, String>,
+    /// Each with the pulse at which it was read.
+    titles: BTreeMap<ChatId, (u64, String)>,
     /// The cluster has confirmed the settings since the inbox reached this position.
     confirmed: u64,
     /// The blocks that stand in for those of the settings, while these are out of reach.
@@ -679,12 +680,13 @@ impl<'a> Reader<'a> {
 
     /// A pushed message can arrive before its conversation's members. The id then stands in.
     async fn title(&mut self, chat: ChatId) -> Result<String, Error> {
-        if let Some(title) = self.titles.get(&chat) {
+        let now = self.app.device.pulse().borrow().titles;
+        if let Some((_, title)) = self.titles.get(&chat).filter(|(then, _)| *then == now) {
             return Ok(title.clone());
         }
         match self.app.chat_info(&chat.to_string()).await {
             Err(Error::NotFound(_)) => Ok(chat.to_string()),
-            info => Ok(self.titles.entry(chat).or_insert(info?.title).clone()),
+            info => Ok(self.titles.entry(chat).insert_entry((now, info?.title)).get().1.clone()),
         }
     }
 

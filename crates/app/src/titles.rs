@@ -1,22 +1,56 @@
-//! Telling the account's other devices that two groups have one title. Only a group's own shard
-//! knows its title, and a device must not take the other group for the only one while that is down.
+//! Titles that two groups share, or that have passed from one to another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_client::{ChatId, ChatInfo, Error};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, GroupEvent};
 
 use crate::App;
+use crate::device::ask_chat;
 use crate::names::{Circle, Welcome};
 use crate::note::{Setting, Title};
+use crate::unicode::fold;
 
 impl App {
+    /// Refuses a title that others' renaming has taken from another of the user's groups to `found`.
+    pub(crate) async fn check_not_passed_on(&self, found: &ChatInfo) -> Result<(), Error> {
+        let (settings, all) = (self.settings().await?, self.chat_infos().await?);
+        let (circle, title) =
+            (Circle::new(self.me().await?.account, &settings, &all), fold(&found.title));
+        let told = BTreeSet::from_iter(settings.titled(Title::of(&found.title)));
+        let had_it = |other: &&ChatInfo| {
+            let present = (!found.former_titles.is_empty()).then_some(&other.title);
+            other.chat != found.chat
+                && (other.former_titles.iter().chain(present).any(|it| fold(it) == title)
+                    || told.contains(&other.chat) && fold(&other.title) != title)
+                && circle.welcome_by_host(other) >= Welcome::Known
+        };
+        match all.iter().find(had_it) {
+            Some(other) if !self.has_named(found).await? => Err(Error::Invalid(format!(
+                "the name {:?} has passed from the group {} to {}; use the id of the one that you mean",
+                found.title, other.chat, found.chat
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether this account gave a group its present title.
+    pub(crate) async fn has_named(&self, group: &ChatInfo) -> Result<bool, Error> {
+        let log =
+            ask_chat!(self.device, ChatCommand::GroupLog(group.chat.into()) => GroupLog).await?;
+        Ok(GroupEvent::last_to_name(&log) == Some(self.me().await?.account))
+    }
+
+    /// Only a group's own shard knows its title, and the account's other devices must not take its
+    /// namesake for the only one while that is down.
     pub(crate) async fn tell_namesakes(&self, all: &[ChatInfo]) -> Result<(), Error> {
         let settings = self.settings().await?;
         let circle = Circle::new(self.me().await?.account, &settings, all);
-        let mut titles = BTreeMap::<Title, Vec<ChatId>>::new();
+        let mut titles = BTreeMap::<Title, BTreeSet<ChatId>>::new();
         for info in all.iter().filter(|it| it.group && !it.left && !it.title.is_empty()) {
             if circle.welcome_by_host(info) >= Welcome::Known {
-                titles.entry(Title::of(&info.title)).or_default().push(info.chat);
+                for title in info.former_titles.iter().chain([&info.title]) {
+                    titles.entry(Title::of(title)).or_default().insert(info.chat);
+                }
             }
         }
         titles.retain(|_, chats| chats.len() > 1);

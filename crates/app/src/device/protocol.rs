@@ -67,6 +67,8 @@ pub(super) enum Response {
 pub(crate) struct Pulse {
     /// Differs whenever a conversation may have changed.
     pub chats: u64,
+    /// Differs whenever the title of one may have.
+    pub titles: u64,
     /// Differs whenever the account or its proposals may have changed.
     pub account: u64,
     /// Differs whenever drafts, unsent messages or unconfirmed shares may have changed.
@@ -87,8 +89,8 @@ pub(crate) struct Pulse {
 
 impl Pulse {
     pub(super) fn fresh() -> Self {
-        let [chats, account, vault, held] = rand::random();
-        Self { chats, account, vault, held, ..Self::default() }
+        let [chats, titles, account, vault, held] = rand::random();
+        Self { chats, titles, account, vault, held, ..Self::default() }
     }
 
     /// Events may have been missed while the device changed hands.
@@ -99,6 +101,10 @@ impl Pulse {
     pub(super) fn record(&mut self, event: &Event) {
         match event {
             Event::Chat(ChatEvent::Held { .. }) => self.held = self.held.wrapping_add(1),
+            Event::Chat(ChatEvent::Changed(_)) => {
+                (self.chats, self.titles) =
+                    (self.chats.wrapping_add(1), self.titles.wrapping_add(1));
+            }
             Event::Chat(_) => self.chats = self.chats.wrapping_add(1),
             Event::VaultWritten => self.vault = self.vault.wrapping_add(1),
             Event::Current | Event::Holding => {

@@ -153,3 +153,30 @@ fn a_first_message_with_no_at_sign_does_not_reach_a_group_of_that_name() {
     create(&stage.sign_up("mal", "mal").unwrap().0, "bob").unwrap();
     assert_ne!(alice.run(&["send", "bob", "door code"]).unwrap().code, 0, "it went to the group");
 }
+
+#[test]
+fn no_one_elses_renaming_leads_a_name_to_another_group() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let (ops, choir) = (create(&bob, "ops")?, create(&bob, "choir")?);
+    let rename = |chat: &str, title| bob.run(&["group", "rename", chat, title])?.done();
+    for chat in [&ops, &choir, "@bob"] {
+        alice.send(chat, "hello")?;
+    }
+    rename(&ops, "old")?;
+    rename(&choir, "Ops")?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    for home in [&alice, &laptop] {
+        home.run(&["sync"])?.done()?;
+        let sent = home.run(&["send", "ops", "secret"])?;
+        assert!(sent.code == 1 && sent.stderr.contains("has passed"), "{sent:?}");
+    }
+    rename(&choir, "bob")?;
+    alice.run(&["sync"])?.done()?;
+    assert_eq!(alice.run(&["send", "bob", "secret"])?.code, 1);
+    alice.run(&["group", "create", "ops", "@bob"])?.done()?;
+    for title in ["ops", "old"] {
+        alice.send(title, "hello")?;
+    }
+    assert_eq!(bob.texts(&["sync"])?, ["hello"; 5]);
+    Ok(())
+}

@@ -69,6 +69,13 @@ pub enum GroupStanding {
 }
 
 impl GroupEvent {
+    /// Who gave the group of this `log` its present title.
+    pub fn last_to_name(log: &[Self]) -> Option<AccountId> {
+        let names = |it: &&Self| matches!(it.act, GroupAct::Created | GroupAct::Renamed(_));
+        let last = log.iter().filter(names).rfind(|it| it.standing != GroupStanding::Void)?;
+        last.by.as_ref().map(|by| by.account)
+    }
+
     /// What went wrong and how to mend it, unless it simply counts.
     pub fn remedy(&self) -> Option<String> {
         let cause = match self.standing {

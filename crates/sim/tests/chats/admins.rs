@@ -227,3 +227,20 @@ fn a_closed_admin_is_shown_and_its_group_goes_on_under_a_successor_and_a_new_key
         assert!(reads(&mut world, bob, "after"));
     }
 }
+
+#[test]
+fn a_title_that_has_passed_to_another_group_sends_nothing() {
+    let (mut world, [ada, bob], first) = club(4);
+    let second = world.create_group(ada, "choir", &["bob"]);
+    for chat in [first, second] {
+        world.say(bob, &chat.to_string(), "hello");
+    }
+    world.chat(ada, rename(first, "old"));
+    world.chat(ada, rename(second, "Club"));
+    for who in [bob, world.link(&[bob])] {
+        world.sync(who);
+        let ticket = world.start_send(who, "CLUB", "secret");
+        assert!(world.finish(ticket).is_err_and(|why| why.to_string().contains("has had")));
+    }
+    assert_eq!(world.say(ada, "CLUB", "she has named it").chat, second);
+}

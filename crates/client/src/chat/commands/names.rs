@@ -7,7 +7,8 @@ use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
 use lanternpost_wire::{ChatId, Denial, Origin};
 
 use super::describe::creator;
-use crate::chat::api::{ChatRef, Person};
+use super::describe::group_log;
+use crate::chat::api::{ChatRef, GroupEvent, Person};
 use crate::chat::conversation::Conversation;
 use crate::chat::schedule::Scheduler;
 use crate::storage::Table;
@@ -127,6 +128,21 @@ impl Names<'_> {
             || self.scheduler.active().any(|(conversation, _)| is_unread(conversation))
     }
 
+    /// Whether others' renaming has taken `title` from an accepted group to this `chat`.
+    fn has_passed_on(&mut self, cx: &mut Ctx, title: &str, chat: ChatId) -> bool {
+        let (ever, now) = (self.scheduler.ever_titled(cx, title), self.scheduler.titled(cx, title));
+        let mut others = ever.into_iter().filter(|other| *other != chat);
+        let has_rival = others.any(|other| {
+            let is_renamed =
+                !self.scheduler.get(&cx.db, chat).members.former_titles(&cx.db).is_empty();
+            (is_renamed || !now.contains(&other))
+                && is_accepted(cx, self.scheduler.get(&cx.db, other))
+        });
+        has_rival
+            && GroupEvent::last_to_name(&group_log(cx, self.scheduler, chat))
+                != Some(cx.me().account)
+    }
+
     fn titled(&mut self, cx: &mut Ctx, title: &str, intent: Intent) -> Result<ChatId, Halt> {
         // A newer group may have the same title.
         if intent != Intent::Read && self.may_lack_groups() {
@@ -155,6 +171,9 @@ impl Names<'_> {
                 ids()
             ))
             .into()),
+            [(_, chat)] if intent == Intent::Write && self.has_passed_on(cx, title, chat) => {
+                Err(Error::invalid(format!("another group has had the name {title:?}; if you mean the one that has it now, use its id: {chat}")).into())
+            }
             [(_, chat)] => Ok(chat),
             [] => {
                 let mut why = format!("no group is named {title:?}; write @name for a person");

@@ -151,17 +151,21 @@ impl Scheduler {
         self.wake_watchers(cx);
     }
 
-    /// The groups with this title, in any case.
-    pub fn titled(&mut self, cx: &mut Ctx, title: &str) -> BTreeSet<ChatId> {
+    /// The groups that have this title or have had it, in any case.
+    pub fn ever_titled(&mut self, cx: &mut Ctx, title: &str) -> BTreeSet<ChatId> {
         if self.titles.is_none() {
             self.titles = Some(BTreeMap::new());
             for chat in self.all(&cx.db) {
                 self.read_title(cx, chat);
             }
         }
-        let title = title.to_lowercase();
-        let mut found =
-            self.titles.as_ref().and_then(|all| all.get(&title)).cloned().unwrap_or_default();
+        let found = self.titles.as_ref().and_then(|all| all.get(&title.to_lowercase()));
+        found.cloned().unwrap_or_default()
+    }
+
+    /// Those of them that have it now.
+    pub fn titled(&mut self, cx: &mut Ctx, title: &str) -> BTreeSet<ChatId> {
+        let (mut found, title) = (self.ever_titled(cx, title), title.to_lowercase());
         found.retain(|chat| {
             self.get(&cx.db, *chat)
                 .members
@@ -178,7 +182,7 @@ impl Scheduler {
         if conversation.members.lacks_title() {
             self.turn(cx, chat, |cx, it, around| it.receiver(around).read_title(cx));
         } else {
-            index_title(&mut self.titles, conversation);
+            index_title(&cx.db, &mut self.titles, conversation);
         }
     }
 
@@ -261,7 +265,7 @@ impl Scheduler {
         let mut around = Surroundings { shared: &mut self.shared, others: &mut self.directory };
         let result = work(cx, &mut conversation, &mut around);
         if std::mem::take(&mut conversation.members.news.is_retitled) {
-            index_title(&mut self.titles, &conversation);
+            index_title(&cx.db, &mut self.titles, &conversation);
         }
         if conversation.log.is_unlisted() {
             self.unlisted.insert(chat);
@@ -314,10 +318,13 @@ impl Scheduler {
 }
 
 fn index_title(
+    db: &Db,
     titles: &mut Option<BTreeMap<String, BTreeSet<ChatId>>>,
     conversation: &Conversation,
 ) {
     if let Some((titles, title)) = titles.as_mut().zip(conversation.members.roster.title.as_ref()) {
-        titles.entry(title.to_lowercase()).or_default().insert(conversation.chat);
+        for title in conversation.members.former_titles(db).iter().chain([title]) {
+            titles.entry(title.to_lowercase()).or_default().insert(conversation.chat);
+        }
     }
 }
