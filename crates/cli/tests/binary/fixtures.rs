@@ -54,8 +54,12 @@ pub fn move_nodes(cluster: &Path) -> Result<[Ports; 2]> {
 }
 
 /// Every run has the same node, which would take another run's count of writes for its own.
+pub fn name_a_new_machine(faults: &Path) -> Result<()> {
+    Ok(fs::write(faults, format!(r#"{{"machine": {}}}"#, rand::random::<u32>()))?)
+}
+
 fn give_node_its_own_machine(node: &Path) -> Result<()> {
-    fs::write(node.join("machine.json"), format!(r#"{{"machine": {}}}"#, rand::random::<u32>()))?;
+    name_a_new_machine(&node.join("machine.json"))?;
     let settings = fs::read_to_string(node.join("node.toml"))?.replace("faults = ", "# ");
     Ok(fs::write(node.join("node.toml"), format!("faults = \"machine.json\"\n{settings}"))?)
 }

@@ -15,7 +15,7 @@ use lanternpost_server::Ports;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::fixtures::move_nodes;
+use crate::fixtures::{move_nodes, name_a_new_machine};
 use crate::{PROGRAM, shell};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -150,6 +150,10 @@ impl Released {
         let cluster = &mut self.stage.cluster;
         (0..3).try_for_each(|node| cluster.kill(node))?;
         lanternpost_server::verify_backup(&cluster.backup_dir())?;
+        for node in ["n4", "n5", "n6"].map(|name| cluster.dir().join(name)) {
+            fs::create_dir(&node)?;
+            name_a_new_machine(&node.join("faults.json"))?;
+        }
         cluster.restore()?;
         cluster.wait_ready(PATIENCE)
     }
