@@ -124,7 +124,7 @@ fn strict_clients_accept_a_new_certificate_and_an_old_one_once_it_is_renewed() {
 
 #[test]
 fn an_endless_token_is_refused_by_its_length() {
-    Shell::new().fails("node join /dev/zero --dir a --no-run", "over 1 MiB long");
+    Shell::new().fails("node join /dev/zero --dir a --no-run", "over 64 MiB long");
 }
 
 #[test]
