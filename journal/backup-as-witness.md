@@ -36,7 +36,7 @@ The simulator found one thing that we had missed. The last marker of a follower 
 A follower no longer copies a forked shard until the loss is accepted, so the folder to restore from is the usual one.
 
 ## What it costs
-After a power cut, shards wait for the follower's next round, which is 200 ms away at most. If the follower is dead they wait 8 s. A disk that knows of no follower waits 1 s,
+After a power cut, shards wait for the follower's next round, which is 200 ms away, or up to 5 s while its old connections time out. If the follower is dead they wait 8 s. A disk that knows of no follower waits 1 s,
 since it may be from before the first one began. A follower that comes after those waits stops the shards then, and what they saved meanwhile is lost by a restore.
 
 It replaced less code than we had hoped. The note that a node has had fellows, and the devices' handling of a rollback, are all that a cluster with no follower has, so they stay.
@@ -44,3 +44,7 @@ Such a cluster's changes also say nothing of a backup, although the review propo
 
 ## The tests
 `crates/sim/tests/cluster/witness.rs` and `backed_up.rs` have the stories. `check/drive/rollback.py` plays the first on real processes.
+With the check switched off, five of the six stories in `witness.rs` fail. The sixth is the plain power cut.
+
+A separate checker played it under load and churn, with snapshots over 8 s old. Version 0.3.0 broke 13 of its promises: 336 saved messages were lost, and a removed device read and sent.
+This code broke none in that fault, on three nodes and on five.

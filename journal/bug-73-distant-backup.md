@@ -20,6 +20,7 @@ node cost that long.
 ## What it cost
 If a late node freezes, one round takes 5 s. A node that takes over 5 s to answer still can't be backed up from:
 `known_issue_a_backup_is_made_although_a_node_takes_over_5_s_to_answer`.
+A longer limit was weighed, and not built. It is also how long a follower stays on a connection that a power cut has silenced, and [rebooted shards wait only 8 s for it](backup-as-witness.md).
 
 ## Attempts to break it
 In the simulator we tried six more patterns of delay, from just around 300 ms to 4.8 s, each on three seeds, with and

@@ -14,7 +14,7 @@ could tell the runs apart. Those that hold are [limits](../docs/promises.md#what
 | A contact who holds a lost link and its removal can't write. | A hidden fact has sealed the newer keys to the removed device. | Holds until the author of those facts connects or is removed. |
 | A contact who saw a lost replacement of shares, and then another, can't write. | A thief made the second with the old shares. | Holds. Both have the same signer. |
 | A lost addition that crosses its author's departure is void. | The author dated it back. | Holds. Receipts could order the two only by trusting a store that may lie. |
-| A send stays unconfirmed after a restore, or is printed under two `seq`s. | It never arrived, and no one showed it. | Holds for a restore. A removed device that can't ask about its send is another matter, and stays a known issue. |
+| A send stays unconfirmed after a restore, or is printed under two `seq`s. | It never arrived, and no one showed it. | Holds for a restore. Never sending it again would keep one `seq`, but would drop every message that had not arrived. One message had two in a run with four restores under load. A removed device that can't ask about its send is another matter, and stays a known issue. |
 | A cut-off copy of a home refuses a key that the other copy has saved. | It is the only home, and P2 demands the refusal. | Holds. |
 | A store withholds a removal, a block or a cut. | It has not been written yet. | Holds for withholding alone. A contact's offer under an old key can be narrowed by fetching the key first. |
 | A store dates a past member's message back, or shows a skipped one late. | It was signed in time and delayed, or its sender was rolled back. | Holds. [Signing the tips in the removal failed](bug-62-a-store-that-lies.md), since the store can give the removal last. |

@@ -23,6 +23,7 @@ use crate::control::{Order, Reply};
 use crate::counter::BOOT_ID;
 
 /// How long a node may take to answer before its connection is given up. Rounds don't wait so long.
+/// It is below the time that a rebooted node waits for the follower.
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a single backup goes on while nothing comes of it.
 const STUCK: Duration = Duration::from_secs(30);

@@ -147,7 +147,11 @@ fn a_follower_finds_nodes_that_have_all_moved() {
     cluster.follow(PATIENCE).unwrap();
     cluster.stop(0).unwrap();
     let (old, new) = (cluster.nodes()[0].addr.clone(), free_addr());
-    cluster.configure(0, |settings| settings.node.addr.clone_from(&new)).unwrap();
+    let move_it = |settings: &mut lanternpost_server::Settings| {
+        (settings.node.addr, settings.joined_at) = (new.clone(), Some(new.clone()));
+        settings.listen = new.parse().unwrap();
+    };
+    cluster.configure(0, move_it).unwrap();
     let roster = cluster.dir().join("operator/roster.json");
     fs::write(&roster, fs::read_to_string(&roster).unwrap().replace(&old, &new)).unwrap();
     cluster.restart(0).unwrap();
