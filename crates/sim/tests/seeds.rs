@@ -229,24 +229,6 @@ fn a_copy_of_a_home_that_does_not_wait_is_noticed() {
 }
 
 #[test]
-fn a_thiefs_one_removal_counts_once_although_a_contact_brings_it_back_late() {
-    let marks = run(Mode::Thieves, 921_136).unwrap().marks;
-    assert!(marks.contains_key("a contact wrote after a restore had undone the thief's removal"));
-}
-
-#[test]
-fn a_story_goes_on_when_an_unconfirmed_recovery_lands_late() {
-    let marks = run(Mode::Devices, 104_157).unwrap().marks;
-    assert!(marks.contains_key("an unconfirmed recovery landed before the shares were replaced"));
-}
-
-#[test]
-fn members_are_compared_with_a_fact_that_is_stored_while_they_are_asked() {
-    let marks = run(Mode::Aftermath, 106_255).unwrap().marks;
-    assert!(marks.contains_key("a fact was stored while the members were compared"));
-}
-
-#[test]
 fn no_message_is_shown_twice_among_slow_nodes_and_lost_caches() {
     run(Mode::Slow, 311_204).unwrap();
 }

@@ -7,6 +7,7 @@ mod clocks;
 mod cluster_files;
 mod declined_links;
 mod joining;
+mod late_facts;
 mod late_votes;
 mod lost_facts;
 mod lost_links;
