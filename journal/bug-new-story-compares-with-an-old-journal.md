@@ -10,4 +10,4 @@ and then asked each member for its status. In between, 84 ms after the fact had 
 If the members differ from the journal after a fact has come back, the story reads the store's facts once more. Only if those have changed does it compare again, once, and with no wait.
 Every other story runs as it did.
 
-`members_are_compared_with_a_fact_that_is_stored_while_they_are_asked` keeps the seed.
+That seed now plays another story, so `members_agree_with_the_store_once_they_have_merged_a_rotation_that_a_contact_gave_back` scripts this one.

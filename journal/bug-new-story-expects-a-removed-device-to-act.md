@@ -13,4 +13,4 @@ An unconfirmed change may still be made, and a device that is out can't replace 
 The story accepts a refusal only if that device reports, during that very command, that the shares have removed it. It then keeps the old shares, with which all its later checks sign in.
 Every other story runs as it did.
 
-`a_story_goes_on_when_an_unconfirmed_recovery_lands_late` keeps the seed.
+That seed now plays another story, so `an_unconfirmed_recovery_that_lands_during_a_replacement_leaves_the_old_shares_in_force` scripts this one.

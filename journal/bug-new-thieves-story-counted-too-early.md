@@ -13,4 +13,4 @@ The store can't tell this removal from an owner's lost removal of a thief, which
 The story notes which devices it saw the thief put out. If one of them is a member at the end, it first makes all its earlier checks, then has the contact write, and makes them again.
 Only such a device may have gone by then, and the owner may still lose no more than one in all. Every other story runs as it did.
 
-`a_thiefs_one_removal_counts_once_although_a_contact_brings_it_back_late` keeps the seed.
+That seed now plays another story, so `a_thiefs_one_removal_counts_once_although_a_contact_brings_it_back_late` scripts this one.

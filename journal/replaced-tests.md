@@ -205,3 +205,15 @@ Tests that are not listed only lost their `should_panic`, or had a filter widene
 | `an_invitation_that_was_used_under_0_2_0_stays_used_although_its_claim_was_lost` | It has the same faults and checks with signed codes, as `an_invitation_that_no_account_records_stays_used_although_its_claim_was_lost`. |
 | `a_removed_node_can_make_no_invitation` | The refusal has other words. |
 | `known_issue_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write` | It is now a `limit_`, and also checks that the two runs leave the same bytes. |
+
+## Three pinned seeds
+
+Each test played one seed and demanded a rare mark. New calls moved the dice, so the stories still passed, but no longer reached their marks. `late_facts.rs` now scripts each story, and every one of eight seeds must play it.
+
+| Seed | What its script demands |
+|---|---|
+| `thieves` 921136 | The thief's victim is a member until the contact writes, and out afterwards. The owner's two other devices stay, agree and chat. The thief reads and sends nothing. |
+| `devices` 104157 | All agree without the unconfirmed recovery, which lands during a replacement of the shares. That is refused, the device reports once that the shares removed it, and the old shares recover the history. |
+| `aftermath` 106255 | A contact gives back a lost rotation that crosses a new one. The members merge the two in one epoch, agree with the store, and show the contact's message. |
+
+The old tests also ran three branches in which the stories' own checks forgive these races. Only sweeps reach those now. A branch that stopped forgiving would fail a sweep, and hide nothing.
