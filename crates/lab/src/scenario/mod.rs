@@ -59,6 +59,11 @@ impl ScenarioArgs {
             if matches!(self.scenario, Scenario::Compaction) {
                 options.load.account_signatures_per_s = u32::MAX;
             }
+            // One admin writes years of key records in minutes.
+            if matches!(self.scenario, Scenario::Turnover) {
+                let limits = &mut options.accounts;
+                (limits.total_bytes, limits.burst_bytes) = (1 << 40, 1 << 40);
+            }
         })?;
         let scale = Scale(self.scale);
         let findings = match self.scenario {

@@ -46,11 +46,16 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
         )
     };
 
+    let chat = admin.create_group("crowd", people[1..size].to_vec()).await?;
+    clients[1].accept(chat).await?;
     // The first members sleep, and are replaced at the end by others who have little to read.
     clients[1..size].iter().for_each(|client| client.set_online(false));
-    let chat = admin.create_group("crowd", people[1..size].to_vec()).await?;
+
     let began = Instant::now();
-    for _ in 0..scale.of(CHANGES) / 2 {
+    for made in (0..scale.of(CHANGES)).step_by(2) {
+        if made % 500 == 0 {
+            tracing::info!("{made} changes are made");
+        }
         admin.remove_from_group(chat.into(), vec![people[size - 1].clone()]).await?;
         admin.add_to_group(chat.into(), vec![people[size - 1].clone()]).await?;
     }
@@ -63,6 +68,7 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
     }
 
     for (number, figure) in [(size, "late_member_opens_ms"), (0, "founder_opens_ms")] {
+        tracing::info!("measuring {figure}");
         let new = home(figure)?;
         let code = new.link(format!("member{number}"), "new").await?.code;
         let began = Instant::now();
@@ -76,6 +82,7 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
         }
     }
 
+    tracing::info!("removing members");
     let mut times = [Vec::new(), Vec::new()];
     for gone in 1..=REMOVALS {
         admin.remove_from_group(chat.into(), vec![people[size + gone].clone()]).await?;
