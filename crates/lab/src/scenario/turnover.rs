@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lanternpost_client::{
     ChatEvent, ChatId, Client, Event, Failover, Options, Person, Secret, SendStatus, SignUp,
 };
@@ -88,7 +88,7 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
         admin.remove_from_group(chat.into(), vec![people[size + gone].clone()]).await?;
         for times in &mut times {
             let began = Instant::now();
-            clients[size].send(chat.into(), "hello".into()).await?;
+            say(&clients[size], chat).await?;
             for _ in 1..size - gone {
                 let reader = tokio::time::timeout(PATIENCE, shows.recv())
                     .await?
@@ -113,9 +113,15 @@ pub(super) async fn run(nodes: &Local, scale: Scale) -> Result<Findings> {
 
 /// Whether a device shows the group's title and all its members, and can send there.
 async fn opens(client: &Client, chat: ChatId, size: usize) -> Result<bool> {
-    let sent = client.send(chat.into(), "hello".into()).await?;
+    say(client, chat).await?;
     let info = client.chat_info(chat.into()).await?;
-    Ok(sent.status == SendStatus::Saved && info.title == "crowd" && info.members.len() == size)
+    Ok(info.title == "crowd" && info.members.len() == size)
+}
+
+async fn say(client: &Client, chat: ChatId) -> Result<()> {
+    let status = client.send(chat.into(), "hello".into()).await?.status;
+    ensure!(status == SendStatus::Saved, "a send ended as {status:?}");
+    Ok(())
 }
 
 fn micros(since: Instant) -> Micros {

@@ -148,6 +148,38 @@ fn a_cold_device_needs_only_the_latest_key_records_of_a_group_that_has_often_cha
 }
 
 #[test]
+fn new_devices_open_a_group_that_has_often_changed_in_whatever_order_the_answers_come() {
+    let (mut world, [ada, bob, _], chat) = club(9);
+    let (dee, _) = world.sign_up("dee");
+    for _ in 0..25 {
+        for change in [remove(chat, "cyd"), add(chat, "cyd")] {
+            world.chat(ada, change);
+            say_all(&mut world, bob, "club", &numbered(45));
+        }
+    }
+    world.chat(ada, add(chat, "dee"));
+    world.filter(|_, frame| {
+        if let Frame::Up(call) = frame
+            && let Request::Read(read @ Read { filter: Filter::Control, .. }) = &mut call.request
+        {
+            read.limit = 4;
+        }
+        Verdict::Pass
+    });
+    world.weather = lanternpost_sim::Weather { late: 0.3, late_ms: 80, ..Default::default() };
+    for who in [ada, bob, dee] {
+        let (new, code) = world.offer(NAMES[who.0]);
+        world.change(&[who], Command::Approve { code });
+        world.call(new, Command::Joined).expect("it joins");
+        for _ in 0..40 {
+            world.say(new, "club", "cold");
+            assert!(world.texts(new, "club") == world.texts(who, "club"));
+            world.rebuild(new);
+        }
+    }
+}
+
+#[test]
 fn old_history_stands_aside_for_a_cold_send_but_not_for_long() {
     let (mut world, [ada, bob]) = people(7);
     say_all(&mut world, bob, "@ada", &numbered(2_200));
