@@ -32,6 +32,14 @@ pub enum Query {
         #[n(2)]
         epoch: EpochId,
     },
+    /// Whether the device has ever joined the account. If not, it is denied `NotAMember`.
+    #[n(89)]
+    EverMember {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        device: DeviceId,
+    },
     /// Answered [`Outcome::HeldFacts`](crate::Outcome::HeldFacts).
     #[n(2)]
     HeldFacts {
@@ -306,6 +314,7 @@ impl Placed for Query {
             Self::Read { read, .. } => read.chat.shard(shards),
             Self::SignIn { account, .. }
             | Self::MemberAt { account, .. }
+            | Self::EverMember { account, .. }
             | Self::HeldFacts { account, .. }
             | Self::Facts { account, .. }
             | Self::Secrets { account, .. }

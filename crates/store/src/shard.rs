@@ -418,6 +418,9 @@ impl Shard {
             Query::MemberAt { account, device, epoch } => {
                 Outcome::Answer(accounts.member_at(account, device, epoch, kv)?)
             }
+            Query::EverMember { account, device } => {
+                Outcome::Answer(accounts.ever_member(account, *device, kv)?)
+            }
             Query::HeldFacts { account, ids } => {
                 Outcome::HeldFacts(accounts.held_facts(account, ids, kv)?)
             }

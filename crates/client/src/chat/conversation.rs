@@ -319,7 +319,7 @@ impl Conversation {
             self.log.checkpoints.doubt();
         }
         self.holds.renew(cx.now_ms);
-        if self.members.has_unreturned() {
+        if self.members.is_behind() || !self.members.exchange.is_idle() {
             self.members.recheck();
         }
     }

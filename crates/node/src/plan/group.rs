@@ -46,6 +46,7 @@ pub(crate) struct Return {
 
 impl Return {
     /// Members wait for a signer whom its account's journal does not show, so such a fact is left out.
+    /// The epoch that a fact names does not matter, since a rotation can be lost for good.
     pub fn plan(self, held: Vec<HeldFact>, config: &Config) -> Planned {
         held.iter().try_for_each(|it| receipt::check_for_group(&config.receipt_key, it))?;
         let encoded: Vec<_> = held.into_iter().map(|it| it.bytes).collect();
@@ -60,8 +61,8 @@ impl Return {
             let Outcome::GroupFactIds(lacking) = outcome else { return unexpected() };
             facts.retain(|fact| fact.chat() == self.chat && lacking.contains(&fact.id()));
             let signers: BTreeSet<_> = facts.iter().filter_map(Fact::signer).collect();
-            let asks = signers.iter().map(|&Signer { account, device, epoch }| {
-                Step::current(Query::MemberAt { account, device, epoch })
+            let asks = signers.iter().map(|&Signer { account, device, .. }| {
+                Step::current(Query::EverMember { account, device })
             });
             each(asks.collect(), move |results| {
                 let shown = granted(signers, results)?;

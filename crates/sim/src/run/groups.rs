@@ -41,8 +41,9 @@ pub(super) struct Deeds {
     held: BTreeMap<Who, BTreeSet<FactId>>,
     /// The last fact of the latest change that each device has had saved.
     latest_own: BTreeMap<Who, FactId>,
-    /// How often facts have been given back.
-    pub returns: u64,
+    /// The facts that have been given back.
+    returned: BTreeSet<FactId>,
+
     /// The first key that was sealed to someone whom its author knew to have gone.
     leak: Option<String>,
 }
@@ -110,7 +111,9 @@ impl Deeds {
                     (Answer::GroupFacts(page), _) => {
                         page.facts.iter().for_each(|it| self.see_saved(&parse(&it.bytes), it.seq))
                     }
-                    (_, Request::ReturnFacts { .. }) => self.returns += 1,
+                    (_, Request::ReturnFacts { facts, .. }) => {
+                        self.returned.extend(facts.iter().map(|it| parse(&it.bytes).id()));
+                    }
                     _ => {}
                 }
             }
@@ -184,6 +187,9 @@ impl Deeds {
         for chat in chats {
             let kept = stored_facts(world, devices, chat);
             let picture = check_agreement(world, devices, chat)?;
+            if stored_facts(world, devices, chat) != kept {
+                return Err(format!("P4: facts of {chat:?} are still coming back"));
+            }
             deeds.borrow().check_members(chat, &kept, picture.as_ref())?;
             for Picture { members, voided, .. } in picture.iter() {
                 let has_several = members.iter().filter(|(_, is_admin)| *is_admin).count() > 1;
@@ -193,7 +199,7 @@ impl Deeds {
             }
         }
         let deeds = deeds.borrow();
-        marks.insert("a group's facts were given back", deeds.returns);
+        marks.insert("a group's facts were given back", deeds.returned.len() as u64);
         deeds.leak.clone().map_or(Ok(()), Err)
     }
 
@@ -206,7 +212,10 @@ impl Deeds {
         picture: Option<&Picture>,
     ) -> Checked {
         for (who, held) in &self.held {
-            if let Some(id) = held.difference(kept).find(|id| self.signed[id].1.chat() == chat) {
+            // A group that everyone has left lists no later fact to anyone.
+            let mut lost =
+                held.difference(kept).filter(|id| picture.is_some() || !self.returned.contains(id));
+            if let Some(id) = lost.find(|id| self.signed[id].1.chat() == chat) {
                 return Err(format!(
                     "P4: d{} has not given back {:?}",
                     who.0,

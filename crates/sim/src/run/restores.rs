@@ -53,13 +53,9 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
     asleep.into_iter().for_each(|who| story.world.restart(who));
     story.world.admit_lost_pushes();
     story.world.run_for(AGREE_MS);
-    let returns = story.deeds.borrow().returns;
     story.check_messages()?;
     let devices = story.owners.keys().map(|who| (*who, story.account(*who))).collect();
     Deeds::check(&story.deeds, &mut story.world, &devices, &mut story.marks)?;
-    if story.deeds.borrow().returns != returns {
-        return Err("P4: devices are still giving facts back".into());
-    }
     story.marks.insert("a device said \"current\", and was", story.world.current_claims());
     Ok(Passed { digest: story.world.digest(), marks: story.marks, agreed_ms: 0 })
 }

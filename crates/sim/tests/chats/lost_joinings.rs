@@ -426,3 +426,41 @@ fn a_return_that_two_rollbacks_have_left_in_no_order_with_a_removal_is_shown_as_
     club.world.chat(club.ada, add(club.chat, "cyd"));
     club.assert_cyd_is_in(true);
 }
+
+#[test]
+fn a_removal_is_given_back_although_the_epoch_that_it_names_is_lost_for_good() {
+    let (mut world, [ada, bob, _, dee], chat) = club(20);
+    let disks = world.copy_disks();
+    world.crash(dee);
+    world.change(&[ada], lanternpost_client::Command::Rotate);
+    world.chat(ada, remove(chat, "cyd"));
+    world.sync(bob);
+    world.crash(ada);
+    world.roll_back(disks);
+    world.sync(bob);
+    world.restart(dee);
+    assert_eq!(restores::members(&mut world, dee, chat), "ada bob dee");
+}
+
+#[test]
+fn a_past_member_gives_a_removal_back_again_although_it_sees_nothing_of_the_second_rollback() {
+    let (mut world, [ada, bob, _, _], chat) = club(21);
+    let tablet = world.link(&[ada]);
+    let disks = world.copy_disks();
+    [tablet, Who(2), Who(3)].into_iter().for_each(|who| world.crash(who));
+    world.chat(ada, remove(chat, "cyd"));
+    world.sync(bob);
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    world.roll_back(disks);
+    world.restart(tablet);
+    world.sync(tablet);
+    world.chat(tablet, remove(chat, "bob"));
+    let disks = world.copy_disks();
+    for _ in 0..2 {
+        restores::wake(&mut world, bob);
+        assert_eq!(restores::members(&mut world, tablet, chat), "ada dee");
+        [tablet, bob].into_iter().for_each(|who| world.crash(who));
+        world.roll_back(disks.iter().map(MemoryDisk::copy).collect());
+        world.rebuild(tablet);
+    }
+}

@@ -82,6 +82,15 @@ impl Accounts {
         }
     }
 
+    pub(crate) fn ever_member(
+        &mut self,
+        id: &AccountId,
+        device: DeviceId,
+        kv: &Kv,
+    ) -> Result<Answer, Denial> {
+        self.journals.open(id, kv).device(device).map(|_| Answer::Done).ok_or(Denial::NotAMember)
+    }
+
     /// If the asker has more than the store, `next` falls back to what the store has.
     pub(crate) fn facts(
         &mut self,

@@ -79,6 +79,15 @@ pub fn device_status(cx: &mut Ctx, account: AccountId, device: DeviceId) -> Auth
     }
 }
 
+/// The status of whoever signed a group's fact. That can outlast the epoch that it names, if the store
+/// loses a rotation.
+pub fn signer_status(cx: &mut Ctx, signer: Signer) -> AuthorStatus {
+    match Author::from(signer).status(cx) {
+        AuthorStatus::Unknown => device_status(cx, signer.account, signer.device),
+        status => status,
+    }
+}
+
 pub fn journal(cx: &mut Ctx, account: AccountId) -> Option<&Journal> {
     cx.load_journal(&account);
     cx.journal(&account).filter(|journal| !journal.is_empty())

@@ -10,7 +10,7 @@ use super::held::{HeldFacts, Turnover, is_line};
 use super::view::{GroupView, Listing};
 use super::{Evidence, MemberState};
 use crate::Ctx;
-use crate::chat::common::facts::{Author, AuthorStatus};
+use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::log::Log;
 use crate::chat::wait::Wait;
 
@@ -213,9 +213,12 @@ fn check_signers(cx: &mut Ctx, group: &Group, known: &Group) -> Result<(), Objec
     let mut unknown = None;
     let new = group.signers().into_iter().filter(|fact| !known.contains(&fact.id()));
     for signer in new.filter_map(Fact::signer) {
-        match Author::from(signer).status(cx) {
+        if Author::from(signer).status(cx) == AuthorStatus::Unknown {
+            cx.want_facts(signer.account);
+        }
+        match facts::signer_status(cx, signer) {
             AuthorStatus::Stranger => return Err(Invalid::BadSignature.into()),
-            AuthorStatus::Unknown => cx.want_facts(*unknown.insert(signer.account)),
+            AuthorStatus::Unknown => unknown = Some(signer.account),
             AuthorStatus::Member | AuthorStatus::Out => {}
         }
     }

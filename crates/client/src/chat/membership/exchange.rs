@@ -37,9 +37,9 @@ pub struct Exchange {
     lost: Vec<HeldFact>,
     /// Whether that has just been done, so that the next list is the store's answer.
     has_offered: bool,
-    /// Whether the store has turned the last offer down.
-    is_refused: bool,
-    /// Set while the store lacks facts that it has been offered.
+    /// Whether the store has agreed to the last offer.
+    is_accepted: bool,
+    /// Set while the store does not list facts that it has been offered.
     rest: Option<Retry>,
     /// Whether facts may have come back after a loss, so that the key may need bringing up to date.
     pub wants_key: bool,
@@ -108,7 +108,9 @@ impl MemberState {
 
     /// Whether the store may lack facts that this device holds.
     pub fn has_unreturned(&self) -> bool {
-        self.is_behind() || self.exchange.rest.is_some()
+        let (it, is_in) =
+            (&self.exchange, self.roster.facts().is_some_and(|it| it.listing.is_in()));
+        self.is_behind() || it.rest.is_some() && (is_in || !it.is_accepted)
     }
 
     /// Asks for the store's list again, and holds nothing up for it.
@@ -189,7 +191,7 @@ impl MemberState {
     pub fn on_returned(&mut self, cx: &mut Ctx, count: usize, answer: Result<Answer, Lost>) {
         let it = &mut self.exchange;
         it.is_asking = false;
-        it.is_refused = answer.is_err();
+        it.is_accepted = answer.is_ok();
         if answer.is_ok() {
             it.lost.drain(..count);
             it.wants_key = true;
@@ -230,9 +232,9 @@ impl MemberState {
                 authors.into_iter().filter(|it| *it != me).for_each(|it| cx.want_facts(it));
                 it.lost = lost;
             }
-            // A past member is not told whether they have been taken.
-            Some(_) if it.is_refused || view.listing.is_in() => {
-                self.news.is_refused |= !was_resting;
+            // A past member is not told whether they have been taken, or lost again.
+            Some(_) => {
+                self.news.is_refused |= !was_resting && (!it.is_accepted || view.listing.is_in());
                 let rest = it.rest.get_or_insert(Retry { tries: FIRST_REST_DOUBLINGS, due_ms: 0 });
                 rest.back_off(cx, 0, MAX_REST_MS);
                 cx.db.put(key, &());

@@ -21,7 +21,7 @@ use super::view::GroupView;
 use crate::Ctx;
 use crate::chat::chains::signed::Signed;
 use crate::chat::chains::{Chains, proof};
-use crate::chat::common::facts::{Author, AuthorStatus};
+use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::common::tables::Table;
 use crate::storage::{Db, Key};
 
@@ -148,7 +148,7 @@ impl GroupView {
 }
 
 fn is_in(cx: &mut Ctx, signer: Signer) -> bool {
-    Author::from(signer).status(cx) == AuthorStatus::Member
+    facts::signer_status(cx, signer) == AuthorStatus::Member
 }
 
 struct Judge<'a> {
