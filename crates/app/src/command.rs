@@ -346,9 +346,14 @@ pub enum GroupCommand {
     Log {
         /// The group's name or id
         chat: String,
-        /// Only changes whose seq is above this
-        #[arg(long, value_name = "SEQ")]
-        after: Option<u64>,
+        /// Also its start, and the changes while you were not a member
+        #[arg(long)]
+        #[serde(default)]
+        all: bool,
+        /// A page needs only the changes among the messages that it shows.
+        #[arg(skip)]
+        #[serde(default)]
+        after: u64,
     },
     /// Leave. You keep the history up to here
     Leave {

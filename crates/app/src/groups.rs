@@ -1,11 +1,19 @@
 //! Changes to a group's members, admins and title, and its log of them.
 
-use lanternpost_client::{ChatCommand, ChatReply, Command as Ask, Error, Person, Reply};
+use std::time::Duration;
+
+use lanternpost_client::{
+    ChatCommand, ChatReply, Command as Ask, Error, GroupAct, GroupEvent, Person, Reply,
+};
+use tokio::time::{Instant, sleep};
 
 use crate::account::{bare, progress};
 use crate::device::{ask, ask_chat};
 use crate::names::Purpose;
-use crate::{AdminCommand, App, GroupCommand, Line, Out, Outcome};
+use crate::{AdminCommand, App, GroupChange, GroupCommand, Line, MemberOrEvent, Out, Outcome};
+
+const NAMES_PATIENCE: Duration = Duration::from_secs(3);
+const NAMES_POLL: Duration = Duration::from_millis(50);
 
 impl App {
     pub(crate) async fn manage_group(
@@ -40,7 +48,9 @@ impl App {
             GroupCommand::Rename { chat, name } => {
                 ChatCommand::RenameGroup { chat: self.destination(&chat).await?, title: name }
             }
-            GroupCommand::Log { chat, after } => return self.group_log(&chat, after, out).await,
+            GroupCommand::Log { chat, all, after } => {
+                return self.group_log(&chat, (!all).then_some(after), out).await;
+            }
             GroupCommand::Leave { chat } => {
                 ChatCommand::LeaveGroup(self.reach(&chat, Purpose::Read).await?)
             }
@@ -68,12 +78,33 @@ impl App {
         Ok(named(names))
     }
 
+    /// The events after a place, or all of them, those of this account's absences too.
     async fn group_log(&self, chat: &str, after: Option<u64>, out: &Out) -> Result<Outcome, Error> {
         self.current_index(out).await?;
-        let read = ChatCommand::MemberChanges(self.chat_info(chat).await?.chat.into());
-        let mut changes = ask_chat!(self.device, read => MemberChanges).await?;
-        changes.retain(|it| Some(it.seq) > after);
-        out.finish(changes.into_iter().map(Line::MemberChange)).await
+        let (chat, due) = (self.chat_info(chat).await?.chat, Instant::now() + NAMES_PATIENCE);
+        loop {
+            let read = ChatCommand::GroupLog(chat.into());
+            let mut log = ask_chat!(self.device, read => GroupLog).await?;
+            log.retain(|it| after.is_none_or(|seq| it.seq > seq && it.act != GroupAct::Created));
+            // Asking has the device fetch the names that it lacks.
+            let may_come = Instant::now() < due && self.device.pulse().borrow().has_synced;
+            if !may_come || log.iter().all(GroupEvent::has_names) {
+                return out.finish(log.into_iter().map(|it| Line::GroupChange(it.into()))).await;
+            }
+            sleep(NAMES_POLL).await;
+        }
+    }
+}
+
+impl From<GroupEvent> for GroupChange {
+    fn from(event: GroupEvent) -> Self {
+        let member = match event.member_change() {
+            Some(it) => MemberOrEvent::Member { name: it.name, added_by: it.added_by },
+            None => MemberOrEvent::Event { event: "group" },
+        };
+        let (change, remedy) = (event.to_string(), event.remedy());
+        let GroupEvent { seq, at_ms, by, act, standing } = event;
+        Self { seq, member, change, by: by.map(|by| by.name), act, at_ms, standing, remedy }
     }
 }
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use lanternpost_client::{ChatId, ChatMember, HeldFor, MemberChange, MessageId};
+use lanternpost_client::{ChatId, ChatMember, GroupAct, GroupStanding, HeldFor, MessageId};
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, ProposalId};
 use serde::{Deserialize, Serialize};
@@ -99,7 +99,7 @@ pub enum Line {
         #[serde(skip_serializing_if = "Option::is_none")]
         share: Option<String>,
     },
-    MemberChange(MemberChange),
+    GroupChange(GroupChange),
     Entrusted(Entrusted),
     Unsent(Unsent),
     Draft {
@@ -215,6 +215,28 @@ pub struct Status {
     pub removing: bool,
     pub encrypted: bool,
     pub protection: Protection,
+}
+
+/// A line of a group's log.
+#[derive(Clone, Serialize)]
+pub struct GroupChange {
+    pub seq: u64,
+    #[serde(flatten)]
+    pub member: MemberOrEvent,
+    pub change: String,
+    pub by: Option<String>,
+    pub act: GroupAct,
+    pub at_ms: u64,
+    pub standing: GroupStanding,
+    pub remedy: Option<String>,
+}
+
+/// Who came or went, or else an `event` field.
+#[derive(Clone, Serialize)]
+#[serde(untagged)]
+pub enum MemberOrEvent {
+    Member { name: String, added_by: Option<String> },
+    Event { event: &'static str },
 }
 
 /// A message that may never have been printed, because the computer restarted.

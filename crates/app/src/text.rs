@@ -148,10 +148,10 @@ impl Display for Line {
                 write!(f, "@{} gave you a share on {}; {state}", Safe(from), Time(*at_ms))?;
                 share.iter().try_for_each(|share| write!(f, ":\n\n  {}\n", Safe(share)))
             }
-            Self::MemberChange(it) => match &it.added_by {
-                Some(admin) => write!(f, "@{} added @{}", Safe(admin), Safe(&it.name)),
-                None => write!(f, "@{} left or was removed", Safe(&it.name)),
-            },
+            Self::GroupChange(it) => {
+                write!(f, "{}", Safe(&it.change))?;
+                it.remedy.iter().try_for_each(|remedy| write!(f, " ({})", Safe(remedy)))
+            }
             Self::Entrusted(it) => {
                 let which = it.number.map_or("a share".into(), |number| format!("share {number}"));
                 write!(f, "@{} was given {which} on {}; {}", Safe(&it.to), Time(it.at_ms), it.state)

@@ -7,9 +7,9 @@ import { isSameEmoji, linked } from "./text.js";
 import { clock, day } from "./time.js";
 
 /** @typedef {import("./types").Message} Message */
-/** @typedef {import("./types").MemberChange} MemberChange */
+/** @typedef {import("./types").GroupChange} GroupChange */
 /** @typedef {{reply(message: Message): void, edit(message: Message): void, jump(seq: number): void}} Actions */
-/** @typedef {{message: Message, time: string, newDay: string | false, opens: boolean, firstNew: boolean, canWrite: boolean, changes: MemberChange[]}} Row */
+/** @typedef {{message: Message, time: string, newDay: string | false, opens: boolean, firstNew: boolean, canWrite: boolean, changes: GroupChange[]}} Row */
 
 const EMOJI = ["👍", "❤️", "😂", "😮", "😢", "🙏", "🎉"];
 const RUN_MS = 5 * 60_000;
@@ -27,28 +27,25 @@ export function place(message) {
   return (message?.seq ?? 0) % 2 ** 40;
 }
 
-/** @param {MemberChange} change */
-export function changeNode({ name, added_by }) {
-  const who = (/** @type {string} */ name) => (name ? `@${name}` : "someone");
-  const text =
-    added_by === null ? `${who(name)} left or was removed` : `${who(added_by)} added ${who(name)}`;
-  return h("div", "change", text);
+/** @param {GroupChange} change */
+export function changeNode({ change, remedy }) {
+  return h("div", "change", change, remedy && h("b", "danger", ` (${remedy})`));
 }
 
 /**
  * Groups messages into days, and into runs from one sender.
  * @param {Message[]} messages
- * @param {MemberChange[]} memberChanges
+ * @param {GroupChange[]} groupChanges
  * @param {number | null} firstNew
  * @param {boolean} canWrite
  * @returns {Row[]}
  */
-export function rows(messages, memberChanges, firstNew, canWrite) {
+export function rows(messages, groupChanges, firstNew, canWrite) {
   const days = messages.map((message) => day(message.at_ms));
   return messages.map((message, at) => {
     const before = messages[at - 1];
     const newDay = days[at] !== days[at - 1] && day(message.at_ms);
-    const changes = memberChanges.filter((it) => it.seq > place(before) && it.seq < place(message));
+    const changes = groupChanges.filter((it) => it.seq > place(before) && it.seq < place(message));
     const opens =
       newDay !== false ||
       changes.length > 0 ||

@@ -15,8 +15,10 @@ const BOTTOM_PX = 40;
 export class Timeline {
   /** @type {Message[]} */
   messages = [];
-  /** @type {import("./types").MemberChange[]} */
+  /** @type {import("./types").GroupChange[]} */
   #changes = [];
+  /** The earliest place that the window has reached. An old group's log is long. */
+  #changesFrom = Infinity;
   /** The changes of members since the newest message. */
   #lastChanges = h("div", "");
   #hasOlder = false;
@@ -227,13 +229,20 @@ export class Timeline {
    */
   async #read(range) {
     const { chat } = this;
-    /** @type {[Message[], import("./types").MemberChange[]]} */
-    const [messages, changes] = await Promise.all([
-      all({ history: { chat, ...range } }),
-      chatNamed(chat)?.group ? all({ group: { log: { chat } } }) : [],
-    ]);
-    this.#changes = changes;
+    /** @type {Message[]} */
+    const messages = await all({ history: { chat, ...range } });
+    if (chatNamed(chat)?.group)
+      await this.#readChanges(messages.length < STEP ? 0 : place(messages[0]));
     return messages;
+  }
+
+  /** @param {number} after */
+  async #readChanges(after) {
+    const from = Math.min(after, this.#changesFrom);
+    this.#changesFrom = from;
+    /** @type {import("./types").GroupChange[]} */
+    const changes = await all({ group: { log: { chat: this.chat, after: from } } });
+    if (from === this.#changesFrom) this.#changes = changes;
   }
 
   /** @param {() => Promise<void>} work */

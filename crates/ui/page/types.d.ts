@@ -56,10 +56,13 @@ export interface Chat {
   last_at_ms: number;
 }
 
-export interface MemberChange {
+export interface GroupChange {
   seq: number;
-  name: string;
-  added_by: string | null;
+  change: string;
+  remedy: string | null;
+  /** Only if someone came or went. */
+  name?: string;
+  added_by?: string | null;
 }
 
 export interface Sent {

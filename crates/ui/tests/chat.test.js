@@ -178,15 +178,10 @@ test("removing and leaving are asked about and shown, and one who is out is offe
   await press(page, "Remove");
   await press(page.getByRole("dialog", { name: "Remove @jon?" }), "Remove");
   await jon.getByText("You are no longer in this group.").waitFor();
-  await page.getByText("@jon left or was removed").waitFor();
+  await page.getByText("@ivy removed @jon").waitFor();
   const lines = await page.locator(".timeline :is(.change, .text)").allInnerTexts();
-  const changes = [
-    "@ivy added @kim",
-    "@kim left or was removed",
-    "that was quick",
-    "@jon left or was removed",
-  ];
-  assert.deepEqual(lines, ["glad to be here", ...changes]);
+  const changes = ["@ivy added @kim", "@kim left", "that was quick", "@ivy removed @jon"];
+  assert.deepEqual(lines, ["@ivy added @jon", "glad to be here", ...changes]);
   await message(jon, "glad to be here").getByText("@ivy added @jon").waitFor();
   await shot(jon, "members");
   await until(async () => (await message(jon, "glad to be here").locator("button").count()) === 0);

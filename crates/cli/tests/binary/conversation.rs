@@ -33,8 +33,38 @@ fn members_read_from_their_joining_to_their_leaving() -> Result<()> {
     let log = |home: &Home| -> Result<String> {
         Ok(String::from_utf8(home.command().args(["group", "log", &id]).output()?.stdout)?)
     };
-    let seen = "@alice added @carol\n@bob left or was removed\n@carol left or was removed\n";
+    let seen = "@alice added @carol\n@bob left\n@alice removed @carol\n";
     assert_eq!([log(&alice)?, log(&carol)?], [&format!("@alice added @bob\n{seen}"), seen]);
+    Ok(())
+}
+
+#[test]
+fn admins_are_appointed_and_dismissed_and_a_later_member_can_read_all_of_it() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let (carol, _) = stage.sign_up("carol", "carol")?;
+    let id = alice.run(&["group", "create", "club", "@bob"])?.done()?.field("chat")?.to_owned();
+    assert_ne!(bob.run(&["group", "rename", &id, "mine"])?.code, 0);
+    alice.run(&["group", "admin", "add", "club", "@bob"])?.done()?;
+    bob.run(&["group", "rename", &id, "choir"])?.done()?;
+    assert_ne!(bob.run(&["group", "admin", "remove", &id, "@alice"])?.code, 0);
+    alice.run(&["group", "admin", "remove", &id, "@bob"])?.done()?;
+    assert_ne!(bob.run(&["group", "add", &id, "@carol"])?.code, 0);
+    alice.run(&["group", "hand-over", "choir", "@bob"])?.done()?;
+    bob.run(&["group", "add", &id, "@carol"])?.done()?;
+
+    assert_eq!(chat(&carol, "choir")?["chat"], id);
+    let log = carol.command().args(["group", "log", &id, "--all"]).output()?.stdout;
+    let story = [
+        "@alice created the group",
+        "@alice added @bob",
+        "@alice made @bob an admin",
+        "@bob renamed the group to \"choir\"",
+        "@alice removed @bob as an admin",
+        "@alice made @bob an admin",
+        "@alice stepped down as an admin",
+        "@bob added @carol",
+    ];
+    assert_eq!(Vec::from_iter(String::from_utf8(log)?.lines()), story);
     Ok(())
 }
 

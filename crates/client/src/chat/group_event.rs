@@ -5,6 +5,8 @@ use std::fmt;
 use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
 
+use super::api::MemberChange;
+
 /// One line of a group's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupEvent {
@@ -74,6 +76,29 @@ impl GroupEvent {
         let names = |it: &&Self| matches!(it.act, GroupAct::Created | GroupAct::Renamed(_));
         let last = log.iter().filter(names).rfind(|it| it.standing != GroupStanding::Void)?;
         last.by.as_ref().map(|by| by.account)
+    }
+
+    /// Who came or went by it, if anyone did.
+    pub fn member_change(&self) -> Option<MemberChange> {
+        let (who, added_by) = match &self.act {
+            _ if self.standing == GroupStanding::Void => return None,
+            GroupAct::Added(who) => (who, self.by.as_ref().map(|by| by.name.clone())),
+            GroupAct::Removed(who) | GroupAct::Closed(who) | GroupAct::Departed(who) => (who, None),
+            GroupAct::Left => (self.by.as_ref()?, None),
+            _ => return None,
+        };
+        Some(MemberChange { seq: self.seq, name: who.name.clone(), added_by })
+    }
+
+    /// Whether this device knows the names of all whom it mentions.
+    pub fn has_names(&self) -> bool {
+        use GroupAct::*;
+        let who = match &self.act {
+            Added(who) | Removed(who) | Appointed(who) | Demoted(who) | Succeeded(who)
+            | Closed(who) | Departed(who) => Some(who),
+            Created | Left | Renamed(_) => None,
+        };
+        self.by.iter().chain(who).all(|it| !it.name.is_empty())
     }
 
     /// What went wrong and how to mend it, unless it simply counts.

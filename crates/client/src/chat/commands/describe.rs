@@ -6,7 +6,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::{Body, ChatId, Member, Members, Origin};
 
 use crate::Ctx;
-use crate::chat::api::{ChatInfo, ChatMember, GroupAct, GroupEvent, GroupStanding, MemberChange};
+use crate::chat::api::{ChatInfo, ChatMember, GroupEvent, MemberChange};
 use crate::chat::common::facts;
 use crate::chat::conversation::Conversation;
 use crate::chat::history::last_active_ms;
@@ -77,17 +77,7 @@ pub fn group_log(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) -> Vec<G
 
 /// The comings and goings in `log` that this account was there for.
 pub fn member_changes(log: Vec<GroupEvent>) -> Vec<MemberChange> {
-    let change = |GroupEvent { seq, by, act, .. }| {
-        let (who, added_by) = match act {
-            GroupAct::Added(who) => (who, by.map(|by| by.name)),
-            GroupAct::Removed(who) | GroupAct::Closed(who) | GroupAct::Departed(who) => (who, None),
-            GroupAct::Left => (by?, None),
-            _ => return None,
-        };
-        Some(MemberChange { seq, name: who.name, added_by })
-    };
-    let seen = log.into_iter().filter(|it| it.seq > 0 && it.standing != GroupStanding::Void);
-    seen.filter_map(change).collect()
+    log.iter().filter(|it| it.seq > 0).filter_map(GroupEvent::member_change).collect()
 }
 
 fn best_known_members(

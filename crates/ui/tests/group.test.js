@@ -1,0 +1,77 @@
+// A group's admins, name and log, in the page and on the command line.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { box, entry, message, press, Stage, say, shot, until } from "./harness.js";
+
+const stage = new Stage();
+before(() => stage.start());
+after(() => stage.stop());
+
+/**
+ * Makes the group "club", which everyone accepts. Returns its id.
+ * @param {string} admin
+ * @param {string[]} others
+ * @returns {string}
+ */
+function club(admin, ...others) {
+  for (const name of [admin, ...others]) stage.signUp(name);
+  const { chat } = JSON.parse(stage.run(admin, ["group", "create", "club", ...others]));
+  for (const name of others) stage.run(name, ["accept", chat]);
+  return chat;
+}
+
+test("an admin renames a group and hands it over, and every page and log tells it alike", async () => {
+  const chat = club("ada", "bo", "cy");
+  const [ada, bo] = await Promise.all([stage.open("ada"), stage.open("bo")]);
+  for (const page of [ada, bo]) await entry(page, "club").click();
+  await say(ada, "hello");
+  for (const page of [ada, bo]) await press(page, "Details");
+  assert(await bo.getByRole("button", { name: "Rename" }).isHidden());
+
+  await press(ada, "Rename");
+  await ada.getByLabel("Group name").fill("<b>choir</b>");
+  await ada.keyboard.press("Enter");
+  await ada.getByLabel("Rename the group").waitFor({ state: "detached" });
+  await ada.getByLabel("Search members").fill("@BO");
+  await press(ada, "Make admin");
+  await ada.getByLabel("Hand over").check();
+  await press(ada.getByLabel("Make @bo an admin?"), "Make admin");
+
+  // The dialog that was open all along now has an admin's controls.
+  await press(bo.getByRole("listitem").filter({ hasText: "@cy" }), "Remove");
+  await press(bo.getByLabel("Remove @cy?"), "Remove");
+  const story = [
+    '@ada renamed the group to "<b>choir</b>"',
+    "@ada made @bo an admin",
+    "@ada stepped down as an admin",
+    "@bo removed @cy",
+  ];
+  for (const [name, page] of Object.entries({ ada, bo })) {
+    await page.getByText("@bo removed @cy").waitFor();
+    const lines = stage.run(name, ["group", "log", chat]).trim().split("\n");
+    const log = lines.map((line) => JSON.parse(line).change);
+    assert.deepEqual(log.slice(0, 2).sort(), ["@ada added @bo", "@ada added @cy"]);
+    assert.deepEqual(log.slice(2), story);
+    assert.deepEqual(await page.locator(".change").allInnerTexts(), log);
+  }
+  await shot(bo, "admins");
+});
+
+test("one who is removed can still copy and discard their draft", async () => {
+  const chat = club("dee", "eli");
+  stage.run("dee", ["send", chat, "welcome"]);
+  const page = await stage.open("eli");
+  await entry(page, "club").click();
+  await message(page, "welcome").waitFor();
+  await box(page).fill("a long answer");
+  await until(
+    async () => (await page.evaluate('import("/api.js").then((it) => it.all("drafts"))')).length,
+  );
+  stage.run("dee", ["group", "remove", chat, "eli"]);
+  await page.reload();
+  await page.getByText("You are no longer in this group.").waitFor();
+  assert.equal(await box(page).inputValue(), "a long answer");
+  await press(page, "Discard the draft");
+  await box(page).waitFor({ state: "hidden" });
+});
