@@ -49,6 +49,15 @@ records under new keys, and changes rows only through commands, which wait for t
   byte of a backup found that. The number must now match the checksummed catalog.
 - We expected to need a frozen copy of the old `Command` enum. One line for each kind is enough, and a field that is added
   later then fails to compile until its old value is given.
+- The tests of fixtures passed alone, and failed side by side. Nodes that are restored from one fixture have the same
+  authority and numbers, so each took the others for its twins. They now get machines of their own.
+- `cluster upgrade` said that version 4 was already active while two nodes still ran 0.3.0, whose reports it could not read.
+  We found that by upgrading such a cluster node by node, against the changelog's advice. That run lost nothing.
+
+## Runs
+
+With groups as facts and ballots both in, `scripts/check_upgrade.py` passed three times of three, each with about 9,000
+messages before the upgrade and 12,000 to 15,000 after it. The simulator's mode `upgrades` passed seeds 0 to 1,549.
 
 ## What the tests don't show
 

@@ -58,7 +58,7 @@ impl Line {
         let mut line = String::new();
         self.stream.by_ref().take(MAX_LINE_BYTES).read_line(&mut line).map_err(explain)?;
         let reply = match serde_json::from_str(&line) {
-            Err(error) if error.is_data() => Err(error).context(OtherVersion),
+            Err(error) if error.is_data() => Err(anyhow!(OtherVersion)),
             reply => reply.context("the node's answer makes no sense"),
         };
         match reply? {

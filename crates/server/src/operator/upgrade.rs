@@ -27,7 +27,9 @@ impl ClusterStatus {
 
     /// The nodes and the backup, if they are known not to speak `version`.
     fn older_than(&self, version: Version) -> Option<String> {
-        let is_older = |it: &&NodeStatus| it.report.iter().any(|it| it.status.version < version);
+        let is_older = |it: &&NodeStatus| {
+            it.is_other_version || it.report.iter().any(|it| it.status.version < version)
+        };
         let nodes = self.members().filter(is_older).map(|node| node.info.name.as_str());
         let backup = self.reports().flat_map(|report| report.backup_version).any(|it| it < version);
         let names = Vec::from_iter(nodes.chain(backup.then_some("the backup"))).join(", ");
@@ -66,10 +68,10 @@ impl Operator {
             status.newest_version() <= Some(own),
             "nothing was changed, since this program is older than the nodes'; upgrade it first"
         );
+        if let Some(older) = status.older_than(own) {
+            bail!("nothing was changed, since {older}");
+        }
         if before < own {
-            if let Some(older) = status.older_than(own) {
-                bail!("nothing was changed, since {older}");
-            }
             let activate = |status: &ClusterStatus| {
                 self.call(status.best_addr()?, ORDER_TIMEOUT)?.ask(&Order::Activate(own))
             };
@@ -86,5 +88,26 @@ impl Operator {
         })?;
         // A node answers after a write to its log. The last may have begun too early to hold the version.
         self.status().map(|_| (before, own))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_replica::{NodeInfo, NodeState};
+
+    use super::super::status::unasked_node;
+    use super::*;
+
+    #[test]
+    fn a_node_whose_report_is_too_old_to_read_counts_as_older() {
+        let info = NodeInfo { id: 1, name: "n1".into(), addr: String::new(), zone: String::new() };
+        let node = NodeStatus {
+            state: Some(NodeState::Active),
+            is_other_version: true,
+            ..unasked_node(&info)
+        };
+        assert!(
+            ClusterStatus::of(1, None, [(1, node)].into()).older_than(4).unwrap().ends_with("n1")
+        );
     }
 }
