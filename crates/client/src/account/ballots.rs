@@ -6,14 +6,16 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::MAX_BALLOTS;
 use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, Pending, Request};
 
-use super::flow::{Env, Flow, call, synced_facts, try_call, unexpected};
+use super::flow::{Env, Flow, call, done, synced_facts, try_call, unexpected};
 use super::give_back::after_resubmitting;
 use super::v3_votes;
 use crate::storage::Table;
-use crate::{Ctx, Error};
+use crate::{Ctx, Error, Reply};
 
 /// How often a ballot may be overtaken by another of this device's before it is given up.
 const MAX_ATTEMPTS: u32 = 16;
+/// How often a device that is out asks whether its vote is still open.
+const VOTE_CHECK_MS: u64 = 60_000;
 
 type Then<T> = Box<dyn FnOnce(&mut Env<'_>, T) -> Flow + Send>;
 type Edit = Box<dyn Fn(&Env<'_>, &mut Ballot) -> Result<Act, Error> + Send>;
@@ -27,12 +29,31 @@ pub(super) fn fetch(then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 's
     })
 }
 
+/// A device that is out stays connected while it has an open vote, since a restore may lose that.
+pub(super) fn keep_vote(env: &mut Env<'_>) -> Flow {
+    env.own.due.vote_ms = Some(env.cx.now_ms + VOTE_CHECK_MS);
+    try_call(Request::Pending, |env, answer| {
+        let Ok(answer) = answer else {
+            env.own.due.vote_ms = None;
+            return done(Reply::Done);
+        };
+        let end = Box::new(|_: &mut Env<'_>, _| done(Reply::Done));
+        exchange(env, take(answer)?, |env, pending| renew(env, pending, end))
+    })
+}
+
 /// Keeps the ballots in `pending`, and gives back any that it lacks.
 pub(super) fn exchange(
     env: &mut Env<'_>,
     pending: Pending,
     then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static,
 ) -> Flow {
+    let then = |env: &mut Env<'_>, pending: Pending| {
+        let me = env.cx.me().device;
+        let has_voted = pending.removals.iter().any(|it| it.signed_by.contains(&me));
+        env.own.due.vote_ms = has_voted.then_some(env.own.due.vote_ms.unwrap_or(0));
+        then(env, pending)
+    };
     match keep(env.cx, &pending) {
         lost if lost.is_empty() => then(env, pending),
         lost => give_back(lost, Box::new(then)),

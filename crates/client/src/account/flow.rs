@@ -62,6 +62,8 @@ pub(super) enum Purpose {
     ReturnShares,
     /// This device is out, and has unconfirmed sends.
     SettleSends,
+    /// This device is out, and may have an open vote.
+    KeepVote,
     /// The cluster has lost the facts that made this device a member.
     Rejoin,
     /// The device waits to be approved.

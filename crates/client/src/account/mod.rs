@@ -111,7 +111,8 @@ impl Account {
     }
 
     pub(crate) fn needs_network(&self, cx: &Ctx) -> bool {
-        !self.flows.is_empty() || (self.own.profile.account().is_some() && !cx.removed())
+        let has_business = !cx.removed() || self.own.due.vote_ms.is_some();
+        !self.flows.is_empty() || (self.own.profile.account().is_some() && has_business)
     }
 
     pub(crate) fn next_wake_ms(&self) -> Option<u64> {
@@ -285,12 +286,18 @@ impl Account {
                         | Purpose::Recovery(_)
                         | Purpose::ReturnShares
                         | Purpose::SettleSends
+                        | Purpose::KeepVote
                 )
             });
             let is_settling = self.flows.values().any(|it| it.purpose == Purpose::SettleSends);
             if !is_settling && !cx.unfenced.is_empty() {
                 let begin = |env: &mut Env<'_>| upkeep::settle_sends(env.cx.unfenced.clone());
                 self.start(cx, Purpose::SettleSends, u64::MAX, begin);
+            }
+            if self.flows.values().all(|it| it.purpose != Purpose::KeepVote)
+                && self.own.take_due(Purpose::KeepVote, cx.now_ms)
+            {
+                self.start(cx, Purpose::KeepVote, u64::MAX, ballots::keep_vote);
             }
             if self.own.take_due(Purpose::ReturnShares, cx.now_ms) {
                 let begin =

@@ -55,6 +55,8 @@ pub(super) struct Due {
     pub(super) proposals: bool,
     /// When to look whether a change that this device has signed has waited long enough.
     pub(super) waiting_ms: Option<u64>,
+    /// While this device may have an open vote: when to look for it next, once the device is out.
+    pub(super) vote_ms: Option<u64>,
     pub(super) resubmit: bool,
     pub(super) rejoin: bool,
     pub(super) offer: bool,
@@ -164,6 +166,8 @@ impl Own {
         if own.take_seat(cx).is_some() && progress.is_none() {
             own.bound_history(cx, None);
         }
+        let has_voted = cx.member().is_some() && !super::ballots::own(cx).against.is_empty();
+        own.due.vote_ms = has_voted.then_some(0);
         Ok(own)
     }
 
@@ -313,6 +317,7 @@ impl Own {
                 self.due.waiting_ms.take_if(|at_ms| *at_ms <= now_ms).is_some()
             }
             Purpose::Resubmit | Purpose::ReturnShares => std::mem::take(&mut self.due.resubmit),
+            Purpose::KeepVote => self.due.vote_ms.is_some_and(|at_ms| at_ms <= now_ms),
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
             Purpose::KeepOffer => std::mem::take(&mut self.due.offer),
             Purpose::FinishRemoval => self.removals != Removals::Confirmed,
@@ -326,7 +331,8 @@ impl Own {
     }
 
     pub(super) fn next_wake_ms(&self, now_ms: u64) -> Option<u64> {
-        self.due.waiting_ms.into_iter().chain([self.retry_ms]).filter(|at_ms| *at_ms > now_ms).min()
+        let all = [self.due.waiting_ms, self.due.vote_ms, Some(self.retry_ms)];
+        all.into_iter().flatten().filter(|at_ms| *at_ms > now_ms).min()
     }
 
     /// Signs in, or begins a round, if either is due.
@@ -454,6 +460,7 @@ impl Own {
         let may_wait = welcome.proposals > 0 || is_stale;
         self.reviews_ballots = may_wait || super::ballots::differ(cx, welcome.ballots);
         self.due.proposals |= self.reviews_ballots || !self.announced.is_empty();
+        self.due.vote_ms = self.due.vote_ms.and(Some(0));
         self.waiting = may_wait;
         self.note_unfetched(welcome.facts.saturating_sub(cx.fact_cursor(account)));
         Self::take_role(cx, welcome.role);

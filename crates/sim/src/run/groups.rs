@@ -169,11 +169,50 @@ impl Deeds {
         }
     }
 
-    /// Whether two of `facts` build on the same one. Only then may a joining be void.
-    fn have_forked(&self, facts: &BTreeSet<FactId>) -> bool {
-        let mut parents = facts.iter().flat_map(|id| self.signed[id].1.parents());
-        let mut seen = BTreeSet::new();
-        parents.any(|parent| !seen.insert(parent))
+    fn is_in_past(&self, earlier: FactId, of: FactId) -> bool {
+        let (mut next, mut seen) = (vec![of], BTreeSet::new());
+        while let Some(id) = next.pop() {
+            if let Some((_, fact)) = self.signed.get(&id).filter(|_| seen.insert(id)) {
+                next.extend(fact.parents());
+            }
+        }
+        seen.contains(&earlier)
+    }
+
+    /// The latest era in which one of `facts` that crosses `fact` puts `account` out or demotes it.
+    fn crossing_era(&self, facts: &[&Fact], fact: &Fact, account: AccountId) -> Option<u64> {
+        let ousts = |it: &Fact| match it.change() {
+            Change::Leave => it.author() == Some(account),
+            change @ (Change::Remove(_) | Change::Demote(_)) => change.targets().contains(&account),
+            _ => false,
+        };
+        let crosses = |id| !self.is_in_past(id, fact.id()) && !self.is_in_past(fact.id(), id);
+        facts.iter().filter(|it| ousts(it) && crosses(it.id())).map(|it| it.era()).max()
+    }
+
+    /// A joining may be void only if it crosses its account's departure (G5), or if its author has
+    /// acted across its own loss of the post, or owes a seat or the post to such a crossing (G4, G6).
+    fn may_be_void(&self, kept: &BTreeSet<FactId>, joining: FactId, account: AccountId) -> bool {
+        let facts = Vec::from_iter(kept.iter().map(|id| &self.signed[id].1));
+        let mut suspects = BTreeSet::new();
+        loop {
+            let before = suspects.len();
+            for fact in &facts {
+                let is_crossed = |it: &AccountId| self.crossing_era(&facts, fact, *it).is_some();
+                suspects.extend(fact.author().filter(is_crossed));
+                if let change @ (Change::Add(_) | Change::Appoint(_)) = fact.change() {
+                    let is_suspect = fact.author().is_some_and(|it| suspects.contains(&it));
+                    suspects
+                        .extend(change.targets().iter().filter(|it| is_suspect || is_crossed(it)));
+                }
+            }
+            if suspects.len() == before {
+                break;
+            }
+        }
+        let joining = &self.signed[&joining].1;
+        self.crossing_era(&facts, joining, account) >= Some(joining.era())
+            || joining.author().is_some_and(|it| suspects.contains(&it))
     }
 
     /// With every device awake and the weather calm, checks each group against what its users did.
@@ -204,7 +243,7 @@ impl Deeds {
     }
 
     /// The store has `kept` all that any device held. Whoever last went is out, and whoever last
-    /// came is in, unless the members are shown that the joining is void.
+    /// came is in, unless its joining may be void, and the members are shown that it is.
     fn check_members(
         &self,
         chat: ChatId,
@@ -224,14 +263,21 @@ impl Deeds {
             }
         }
         for (&(_, account), turns) in self.turns.iter().filter(|(seat, _)| seat.0 == chat) {
-            let is_in = turns.iter().rfind(|it| kept.contains(&it.fact)).is_some_and(|it| it.is_in);
+            let joining = turns.iter().rfind(|it| kept.contains(&it.fact)).filter(|it| it.is_in);
             let is_listed = picture.is_some_and(|it| it.members.iter().any(|it| it.0 == account));
-            let is_void =
-                self.have_forked(kept) && picture.is_none_or(|it| it.voided.contains(&account));
-            if is_listed && !is_in {
-                return Err(format!("P4: {chat:?} has {account:?}, who has gone"));
-            } else if is_in && !is_listed && !is_void {
-                return Err(format!("P4: {chat:?} lacks {account:?}, and no one is told"));
+            match joining {
+                None if is_listed => {
+                    return Err(format!("P4: {chat:?} has {account:?}, who has gone"));
+                }
+                Some(joining) if !is_listed && !self.may_be_void(kept, joining.fact, account) => {
+                    return Err(format!("P4: {chat:?} lacks {account:?}, for no cause"));
+                }
+                Some(_)
+                    if !is_listed && picture.is_some_and(|it| !it.voided.contains(&account)) =>
+                {
+                    return Err(format!("P4: {chat:?} lacks {account:?}, and no one is told"));
+                }
+                _ => {}
             }
         }
         Ok(())
@@ -308,7 +354,9 @@ fn check_agreement(
         }
         titles.extend((!info.left).then_some(info.title));
     }
-    world.note(format_args!("* {chat:?} is called {titles:?}"));
+    if titles.len() > 1 {
+        return Err(format!("P4: {chat:?} is called {titles:?}"));
+    }
     Ok(agreed)
 }
 

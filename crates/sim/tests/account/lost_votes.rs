@@ -204,6 +204,35 @@ fn limit_a_bar_outlasts_a_restore_while_all_who_saw_it_are_away() {
 }
 
 #[test]
+fn a_removed_device_repeats_a_vote_that_a_restore_has_lost() {
+    for (is_restarted, is_carried) in [(false, true), (true, true), (false, false)] {
+        let (mut world, [phone, laptop, stolen], _) = ada_with(7);
+        let command = removal(&mut world, phone);
+        world.change(&[stolen], command);
+        let backup = world.back_up();
+        [laptop, stolen].into_iter().for_each(|who| world.set_online(who, false));
+        ask(&mut world, phone, &[stolen]);
+        if is_restarted {
+            world.stop(phone);
+        }
+        restore(&mut world, &backup);
+        if is_restarted {
+            world.restart(phone);
+            world.run_for(3_000);
+        }
+        world.set_online(laptop, true);
+        assert!(signers(&mut world, laptop) == [1], "the vote is gone");
+
+        match is_carried {
+            true => world.remove(&[laptop], stolen),
+            false => world.skip(2 * lanternpost_wire::limits::REMOVAL_WAIT_MS),
+        }
+        world.run_for(70_000);
+        assert!(world.nodes_of(phone).is_empty(), "it stays connected with no open vote");
+    }
+}
+
+#[test]
 fn a_removed_devices_vote_comes_back_from_that_device_or_from_another() {
     for is_from_itself in [true, false] {
         let (mut world, [phone, laptop, stolen], _) = ada_with(7);
@@ -289,20 +318,18 @@ fn lose_bars(seed: u64) -> (World, [Who; 3]) {
 #[test]
 fn a_device_cannot_leave_before_it_has_asked_again() {
     let (mut world, [phone, _, stolen]) = lose_bars(14);
-    // Its repeated request is slow, so that the store can't object.
+    // Its ballot is slow to come back, so that the store can't object.
     let own = id(&mut world, phone);
-    world.filter(move |_, frame| match frame {
-        Frame::Up(Call { request: Request::Submit(facts), .. })
-            if facts[0].0.change().is_some_and(|it| it.removed() != [own]) =>
-        {
-            Verdict::Hold
-        }
+    world.filter(|_, frame| match frame {
+        Frame::Up(Call { request: Request::ReturnBallots(_), .. }) => Verdict::Hold,
+        Frame::Up(Call { request: Request::Submit(_), .. }) => panic!("it leaves without its bars"),
         _ => Verdict::Pass,
     });
+    assert!(world.call(phone, Command::Remove(vec![own])).is_err());
+    world.release();
     let left = world.call(phone, Command::Remove(vec![own]));
     assert!(matches!(&left, Err(Error::Refused(why)) if why.contains("lift")), "{left:?}");
     assert!(format!("{left:?}").contains("still pending"), "{left:?}");
-    world.release();
     world.sync(phone);
     assert!(!can_send(&mut world, stolen), "the bar is gone");
 }

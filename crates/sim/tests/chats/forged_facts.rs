@@ -128,6 +128,14 @@ fn a_removed_device_cannot_appoint_a_member_to_add_its_accomplice() {
     assert!(!fools(lie).1);
 }
 
+/// These are also the facts of a true leaving that was lost, and given back after its device's removal.
+#[test]
+#[should_panic(expected = "the accomplice has a key")]
+fn limit_a_removed_device_cannot_pass_the_post_on_by_signing_a_leaving() {
+    let lie = |it: &mut Plot, add| _ = it.tale.then(&it.phone, Change::Leave).then(&it.cyd, add);
+    assert!(!fools(lie).1, "the accomplice has a key");
+}
+
 #[test]
 fn a_group_that_began_with_facts_cannot_be_passed_off_as_an_import() {
     let lie = |it: &mut Plot, _| {

@@ -134,10 +134,12 @@ fn an_account_whose_shard_went_back_keeps_its_conversations_on_other_shards() {
 
 #[test]
 fn a_removal_after_its_accounts_shard_went_back_holds_on_other_shards() {
-    for seed in 0..3 {
+    for (seed, waits) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut world = cluster(seed);
         let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
         let phone = world.link(&[bob]);
+        // In an era's first three days, one device alone only bars another.
+        let signers = if waits { vec![bob] } else { vec![bob, world.link(&[bob, phone])] };
         let lost = shard_of(&mut world, bob);
         let padding = group(&mut world, ada, &[], |_, shard| shard == lost);
         let club = group(&mut world, ada, &["bob"], spared_by(lost));
@@ -146,10 +148,11 @@ fn a_removal_after_its_accounts_shard_went_back_holds_on_other_shards() {
             fill(world, ada, &padding);
             assert_eq!(world.change(&[bob], Command::Rotate), ChangeStatus::Done);
         });
-        // In an era's first three days, one device alone only bars another.
-        world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
+        if waits {
+            world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
+        }
         [ada, bob, phone].into_iter().for_each(|who| world.sync(who));
-        world.remove(&[bob], phone);
+        world.remove(&signers, phone);
         for who in [ada, bob] {
             assert_eq!(
                 world.send(who, &club, "afterwards").status,
@@ -242,6 +245,8 @@ fn a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards() {
         // After one removal by a single device, the next one has to wait.
         world.remove(&[bob], tablet);
         let remove = Command::Remove(vec![world.keys(phone).1.id()]);
+        // If it saw the vote, it would give that back itself.
+        world.stop(phone);
         lose_end(&mut world, lost, |world| {
             assert!(matches!(world.change(&[bob], remove), ChangeStatus::Pending(_)));
             world.crash(bob);
