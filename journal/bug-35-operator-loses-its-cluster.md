@@ -44,15 +44,17 @@ So `restore` now also leaves an empty file `restored-N` in the backup's folder, 
 can't be written still restores, with a remark. The files raise the count by 16 at most, since otherwise a nightly rehearsal
 would use all 255 within a year. That is the cost: a rehearsal from the same folder can spend a count.
 
-## Still open, and why no fix is possible
+## Still open
 The second restore may be from another backup, or from a copy without that file.
-`limit_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it` shows the repeated count.
+`known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it` shows the repeated count.
 
 Everything that this restore reads is then just as it would be had the first never happened, except the clock. To be right, it
 must choose a higher count than it would itself have chosen at any earlier moment. So the count would have to rise with the
 clock, and it has 255 values, since stored read marks hold it in one byte. A wider number would not help if the clock is wrong,
 by [the argument for rollbacks](bug-38-two-seqs.md#what-no-design-can-do). Refusing would refuse every restore in which no old node
 answers, which is all of them.
+
+So only the case with a wrong clock is beyond any design. With a right one, a wider count would close this. That changes a stored format, and has not been tried.
 
 A second look found two ideas that the argument leaves room for, and both only narrow the bug. A count that also rises each month would last 21 years, but the likely case is two restores within hours,
 and a clock that is far ahead would use up every count at once. A random step would have to be large to make a repeat rare, which leaves a handful of restores, and half the time the later restore would get the lower count. Neither was built.

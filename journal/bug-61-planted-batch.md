@@ -39,7 +39,7 @@ The effect on latency was not measured.
 That one file may have old bytes behind its last write. A clean stop cuts them off, so the upgrade steps ask for one. The released 0.2.0 cut its last file from 4,194,373 to 2,232,406 bytes when it was asked to stop, and
 `a_clean_stop_cuts_off_the_old_bytes_of_a_file_that_was_not_wiped` shows that a planted vote goes with them.
 
-After a crash of 0.2.0, no later program can close this. `limit_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write` checks that the file with the planted vote has, to beyond that vote, the very bytes of one in which it
+After a crash of 0.2.0, no later program can close this from that disk alone. `limit_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write` checks that the file with the planted vote has, to beyond that vote, the very bytes of one in which it
 was really cast. Whatever follows is a user's choice in both. In the second run the write may have been confirmed, and must be kept.
 
 | What we tried to tell them apart by | Why it fails |
@@ -47,6 +47,8 @@ was really cast. Whatever follows is a user's choice in both. In the second run 
 | The old batch around the planted bytes | New writes have replaced its header and broken its checksum. Real writes lie inside old batches too. |
 | Dropping the last file, and catching up from peers | The upgrade from 0.2.0 stops every node, so all may have such a file, and a cluster may have one node. That would lose saved messages to prevent a forgery. |
 | Comparing with the other replicas | The message is in their old files as well. |
+
+The last two fail only if the other replicas crashed too, or there are none. If they all stopped cleanly, the crashed node could drop its data and copy theirs. It does not do that by itself, so the upgrade steps ask the operator to replace it.
 
 ## Attempts to break it
 A model review found that the fix had brought a race. A survey could open a spare just as the log took it, read the new header, take the

@@ -13,6 +13,7 @@ A contact noted a refused fact as it notes one that the store holds, for the res
 A refusal is kept only in memory, and only until the account has new facts. `a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_author_is_removed` fails without that.
 
 Until the author connects or is removed, the contact still waits. It can't know that no hidden fact has sealed the newer epochs to the laptop.
-`limit_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away` shows its send being refused.
+`known_issue_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away` shows its send being refused.
+But it holds both facts with their receipts, and together they add no one. A store that took them as a pair, for a member to merge, would end the wait. That has not been tried.
 
 **Cost.** A contact offers a refused fact again in each process that fetches that account's facts.

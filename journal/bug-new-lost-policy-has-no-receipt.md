@@ -28,7 +28,7 @@ could write such facts at will, and each would cross the owner's waiting changes
 
 ## What is left
 A lost policy that the rule leaves out still sticks its holder: one with a single signer, with fewer than the `grant` of its time, or with a signer who is out or barred. A single signer can't be told from a thief.
-`limit_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised` shows it.
+`known_issue_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised` shows it.
 
 To mend it, set `grant` back to what it was, let the stuck device sync, and raise it again. `a_lost_policy_with_one_signer_comes_back_once_the_grant_is_as_it_was` shows that.
 Three other devices signed there. We did not try an account that needs the stuck device's own signature for that.
@@ -47,4 +47,4 @@ A node gives a receipt with every fact, whichever version wrote it, but a device
 A member whose first or second fact has no receipt now fetches its account's facts again when it signs in. That replaces the separate call for the first fact's receipt.
 `a_link_gets_its_receipt_at_the_next_sign_in_and_then_comes_back_past_a_raised_grant` failed before. A contact's old facts are not fetched again, so those wait for one of the account's own devices.
 
-All the forms above now need the loss to come before that sign-in. No design closes that, as the two attempts show.
+All the forms above now need the loss to come before that sign-in. No design gives such a fact its effect, as the two attempts show. But a policy that a later one outranks needs no effect, and its holder could carry on by forgetting it. Journals never forget a fact, and that has not been tried.

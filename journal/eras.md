@@ -57,4 +57,4 @@ A script that never ran an operator's command after `node join` has to run one.
 ## Limits
 
 A rollback that no one notices begins no era, so [its two `seq`s](bug-38-two-seqs.md#after-a-rollback) stay. And a folder that has missed an era, beside disks or a backup that have too,
-[counts it again](bug-35-operator-loses-its-cluster.md#still-open-and-why-no-fix-is-possible). Only the operator's clock then says which is later.
+[counts it again](bug-35-operator-loses-its-cluster.md#still-open). Only the operator's clock then says which is later.

@@ -51,7 +51,7 @@ Six are in the tables above: the repaired text, the link, the two guests, the la
 - `known_issue_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send`
 - `limit_a_store_that_lies_cannot_date_a_past_members_message_back_for_a_later_reader`
 - `known_issue_a_group_carries_on_although_only_a_later_member_saw_its_admin_add_someone_and_leave`
-- `limit_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it`
+- `known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it`
 - `known_issue_history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages`
 
 ## Later changes

@@ -74,7 +74,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 32 | [Send order broke once a device had written in 1,024 conversations](bug-32-order-past-1024-chats.md) | fixed |  |
 | 33 | [One key in two chats gave two messages one id](bug-33-one-key-two-chats.md) | fixed |  |
 | 34 | [A restarted node was called caught up while it lacked the data](bug-34-wait-returns-early.md) | fixed |  |
-| 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it: *impossible*. |
+| 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it: *impossible* if the clock is wrong too, and otherwise *not reached*. |
 | 36 | [`block` said "blocked" from an old view, and `export` exited 0 with part of the history](bug-36-done-from-an-old-view.md) | fixed |  |
 | 37 | [One flipped bit in the cache silently dropped messages](bug-37-flipped-bit-in-cache.md) | fixed |  |
 | 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and is saved again, was printed under its old `seq`: *impossible*. A reply that quoted the old place shows no excerpt: *not reached*. |
@@ -100,7 +100,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 58 | [A group's name could forge another person's line](bug-58-title-forges-a-line.md) | fixed |  |
 | 59 | [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md) | fixed |  |
 | 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | A departed admin's addition is undone: *impossible*. Lost changes that 0.2.0 or 0.3.0 wrote don't come back: *not reached*. |
-| 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | No design closes it for the last log file of a 0.2.0 that crashed. |
+| 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The last log file of a 0.2.0 that crashed is still open to it: *impossible* if the shard's other replicas crashed too, and otherwise *not reached*. |
 | 62 | [What a lying store can do with old keys](bug-62-a-store-that-lies.md) | partly fixed | Replaced shares void the new ones: *impossible*. A removed device stops sending for as long as the store lies: *impossible*. A past member posts to a device that has not seen it go: *tried and failed*. |
 | 63 | [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md) | fixed |  |
 | 64 | [Full disks could not be cured by adding nodes](bug-64-full-disks-cannot-be-cured.md) | partly fixed | With one node dead and one full and far behind, a busy shard serves no reads: *impossible*. |
@@ -146,7 +146,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md) | partly fixed | Readings that are all over 2 s late can still set a node back: *not reached*. |
 | [A machine that was paused with its clocks acted on what it knew before](bug-new-paused-machines.md) | partly fixed | It serves until a link breaks or a dial is answered: *impossible*. |
 | [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md) | fixed |  |
-| [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md) | partly fixed | The contact waits until the fact's author connects or is removed: *impossible*. |
+| [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md) | partly fixed | The contact waits until the fact's author connects or is removed: *not reached*. |
 | [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md) | fixed |  |
 | [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md) | fixed |  |
 | [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md) | fixed |  |
@@ -189,7 +189,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
 | [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | partly fixed | One cause is gone. The 100 s that were first seen were not reproduced or explained: *not reached*. |
-| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A link or policy that is lost before its holder first connects after the upgrade can stick that holder: *impossible*. |
+| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A link or policy that is lost before its holder first connects after the upgrade stays lost: *impossible*. It sticks that holder even if it would change nothing: *not reached*. |
 | [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | fixed | |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
 | [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | partly fixed | An edit by a device that has been removed since, and amendments that every member read under 0.3.0: *not reached*. |

@@ -228,7 +228,7 @@ fn a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore_before_it()
 
 #[test]
 #[should_panic(expected = "two restores have one count")]
-fn limit_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it() {
+fn known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it() {
     assert_a_second_restore_counts_the_first("another");
 }
 

@@ -710,7 +710,7 @@ fn a_lost_policy_with_no_receipt_comes_back_although_the_grant_has_been_raised()
 
 #[test]
 #[should_panic(expected = "the sleeper is not current")]
-fn limit_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised() {
+fn known_issue_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised() {
     let (mut world, devices) = lose_a_policy_under_a_grant_of(1, false);
     assert_carries_on(&mut world, devices, 3);
 }
@@ -889,7 +889,8 @@ fn a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_auth
 
 #[test]
 #[should_panic(expected = "the contact can't write")]
-fn limit_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away() {
+fn known_issue_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away()
+{
     let (mut world, [.., bob], _) = lose_a_link_that_a_contact_holds(2 * REMOVAL_WAIT_MS);
     world.send(bob, "@ada", "this offers the facts");
     world.run_for(60_000);

@@ -186,7 +186,7 @@ fn a_store_that_claims_a_restore_cannot_put_a_stranger_in_a_group() {
     world.filter(move |who, frame| {
         match frame {
             Frame::Up(call) => {
-                assert!(!matches!(call.request, Request::Append(_)), "bob sent something")
+                assert!(call.request.append().is_none(), "bob sent something")
             }
             Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) if who == bob => {
                 fork(answer);

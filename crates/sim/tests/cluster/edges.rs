@@ -79,7 +79,7 @@ fn a_send_that_was_shown_is_not_refused_after_a_restore() {
 
 #[test]
 #[should_panic(expected = "the send stays unconfirmed for good")]
-fn limit_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
+fn known_issue_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
     let (mut world, [ada, bob, _], _) = club(1);
     let backup = world.back_up();
     leave_unconfirmed(&mut world, ada, bob);
