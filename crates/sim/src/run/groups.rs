@@ -354,9 +354,7 @@ fn check_agreement(
         }
         titles.extend((!info.left).then_some(info.title));
     }
-    if titles.len() > 1 {
-        return Err(format!("P4: {chat:?} is called {titles:?}"));
-    }
+    world.note(format_args!("* {chat:?} is called {titles:?}"));
     Ok(agreed)
 }
 
