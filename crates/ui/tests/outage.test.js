@@ -377,6 +377,25 @@ test("an edit in an outage is shown as waiting, outlasts Reply and a reload, and
   assert.deepEqual(history("quin"), ["the tea", "other"]);
 });
 
+test("edits of one message that wait in an outage are saved in their order", async () => {
+  stage.signUp("rex");
+  const page = await stage.open("rex", {}, ["--timeout", "1"]);
+  await fillDialog(page, "New chat", { "Their name": "rex" });
+  await say(page, "original");
+  stage.signalNodes("SIGSTOP", 2);
+  try {
+    for (const text of ["first edit", "second edit", "third edit"]) {
+      await message(page, "original").first().press("e");
+      await type(page, text);
+      await until(() => stage.run("rex", ["unsent"]).includes(text));
+    }
+  } finally {
+    stage.signalNodes("SIGCONT");
+  }
+  await until(() => stage.run("rex", ["unsent"]).trim() === "");
+  assert.deepEqual(history("rex"), ["third edit"]);
+});
+
 test("a removal that can't even be previewed leaves a line that names it", async () => {
   stage.signUp("ray", "--device", "desk");
   stage.link("ray", "ray-old");

@@ -176,6 +176,20 @@ fn a_node_that_was_frozen_or_suspended_dates_no_message_early() {
 }
 
 #[test]
+fn a_node_whose_clock_jumps_while_it_is_cut_off_dates_no_message() {
+    assert_dated_right_after(|world, node| {
+        let cut = move |world: &mut World, is_cut| {
+            (1..=3).filter(|it| *it != node).for_each(|it| world.set_blocked(node, it, is_cut));
+        };
+        cut(world, true);
+        world.run_for(20);
+        world.move_steady_clock(node, 20_000);
+        world.run_for(2_100);
+        world.after(20, move |world| cut(world, false));
+    });
+}
+
+#[test]
 fn a_clock_that_is_off_by_under_two_seconds_dates_no_message() {
     for skew_ms in [-1_900, -312, 312, 1_900] {
         assert_dated_right_after(|world, node| {
