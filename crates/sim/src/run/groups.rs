@@ -43,7 +43,8 @@ pub(super) struct Deeds {
     latest_own: BTreeMap<Who, FactId>,
     /// The facts that have been given back.
     returned: BTreeSet<FactId>,
-
+    /// How often that has been done.
+    returns: u64,
     /// The first key that was sealed to someone whom its author knew to have gone.
     leak: Option<String>,
 }
@@ -112,6 +113,7 @@ impl Deeds {
                         page.facts.iter().for_each(|it| self.see_saved(&parse(&it.bytes), it.seq))
                     }
                     (_, Request::ReturnFacts { facts, .. }) => {
+                        self.returns += 1;
                         self.returned.extend(facts.iter().map(|it| parse(&it.bytes).id()));
                     }
                     _ => {}
@@ -223,6 +225,11 @@ impl Deeds {
         marks: &mut Marks,
     ) -> Checked {
         let chats: BTreeSet<_> = deeds.borrow().turns.keys().map(|seat| seat.0).collect();
+        let returns = deeds.borrow().returns;
+        world.run_for(3_000);
+        if deeds.borrow().returns != returns {
+            return Err("P4: devices are still giving facts back".into());
+        }
         for chat in chats {
             let kept = stored_facts(world, devices, chat);
             let picture = check_agreement(world, devices, chat)?;
