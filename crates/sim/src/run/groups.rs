@@ -43,8 +43,8 @@ pub(super) struct Deeds {
     latest_own: BTreeMap<Who, FactId>,
     /// The facts that have been given back.
     returned: BTreeSet<FactId>,
-    /// How often that has been done.
-    returns: u64,
+    /// Who has done that, and in which group, since the last check began.
+    returners: BTreeSet<(Who, ChatId)>,
     /// The first key that was sealed to someone whom its author knew to have gone.
     leak: Option<String>,
 }
@@ -112,8 +112,8 @@ impl Deeds {
                     (Answer::GroupFacts(page), _) => {
                         page.facts.iter().for_each(|it| self.see_saved(&parse(&it.bytes), it.seq))
                     }
-                    (_, Request::ReturnFacts { facts, .. }) => {
-                        self.returns += 1;
+                    (_, Request::ReturnFacts { chat, facts }) => {
+                        self.returners.insert((who, *chat));
                         self.returned.extend(facts.iter().map(|it| parse(&it.bytes).id()));
                     }
                     _ => {}
@@ -225,11 +225,7 @@ impl Deeds {
         marks: &mut Marks,
     ) -> Checked {
         let chats: BTreeSet<_> = deeds.borrow().turns.keys().map(|seat| seat.0).collect();
-        let returns = deeds.borrow().returns;
-        world.run_for(3_000);
-        if deeds.borrow().returns != returns {
-            return Err("P4: devices are still giving facts back".into());
-        }
+        deeds.borrow_mut().returners.clear();
         for chat in chats {
             let kept = stored_facts(world, devices, chat);
             let picture = check_agreement(world, devices, chat)?;
@@ -238,6 +234,14 @@ impl Deeds {
             }
             deeds.borrow().check_members(chat, &kept, picture.as_ref())?;
             for Picture { members, voided, .. } in picture.iter() {
+                // A past member is not told that they are back, so it may offer them at each sync.
+                for (who, account) in devices {
+                    if deeds.borrow().returners.contains(&(*who, chat))
+                        && members.iter().any(|it| it.0 == *account)
+                    {
+                        return Err(format!("P4: d{} is still giving facts back", who.0));
+                    }
+                }
                 let has_several = members.iter().filter(|(_, is_admin)| *is_admin).count() > 1;
                 *marks.entry("a group ended with several admins").or_default() +=
                     u64::from(has_several);
