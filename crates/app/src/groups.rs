@@ -1,16 +1,21 @@
 //! Changes to a group's members, admins and title, and its log of them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanternpost_client::{
-    ChatCommand, ChatReply, Command as Ask, Error, GroupAct, GroupEvent, Person, Reply,
+    ChatCommand, ChatId, ChatMember, ChatRef, ChatReply, Command as Ask, Error, GroupAct,
+    GroupEvent, Person, Reply,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::account::{bare, progress};
 use crate::device::{ask, ask_chat};
-use crate::names::Purpose;
-use crate::{AdminCommand, App, GroupChange, GroupCommand, Line, MemberOrEvent, Out, Outcome};
+use crate::names::{Purpose, plain};
+use crate::unicode::fold;
+use crate::{
+    AdminCommand, App, Event, GroupChange, GroupCommand, Line, MemberOrEvent, Out, Outcome,
+};
 
 const NAMES_PATIENCE: Duration = Duration::from_secs(3);
 const NAMES_POLL: Duration = Duration::from_millis(50);
@@ -21,16 +26,22 @@ impl App {
         command: GroupCommand,
         out: &Out,
     ) -> Result<Outcome, Error> {
+        let mut members = None;
         let command = match command {
-            GroupCommand::Create { name, people } => {
-                ChatCommand::CreateGroup { title: name, people: self.checked(&people).await? }
-            }
+            GroupCommand::Create { name, people } => ChatCommand::CreateGroup {
+                title: visible(name)?,
+                people: self.checked(&people).await?,
+            },
             GroupCommand::Add(it) => {
                 let people = self.checked(&it.people).await?;
                 ChatCommand::AddToGroup { chat: self.destination(&it.chat).await?, people }
             }
             GroupCommand::Remove(it) => {
                 let chat = self.destination(&it.chat).await?;
+                members = ask_chat!(self.device, ChatCommand::Info(chat.clone()) => Info)
+                    .await
+                    .ok()
+                    .map(|info| (info.members, it.people.clone()));
                 ChatCommand::RemoveFromGroup { chat, people: named(&it.people) }
             }
             GroupCommand::Admin(AdminCommand::Add(it)) => {
@@ -45,14 +56,15 @@ impl App {
                 let to = self.checked(&[name]).await?.remove(0);
                 ChatCommand::HandOver { chat: self.destination(&chat).await?, to }
             }
-            GroupCommand::Rename { chat, name } => {
-                ChatCommand::RenameGroup { chat: self.destination(&chat).await?, title: name }
-            }
+            GroupCommand::Rename { chat, name } => ChatCommand::RenameGroup {
+                chat: self.destination(&chat).await?,
+                title: visible(name)?,
+            },
             GroupCommand::Log { chat, all, after } => {
                 return self.group_log(&chat, (!all).then_some(after), out).await;
             }
             GroupCommand::Leave { chat } => {
-                ChatCommand::LeaveGroup(self.reach(&chat, Purpose::Read).await?)
+                ChatCommand::LeaveGroup(self.reach(&chat, Purpose::Leave).await?)
             }
         };
         let takes_away =
@@ -65,10 +77,34 @@ impl App {
             let line = Line::Group { chat, status: None };
             return out.finish([line.backed_up(reply.backed_up)]).await;
         }
+        if let Some((before, removed)) = members {
+            self.warn_of_strangers(&before, &removed, out).await?;
+        }
         let status = ask!(self.device, Ask::ConfirmGroup(chat), Reply::Change(status) => status);
         let (status, _, outcome) = progress(status.await?);
         out.emit(Line::Group { chat, status: Some(status) }).await?;
         Ok(outcome)
+    }
+
+    /// Removing someone who is out succeeds, so that it can be repeated. But it may be a slip that
+    /// leaves another person in.
+    async fn warn_of_strangers(
+        &self,
+        members: &[ChatMember],
+        removed: &[String],
+        out: &Out,
+    ) -> Result<(), Error> {
+        let me = self.me().await?.account;
+        let known = BTreeSet::from_iter(members.iter().map(|it| ChatId::direct(&me, &it.account)));
+        for name in removed.iter().map(|name| plain(name)) {
+            let info = ChatCommand::Info(ChatRef::Name(name.clone()));
+            if ask_chat!(self.device, info => Info).await.is_ok_and(|it| !known.contains(&it.chat))
+            {
+                let message = format!("@{name} was not a member, as far as this device knew");
+                out.emit(Event::Warning { message }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// People who are to get a seat or a post, so their names must lead to the saved contacts.
@@ -105,6 +141,16 @@ impl From<GroupEvent> for GroupChange {
         let (change, remedy) = (event.to_string(), event.remedy());
         let GroupEvent { seq, at_ms, by, act, standing } = event;
         Self { seq, member, change, by: by.map(|by| by.name), act, at_ms, standing, remedy }
+    }
+}
+
+/// Titles are compared without their invisible characters, so what is left must still be one.
+fn visible(title: String) -> Result<String, Error> {
+    match fold(&title).trim().chars().next() {
+        None | Some('@') => Err(Error::Invalid(
+            "a group's name needs a visible character, and does not start with @".into(),
+        )),
+        Some(_) => Ok(title),
     }
 }
 

@@ -35,6 +35,7 @@ pub(crate) enum Welcome {
 pub(crate) enum Purpose {
     Read,
     Write,
+    Leave,
     Accept,
 }
 
@@ -113,7 +114,7 @@ impl App {
 
     /// The group that a title has led to, if it may serve for `purpose`.
     async fn if_fit(&self, group: ChatInfo, purpose: Purpose) -> Result<ChatInfo, Error> {
-        if purpose == Purpose::Write {
+        if matches!(purpose, Purpose::Write | Purpose::Leave) {
             self.check_not_passed_on(&group).await?;
         }
         Ok(group)
@@ -301,7 +302,7 @@ fn pick(
 ) -> Result<ChatInfo, Error> {
     let rank = |(welcome, info): &(Welcome, ChatInfo)| match purpose {
         Purpose::Accept => (!info.left && *welcome < Welcome::Chosen, *welcome, !info.left),
-        Purpose::Read | Purpose::Write => (false, *welcome, !info.left),
+        Purpose::Read | Purpose::Write | Purpose::Leave => (false, *welcome, !info.left),
     };
     let best = groups.iter().map(rank).max();
     let is_rival = |(welcome, info): &(Welcome, ChatInfo)| {

@@ -51,9 +51,7 @@ impl Display for Block<'_> {
 
 impl Display for Quoted<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        // A run of spaces could push the rest onto a line of its own.
-        let words: Vec<_> = self.0.split_whitespace().collect();
-        write!(f, "\"{}\"", Safe(&words.join(" ").replace('\\', "\\\\").replace('"', "\\\"")))
+        Safe(&lanternpost_client::GroupEvent::quote(self.0)).fmt(f)
     }
 }
 

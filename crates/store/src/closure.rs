@@ -78,7 +78,7 @@ pub(crate) fn check_open(
 ) -> Result<(), Denial> {
     match accounts.iter().find(|account| closing(account, kv).is_some()) {
         Some(closed) if closed == caller => Err(Denial::Closed),
-        Some(_) => Err(Denial::PeerClosed),
+        Some(closed) => Err(Denial::PeerClosed(*closed)),
         None => Ok(()),
     }
 }

@@ -1,5 +1,6 @@
 //! The ways in which a call can fail, grouped by what the caller may conclude.
 
+use lanternpost_identity::AccountId;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
@@ -144,7 +145,7 @@ pub enum Denial {
     #[n(14)]
     NotInChat,
     /// Only an admin of a group changes its members.
-    #[error("only an admin of a group can change its members")]
+    #[error("only an admin of a group can change its members, admins or name")]
     #[n(15)]
     NotAdmin,
     /// Only a group can be left.
@@ -211,7 +212,7 @@ pub enum Denial {
     /// The operator has closed an account that is written to or added.
     #[error("the cluster's operator has closed that person's account")]
     #[n(42)]
-    PeerClosed,
+    PeerClosed(#[n(0)] AccountId),
 }
 
 impl Denial {

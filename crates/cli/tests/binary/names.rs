@@ -167,8 +167,10 @@ fn no_one_elses_renaming_leads_a_name_to_another_group() -> Result<()> {
     let laptop = stage.link("alice", "laptop", &[&alice])?;
     for home in [&alice, &laptop] {
         home.run(&["sync"])?.done()?;
-        let sent = home.run(&["send", "ops", "secret"])?;
-        assert!(sent.code == 1 && sent.stderr.contains("has passed"), "{sent:?}");
+        for command in [["send", "ops", "secret"], ["group", "leave", "ops"]] {
+            let ran = home.run(&command)?;
+            assert!(ran.code == 1 && ran.stderr.contains("has passed"), "{ran:?}");
+        }
     }
     rename(&choir, "bob")?;
     alice.run(&["sync"])?.done()?;
@@ -178,5 +180,21 @@ fn no_one_elses_renaming_leads_a_name_to_another_group() -> Result<()> {
         alice.send(title, "hello")?;
     }
     assert_eq!(bob.texts(&["sync"])?, ["hello"; 5]);
+    Ok(())
+}
+
+#[test]
+fn a_name_that_cannot_be_seen_is_refused_and_removing_the_wrong_person_warns() -> Result<()> {
+    let World { stage, bob, .. } = world()?;
+    stage.sign_up("alicia", "alicia")?;
+    let chat = create(&bob, "ops")?;
+    for title in ["\u{200b}", "\u{feff}@alice"] {
+        assert_eq!(bob.run(&["group", "rename", &chat, title])?.code, 1);
+        assert_eq!(bob.run(&["group", "create", title])?.code, 1);
+    }
+    for (name, is_wrong) in [("@alicia", true), ("@Alice", false)] {
+        let removed = bob.run(&["group", "remove", &chat, name])?.done()?;
+        assert_eq!(removed.stderr.contains("was not a member"), is_wrong, "{removed:?}");
+    }
     Ok(())
 }

@@ -323,8 +323,11 @@ impl Running {
             return Some(at_deadline);
         }
         let is_acting = matches!(&wait, Wait::Call(it) if it.is_change() && it.send_ms.is_none());
-        Some(match &self.at_deadline {
+        Some(match &*env.at_deadline {
             Err(Error::Unreachable) if self.has_acted || is_acting => Err(Error::Unconfirmed),
+            Err(Error::Unreachable) if env.cx.member().is_none() => {
+                Err(env.cx.shut_out().unwrap_or(Error::Unreachable))
+            }
             reply => reply.clone(),
         })
     }

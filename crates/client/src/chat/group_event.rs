@@ -71,6 +71,13 @@ pub enum GroupStanding {
 }
 
 impl GroupEvent {
+    /// A title in quotes, such that no part of it can pass for the text around it.
+    pub fn quote(title: &str) -> String {
+        // A run of spaces could push the rest onto a line of its own.
+        let words: Vec<_> = title.split_whitespace().collect();
+        format!("\"{}\"", words.join(" ").replace('\\', "\\\\").replace('"', "\\\""))
+    }
+
     /// Who gave the group of this `log` its present title.
     pub fn last_to_name(log: &[Self]) -> Option<AccountId> {
         let names = |it: &&Self| matches!(it.act, GroupAct::Created | GroupAct::Renamed(_));
@@ -150,10 +157,25 @@ impl fmt::Display for GroupEvent {
             }
             GroupAct::Demoted(who) => write!(f, "{by} removed {who} as an admin"),
             GroupAct::Succeeded(who) => write!(f, "{who} became the admin"),
-            GroupAct::Renamed(Some(title)) => write!(f, "{by} renamed the group to \"{title}\""),
+            GroupAct::Renamed(Some(title)) => {
+                write!(f, "{by} renamed the group to {}", Self::quote(title))
+            }
             GroupAct::Renamed(None) => write!(f, "{by} renamed the group"),
             GroupAct::Departed(who) => write!(f, "{who} left or was removed"),
             GroupAct::Closed(who) => write!(f, "{by} closed the account of {who}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_title_cannot_forge_a_line_of_the_log() {
+        let by = Some(Named { account: AccountId::default(), name: "ada".into() });
+        let act = GroupAct::Renamed(Some("x\"      @bob left".into()));
+        let event = GroupEvent { seq: 1, at_ms: 1, by, act, standing: GroupStanding::Counts };
+        assert_eq!(event.to_string(), r#"@ada renamed the group to "x\" @bob left""#);
     }
 }

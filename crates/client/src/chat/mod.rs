@@ -91,6 +91,8 @@ pub(crate) struct Chats {
     online_ms: u64,
     /// Whether the present suspension of the account has been reported.
     has_told_suspension: bool,
+    /// Whether the conversations have been told that the device is shut out.
+    is_shut_out: bool,
     alarm: Alarm,
 }
 
@@ -106,6 +108,7 @@ impl Chats {
             commands: Commands::default(),
             online_ms: 0,
             has_told_suspension: false,
+            is_shut_out: false,
             alarm: Alarm::default(),
         }
     }
@@ -309,6 +312,9 @@ impl Chats {
     /// Does all the work that is due, and writes what the batch has changed.
     pub(crate) fn flush(&mut self, cx: &mut Ctx) {
         self.alarm = Alarm::default();
+        if !std::mem::replace(&mut self.is_shut_out, cx.shut_out().is_some()) && self.is_shut_out {
+            self.scheduler.notify(cx, Topic::Facts(cx.me().account));
+        }
         let last_lane = self.last_lane(cx);
         self.scheduler.receive(cx, last_lane);
         self.retry_commands(cx);

@@ -244,3 +244,36 @@ fn a_title_that_has_passed_to_another_group_sends_nothing() {
     }
     assert_eq!(world.say(ada, "CLUB", "she has named it").chat, second);
 }
+
+#[test]
+fn a_lost_title_reaches_a_member_who_made_the_next_key_without_it() {
+    let (mut world, [ada, bob], chat) = club(30);
+    world.sync(bob);
+    world.crash(bob);
+    let backup = world.back_up();
+    world.chat(ada, rename(chat, "choir"));
+    // Ada gives the fact back, and stops before she has made a key.
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if call.request.append().is_some() => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    restore(&mut world, &backup, &[]);
+    world.crash(ada);
+    world.filter(|_, _| Verdict::Pass);
+    wake(&mut world, bob);
+    world.say(bob, &chat.to_string(), "hello");
+    wake(&mut world, ada);
+    assert_eq!(info(&mut world, bob, chat).title, "choir");
+}
+
+#[test]
+fn no_one_is_told_to_appoint_someone_who_is_out() {
+    let (mut world, [ada, bob], chat) = club(31);
+    let (account, backup) = (world.keys(bob).0, world.back_up());
+    world.chat(ada, appoint(chat, "bob"));
+    assert!(world.set_closed(account, "bob", true));
+    restore(&mut world, &backup, &[]);
+    assert_eq!(members(&mut world, ada, chat), "ada");
+    assert_eq!(warnings(&world, ada), [""; 0]);
+    assert!(refusal(&mut world, ada, add(chat, "bob")).ends_with("account (@bob)"));
+}

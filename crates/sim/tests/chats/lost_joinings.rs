@@ -464,3 +464,21 @@ fn a_past_member_gives_a_removal_back_again_although_it_sees_nothing_of_the_seco
         world.rebuild(tablet);
     }
 }
+
+#[test]
+fn one_sync_gives_back_a_removal_whose_signer_was_linked_after_the_backup() {
+    let (mut world, [ada, bob, cyd], chat) = club(22);
+    let backup = world.back_up();
+    let laptop = world.link(&[ada]);
+    world.crash(cyd);
+    world.chat(laptop, remove(chat, "cyd"));
+    restores::restore(&mut world, &backup, &[ada, laptop, bob]);
+    world.restart(bob);
+    world.sync(bob);
+    let told = admins::warnings(&world, bob);
+    world.crash(bob);
+    restores::wake(&mut world, cyd);
+    let status = world.send(cyd, &chat.to_string(), "still here").status;
+    assert!(matches!(status, SendStatus::Refused(_)), "{status:?}");
+    assert_eq!(told, [""; 0]);
+}

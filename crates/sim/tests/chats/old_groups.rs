@@ -98,3 +98,16 @@ fn an_import_must_have_the_members_that_the_old_records_give() {
         assert_eq!(tale.fools(&mut world, bob, eve, is_rebuilt), (false, false));
     }
 }
+
+#[test]
+fn an_old_leaving_stays_in_the_log_once_the_group_has_facts() {
+    for returns in [false, true] {
+        let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(5);
+        old.leave(&mut world, ada);
+        world.chat(bob, if returns { add(chat, "ada") } else { rename(chat, "choir") });
+        for who in [bob, cyd, world.link(&[cyd])] {
+            let log = story(&mut world, who, chat);
+            assert_eq!(log[log.len() - 2], "@ada left or was removed", "{log:?}");
+        }
+    }
+}

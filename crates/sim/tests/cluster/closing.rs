@@ -1,6 +1,6 @@
 //! Accounts that the operator closes.
 
-use lanternpost_client::SendStatus;
+use lanternpost_client::{Command, SendStatus};
 use lanternpost_sim::{Who, World};
 use lanternpost_wire::{Answer, Denial, Request};
 
@@ -22,8 +22,8 @@ fn a_closed_account_is_shut_out_until_it_is_reopened_with_its_history() {
     // A send that is on its way when the connection ends would be unconfirmed.
     world.run_for(1_000);
     assert_refused(world, ada, "@bob", Denial::Closed);
-    assert_refused(world, bob, "@ada", Denial::PeerClosed);
-    assert_refused(world, cyd, "@ada", Denial::PeerClosed);
+    assert_refused(world, bob, "@ada", Denial::PeerClosed(account));
+    assert_refused(world, cyd, "@ada", Denial::PeerClosed(account));
 
     assert!(world.set_closed(account, "ada", false));
     world.say(bob, "@ada", "after");
@@ -45,4 +45,21 @@ fn a_restore_from_before_its_sign_up_neither_opens_an_account_nor_frees_its_name
     let owner = world.ask(1, other, &other_keys, Request::FindName("ada".into()));
     assert_eq!(owner, Ok(Answer::Account(account)));
     assert_eq!(world.ask(1, account, &keys, Request::Ping), Err(Denial::Closed.into()));
+}
+
+#[test]
+fn a_closed_accounts_first_send_is_refused_at_once_and_its_recovery_says_why() {
+    let world = &mut World::new(3, 3);
+    let (ada, shares) = world.sign_up("ada");
+    let account = world.keys(ada).0;
+    world.say(ada, "@ada", "before");
+    world.crash(ada);
+    assert!(world.set_closed(account, "ada", true));
+    world.restart(ada);
+    let began_ms = world.now_ms();
+    assert_refused(world, ada, "@ada", Denial::Closed);
+    let is_prompt = world.now_ms() < began_ms + 1_000;
+    let new = world.add_device();
+    let error = world.call(new, Command::Recover { shares, label: "new".into() }).unwrap_err();
+    assert_eq!((is_prompt, error.to_string()), (true, Denial::Closed.to_string()));
 }

@@ -263,7 +263,7 @@ fn a_closed_account_loses_its_seats_for_good_and_gets_none_from_a_lost_fact() {
     let (w, [a, b, c, d]) = &mut club(9);
     set_closed(w, id(d), 2, true);
     set_closed(w, id(d), 1, false);
-    assert_eq!(change(w, a, Add(vec![id(d)])), Err(Denial::PeerClosed));
+    assert_eq!(change(w, a, Add(vec![id(d)])), Err(Denial::PeerClosed(id(d))));
     give_back(w, &lost, 0);
     set_closed(w, id(d), 3, false);
     assert_eq!(members(w, b), [id(a), id(b), id(c)]);

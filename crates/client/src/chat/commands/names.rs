@@ -171,7 +171,7 @@ impl Names<'_> {
                 ids()
             ))
             .into()),
-            [(_, chat)] if intent == Intent::Write && self.has_passed_on(cx, title, chat) => {
+            [(_, chat)] if intent != Intent::Read && self.has_passed_on(cx, title, chat) => {
                 Err(Error::invalid(format!("another group has had the name {title:?}; if you mean the one that has it now, use its id: {chat}")).into())
             }
             [(_, chat)] => Ok(chat),

@@ -230,7 +230,9 @@ fn upsets(before: &Group, after: &Group) -> Vec<Event> {
     let upset = |group: &Group| group.log().into_iter().filter(|it| it.effect != Effect::Counts);
     let told: BTreeSet<_> = upset(before).map(|it| (it.fact, it.account)).collect();
     let is_mended = |event: &Event| match event.kind {
-        Kind::Appointed | Kind::Demoted => after.state().is_admin(&event.account),
+        Kind::Appointed | Kind::Demoted => {
+            after.state().is_admin(&event.account) || !after.state().is_member(&event.account)
+        }
         Kind::Renamed => false,
         _ => after.state().is_member(&event.account),
     };

@@ -15,7 +15,9 @@ const NAMES_POLL_MS: u64 = 20;
 impl MemberState {
     /// Oldest first, each at its place in the store's log.
     pub fn events(&mut self, cx: &mut Ctx) -> Vec<GroupEvent> {
-        let old = self.roster.old_changes(&cx.db, self.chat, &cx.me().account);
+        let root = self.held(&cx.db).and_then(|(held, _)| held.group.facts().next().cloned());
+        let imported = root.as_ref().map_or(&[][..], |root| root.change().targets());
+        let old = self.roster.old_changes(&cx.db, self.chat, &cx.me().account, imported);
         let old = old.into_iter().filter(|_| self.roster.is_group()).map(|(seq, account, by)| {
             let (who, by) = (named(cx, account), by.map(|by| named(cx, by)));
             let act = if by.is_some() { GroupAct::Added(who) } else { GroupAct::Departed(who) };

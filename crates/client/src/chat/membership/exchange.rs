@@ -22,6 +22,9 @@ const MAX_RETRY_MS: u64 = 1_000;
 const MAX_REST_MS: u64 = 10 * 60 * 1000;
 /// The first such pause is about a second.
 const FIRST_REST_DOUBLINGS: u32 = 7;
+/// How long lost facts wait for their signers' accounts to be mended.
+const SIGNERS_PATIENCE_MS: u64 = 2_000;
+const SIGNERS_POLL_MS: u64 = 10;
 
 #[derive(Default)]
 pub struct Exchange {
@@ -35,6 +38,8 @@ pub struct Exchange {
     pub(super) incoming: Option<Incoming>,
     /// What is left to give back, parents first.
     lost: Vec<HeldFact>,
+    /// The accounts that signed those, and until when the offer waits for them.
+    signers: (BTreeSet<AccountId>, u64),
     /// Whether that has just been done, so that the next list is the store's answer.
     has_offered: bool,
     /// Whether the store has agreed to the last offer.
@@ -58,6 +63,16 @@ pub(super) struct Incoming {
 }
 
 impl Exchange {
+    /// The store turns down a fact whose signer it has lost, so that account's facts go back first.
+    fn awaits_signers(&mut self, cx: &Ctx) -> bool {
+        let (accounts, until_ms) = &mut self.signers;
+        accounts.retain(|&it| {
+            cx.now_ms < *until_ms
+                && (cx.contacts.is_fetching(it) || cx.next_lost_fact(it).is_some())
+        });
+        !accounts.is_empty()
+    }
+
     pub fn is_idle(&self) -> bool {
         !self.is_due && !self.is_asking && self.incoming.is_none() && self.rest.is_none()
     }
@@ -128,6 +143,9 @@ impl MemberState {
             });
         if !is_due || it.is_asking || !alarm.is_due(cx, it.retry.due_ms) {
             return;
+        }
+        if !it.lost.is_empty() && it.awaits_signers(cx) {
+            return alarm.set(cx.now_ms + SIGNERS_POLL_MS);
         }
         it.is_asking = true;
         if std::mem::take(&mut it.is_due) {
@@ -228,8 +246,9 @@ impl MemberState {
             Some(lost) if !has_offered => {
                 // Others must be able to check the signers, whose own facts may be lost too.
                 let facts = lost.iter().filter_map(|it| Fact::from_trusted(it.bytes.clone()).ok());
-                let authors: BTreeSet<_> = facts.filter_map(|fact| fact.author()).collect();
-                authors.into_iter().filter(|it| *it != me).for_each(|it| cx.want_facts(it));
+                let authors = facts.filter_map(|fact| fact.author()).filter(|it| *it != me);
+                it.signers = (authors.collect(), cx.now_ms + SIGNERS_PATIENCE_MS);
+                it.signers.0.iter().for_each(|&it| cx.want_facts(it));
                 it.lost = lost;
             }
             // A past member is not told whether they have been taken, or lost again.

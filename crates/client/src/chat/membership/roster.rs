@@ -237,11 +237,13 @@ impl Roster {
 
     /// The comings and goings that this account saw before the group had facts, in order: the `seq`,
     /// the account, and who added it. A leaving moves to the next record, with no message in between.
+    /// Whoever is not among the `imported` had gone before the first fact.
     pub fn old_changes(
         &self,
         db: &Db,
         chat: ChatId,
         me: &AccountId,
+        imported: &[AccountId],
     ) -> Vec<(u64, AccountId, Option<AccountId>)> {
         if self.spans.is_empty() {
             return Vec::new();
@@ -258,12 +260,17 @@ impl Roster {
                 account == *me || first > self.first && self.joined_by(row.seq) != Some(row.seq)
             };
             let came = Generation::load(db, Channel { chat, generation: first });
+            let import = self.listing().map(|it| it.first_seq);
+            let gone_by = import.filter(|seq| {
+                came.as_ref().is_some_and(|row| row.seq < *seq) && !imported.contains(&account)
+            });
             let came = came.filter(|row| was_seen(row) && row.author.account != account);
             changes.extend(came.map(|row| (row.seq, account, Some(row.author.account))));
             let went = match last {
                 Some(last) => Generation::after(db, chat, last).map(|(_, row)| row.seq),
                 None => self.left_at(&account),
             };
+            let went = went.into_iter().chain(gone_by.map(|seq| seq - 1)).min();
             changes.extend(went.map(|seq| (seq, account, None)));
         }
         changes.retain(|(seq, ..)| self.listing().is_none_or(|it| *seq < it.first_seq));

@@ -8,6 +8,7 @@ use lanternpost_wire::{
 use super::Sender;
 use super::compose::refusal;
 use super::job::{Job, Task};
+use super::key_record::names;
 use super::outbox::{MAX_WINDOW, Outbox, RekeyTurn};
 use crate::chat::calls::{self, SentCopy};
 use crate::chat::chains::signed::Signed;
@@ -51,7 +52,12 @@ impl Sender<'_> {
             Ok(Answer::Saved(saved)) => return self.on_saved(cx, index, &copy, saved),
             Ok(Answer::Stale(stale)) => self.on_stale(cx, index, stale, is_this_round),
             Err(Lost::Failed(Failure::Denied(denial))) if is_lasting(&denial) && !is_disputed => {
-                job.denied = Some(refusal(&denial));
+                job.denied = Some(match denial {
+                    Denial::PeerClosed(account) => {
+                        Error::refused(format!("{denial} ({})", names(cx, &[account])))
+                    }
+                    _ => refusal(&denial),
+                });
                 self.outbox.new_round();
             }
             failed => {

@@ -235,9 +235,10 @@ impl Sender<'_> {
         }
         if !outdated.is_empty() {
             if self.outbox.store.opened {
-                self.outbox.obstacle = Error::refused(
-                    "a member removed a device, and the store has not published its new key",
-                );
+                self.outbox.obstacle = Error::refused(format!(
+                    "a member ({}) removed a device, and the store has not published its new key",
+                    names(cx, &outdated)
+                ));
             }
             return Err(self.ask(cx, Question::State));
         }
@@ -246,7 +247,7 @@ impl Sender<'_> {
 }
 
 /// The first few of `accounts`, for a refusal.
-fn names(cx: &mut Ctx, accounts: &[AccountId]) -> String {
+pub(super) fn names(cx: &mut Ctx, accounts: &[AccountId]) -> String {
     let named = |&account| Named { account, name: facts::name_or_fetch(cx, account) }.to_string();
     accounts.iter().take(MAX_NAMES).map(named).collect::<Vec<_>>().join(", ")
 }
