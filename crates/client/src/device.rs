@@ -50,6 +50,8 @@ pub enum Output {
         link: LinkId,
         /// Where to.
         node: NodeAddress,
+        /// Whether the device has a working connection, so that a full node need not make room.
+        is_standby: bool,
     },
     /// Send a frame.
     Send {

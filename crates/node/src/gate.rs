@@ -193,6 +193,11 @@ impl Parsed {
         matches!(self.call.request, Ok(Request::Ping))
     }
 
+    /// Whether this makes the connection a standby, which a full runtime may close.
+    pub fn is_standby(&self) -> bool {
+        matches!(self.call.request, Ok(Request::Standby(_)))
+    }
+
     /// The call's id, for a runtime that refuses it unchecked when overloaded.
     pub fn id(&self) -> u64 {
         self.call.id

@@ -265,7 +265,7 @@ impl Driver {
     fn carry_out(&mut self) {
         while let Some(output) = self.device.poll() {
             match output {
-                Output::Dial { link, node } => self.dial(link, node.addr),
+                Output::Dial { link, node, is_standby } => self.dial(link, node.addr, is_standby),
                 Output::Send { link, frame } => {
                     if let Some(traffic) = self.shaper.admit(Traffic::Out(link, Box::new(frame))) {
                         self.pass(traffic);
@@ -282,7 +282,7 @@ impl Driver {
         }
     }
 
-    fn dial(&mut self, id: LinkId, node: String) {
+    fn dial(&mut self, id: LinkId, node: String, is_standby: bool) {
         if self.stranded.is_some() {
             return;
         }
@@ -297,7 +297,7 @@ impl Driver {
         let task = tokio::spawn(link::run(
             id,
             node,
-            self.tls.clone(),
+            self.tls.clone().map(|tls| if is_standby { link::for_standby(tls) } else { tls }),
             self.device.retired_nodes().clone(),
             outbound,
             self.inbound.clone(),

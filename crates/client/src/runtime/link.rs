@@ -11,7 +11,8 @@ use lanternpost_crypto::OperatorKey;
 use lanternpost_dial::{Proxies, connect};
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
-    BINDING_LABEL, Certified, ClusterFile, DEVICE_PROTOCOL, Denial, Retired, TLS_SERVER_NAME,
+    BINDING_LABEL, Certified, ClusterFile, DEVICE_PROTOCOL, Denial, Retired, STANDBY_PROTOCOL,
+    TLS_SERVER_NAME,
 };
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
@@ -148,6 +149,12 @@ pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
             "the cluster file's certificate is unusable ({cause}); get a fresh copy"
         ))
     })
+}
+
+/// The same settings, for a connection that says that it is only a standby.
+pub(super) fn for_standby(mut tls: Arc<ClientConfig>) -> Arc<ClientConfig> {
+    Arc::make_mut(&mut tls).alpn_protocols.push(STANDBY_PROTOCOL.into());
+    tls
 }
 
 /// The key of the cluster's authority. Its point ends the certificate's description of it.

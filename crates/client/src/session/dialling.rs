@@ -3,6 +3,9 @@
 //! A dial that nothing answers costs no node anything, so many may be open and they follow each
 //! other quickly. A dial that has *reached* a server may be queueing there for its handshake, so
 //! few are open, far apart, and one that fails slowly makes the device pause.
+//!
+//! A crowded node hangs up on those whom it can't serve. Where several addresses stay silent
+//! instead, the device *skims*: as few handshakes are open, but the newest gives way to the next.
 
 use super::nodes::Need;
 use super::standby::{Member, STANDBY_AFTER_MS, Watch};
@@ -23,6 +26,13 @@ const CROWDED_MS: u64 = 1_000;
 /// Silence that lasts this much longer than the sign-in did, while an answer is awaited, has
 /// the standby dialled at once.
 const LATE_MS: u64 = 200;
+/// A sweep that skims is spread over this long, within these bounds on the gap between its dials.
+const SKIM_MS: u64 = 15_000;
+const SKIM_GAP_MS: (u64, u64) = (HEDGE_DIAL_MS, 4 * HEDGE_DIAL_MS);
+/// The gap also leaves a handshake this many of its line's round trips.
+const SKIM_ROUND_TRIPS: u64 = 3;
+/// Past this many failed standbys in a row, the wait for the next doubles, as many times again.
+const FREE_STANDBYS: u32 = 3;
 const NO_NODE_FIT_MS: u64 = 1_000;
 
 impl<T> Session<T> {
@@ -46,7 +56,25 @@ impl<T> Session<T> {
         }
     }
 
+    fn is_skimming(&self) -> bool {
+        self.active.is_none()
+            && self.silent.len() >= MAX_REACHED
+            && self.nodes.list.len() > MAX_REACHED
+    }
+
+    fn skim_due_ms(&self) -> u64 {
+        let gap_ms = (SKIM_MS / self.nodes.list.len() as u64).clamp(SKIM_GAP_MS.0, SKIM_GAP_MS.1);
+        let after = |link: &Link| {
+            let round_trip_ms = link.progress_ms.map_or(0, |at_ms| at_ms - link.dialled_ms);
+            link.dialled_ms + gap_ms.max(SKIM_ROUND_TRIPS * round_trip_ms)
+        };
+        self.spares.iter().map(after).max().unwrap_or(0)
+    }
+
     fn sweep_due_ms(&self) -> Option<u64> {
+        if self.is_skimming() {
+            return Some(self.skim_due_ms());
+        }
         let reached = self.spares.iter().filter(|link| link.is_reached());
         let count = reached.clone().count();
         let hedge_ms = HEDGE_DIAL_MS * self.nodes.caution() * count.pow(2) as u64;
@@ -60,7 +88,7 @@ impl<T> Session<T> {
     }
 
     fn standby_due_ms(&self) -> Option<u64> {
-        let Member { standby_ms, sign_in_ms } =
+        let Member { standby_ms, sign_in_ms, .. } =
             self.member.filter(|_| self.spares.is_empty() && self.wants_spare())?;
         let active = self.active.as_ref()?;
         // A late answer is no proof of silence, but a standby would know.
@@ -100,7 +128,7 @@ impl<T> Session<T> {
         self.nodes.set_swept(node.id, urgent);
         self.last_link += 1;
         let id = LinkId(self.last_link);
-        self.outputs.push_back(Output::Dial { link: id, node: node.clone() });
+        self.outputs.push_back(Output::Dial { link: id, node: node.clone(), is_standby: !urgent });
         self.spares.push(Link {
             id,
             node,
@@ -112,6 +140,7 @@ impl<T> Session<T> {
             is_in_frame: false,
             trickled_ms: None,
             heard_ms: now_ms,
+            was_slow: false,
             pinged_ms: None,
             watch: Watch::Unasked,
             shunned: Vec::new(),
@@ -119,13 +148,19 @@ impl<T> Session<T> {
         self.due(now_ms, now_ms + DEAD_MS);
     }
 
-    /// A spare's dial has been answered. If enough others have, it is left for later.
+    /// A spare's dial has been answered. If enough others have, it or the one before it has to go.
     pub(super) fn reached(&mut self, now_ms: u64, at: usize) {
         self.spares[at].progress_ms.get_or_insert(now_ms);
         if self.spares.iter().filter(|link| link.is_reached()).count() > MAX_REACHED {
-            let link = self.spares.remove(at);
+            let is_shaking = |link: &Link| link.is_reached() && link.binding.is_none();
+            let skimmed =
+                self.spares[..at].iter().rposition(is_shaking).filter(|_| self.is_skimming());
+            let link = self.spares.remove(skimmed.unwrap_or(at));
             self.outputs.push_back(Output::Close(link.id));
-            self.nodes.set_swept(link.node.id, false);
+            match skimmed {
+                Some(_) => self.nodes.shun(now_ms, link.node.id),
+                None => self.nodes.set_swept(link.node.id, false),
+            }
         }
     }
 
@@ -135,11 +170,22 @@ impl<T> Session<T> {
         self.rest_until_ms = 0;
         self.nodes.shun(now_ms, link.node.id);
         let queued = link.progress_ms.is_some_and(|reached_ms| now_ms >= reached_ms + CROWDED_MS);
-        let leaving = self.is_leaving();
+        if queued && link.binding.is_none() && now_ms >= link.dialled_ms + DEAD_MS {
+            self.silent.extend(self.active.is_none().then_some(link.node.id));
+        } else if queued {
+            self.silent.clear();
+        } else {
+            self.silent.remove(&link.node.id);
+        }
+        let (queued, leaving) = (queued && !self.is_skimming(), self.is_leaving());
+        let doubted = self.doubted(now_ms);
         match &mut self.member {
             // A lost standby says nothing of the active link, so it must not slow a failover.
             Some(member) if !leaving => {
-                member.standby_ms = now_ms + self.nodes.jitter(2 * STANDBY_AFTER_MS);
+                member.failed_standbys = if doubted { 0 } else { member.failed_standbys + 1 };
+                let doublings =
+                    member.failed_standbys.saturating_sub(FREE_STANDBYS).min(FREE_STANDBYS);
+                member.standby_ms = now_ms + self.nodes.jitter((2 * STANDBY_AFTER_MS) << doublings);
             }
             _ if queued || link.binding.is_some() => self.nodes.failed(now_ms, link.node.id),
             _ => {}

@@ -14,7 +14,7 @@ mod standby;
 mod tests;
 mod versions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use lanternpost_wire::{
     Answer, Binding, Denial, Failure, FromNode, Limit, NodeAddress, NodeId, Notice, Outage, Request,
@@ -45,6 +45,8 @@ const STANDBY_PING_MS: u64 = 60_000;
 const UNGUARDED_PING_MS: u64 = 1_000;
 /// A link that has lasted this long shows that the network is well again.
 const STEADY_MS: u64 = 10_000;
+/// By this long after a link has opened, the calls that its predecessor lost have been made again.
+const REPEATED_MS: u64 = 3_000;
 const MAX_PATIENCE: u64 = 32;
 /// The most patience that silence gets, which bounds how long a dead link can hold a call up. A
 /// long frame is no silence, in either direction: the driver reports its progress.
@@ -75,6 +77,8 @@ struct Link {
     is_in_frame: bool,
     trickled_ms: Option<u64>,
     heard_ms: u64,
+    /// Whether it has ever been silent for [`DOUBT_MS`] with a call open, and then spoken.
+    was_slow: bool,
     /// When a ping left that nothing has followed yet.
     pinged_ms: Option<u64>,
     watch: Watch,
@@ -124,6 +128,10 @@ pub(crate) struct Session<T> {
     spare_sought_ms: u64,
     /// Until when a standby is kept although it shares the active link's zone.
     keep_standby_until_ms: u64,
+    /// How many standbys in a row were replaced for that.
+    misplaced_standbys: u32,
+    /// The nodes that have taken a connection and said nothing, since any last showed life.
+    silent: BTreeSet<NodeId>,
     wake_ms: Option<u64>,
 }
 
@@ -154,6 +162,8 @@ impl<T> Session<T> {
             rest_until_ms: 0,
             spare_sought_ms: 0,
             keep_standby_until_ms: 0,
+            misplaced_standbys: 0,
+            silent: BTreeSet::new(),
             wake_ms: None,
         }
     }
@@ -233,6 +243,8 @@ impl<T> Session<T> {
         let Some(link) = self.active.as_mut().filter(|link| link.id == id) else {
             return self.handle_spare(now_ms, input);
         };
+        let is_late = |sent_ms: u64| now_ms >= sent_ms.max(link.heard_ms) + DOUBT_MS;
+        link.was_slow |= self.calls.oldest_ms().is_some_and(is_late);
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
         let is_progress = matches!(input, Input::Progress(_));
         if std::mem::replace(&mut link.is_in_frame, is_progress) && is_progress {
@@ -320,6 +332,7 @@ impl<T> Session<T> {
         if !self.wanted || self.nodes.list.is_empty() {
             return self.hang_up();
         }
+        self.review_patience(now_ms);
         if let Some(link) = self.active.as_ref().map(|link| link.id) {
             while let Some(frame) = self.calls.release(now_ms) {
                 self.outputs.push_back(Output::Send { link, frame });
@@ -364,12 +377,22 @@ impl<T> Session<T> {
         self.is_leaving() || self.unanswered(now_ms)
     }
 
-    fn watch_active(&mut self, now_ms: u64) {
+    /// Patience is for a slow network. It ends once a link has lasted, or has promptly answered all
+    /// that the last one left open, which shows that that one was dead.
+    fn review_patience(&mut self, now_ms: u64) {
         let Some(link) = &self.active else { return };
-        let Link { id, heard_ms, pinged_ms, dialled_ms, progress_ms, .. } = *link;
-        if heard_ms >= dialled_ms + STEADY_MS * self.patience {
+        let is_prompt = self.member.is_some()
+            && !link.was_slow
+            && self.calls.oldest_ms().is_none()
+            && now_ms >= self.needed_ms + link.handshake_ms + REPEATED_MS;
+        if is_prompt || link.heard_ms >= link.dialled_ms + STEADY_MS * self.patience {
             self.patience = 1;
         }
+    }
+
+    fn watch_active(&mut self, now_ms: u64) {
+        let Some(link) = &self.active else { return };
+        let Link { id, heard_ms, pinged_ms, progress_ms, .. } = *link;
         let waiting_ms = self.calls.oldest_ms();
         let ping_ms = match waiting_ms {
             Some(sent_ms) => heard_ms.max(sent_ms) + self.doubt_ms(),
@@ -439,6 +462,7 @@ impl<T> Session<T> {
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
         self.active = Some(link);
         self.nodes.drop_sweep();
+        self.silent.clear();
         self.happenings.push_back(Happening::Up);
     }
 

@@ -109,6 +109,11 @@ impl Nodes {
         self.reported.extend(nodes.iter().map(|node| (*node, (from, now_ms + REPORTED_MS))));
     }
 
+    /// Forgets what was reported of the nodes that are sound now.
+    pub(super) fn acquit(&mut self, is_sound: impl Fn(NodeId) -> bool) {
+        self.reported.retain(|node, _| !is_sound(*node));
+    }
+
     pub(super) fn shun(&mut self, now_ms: u64, node: NodeId) {
         self.shunned_until_ms.insert(node, now_ms + SHUN_MS);
     }

@@ -11,8 +11,10 @@ pub(super) const STANDBY_AFTER_MS: u64 = 1_000;
 /// many times as long as the sign-in took, up to a limit.
 const SIGN_INS_TO_WAIT: u64 = 8;
 const LONGEST_SIGN_IN_MS: u64 = 2_000;
-/// A standby is replaced for its zone no more often than this, since the others may be out of reach.
-const REPLACE_STANDBY_MS: u64 = 60_000;
+/// The time between two replacements of a standby for its zone. It doubles, since the other zones
+/// may be out of reach.
+const FIRST_REPLACE_MS: u64 = 4_000;
+const LAST_REPLACE_MS: u64 = 60_000;
 
 /// What is kept while the device is signed in as a member, or waits to become one.
 #[derive(Clone, Copy)]
@@ -21,6 +23,8 @@ pub(super) struct Member {
     pub(super) standby_ms: u64,
     /// How long it took to get from needing this link to the answer to its sign-in.
     pub(super) sign_in_ms: u64,
+    /// How many standbys in a row have failed while the active link was well.
+    pub(super) failed_standbys: u32,
 }
 
 /// How far a spare has come in standing by.
@@ -59,7 +63,7 @@ impl<T> Session<T> {
         let took_ms = (now_ms - self.needed_ms).min(LONGEST_SIGN_IN_MS);
         let sign_in_ms = self.member.map_or(took_ms, |member| member.sign_in_ms);
         let wait_ms = self.nodes.jitter(STANDBY_AFTER_MS + SIGN_INS_TO_WAIT * sign_in_ms);
-        self.member = Some(Member { standby_ms: now_ms + wait_ms, sign_in_ms });
+        self.member = Some(Member { standby_ms: now_ms + wait_ms, sign_in_ms, failed_standbys: 0 });
     }
 
     /// The device has yet to become a member. Someone waits for that, so it needs a standby too.
@@ -102,9 +106,16 @@ impl<T> Session<T> {
             if !self.wants_spare() {
                 return self.close_spares();
             }
-            if self.has_misplaced_standby() && self.due(now_ms, self.keep_standby_until_ms) {
-                self.keep_standby_until_ms = now_ms + REPLACE_STANDBY_MS;
-                return self.fail_spare(now_ms, 0);
+            let is_guarded = self.spares.iter().any(Link::is_sound_standby);
+            if let Some(member) = self.member.as_mut().filter(|_| is_guarded) {
+                member.failed_standbys = 0;
+            }
+            if self.has_misplaced_standby() {
+                if self.due(now_ms, self.keep_standby_until_ms) {
+                    return self.replace_standby(now_ms);
+                }
+            } else if is_guarded {
+                self.misplaced_standbys = 0;
             }
             // What is left of a sweep may include dials that nothing will answer.
             self.spares.sort_by_key(|spare| !spare.is_reached());
@@ -120,6 +131,16 @@ impl<T> Session<T> {
                 self.outputs.push_back(Output::Send { link: spare.id, frame });
             }
         }
+    }
+
+    fn replace_standby(&mut self, now_ms: u64) {
+        let keep_ms = FIRST_REPLACE_MS << self.misplaced_standbys;
+        self.keep_standby_until_ms = now_ms + keep_ms.min(LAST_REPLACE_MS);
+        self.misplaced_standbys += u32::from(keep_ms < LAST_REPLACE_MS);
+        // A node that the device has left can't take its report back, so the present links decide.
+        let links = || self.active.iter().chain(&self.spares);
+        self.nodes.acquit(|node| !links().any(|link| link.shuns(node)));
+        self.fail_spare(now_ms, 0);
     }
 
     /// Whether the standby shares the active link's zone, although another zone has a sound node.

@@ -39,6 +39,8 @@ struct Bench {
     scheduled: usize,
     links: BTreeMap<LinkId, NodeId>,
     dials: usize,
+    /// The most links that were open at once.
+    most_links: usize,
     ups: usize,
 }
 
@@ -49,7 +51,7 @@ impl Bench {
         session.set_nodes((0..behind.len()).map(address).collect());
         session.set_home(Some(0));
         let (now_ms, coming, scheduled, links, dials, ups) = Default::default();
-        Self { session, behind, now_ms, coming, scheduled, links, dials, ups }
+        Self { session, behind, now_ms, coming, scheduled, links, dials, most_links: 0, ups }
     }
 
     fn after(&mut self, delay_ms: u64, input: Input) {
@@ -79,13 +81,14 @@ impl Bench {
         self.ups += happenings.filter(|it| matches!(it, Happening::Up)).count();
         while let Some(output) = self.session.outputs.pop_front() {
             match output {
-                Output::Dial { link, node } => {
+                Output::Dial { link, node, .. } => {
                     self.dials += 1;
                     self.links.insert(link, node.id);
                     self.answer_dial(link, self.behind[usize::from(node.id)]);
                 }
                 Output::Send { link, frame }
-                    if self.behind[usize::from(self.links[&link])] == Behind::Node =>
+                    if self.links.get(&link).map(|node| self.behind[usize::from(*node)])
+                        == Some(Behind::Node) =>
                 {
                     let answer = FromNode::Answer { id: frame.id, result: Ok(Answer::Done) };
                     self.after(ROUND_TRIP_MS, Input::Frame(link, answer));
@@ -94,6 +97,23 @@ impl Bench {
                 _ => {}
             }
         }
+        self.most_links = self.most_links.max(self.links.len());
+    }
+
+    /// A device with a standby, signed in at node 0, among zones of three nodes each.
+    fn in_zones(seed: u64, behind: Vec<Behind>) -> Self {
+        let zones =
+            (0..behind.len() as NodeId).step_by(3).map(|id| vec![id, id + 1, id + 2]).collect();
+        let mut bench = Self::new(seed, behind);
+        bench.session.failover = Failover::Standby;
+        bench.session.set_zones(zones);
+        bench.run_until_up(1_000);
+        bench.session.signed_in(bench.now_ms, None);
+        bench
+    }
+
+    fn has_standby_in_another_zone(&self) -> bool {
+        matches!(&self.session.spares[..], [spare] if spare.is_sound_standby() && spare.node.id > 2)
     }
 
     /// Runs until a new link is up or for `limit_ms`, and says how long that took.
@@ -138,8 +158,7 @@ fn addresses_that_strangers_now_hold_cost_a_handshake_each() {
 }
 
 #[test]
-#[should_panic(expected = "to find the live node")]
-fn known_issue_one_live_address_among_dozens_that_stay_silent_is_found_within_30_s() {
+fn one_live_address_among_dozens_that_stay_silent_is_found_within_30_s() {
     let worst_ms = worst_return_ms(Behind::Tarpit, 48);
     assert!(worst_ms < 30_000, "it took {worst_ms} ms to find the live node");
 }
@@ -243,4 +262,87 @@ fn only_a_frame_that_takes_long_counts_as_a_trickle() {
     assert_eq!(session.trickled_ms(), Some(4_000));
     session.handle(5_000, Input::Closed(link));
     assert_eq!(session.trickled_ms(), None);
+}
+
+#[test]
+fn a_silent_cluster_gets_few_dials_and_no_more_than_any_crowd_once_it_shows_life() {
+    let mut bench = Bench::new(1, vec![Behind::Tarpit; 36]);
+    bench.run_until_up(600_000);
+    println!("{} dials a minute", bench.dials / 10);
+    assert!(bench.dials <= 36 * 35 && bench.most_links <= 4, "{}", bench.dials);
+    (bench.behind, bench.dials) = (vec![Behind::Crowd; 36], 0);
+    bench.run_until_up(600_000);
+    assert!(bench.dials / 10 <= 25, "{} in ten minutes", bench.dials);
+}
+
+#[test]
+fn a_device_that_keeps_changing_its_address_leaves_each_dead_link_as_soon_as_the_first() {
+    let mut bench = Bench::in_zones(1, vec![Behind::Node; 6]);
+    let waits = [(); 6].map(|()| {
+        bench.run_until_up(8_000);
+        bench.links.clear();
+        bench.session.call(bench.now_ms, (), Request::Removal);
+        let wait_ms = bench.run_until_up(60_000);
+        bench.session.signed_in(bench.now_ms, None);
+        bench.session.call(bench.now_ms, (), Request::Removal);
+        wait_ms
+    });
+    assert!(waits.iter().all(|ms| *ms < 2_500), "{waits:?}");
+}
+
+#[test]
+fn a_device_stays_patient_while_answers_are_slow() {
+    let mut bench = Bench::new(1, vec![Behind::Mute; 3]);
+    bench.run_until_up(1_000);
+    bench.session.call(bench.now_ms, (), Request::Removal);
+    bench.run_until_up(60_000);
+    bench.session.signed_in(bench.now_ms, None);
+    for _ in 0..4 {
+        bench.session.call(bench.now_ms, (), Request::Removal);
+        bench.session.step(bench.now_ms);
+        let Some(Output::Send { link, frame }) = bench.session.outputs.pop_front() else {
+            panic!("the call did not leave")
+        };
+        let answer = FromNode::Answer { id: frame.id, result: Ok(Answer::Done) };
+        bench.after(3_000, Input::Frame(link, answer));
+        bench.run_until_up(4_000);
+    }
+    assert_eq!(bench.ups, 2);
+}
+
+#[test]
+fn an_old_report_does_not_keep_both_links_in_one_zone() {
+    for seed in 0..20 {
+        let mut bench = Bench::in_zones(seed, vec![Behind::Node; 6]);
+        // A standby said this as its zone was cut off, and so was not there to take it back.
+        bench.session.nodes.hear(bench.now_ms, 3, &[3, 4, 5]);
+        bench.run_until_up(6_000);
+        assert!(bench.has_standby_in_another_zone(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_zone_that_was_out_of_reach_is_tried_again_soon_and_then_ever_less_often() {
+    let near_only = vec![Behind::Node, Behind::Node, Behind::Node, Behind::ClosedPort];
+    for seed in 0..20 {
+        let mut bench = Bench::in_zones(seed, near_only.clone());
+        bench.run_until_up(10_000);
+        bench.behind.fill(Behind::Node);
+        bench.run_until_up(15_000);
+        assert!(bench.has_standby_in_another_zone(), "seed {seed}");
+    }
+    let mut bench = Bench::in_zones(1, near_only);
+    bench.run_until_up(600_000);
+    assert!(bench.dials <= 35, "{}", bench.dials);
+}
+
+#[test]
+fn a_standby_that_no_node_takes_is_dialled_ever_less_often() {
+    let mut bench = Bench::in_zones(1, vec![Behind::Node; 6]);
+    bench.behind[1..].fill(Behind::ClosedPort);
+    bench.run_until_up(600_000);
+    assert!(bench.dials <= 60, "{}", bench.dials);
+    bench.behind.fill(Behind::Node);
+    bench.run_until_up(17_000);
+    assert!(bench.has_standby_in_another_zone());
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Hash;
-use lanternpost_wire::{Binding, DEVICE_PROTOCOL};
+use lanternpost_wire::{Binding, DEVICE_PROTOCOL, STANDBY_PROTOCOL};
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::io::Interest;
@@ -51,11 +51,12 @@ impl Acceptor {
 
     /// A device first waits for one of its address's `own_turns`, so that addresses take turns too.
     /// Before that, one that will skip the upgrade by HTTP awaits `admit`, its last chance of a refusal.
-    pub async fn accept<T>(
+    /// That is told whether the connection says that it is only a standby.
+    pub async fn accept<T, F: Future<Output = Result<T>>>(
         &self,
         socket: TcpStream,
         own_turns: &Semaphore,
-        admit: impl Future<Output = Result<T>>,
+        admit: impl FnOnce(bool) -> F,
     ) -> Result<(TlsStream<TcpStream>, Option<T>)> {
         let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
         let offers = |wanted| {
@@ -63,7 +64,8 @@ impl Acceptor {
         };
         let is_ours = offers(PEER_PROTOCOL) || offers(CONTROL_PROTOCOL);
         let skips_upgrade = !is_ours && offers(DEVICE_PROTOCOL);
-        let admitted = if skips_upgrade { Some(admit.await?) } else { None };
+        let is_standby = offers(STANDBY_PROTOCOL);
+        let admitted = if skips_upgrade { Some(admit(is_standby).await?) } else { None };
         let turn = if is_ours {
             (None, self.peer_turn.acquire().await)
         } else {
@@ -103,7 +105,7 @@ mod tests {
             let connector = TlsConnector::from(credentials.client_config(protocol).unwrap());
             let (own_turns, accepted) = (Semaphore::new(1), listener.accept().await.unwrap().0);
             let (served, _client) = tokio::join!(
-                acceptor.accept(accepted, &own_turns, async { Ok(()) }),
+                acceptor.accept(accepted, &own_turns, |_| async { Ok(()) }),
                 connector.connect(Holder::AnyNode.name(), socket)
             );
             served.unwrap();

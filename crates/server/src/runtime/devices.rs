@@ -15,6 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::mailbox::MAIL;
 use super::pings::Pings;
+use super::seats::Seat;
 use super::stream::{Scratch, Stream};
 use super::websocket::{self, BINARY, CLOSE, Decoder, Message, PONG};
 use super::{Shared, driver};
@@ -52,6 +53,8 @@ pub(super) enum Input {
     Adopt(Box<Device>),
     Send(ConnId, Bytes),
     Close(ConnId),
+    /// A newcomer has taken its seat.
+    Evict(ConnId),
     Faults,
 }
 
@@ -70,12 +73,17 @@ pub(super) struct Device {
     held_bytes: usize,
     /// Since when it has had bytes waiting and taken none.
     stalled: Option<Instant>,
-    /// Its seat and its descriptor.
-    _permits: [OwnedSemaphorePermit; 2],
+    seat: Seat,
+    _descriptor: OwnedSemaphorePermit,
 }
 
 impl Device {
-    pub fn new(stream: Stream, gate: Gate, permits: [OwnedSemaphorePermit; 2]) -> Box<Self> {
+    pub fn new(
+        stream: Stream,
+        gate: Gate,
+        seat: Seat,
+        descriptor: OwnedSemaphorePermit,
+    ) -> Box<Self> {
         Box::new(Self {
             id: 0,
             stream,
@@ -87,7 +95,8 @@ impl Device {
             closed: false,
             held_bytes: 0,
             stalled: None,
-            _permits: permits,
+            seat,
+            _descriptor: descriptor,
         })
     }
 
@@ -105,6 +114,11 @@ impl Device {
             match message {
                 Message::Binary(frame) => {
                     let Some(call) = self.gate.parse(&frame)? else { continue };
+                    if call.is_standby() {
+                        self.seat.offer(self.id);
+                    } else if !call.is_ping() {
+                        self.seat.keep();
+                    }
                     if call.is_ping() && self.pings.skips_core(now_ms, core_seen_ms) {
                         let pong = FromNode::Answer { id: call.id(), result: Ok(Answer::Done) };
                         self.stream.push(BINARY, encode(&pong));
@@ -244,6 +258,7 @@ impl Sockets {
                 Input::Adopt(device) => self.adopt(device),
                 Input::Send(conn, frame) => self.send(conn, frame),
                 Input::Close(conn) => self.close(conn),
+                Input::Evict(conn) => self.evict(conn),
                 Input::Faults => self.is_cut_off = self.shared.faults.borrow().no_devices,
             }
         }
@@ -336,6 +351,12 @@ impl Sockets {
             device.stream.inbound = Vec::new();
             device.stream.push(CLOSE, Bytes::from_static(NORMAL_CLOSURE));
             self.schedule(slot_of(conn));
+        }
+    }
+
+    fn evict(&mut self, conn: ConnId) {
+        if self.open(conn).is_some() {
+            self.remove(slot_of(conn));
         }
     }
 

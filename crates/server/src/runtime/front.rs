@@ -7,7 +7,7 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_node::Gate;
@@ -15,8 +15,8 @@ use lanternpost_replica::NodeId;
 use lanternpost_wire::{BINDING_LABEL, Binding, SOCKET_PATH};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -24,8 +24,10 @@ use tokio_rustls::server::TlsStream;
 
 use super::acceptor::Acceptor;
 use super::devices::{self, Device};
+use super::gates::{Gates, accept, first_bytes};
 use super::link::Link;
-use super::sources::{Share, Source, Sources};
+use super::seats::Seat;
+use super::sources::{Share, Sources};
 use super::standing::{Own, Verdict};
 use super::stream::Stream;
 use super::{Input, Shared, health, http, listen, orders, pace};
@@ -33,11 +35,10 @@ use crate::pki::{CONTROL_PROTOCOL, Credentials, Holder, PEER_PROTOCOL, node_behi
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
-const KEEP_ALIVE: Duration = Duration::from_secs(300);
-/// How long a connection may stay silent while others wait for its place.
-const SILENT_IN_A_CROWD: Duration = Duration::from_secs(1);
-/// The most connections of one address that wait for a place: as many as the kernel would hold.
-const WAITING_PER_ADDRESS: usize = 16_384;
+/// Even a standby pings sooner, so a device that is awake is never probed.
+const KEEP_ALIVE: Duration = Duration::from_secs(90);
+const PROBE_EVERY: Duration = Duration::from_secs(10);
+const PROBES: u32 = 3;
 /// What a node says to a removed one, in place of its own number. No node has this one.
 const REMOVED: NodeId = 0;
 /// What a node says in place of its cluster's number, until it has one.
@@ -62,38 +63,6 @@ impl Halves {
                 None
             }
         }
-    }
-}
-
-/// What lets connections in.
-struct Gates {
-    handshakes: Arc<Semaphore>,
-    sockets: Arc<Semaphore>,
-    sources: Arc<Sources>,
-    /// When a connection last had to wait for a permit.
-    crowded_at: Mutex<Option<Instant>>,
-}
-
-impl Gates {
-    fn new(handshakes: usize, sockets: Arc<Semaphore>, sources: Arc<Sources>) -> Arc<Self> {
-        Arc::new(Self {
-            handshakes: Arc::new(Semaphore::new(handshakes)),
-            sockets,
-            sources,
-            crowded_at: Mutex::default(),
-        })
-    }
-
-    /// Whether connections have had to wait for a permit lately, all or those of this `share`.
-    fn is_crowded(&self, share: &Share) -> bool {
-        let mut crowded_at = self.crowded_at.lock().unwrap_or_else(PoisonError::into_inner);
-        if [&*self.handshakes, &self.sockets, &share.places]
-            .iter()
-            .any(|it| it.available_permits() == 0)
-        {
-            *crowded_at = Some(Instant::now());
-        }
-        crowded_at.is_some_and(|at| at.elapsed() < SILENT_IN_A_CROWD)
     }
 }
 
@@ -144,62 +113,6 @@ pub(super) fn start(
     })
 }
 
-/// Accepts a connection once there is a permit from each gate; until then it waits in the kernel.
-/// The first permit lasts as long as `serve`, which is given the second.
-async fn accept<F>(
-    listener: TcpListener,
-    gates: Arc<Gates>,
-    serve: impl Fn(TcpStream, OwnedSemaphorePermit, Arc<Share>) -> F,
-) where
-    F: Future<Output = ()> + Send + 'static,
-{
-    while let Ok(permit) = gates.handshakes.clone().acquire_owned().await
-        && let Ok(file) = gates.sockets.clone().acquire_owned().await
-    {
-        match listener.accept().await {
-            Ok((socket, from)) => {
-                let source = gates.sources.enter(from.ip());
-                let permit = (!gates.sources.is_surplus(&source)).then_some(permit);
-                // An address's line leaves others as many descriptors as it holds.
-                let longest_line = gates.sockets.available_permits().min(WAITING_PER_ADDRESS);
-                if permit.is_some() || source.ahead <= longest_line {
-                    let served = serve(socket, file, source.share.clone());
-                    tokio::spawn(in_turn(gates.clone(), source, permit, served));
-                }
-            }
-            Err(error) => {
-                tracing::warn!("can't accept a connection: {error}");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-}
-
-/// Runs `served` once its address has a place free. Without a `permit`, it holds none meanwhile.
-async fn in_turn(
-    gates: Arc<Gates>,
-    source: Source,
-    permit: Option<OwnedSemaphorePermit>,
-    served: impl Future<Output = ()>,
-) {
-    let _place = source.share.places.acquire().await;
-    let _permit = match permit {
-        Some(permit) => Ok(permit),
-        None => gates.handshakes.clone().acquire_owned().await,
-    };
-    served.await;
-}
-
-/// Waits for a connection to speak, and says whether it did. A balancer's check just hangs up.
-async fn first_bytes(socket: &TcpStream, gates: &Gates, share: &Share) -> Result<bool> {
-    loop {
-        match timeout(SILENT_IN_A_CROWD, socket.peek(&mut [0])).await {
-            Ok(peeked) => return Ok(peeked.is_ok_and(|bytes| bytes > 0)),
-            Err(_) => ensure!(!gates.is_crowded(share), "it is silent, and others wait"),
-        }
-    }
-}
-
 /// Takes a connection through its handshakes and passes it on. Returns it if it is an operator's.
 async fn greet(
     shared: &Shared,
@@ -208,13 +121,13 @@ async fn greet(
     file: OwnedSemaphorePermit,
 ) -> Result<Option<TlsStream<TcpStream>>> {
     socket.set_nodelay(true)?;
-    let admit = async {
+    let admit = |is_standby| async move {
         shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
-        take_seat(shared).map_err(anyhow::Error::msg)
+        take_seat(shared, is_standby).map_err(anyhow::Error::msg)
     };
     let (mut tls, seat) = acceptor.accept(socket, &share.turns, admit).await?;
     if let Some(seat) = seat {
-        return adopt(shared, tls, Vec::new(), None, [seat, file]).map(|()| None);
+        return adopt(shared, tls, Vec::new(), None, seat, file).map(|()| None);
     }
     match tls.get_ref().1.alpn_protocol() {
         Some(CONTROL_PROTOCOL) => {
@@ -265,20 +178,30 @@ async fn greet_device(
         let how = "open a WebSocket (version 13) here".into();
         return Ok(request.answer(&mut tls, (http::UPGRADE_REQUIRED, how)).await?);
     };
-    let seat = match take_seat(shared) {
+    let seat = match take_seat(shared, false) {
         Ok(seat) => seat,
         Err(why) => return Ok(request.answer(&mut tls, (http::UNAVAILABLE, why.into())).await?),
     };
     let challenge = request.wants_challenge.then(rand::random::<[u8; 32]>);
     http::upgrade(&mut tls, key, challenge).await?;
     let binding = challenge.map(|challenge| acceptor.binding(&challenge));
-    adopt(shared, tls, request.rest, binding, [seat, file])
+    adopt(shared, tls, request.rest, binding, seat, file)
 }
 
-fn take_seat(shared: &Shared) -> Result<OwnedSemaphorePermit, &'static str> {
-    let seat = match shared.seats.clone().try_acquire_owned() {
-        _ if shared.stopping.load(Relaxed) => Err("this node is stopping; use another"),
-        seat => seat.map_err(|_| "this node has as many connections as it takes; use another"),
+/// A full node closes a standby to make room, though not for another, or they would take turns for ever.
+fn take_seat(shared: &Shared, is_standby: bool) -> Result<Seat, &'static str> {
+    let make_room = || {
+        let (seat, conn) = (!is_standby).then(|| shared.seats.take_from_standby())??;
+        shared.devices[devices::thread_of(conn)].send(devices::Input::Evict(conn));
+        Some(seat)
+    };
+    let seat = match shared.stopping.load(Relaxed) {
+        true => Err("this node is stopping; use another"),
+        false => shared
+            .seats
+            .take_empty()
+            .or_else(make_room)
+            .ok_or("this node has as many connections as it takes; use another"),
     };
     seat.inspect_err(|_| _ = shared.counters.turned_away.fetch_add(1, Relaxed))
 }
@@ -289,7 +212,8 @@ fn adopt(
     tls: TlsStream<TcpStream>,
     inbound: Vec<u8>,
     binding: Option<Binding>,
-    permits: [OwnedSemaphorePermit; 2],
+    seat: Seat,
+    file: OwnedSemaphorePermit,
 ) -> Result<()> {
     static NEXT_THREAD: AtomicUsize = AtomicUsize::new(0);
     let (socket, tls) = tls.into_inner();
@@ -299,7 +223,7 @@ fn adopt(
         Some(binding) => binding,
         None => tls.export_keying_material([0; 32], BINDING_LABEL, None)?,
     });
-    let device = Device::new(Stream::new(socket, tls, inbound)?, gate, permits);
+    let device = Device::new(Stream::new(socket, tls, inbound)?, gate, seat, file);
     let thread = NEXT_THREAD.fetch_add(1, Relaxed) % shared.devices.len();
     shared.devices[thread].send(devices::Input::Adopt(device));
     Ok(())
@@ -307,6 +231,11 @@ fn adopt(
 
 fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepintvl(socket, PROBE_EVERY)?;
+    sockopt::set_tcp_keepcnt(socket, PROBES)?;
+    // No probe is sent while a push waits to be acknowledged.
+    #[cfg(target_os = "linux")]
+    sockopt::set_tcp_user_timeout(socket, (KEEP_ALIVE + PROBES * PROBE_EVERY).as_millis() as u32)?;
     Ok(sockopt::set_tcp_keepidle(socket, KEEP_ALIVE)?)
 }
 
@@ -434,29 +363,18 @@ impl Dialler {
     }
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::task::{Context, Waker};
-
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "8 addresses hold up all others")]
-    fn known_issue_a_few_addresses_that_stall_their_handshakes_hold_up_no_other() {
-        let (limits, mut cx) = (crate::Limits::default(), Context::from_waker(Waker::noop()));
-        let sources = Sources::new(limits.handshakes_per_address, 1);
-        let gates = Gates::new(limits.handshakes, Arc::new(Semaphore::new(1)), sources);
-        let from = |host| gates.sources.enter([127, 0, 0, host].into());
-        let mut stalled = Vec::new();
-        for host in 1..=8 {
-            for _ in 0..2 * limits.handshakes_per_address {
-                let never = std::future::pending();
-                let mut handshake = Box::pin(in_turn(gates.clone(), from(host), None, never));
-                assert!(handshake.as_mut().poll(&mut cx).is_pending());
-                stalled.push(handshake);
-            }
-            let other = std::pin::pin!(in_turn(gates.clone(), from(99), None, async {}));
-            assert!(other.poll(&mut cx).is_ready(), "{host} addresses hold up all others");
-        }
+    #[tokio::test]
+    async fn the_kernel_gives_a_vanished_device_up_in_two_minutes_with_or_without_a_push() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        keep_alive(&socket).unwrap();
+        let probing =
+            sockopt::tcp_keepcnt(&socket).unwrap() * sockopt::tcp_keepintvl(&socket).unwrap();
+        assert_eq!((sockopt::tcp_keepidle(&socket).unwrap() + probing).as_secs(), 120);
+        assert_eq!(sockopt::tcp_user_timeout(&socket).unwrap(), 120_000);
     }
 }

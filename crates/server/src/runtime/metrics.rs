@@ -58,7 +58,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("ready", "Whether devices should come here.", report.unready.is_empty().into()),
         ("uptime_seconds", "How long the node has run.", report.uptime_s),
         ("connections", "Connected devices.", stats.connections),
-        ("connections_free", "How many more devices may connect.", shared.seats.available_permits() as u64),
+        ("connections_free", "How many more devices may connect.", shared.seats.free() as u64),
         ("accounts_online", "Accounts with a session here.", stats.accounts_online),
         ("open_calls", "Calls being worked on.", stats.open_calls),
         ("calls_total", "Calls taken from devices.", stats.calls),

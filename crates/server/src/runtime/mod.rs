@@ -17,6 +17,7 @@ mod crew;
 mod devices;
 mod driver;
 mod front;
+mod gates;
 mod gathering;
 mod health;
 mod http;
@@ -33,6 +34,7 @@ mod pace;
 mod pings;
 mod process;
 mod queue;
+mod seats;
 mod sources;
 mod standing;
 mod stranded;
@@ -74,8 +76,7 @@ struct Shared {
     started: Instant,
     core: Mailbox<Input>,
     devices: Vec<Mailbox<devices::Input>>,
-    /// A permit for each device that may yet connect.
-    seats: Arc<Semaphore>,
+    seats: Arc<seats::Seats>,
     /// A permit for each socket that may yet be accepted, so that the disk never lacks a descriptor.
     sockets: Arc<Semaphore>,
     /// Where peers' descriptors begin: above those that devices get.
@@ -157,7 +158,7 @@ fn serve(dir: &Path) -> Result<()> {
         started: Instant::now(),
         core,
         devices,
-        seats: Arc::new(Semaphore::new(seats)),
+        seats: seats::Seats::new(seats),
         sockets: Arc::new(Semaphore::new(sockets)),
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         halves: front::Halves::default(),

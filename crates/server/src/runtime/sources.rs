@@ -5,12 +5,17 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tokio::sync::Semaphore;
 
+/// How many handshakes an address may have whatever busier ones do. A peer's link takes two.
+const RESERVED: usize = 4;
+
 pub(super) struct Sources {
-    places_each: usize,
+    pub places_each: usize,
+    surplus: AtomicUsize,
     turns_each: usize,
     by_address: Mutex<HashMap<IpAddr, (usize, Arc<Share>)>>,
 }
@@ -19,6 +24,8 @@ pub(super) struct Sources {
 pub(super) struct Share {
     /// Places for handshakes.
     pub places: Semaphore,
+    /// Those of them for which it does not compete with other addresses.
+    pub reserved: Semaphore,
     /// Places in the line for the costly step of a handshake.
     pub turns: Semaphore,
 }
@@ -34,23 +41,32 @@ pub(super) struct Source {
 
 impl Sources {
     pub fn new(places_each: usize, turns_each: usize) -> Arc<Self> {
-        Arc::new(Self { places_each: places_each.max(1), turns_each, by_address: Mutex::default() })
+        Arc::new(Self {
+            places_each: places_each.max(1),
+            surplus: AtomicUsize::new(0),
+            turns_each,
+            by_address: Mutex::default(),
+        })
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr) -> Source {
         let address = network(address);
         let mut all = self.all();
         let (count, share) = all.entry(address).or_insert_with(|| {
-            let [places, turns] = [self.places_each, self.turns_each].map(Semaphore::new);
-            (0, Arc::new(Share { places, turns }))
+            let [places, reserved, turns] =
+                [self.places_each, RESERVED, self.turns_each].map(Semaphore::new);
+            (0, Arc::new(Share { places, reserved, turns }))
         });
         *count += 1;
-        Source { share: share.clone(), ahead: *count - 1, address, sources: self.clone() }
+        let source =
+            Source { share: share.clone(), ahead: *count - 1, address, sources: self.clone() };
+        self.surplus.fetch_add(source.is_surplus().into(), Relaxed);
+        source
     }
 
-    /// Whether the address had its whole share when `source` came.
-    pub fn is_surplus(&self, source: &Source) -> bool {
-        source.ahead >= self.places_each
+    /// How many connections, of all addresses, are [surplus](Source::is_surplus).
+    pub fn surplus(&self) -> usize {
+        self.surplus.load(Relaxed)
     }
 
     fn all(&self) -> MutexGuard<'_, HashMap<IpAddr, (usize, Arc<Share>)>> {
@@ -58,8 +74,16 @@ impl Sources {
     }
 }
 
+impl Source {
+    /// Whether its address had used its reserved places when it came.
+    pub fn is_surplus(&self) -> bool {
+        self.ahead >= RESERVED.min(self.sources.places_each)
+    }
+}
+
 impl Drop for Source {
     fn drop(&mut self) {
+        self.sources.surplus.fetch_sub(self.is_surplus().into(), Relaxed);
         let mut all = self.sources.all();
         if let Some((count, _)) = all.get_mut(&self.address) {
             *count -= 1;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanternpost_client::Probe;
 use lanternpost_wire::{Answer, Request};
 
-use crate::raw::{Guest, metric, tcp};
+use crate::raw::{Guest, metric, tcp, tls};
 use crate::world::{Cluster, read_cluster_file};
 
 /// Copies one way, and notes `way` before each piece.
@@ -55,4 +55,26 @@ fn idle_pings_do_not_reach_the_core() {
     }
     // A core that a busy machine holds up gets those that come meanwhile.
     assert!(metric(&cluster, "lanternpost_calls_total") - before < 40.0);
+}
+
+#[test]
+fn a_full_node_closes_an_idle_standby_for_a_newcomer_but_not_for_another_standby() {
+    let cluster = Cluster::with(1, |options| options.limits.connections = 2);
+    let [mut idle, mut used] = [(); 2].map(|()| Guest::connect(&cluster));
+    for guest in [&mut idle, &mut used] {
+        assert_eq!(guest.call(Request::Standby(2)), Ok(Answer::Done));
+    }
+    assert!(used.call(Request::Removal).is_err());
+
+    let mut standby = tls(&cluster, "lanternpost-device/3 lanternpost-standby", None);
+    assert!(standby.conn.complete_io(&mut standby.sock).is_err());
+    assert_eq!(idle.call(Request::Ping), Ok(Answer::Done));
+
+    let mut newcomer = Guest::connect(&cluster);
+    let ended = idle.socket.get_mut().sock.read(&mut [0]);
+    assert!(matches!(ended, Ok(0)), "{ended:?}");
+    assert!(Guest::try_connect(&cluster).is_err_and(|error| error.contains("503")));
+    for guest in [&mut newcomer, &mut used] {
+        assert_eq!(guest.call(Request::Ping), Ok(Answer::Done));
+    }
 }

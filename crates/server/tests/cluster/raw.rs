@@ -25,6 +25,7 @@ pub fn tcp(addr: &str) -> TcpStream {
 }
 
 /// TLS to the first node, with the certificate in the folder `credentials`, if any.
+/// Spaces in `protocol` separate several offers.
 pub fn tls(cluster: &Cluster, protocol: &str, credentials: Option<&Path>) -> Tls {
     let mut roots = RootCertStore::empty();
     let authority = read_cluster_file(&cluster.cluster_file()).ca;
@@ -43,7 +44,7 @@ pub fn tls(cluster: &Cluster, protocol: &str, credentials: Option<&Path>) -> Tls
                 .unwrap()
         }
     };
-    config.alpn_protocols = vec![protocol.into()];
+    config.alpn_protocols = protocol.split(' ').map(Vec::from).collect();
     let connection =
         ClientConnection::new(config.into(), TLS_SERVER_NAME.try_into().unwrap()).unwrap();
     StreamOwned::new(connection, tcp(&cluster.nodes()[0].addr))

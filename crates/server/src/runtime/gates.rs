@@ -1,0 +1,157 @@
+//! Which connections may be in their handshakes, and which wait.
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use super::sources::{Share, Source, Sources};
+
+/// How long a connection may stay silent while others wait for its place.
+const SILENT_IN_A_CROWD: Duration = Duration::from_secs(1);
+/// The most connections of one address that wait for a place: as many as the kernel would hold.
+const WAITING_PER_ADDRESS: usize = 16_384;
+
+/// What lets connections in.
+pub(super) struct Gates {
+    handshakes: Arc<Semaphore>,
+    /// How many of those may go to addresses that have used their reserved places. Since it is only
+    /// half, it takes a thousand addresses to leave none for a newcomer.
+    common: Semaphore,
+    sockets: Arc<Semaphore>,
+    sources: Arc<Sources>,
+    /// When a connection last had to wait for a permit.
+    crowded_at: Mutex<Option<Instant>>,
+}
+
+impl Gates {
+    pub fn new(handshakes: usize, sockets: Arc<Semaphore>, sources: Arc<Sources>) -> Arc<Self> {
+        Arc::new(Self {
+            handshakes: Arc::new(Semaphore::new(handshakes)),
+            common: Semaphore::new((handshakes / 2).max(sources.places_each)),
+            sockets,
+            sources,
+            crowded_at: Mutex::default(),
+        })
+    }
+
+    /// Whether `source` may wait for a place. All lines together leave as many descriptors as they hold.
+    fn has_room_in_line(&self, source: &Source) -> bool {
+        source.ahead <= WAITING_PER_ADDRESS
+            && self.sources.surplus() <= self.sockets.available_permits()
+    }
+
+    /// Whether connections have had to wait for a permit lately, all or those of this `share`.
+    fn is_crowded(&self, share: &Share) -> bool {
+        let mut crowded_at = self.crowded_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_taken = |places: &Semaphore| places.available_permits() == 0;
+        if [&*self.handshakes, &self.sockets, &share.places].into_iter().any(is_taken)
+            || [&self.common, &share.reserved].into_iter().all(is_taken)
+        {
+            *crowded_at = Some(Instant::now());
+        }
+        crowded_at.is_some_and(|at| at.elapsed() < SILENT_IN_A_CROWD)
+    }
+}
+
+/// Accepts a connection once there is a permit from each gate; until then it waits in the kernel.
+/// The first permit lasts as long as `serve`, which is given the second.
+pub(super) async fn accept<F>(
+    listener: TcpListener,
+    gates: Arc<Gates>,
+    serve: impl Fn(TcpStream, OwnedSemaphorePermit, Arc<Share>) -> F,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    while let Ok(permit) = gates.handshakes.clone().acquire_owned().await
+        && let Ok(file) = gates.sockets.clone().acquire_owned().await
+    {
+        match listener.accept().await {
+            Ok((socket, from)) => {
+                let source = gates.sources.enter(from.ip());
+                let permit = (!source.is_surplus()).then_some(permit);
+                if permit.is_some() || gates.has_room_in_line(&source) {
+                    let served = serve(socket, file, source.share.clone());
+                    tokio::spawn(in_turn(gates.clone(), source, permit, served));
+                }
+            }
+            Err(error) => {
+                tracing::warn!("can't accept a connection: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Runs `served` once its address has a place free. Without a `permit`, it holds none meanwhile.
+async fn in_turn(
+    gates: Arc<Gates>,
+    source: Source,
+    permit: Option<OwnedSemaphorePermit>,
+    served: impl Future<Output = ()>,
+) {
+    let _place = source.share.places.acquire().await;
+    let _part = tokio::select! {
+        biased;
+        reserved = source.share.reserved.acquire() => reserved,
+        common = gates.common.acquire() => common,
+    };
+    let _permit = match permit {
+        Some(permit) => Ok(permit),
+        None => gates.handshakes.clone().acquire_owned().await,
+    };
+    served.await;
+}
+
+/// Waits for a connection to speak, and says whether it did. A balancer's check just hangs up.
+pub(super) async fn first_bytes(socket: &TcpStream, gates: &Gates, share: &Share) -> Result<bool> {
+    loop {
+        match timeout(SILENT_IN_A_CROWD, socket.peek(&mut [0])).await {
+            Ok(peeked) => return Ok(peeked.is_ok_and(|bytes| bytes > 0)),
+            Err(_) => ensure!(!gates.is_crowded(share), "it is silent, and others wait"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[test]
+    fn a_few_addresses_that_stall_their_handshakes_hold_up_no_other() {
+        let (limits, mut cx) = (crate::Limits::default(), Context::from_waker(Waker::noop()));
+        let sources = Sources::new(limits.handshakes_per_address, 1);
+        let gates = Gates::new(limits.handshakes, Arc::new(Semaphore::new(1)), sources);
+        let from = |host| gates.sources.enter([127, 0, 0, host].into());
+        let mut stalled = Vec::new();
+        for host in 1..=64 {
+            for _ in 0..2 * limits.handshakes_per_address {
+                let never = std::future::pending();
+                let mut handshake = Box::pin(in_turn(gates.clone(), from(host), None, never));
+                assert!(handshake.as_mut().poll(&mut cx).is_pending());
+                stalled.push(handshake);
+            }
+            let other = std::pin::pin!(in_turn(gates.clone(), from(99), None, async {}));
+            assert!(other.poll(&mut cx).is_ready(), "{host} addresses hold up all others");
+        }
+    }
+
+    #[test]
+    fn the_lines_of_many_addresses_leave_descriptors_for_others() {
+        let gates = Gates::new(8192, Arc::new(Semaphore::new(10_000)), Sources::new(1024, 1));
+        let mut waiting = Vec::new();
+        for host in (1..=100).flat_map(|host| [host; 2_000]) {
+            let file = gates.sockets.try_acquire().expect("a descriptor is left");
+            let source = gates.sources.enter([127, 0, 0, host].into());
+            if !source.is_surplus() || gates.has_room_in_line(&source) {
+                waiting.push((file, source));
+            }
+        }
+        assert!(gates.sockets.available_permits() > 4_000);
+    }
+}
