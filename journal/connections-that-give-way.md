@@ -27,6 +27,7 @@ We weighed three designs, and built the last.
 | Keep half of the places for each address's first four handshakes | It takes 1,024 addresses to fill them, and nothing is dropped. |
 
 The lines of waiting connections had the second design's flaw with descriptors, so their bound now covers all lines together.
+At first that made a node with 256 open files refuse a device that used to wait, which an existing test caught.
 One address can still hold any number of finished connections.
 
 ## Both links in one zone

@@ -38,10 +38,12 @@ impl Gates {
         })
     }
 
-    /// Whether `source` may wait for a place. All lines together leave as many descriptors as they hold.
+    /// Whether `source` may wait for a place. All lines together leave as many descriptors as they hold,
+    /// but may always hold one share, so that a node with few descriptors does not refuse a small crowd.
     fn has_room_in_line(&self, source: &Source) -> bool {
         source.ahead <= WAITING_PER_ADDRESS
-            && self.sources.surplus() <= self.sockets.available_permits()
+            && self.sources.surplus()
+                <= self.sockets.available_permits().max(self.sources.places_each)
     }
 
     /// Whether connections have had to wait for a permit lately, all or those of this `share`.
