@@ -41,6 +41,6 @@ pub use lanternpost_wire::ClusterFile;
 pub use pool::JournalPool;
 pub use runtime::{Client, Options, Pending, StorageOptions};
 #[cfg(feature = "testing")]
-pub use runtime::{Filter, Probe, Shaping};
+pub use runtime::{Filter, Probe, Shaping, bare};
 pub(crate) use session::Lost;
 pub use storage::{Batch, Direction, HomeStorage, MemoryStorage, Range, Rows, Space, Storage};

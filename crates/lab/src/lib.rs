@@ -12,12 +12,14 @@ pub mod commands;
 pub mod dormant;
 pub mod driver;
 pub mod fleet;
+pub mod light;
 pub mod nodes;
 pub mod record;
 pub mod remote;
 pub mod report;
 pub mod scenario;
 pub mod schedule;
+mod tally;
 pub mod versus;
 pub mod workload;
 

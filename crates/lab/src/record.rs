@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::workload::{Churn, EventKind};
-use crate::{ChatNo, DeviceNo, MessageNo, Micros, NEVER, User};
+use crate::{ChatNo, DeviceNo, MessageNo, Micros, NEVER, SECOND_US, User};
 
 /// The version of the JSON lines.
 const VERSION: u32 = 1;
@@ -50,6 +50,12 @@ pub struct Run {
     /// How many offers by member devices were refused, for each reason.
     #[serde(default)]
     pub refusals: BTreeMap<String, u64>,
+    /// The answers that devices got during the phases, by kind, and the entries that were pushed and fetched.
+    #[serde(default)]
+    pub answers: BTreeMap<String, u64>,
+    /// How many of the devices were light.
+    #[serde(default)]
+    pub light_devices: usize,
     /// What the nodes used, where that could be read.
     pub usage: Option<Usage>,
     /// The accounts that took no part.
@@ -155,6 +161,15 @@ pub struct Send {
     pub saved_us: Option<Micros>,
 }
 
+impl Send {
+    /// Counts a refusal, and returns how long the next offer must wait.
+    pub fn refuse(&mut self) -> Micros {
+        let wait_us = SECOND_US << self.refusals.min(3);
+        self.refusals = self.refusals.saturating_add(1);
+        wait_us
+    }
+}
+
 /// One device's life.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Device {
@@ -168,6 +183,20 @@ pub struct Device {
     pub removal: Option<Span>,
     /// What it showed, in order: first its history, then new messages.
     pub shows: Vec<Show>,
+}
+
+impl Device {
+    /// Begins a stay.
+    pub fn arrive(&mut self, arrival: Arrival, at_us: Micros) {
+        self.stays.push(Stay { arrival, from_us: at_us, until_us: None });
+    }
+
+    /// Ends the last stay, unless it has ended.
+    pub fn depart(&mut self, at_us: Micros) {
+        if let Some(stay) = self.stays.last_mut() {
+            stay.until_us.get_or_insert(at_us);
+        }
+    }
 }
 
 /// A stretch of being online.
@@ -297,6 +326,10 @@ impl Record {
         for (reason, count) in other.run.refusals {
             *self.run.refusals.entry(reason).or_default() += count;
         }
+        for (kind, count) in other.run.answers {
+            *self.run.answers.entry(kind).or_default() += count;
+        }
+        self.run.light_devices += other.run.light_devices;
         self.memberships.extend(other.memberships);
         self.sends.extend(other.sends);
         self.devices.extend(other.devices);

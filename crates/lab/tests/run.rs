@@ -80,3 +80,24 @@ fn real_devices_recover_dormant_accounts_with_their_conversations() {
     assert_eq!(["accounts", "sampled", "whole"].map(count), [32, 16, 16].map(Some), "{report:#}");
     assert!(count("devices") > Some(64) && count("conversations") > Some(48), "{report:#}");
 }
+
+#[test]
+fn light_and_real_devices_read_each_other_through_changes_a_storm_and_a_kill() {
+    let dir = tempfile::tempdir().unwrap();
+    let workload = dir.path().join("light.toml");
+    let text = "seed = 8\nscale = 1\nusers = 30\nonline_share = 0.5\nreconnects_per_s = 15\n\
+        devices = [[2, 4, 1]]\ncontacts = [[1, 3, 1]]\ngroups = 8\ngroup_size = [[3, 8, 1]]\n\
+        group_share = 0.5\nmessage_bytes = [[1, 200, 1]]\nduplicate_share = 0.02\n\
+        reorder_share = 0.02\nreorder_ms = 30\nchurn_per_s = 4\n\
+        churn_mix = { add = 1, remove = 1, rotate = 1, regroup = 1 }\n\
+        [[phase]]\nsecs = 3\nrate = 150\n\
+        [[event]]\nat_s = 0.5\nkind = 'storm'\nshare = 0.2\nfor_s = 0.5\n\
+        [[event]]\nat_s = 1.5\nkind = 'kill'\nfor_s = 0.5\n";
+    std::fs::write(&workload, text).unwrap();
+    let (clean, report) = finish(start(&["run", workload.to_str().unwrap(), "--real-share", "0"]));
+    let count = |key: &str| report[key].as_u64().unwrap();
+    assert!(clean, "{report:#}");
+    assert_eq!(report["operations"].as_object().unwrap().len(), 4, "{report:#}");
+    assert!((30..count("devices") - 10).contains(&count("light_devices")), "{report:#}");
+    assert!(count("shows") > 3_000, "{report:#}");
+}

@@ -1,5 +1,7 @@
 //! Runs a [`Device`](crate::Device) on Tokio, with real sockets and a real clock.
 
+#[cfg(feature = "testing")]
+pub mod bare;
 mod driver;
 mod handle;
 mod link;

@@ -60,6 +60,11 @@ pub struct RunArgs {
     /// Begins the phases at this Unix time, rather than as soon as setup ends.
     #[arg(long, value_name = "SECS")]
     start_at: Option<u32>,
+    // Light devices let one machine play the daily peak. They are off because only real ones test the
+    // client. Lower it to measure nodes. See journal/light-devices.md.
+    /// The share of users, from 0 to 1, that are sure to get real devices. Most others get light ones.
+    #[arg(long, default_value_t = 1.0)]
+    real_share: f64,
     /// How devices notice a silent node.
     #[arg(long, value_enum, default_value = "standby")]
     failover: FailoverArg,
@@ -99,6 +104,7 @@ fn conclude(record: &Record, plot_file: Option<File>, out: Output) -> Result<boo
 
 impl RunArgs {
     pub fn run(self, out: Output) -> Result<bool> {
+        ensure!((0.0..=1.0).contains(&self.real_share), "--real-share must be from 0 to 1");
         let workload = Workload::load(&self.workload, self.scale)?;
         let first = self.generator.unwrap_or(0) == 0;
         let record_file = create(self.record.as_deref().filter(|_| first))?;
@@ -128,7 +134,8 @@ impl RunArgs {
             _ => Fleet::solo(),
         };
         let options = |_| driver::device_options(&cluster, failover);
-        let crowd = Crowd::new(schedule, driver::shaping(workload), &mut fleet, options).await?;
+        let shaping = driver::shaping(workload);
+        let crowd = Crowd::mixed(schedule, self.real_share, shaping, &mut fleet, options).await?;
         let start =
             self.start_at.map(|secs| SystemTime::UNIX_EPOCH + Duration::from_secs(secs.into()));
         crowd.make(&mut fleet).await?;

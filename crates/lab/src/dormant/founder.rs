@@ -4,28 +4,54 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_client::cipher::{self, Channel};
-use lanternpost_crypto::{Hash, KemPublic, RecoverySecret, Secret, Signature};
+use lanternpost_crypto::{Hash, KemPublic, RecoverySecret, Seal, Secret, Signature, SigningKey};
 use lanternpost_group::{self as group, Draft, Fact, Signer, Title};
 use lanternpost_identity::{
-    AccountId, Change, EpochId, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy,
-    create_account,
+    AccountId, Change, DeviceId, EpochId, FullFact, HolderKeys, Journal, Keyring, MemoryKv, Policy,
+    create_account, epoch_kem,
 };
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, KeyRecord, Members, MessageId, Origin,
-    Request, Seat, SignUp,
+    Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, GroupFactId, KeyRecord, MessageId, Origin,
+    Request, Seat, SignUp, Tip,
 };
 
 use super::line::{Caller, Line};
 
-/// What is kept of an account between its enrolment and the founding of its conversations.
-pub(super) struct Founder {
+/// What is kept of an account after its enrolment.
+pub(crate) struct Founder {
     pub account: AccountId,
     pub recovery: RecoverySecret,
-    first_device: HolderKeys,
+    /// Each device's key. The account has one fact for each.
+    pub devices: Vec<SigningKey>,
     /// Adding devices publishes no other epoch than the first (S3).
     published: Epoch,
     /// The sending epoch.
     latest: EpochId,
+    /// The root commitment there.
+    pub root: Hash,
+}
+
+/// A seat, and the key of its epoch.
+pub(crate) struct Reader {
+    pub seat: Seat,
+    pub key: KemPublic,
+}
+
+/// A conversation that awaits its first key record.
+pub(crate) struct Registered {
+    pub chat: ChatId,
+    origin: Origin,
+    pub seats: Vec<Seat>,
+}
+
+/// What a key record is to say.
+pub(crate) struct Seating<'a> {
+    pub origin: Origin,
+    pub readers: &'a [Reader],
+    pub heads: Vec<GroupFactId>,
+    pub title: Option<&'a Title>,
+    /// The previous generation's key, unless someone joins.
+    pub previous: Option<&'a Secret>,
 }
 
 struct Epoch {
@@ -51,7 +77,7 @@ impl Founder {
     }
 
     /// The account, its first fact, and a fact for each further device.
-    fn write_journal(name: &str, devices: usize) -> Result<(Self, FullFact, Vec<FullFact>)> {
+    pub fn write_journal(name: &str, devices: usize) -> Result<(Self, FullFact, Vec<FullFact>)> {
         let rng = &mut rand::rng();
         let recovery = RecoverySecret::generate(rng);
         let keys: Vec<_> = (0..devices).map(|_| HolderKeys::generate(rng)).collect();
@@ -79,32 +105,60 @@ impl Founder {
             latest = grant.fact.id();
             grants.push(grant);
         }
-        let first_device = keys[0].clone();
-        Ok((Self { account, recovery, first_device, published, latest }, first, grants))
+        let devices = keys.iter().map(|keys| keys.signing().clone()).collect();
+        let root = journal.root_at(latest).context("a journal lacks its last fact")?;
+        Ok((Self { account, recovery, devices, published, latest, root }, first, grants))
     }
 
-    fn caller(&self) -> Caller<'_> {
-        Some((self.account, self.first_device.signing()))
+    pub fn caller(&self) -> Caller<'_> {
+        Some((self.account, &self.devices[0]))
     }
 
-    /// Founds a conversation of `members`, of whom this account is the first. With a title, it is a group.
+    /// The id of its `nth` device.
+    pub fn device(&self, nth: usize) -> DeviceId {
+        DeviceId(self.devices[nth].public().0)
+    }
+
+    pub fn reader(&self) -> Reader {
+        let seat = Seat { account: self.account, epoch: self.published.id, admin: false };
+        Reader { seat, key: self.published.key.clone() }
+    }
+
+    /// Registers a new conversation of `accounts`, of which this is the first.
+    pub async fn register(
+        &self,
+        line: &mut Line,
+        accounts: Vec<AccountId>,
+        is_group: bool,
+    ) -> Result<Registered> {
+        let (creator, nonce) = (self.account, rand::random());
+        let (chat, origin) = match is_group {
+            true => (ChatId::group(&creator, &nonce), Origin::Group { creator, nonce }),
+            false => (ChatId::direct(&creator, &accounts[1]), Origin::Direct),
+        };
+        let answer = line.call(self.caller(), Request::Register { chat, accounts }).await?;
+        let Answer::Published(epochs) = answer else { bail!("members were answered {answer:?}") };
+        let seat = |(account, epoch)| Seat { account, epoch, admin: false };
+        Ok(Registered { chat, origin, seats: epochs.into_iter().map(seat).collect() })
+    }
+
+    /// Writes that conversation's first key record. A group needs a title.
     pub async fn found(
         &self,
         line: &mut Line,
-        members: &[&Self],
+        &Registered { chat, origin, .. }: &Registered,
+        readers: &[Reader],
         title: Option<&str>,
     ) -> Result<()> {
-        let (creator, nonce) = (self.account, rand::random());
-        let (chat, origin) = match title {
-            Some(_) => (ChatId::group(&creator, &nonce), Origin::Group { creator, nonce }),
-            None => (ChatId::direct(&creator, &members[1].account), Origin::Direct),
-        };
-        let accounts = members.iter().map(|member| member.account).collect();
-        line.call(self.caller(), Request::Register { chat, accounts }).await?;
         let title = title.map(|text| Title::new(text, &mut rand::rng()));
-        let facts =
-            title.as_ref().map(|it| self.first_facts(nonce, it, members)).unwrap_or_default();
-        let append = self.first_record(chat, origin, members, title.as_ref().zip(facts.last()))?;
+        let facts = match (origin, &title) {
+            (Origin::Group { nonce, .. }, Some(title)) => self.first_facts(nonce, title, readers),
+            _ => Vec::new(),
+        };
+        let heads = Vec::from_iter(facts.last().map(Fact::id));
+        let seating = Seating { origin, readers, heads, title: title.as_ref(), previous: None };
+        let (append, _) =
+            self.key_record(0, Tip::default(), Channel { chat, generation: 1 }, seating);
         let facts: Vec<_> = facts.iter().map(|fact| fact.bytes().clone()).collect();
         let request = if facts.is_empty() {
             Request::Append(append)
@@ -117,73 +171,88 @@ impl Founder {
         }
     }
 
-    fn first_facts(&self, nonce: [u8; 16], title: &Title, members: &[&Self]) -> Vec<Fact> {
-        let signer =
-            Signer { account: self.account, device: self.first_device.id(), epoch: self.latest };
+    fn first_facts(&self, nonce: [u8; 16], title: &Title, members: &[Reader]) -> Vec<Fact> {
+        let signer = Signer { account: self.account, device: self.device(0), epoch: self.latest };
         let after = |parent: &Fact, change| {
             let (chat, parents) = (parent.chat(), vec![parent.id()]);
-            Fact::sign(
-                Draft { chat, parents, era: 0, at_ms: 0, signer, change },
-                self.first_device.signing(),
-            )
+            Fact::sign(Draft { chat, parents, era: 0, at_ms: 0, signer, change }, &self.devices[0])
         };
         let root = Fact::create(self.account, nonce);
         let naming = after(&root, group::Change::Rename(title.commitment()));
-        let others = members[1..].iter().map(|member| member.account).collect();
+        let others = members[1..].iter().map(|member| member.seat.account).collect();
         let joining = after(&naming, group::Change::Add(others));
         vec![root, naming, joining]
     }
 
-    /// A `group` has a title and a last fact.
-    fn first_record(
+    /// The key of a record that this account writes.
+    pub fn channel_key(&self, channel: Channel, roster_digest: &Hash) -> Secret {
+        channel.derive(&self.published.secret, &self.published.root, roster_digest)
+    }
+
+    /// The key of a record that another account has written.
+    pub fn unseal(&self, channel: Channel, seal: &Seal) -> Option<Secret> {
+        channel.unseal(seal, &epoch_kem(&self.published.secret))
+    }
+
+    /// A key record by its `nth` device, as for [`Self::sign`].
+    pub fn key_record(
         &self,
-        chat: ChatId,
-        origin: Origin,
-        members: &[&Self],
-        group: Option<(&Title, &Fact)>,
-    ) -> Result<Append> {
+        nth: usize,
+        after: Tip,
+        channel: Channel,
+        Seating { origin, readers, heads, title, previous }: Seating<'_>,
+    ) -> (Append, Tip) {
         let rng = &mut rand::rng();
-        let added: Vec<_> = members.iter().map(|member| member.account).collect();
-        let seated = Members::founded(origin, &self.account, &added)?.list;
-        let roster = seated.iter().map(|seat| {
-            let member = members.iter().find(|member| member.account == seat.account)?;
-            Some(Seat { account: seat.account, epoch: member.published.id, admin: false })
-        });
-        let roster: Vec<_> = roster.collect::<Option<_>>().context("a seat has no member")?;
-        let (channel, digest) = (Channel { chat, generation: 1 }, cipher::roster_digest(&roster));
-        let key = channel.derive(&self.published.secret, &self.published.root, &digest);
-        let seal = |other: &&Self| (other.account, channel.seal(&key, &other.published.key, rng));
-        let seals = members[1..].iter().map(seal).collect();
+        let roster: Vec<_> = readers.iter().map(|reader| reader.seat).collect();
+        let digest = cipher::roster_digest(&roster);
+        let key = self.channel_key(channel, &digest);
+        let others = readers.iter().filter(|it| it.seat.account != self.account);
+        let seals = others.map(|it| (it.seat.account, channel.seal(&key, &it.key, rng))).collect();
+        let joining = roster.iter().filter(|_| channel.generation == 1 && heads.is_empty());
         let record = KeyRecord {
             generation: channel.generation,
             origin,
+            added: joining.map(|seat| seat.account).collect(),
             roster,
-            added: if group.is_some() { Vec::new() } else { added },
             removed: Vec::new(),
             restated: Vec::new(),
-            heads: Vec::from_iter(group.map(|(_, head)| head.id())),
+            heads,
             commitment: cipher::commitment(&key, &digest),
-            previous: None,
-            info: match group {
-                Some((title, _)) => channel.encrypt_salted_title(&key, title, rng),
+            previous: previous.map(|previous| channel.link(&key, previous, rng)),
+            info: match title {
+                Some(title) => channel.encrypt_salted_title(&key, title, rng),
                 None => channel.encrypt_title(&key, "", rng),
             },
         };
+        let (id, body) = (MessageId(rand::random()), Body::Key(Box::new(record)));
+        let (append, tip) = self.sign(nth, after, channel.chat, id, body);
+        (Append { seals, ..append }, tip)
+    }
+
+    /// The entry of its `nth` device that follows `after` in that device's chain, and the chain's new end.
+    pub fn sign(
+        &self,
+        nth: usize,
+        after: Tip,
+        chat: ChatId,
+        id: MessageId,
+        body: Body,
+    ) -> (Append, Tip) {
         let mut entry = Entry {
             version: ENTRY_VERSION,
             original: None,
             chat,
             account: self.account,
-            device: self.first_device.id(),
+            device: self.device(nth),
             epoch: self.latest,
-            n: 1,
-            prev: Hash::default(),
-            id: MessageId(rand::random()),
-            body: Body::Key(Box::new(record)),
+            n: after.n + 1,
+            prev: after.hash,
+            id,
+            body,
             signature: Signature([0; 64]),
         };
-        entry.sign(self.first_device.signing());
-        let (entry, hints, key_record) = (Arc::new(entry), Vec::new(), Default::default());
-        Ok(Append { run: None, attempt: 0, entry, seals, hints, key_record })
+        let tip = entry.sign(&self.devices[nth]);
+        let (seals, hints, key_record) = Default::default();
+        (Append { run: None, attempt: 0, entry: Arc::new(entry), seals, hints, key_record }, tip)
     }
 }

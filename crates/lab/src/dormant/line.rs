@@ -17,14 +17,14 @@ const TRY_TIMEOUT: Duration = Duration::from_secs(30);
 const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
 
-pub(super) struct Line {
+pub(crate) struct Line {
     cluster: Arc<ClusterFile>,
     /// The connection, and the account that it is signed in to.
     open: Option<(Probe, Option<AccountId>)>,
 }
 
 /// An account, and the key of one of its devices.
-pub(super) type Caller<'a> = Option<(AccountId, &'a SigningKey)>;
+pub(crate) type Caller<'a> = Option<(AccountId, &'a SigningKey)>;
 
 impl Line {
     pub fn new(cluster: Arc<ClusterFile>) -> Self {

@@ -16,8 +16,8 @@ use futures_util::future::{BoxFuture, join_all, try_join_all};
 use lanternpost_client::{AccountId, ChatId, Client, Options, SendStatus};
 use lanternpost_wire::ClusterFile;
 
-use self::founder::Founder;
-use self::line::Line;
+pub(crate) use self::founder::{Founder, Reader, Seating};
+pub(crate) use self::line::Line;
 use crate::fleet::Fleet;
 use crate::record::Census;
 use crate::schedule::{Chat, ChatKind, Schedule};
@@ -49,7 +49,7 @@ fn title(chat: usize) -> String {
 }
 
 /// Does `work` for each of `0..count`, over [`LINES`] connections, and returns the results in order.
-async fn on_lines<T: Send + 'static>(
+pub(crate) async fn on_lines<T: Send + 'static>(
     cluster: &Arc<ClusterFile>,
     count: usize,
     work: impl Fn(&mut Line, usize) -> BoxFuture<'_, Result<T>> + Clone + Send + 'static,
@@ -64,7 +64,7 @@ async fn on_lines<T: Send + 'static>(
             {
                 done.push((nth, work(&mut line, nth).await?));
                 if (nth + 1).is_multiple_of(10_000) {
-                    tracing::info!("{} of {count} dormant accounts", nth + 1);
+                    tracing::info!("{} of {count} accounts", nth + 1);
                 }
             }
             anyhow::Ok(done)
@@ -118,7 +118,11 @@ impl Dormant {
                 for (number, Chat { kind, users }) in &by_opener[user] {
                     let members: Vec<_> = users.iter().map(|&it| &founders[it as usize]).collect();
                     let title = (*kind == ChatKind::Group).then(|| title(*number));
-                    founders[user].found(line, &members, title.as_deref()).await?;
+                    let accounts = members.iter().map(|it| it.account).collect();
+                    let readers: Vec<_> = members.iter().map(|it| it.reader()).collect();
+                    let registered =
+                        founders[user].register(line, accounts, title.is_some()).await?;
+                    founders[user].found(line, &registered, &readers, title.as_deref()).await?;
                 }
                 Ok(())
             })

@@ -24,8 +24,10 @@ use tokio_util::task::TaskTracker;
 
 pub use self::operate::{catch_up, persist};
 pub use self::puppet::{Hold, Puppet};
+pub(crate) use self::setup::in_time;
 pub use self::stage::{Stage, plaintext};
 use crate::fleet::{Fleet, Offset};
+use crate::light::{self, LightCrowd};
 use crate::nodes::{Servers, watch};
 use crate::record::Record;
 use crate::schedule::Schedule;
@@ -44,6 +46,7 @@ pub struct Crowd {
     pub stage: Arc<Stage>,
     puppets: BTreeMap<DeviceNo, Arc<Puppet>>,
     people: BTreeMap<User, Person>,
+    light: Option<LightCrowd>,
     shaping: Shaping,
     /// All but what the puppets log themselves.
     record: Mutex<Record>,
@@ -115,6 +118,17 @@ impl Crowd {
         fleet: &mut Fleet,
         options: impl Fn(DeviceNo) -> Options,
     ) -> Result<Arc<Self>> {
+        Self::mixed(schedule, 1.0, shaping, fleet, options).await
+    }
+
+    /// As [`Self::new`], but with real devices for only `real_share` of the users. See [`light::choose`].
+    pub async fn mixed(
+        schedule: Schedule,
+        real_share: f64,
+        shaping: Shaping,
+        fleet: &mut Fleet,
+        options: impl Fn(DeviceNo) -> Options,
+    ) -> Result<Arc<Self>> {
         let outline = (
             schedule.devices.len(),
             schedule.messages.len(),
@@ -126,15 +140,20 @@ impl Crowd {
             "the generators have different workloads or scales"
         );
         let stage = Arc::new(Stage::new(schedule, all[0].1));
+        let is_light = light::choose(&stage.schedule, real_share);
+        let plays = |user: User, light| fleet.owns(user) && is_light[user as usize] == light;
+        let light = is_light
+            .contains(&true)
+            .then(|| LightCrowd::new(stage.clone(), options(0), shaping, |user| plays(user, true)));
         let (mut puppets, mut people) = (BTreeMap::new(), BTreeMap::<_, Person>::new());
         for (device, planned) in
-            (0..).zip(&stage.schedule.devices).filter(|(_, planned)| fleet.owns(planned.user))
+            (0..).zip(&stage.schedule.devices).filter(|(_, planned)| plays(planned.user, false))
         {
             puppets.insert(device, Puppet::open(&stage, device, options(device))?);
             people.entry(planned.user).or_default().devices.push(device);
         }
         let (record, chores, offset) = Default::default();
-        Ok(Arc::new(Self { stage, puppets, people, shaping, record, chores, offset }))
+        Ok(Arc::new(Self { stage, puppets, people, light, shaping, record, chores, offset }))
     }
 
     /// One of this generator's devices. Panics for another's.
@@ -184,6 +203,10 @@ impl Crowd {
         {
             *record.run.refusals.entry(reason).or_default() += 1;
         }
+        if let Some(light) = &self.light {
+            light.finish(&mut record).await;
+        }
+        record.run.answers = self.stage.tally.totals();
 
         let (before, after) =
             (self.offset.get().copied().unwrap_or_default(), fleet.compare_clocks(clock).await?);

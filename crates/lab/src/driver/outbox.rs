@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use super::puppet::{Hold, Puppet};
 use super::stage::{Stage, plaintext};
-use crate::{Micros, SECOND_US};
+use crate::Micros;
 
 /// How often a device looks whether it has heard of a group that it is to send to.
 const LOOK_AGAIN_US: Micros = 5_000;
@@ -143,8 +143,7 @@ impl Outbox {
         let mut sends = self.puppet.sends.lock();
         let send = &mut sends[place];
         if let SendStatus::Refused(reason) = status {
-            let wait_us = SECOND_US << send.refusals.min(3);
-            send.refusals = send.refusals.saturating_add(1);
+            let wait_us = send.refuse();
             if member {
                 tracing::debug!(send.device, send.message, send.chat, now_us, reason, "refused");
                 self.puppet.refusals.lock().push(reason);

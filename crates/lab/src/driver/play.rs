@@ -30,12 +30,10 @@ impl Crowd {
 
     fn keep_pace(self: &Arc<Self>) {
         let (schedule, clock) = (&self.stage.schedule, &self.stage.clock);
-        let own = || {
-            schedule
-                .steps
-                .iter()
-                .filter(|step| self.people.contains_key(&schedule.actor(&step.action)))
+        let plays = |user| {
+            self.people.contains_key(&user) || self.light.as_ref().is_some_and(|it| it.plays(user))
         };
+        let own = || schedule.steps.iter().filter(|step| plays(schedule.actor(&step.action)));
         let mut operations_left = HashMap::<User, usize>::new();
         for step in own() {
             if let Action::Operate(user, _) = step.action {
@@ -48,6 +46,9 @@ impl Crowd {
         let mut latest = HashMap::<User, JoinHandle<()>>::new();
         for &Step { at_us, ref action } in own() {
             std::thread::sleep(clock.until(at_us));
+            if self.light.as_ref().is_some_and(|light| light.act(action, at_us)) {
+                continue;
+            }
             match *action {
                 Action::Send(message) => {
                     self.puppet(schedule.messages[message as usize].device).send(
@@ -191,6 +192,9 @@ impl Crowd {
             for puppet in self.puppets.values().filter(|puppet| puppet.is_member()) {
                 puppet.finished(puppet.handed()).await;
             }
+            if let Some(light) = &self.light {
+                light.flush().await;
+            }
         };
         // A third of the time is kept for catching up, so that one stuck send does not count as everything missing.
         if timeout(clock.until(until_us) * 2 / 3, finish).await.is_err() {
@@ -208,6 +212,11 @@ impl Crowd {
             crowd.record.lock().comparisons.push(comparison);
         };
         self.each(self.people.keys().copied().collect(), visit).await?;
+        if let Some(light) = &self.light
+            && timeout(clock.until(until_us), light.catch_up()).await.is_err()
+        {
+            tracing::warn!("some light devices have not caught up");
+        }
         self.record.lock().run.drain_us = clock.now_us() - begun_us;
         Ok(())
     }

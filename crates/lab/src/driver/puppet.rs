@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::outbox::{Job, Outbox};
 use super::stage::Stage;
-use crate::record::{self, Arrival, Stay};
+use crate::record::{self, Arrival};
 use crate::{DeviceNo, MessageNo, Micros};
 
 /// A device of the schedule, played by a real [`Client`].
@@ -111,6 +111,8 @@ impl Puppet {
             holds: Mutex::default(),
             is_too_late,
         });
+        let counter = stage.clone();
+        puppet.client.withhold(Some(Arc::new(move |frame| counter.count(frame))));
         tokio::spawn(Outbox::new(stage.clone(), puppet.clone()).run(inbox));
         Ok(puppet)
     }
@@ -138,15 +140,13 @@ impl Puppet {
 
     /// Brings the device online, as of `at_us`.
     pub fn arrive(&self, arrival: Arrival, at_us: Micros) {
-        self.log.lock().stays.push(Stay { arrival, from_us: at_us, until_us: None });
+        self.log.lock().arrive(arrival, at_us);
         self.set_connected(true);
     }
 
     /// Records that the device is no longer online, as of `at_us`. Its connection is left as it is.
     pub fn depart(&self, at_us: Micros) {
-        if let Some(stay) = self.log.lock().stays.last_mut() {
-            stay.until_us.get_or_insert(at_us);
-        }
+        self.log.lock().depart(at_us);
     }
 
     /// Since when the device has been online in the schedule.

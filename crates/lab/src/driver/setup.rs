@@ -58,15 +58,26 @@ impl Crowd {
         let users: Vec<User> = self.people.keys().copied().collect();
         let accounts =
             self.each(users.clone(), |crowd, user| async move { (user, crowd.enrol(user).await) });
-        let mut accounts =
-            fleet.share(accounts.await.context("while making accounts")?).await?.concat();
+        let mut accounts = accounts.await.context("while making accounts")?;
+        let mut light = None;
+        if let Some(crowd) = &self.light {
+            let (ids, keys) = crowd.enrol().await.context("while making light accounts")?;
+            accounts.extend(ids);
+            light = Some((crowd, keys));
+        }
+        let mut accounts = fleet.share(accounts).await?.concat();
         accounts.sort_unstable();
         self.stage
             .accounts
             .get_or_init(|| accounts.into_iter().map(|(_, account)| account).collect());
         self.progress("accounts and devices made");
 
-        self.open_chats(fleet).await.context("while opening conversations")?;
+        let opened = match &light {
+            Some((crowd, keys)) => crowd.open_chats(keys).await,
+            None => Ok(Vec::new()),
+        };
+        let opened = opened.context("while opening light accounts' conversations")?;
+        self.open_chats(fleet, opened).await.context("while opening conversations")?;
         self.progress("conversations opened");
 
         let bring_up =
@@ -80,6 +91,9 @@ impl Crowd {
         self.each(self.starting(&[Start::Offline]), bring_up)
             .await
             .context("while devices caught up")?;
+        if let Some((crowd, keys)) = light {
+            crowd.bring_up(keys).await.context("while light devices caught up")?;
+        }
         self.progress("offline devices current");
         Ok(())
     }
@@ -93,6 +107,9 @@ impl Crowd {
         self.each(self.starting(&[Start::Online]), arrive)
             .await
             .context("while devices caught up")?;
+        if let Some(light) = &self.light {
+            light.connect().await.context("while light devices caught up")?;
+        }
         for (&device, puppet) in &self.puppets {
             let delay =
                 Duration::from_millis(self.stage.schedule.devices[device as usize].delay_ms.into());
@@ -120,12 +137,19 @@ impl Crowd {
         account
     }
 
-    async fn open_chats(self: &Arc<Self>, fleet: &mut Fleet) -> Result<()> {
+    /// Opens the conversations of real openers, and shares their ids with those of the `light` ones.
+    async fn open_chats(
+        self: &Arc<Self>,
+        fleet: &mut Fleet,
+        light: Vec<(ChatNo, ChatId)>,
+    ) -> Result<()> {
         let chats = &self.stage.schedule.chats;
         let mut by_opener = std::collections::BTreeMap::<User, Vec<ChatNo>>::new();
         for (chat, planned) in (0..).zip(chats).filter(|(_, planned)| fleet.owns(planned.users[0]))
         {
-            by_opener.entry(planned.users[0]).or_default().push(chat);
+            if self.people.contains_key(&planned.users[0]) {
+                by_opener.entry(planned.users[0]).or_default().push(chat);
+            }
             self.record.lock().memberships.extend(self.stage.schedule.founders(chat));
         }
         let open = |crowd: Arc<Self>, (user, chats): (User, Vec<ChatNo>)| async move {
@@ -135,7 +159,7 @@ impl Crowd {
             opened.buffer_unordered(8).collect::<Vec<_>>().await
         };
         let opened = self.each(by_opener.into_iter().collect(), open).await?.concat();
-        let mut ids = fleet.share(opened).await?.concat();
+        let mut ids = fleet.share([opened, light].concat()).await?.concat();
         ids.sort_unstable();
         self.stage.chats.get_or_init(|| ids.into_iter().map(|(_, id)| id).collect());
         Ok(())
@@ -216,6 +240,11 @@ impl Crowd {
         }
         Ok(())
     }
+}
+
+/// Gives one item of setup its time.
+pub(crate) async fn in_time(work: impl Future<Output = ()>) -> Result<()> {
+    tokio::time::timeout(ITEM_TIMEOUT, work).await.with_context(no_progress)
 }
 
 fn no_progress() -> String {

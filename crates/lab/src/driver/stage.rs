@@ -5,12 +5,14 @@ use std::sync::OnceLock;
 
 use lanternpost_client::{ChatId, ChatRef, Content, Message, MessageId};
 use lanternpost_identity::AccountId;
+use lanternpost_wire::FromNode;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::clock::Clock;
 use crate::record::Show;
 use crate::schedule::{Action, ChatKind, Operation, Schedule, Start};
+use crate::tally::Tally;
 use crate::{ChatNo, MessageNo, User};
 
 /// The setting of a run.
@@ -21,9 +23,10 @@ pub struct Stage {
     pub clock: Clock,
     /// Sets this run's names and message ids apart from those of others on the same cluster.
     nonce: u32,
-    pub(super) accounts: OnceLock<Vec<AccountId>>,
-    pub(super) chats: OnceLock<Vec<ChatId>>,
+    pub(crate) accounts: OnceLock<Vec<AccountId>>,
+    pub(crate) chats: OnceLock<Vec<ChatId>>,
     invited: HashSet<(User, ChatNo)>,
+    pub(super) tally: Tally,
 }
 
 /// A message's plaintext, which any generator can work out from its number.
@@ -34,7 +37,7 @@ pub fn plaintext(message: MessageNo, bytes: u32) -> Vec<u8> {
 }
 
 impl Stage {
-    pub(super) fn new(schedule: Schedule, nonce: u32) -> Self {
+    pub(crate) fn new(schedule: Schedule, nonce: u32) -> Self {
         let invited = schedule.steps.iter().filter_map(|step| match &step.action {
             Action::Operate(_, operation) => match **operation {
                 Operation::Invite { chat, joiner, .. } => Some((joiner, chat)),
@@ -50,6 +53,7 @@ impl Stage {
             accounts: OnceLock::new(),
             chats: OnceLock::new(),
             invited,
+            tally: Tally::default(),
         }
     }
 
@@ -110,14 +114,37 @@ impl Stage {
 
     /// Compares what a device shows with what was sent.
     pub fn witness(&self, shown: &Message, history: bool) -> Show {
-        let at_us = self.clock.now_us();
-        let Some((message, offer)) = self.identify(shown.id) else {
+        let has_bytes = |message: MessageNo| {
+            let bytes = self.schedule.messages[message as usize].bytes;
+            shown.content == Content::Bytes(plaintext(message, bytes))
+        };
+        Show { history, ..self.compare(shown.id, shown.chat, shown.account, has_bytes) }
+    }
+
+    /// Compares a new message's conversation and sender with the schedule. `has_bytes` judges the rest.
+    pub(crate) fn compare(
+        &self,
+        id: MessageId,
+        chat: ChatId,
+        account: AccountId,
+        has_bytes: impl FnOnce(MessageNo) -> bool,
+    ) -> Show {
+        let (at_us, history) = (self.clock.now_us(), false);
+        let Some((message, offer)) = self.identify(id) else {
             return Show { message: MessageNo::MAX, offer: 0, history, intact: false, at_us };
         };
         let planned = self.schedule.messages[message as usize];
-        let intact = shown.chat == self.chat(planned.chat)
-            && shown.account == self.account(self.schedule.devices[planned.device as usize].user)
-            && shown.content == Content::Bytes(plaintext(message, planned.bytes));
+        let intact = chat == self.chat(planned.chat)
+            && account == self.account(self.schedule.devices[planned.device as usize].user)
+            && has_bytes(message);
         Show { message, offer, history, intact, at_us }
+    }
+
+    /// Counts a frame that comes during the phases. As a device's filter, it lets every frame pass.
+    pub(crate) fn count(&self, frame: &FromNode) -> bool {
+        if (0..self.schedule.end_us()).contains(&self.clock.now_us()) {
+            self.tally.count(frame);
+        }
+        true
     }
 }

@@ -72,7 +72,11 @@ pub struct Report {
     pub faults: Vec<Cost>,
     /// The number of devices.
     pub devices: usize,
-    /// Those that were online when the first phase began.
+    /// Those that were light.
+    pub light_devices: usize,
+    /// The answers that devices got during the phases, by kind, and the entries that were pushed and fetched.
+    pub answers: BTreeMap<String, u64>,
+    /// The devices that were online when the first phase began.
     pub online: usize,
     /// The accounts that took no part. Their devices are not among `devices`.
     pub dormant: Census,
@@ -252,6 +256,8 @@ impl Report {
             slowest: slow::slowest(record, &index, between(&deliveries, from_us, NEVER)),
             faults: faults::costs(record, &index, &deliveries),
             devices: record.devices.len(),
+            light_devices: run.light_devices,
+            answers: run.answers.clone(),
             online: first_stays.filter(|stay| stay.arrival == Arrival::Setup).count(),
             dormant: run.dormant,
             shows: record.devices.iter().map(|device| device.shows.len()).sum(),
@@ -273,8 +279,8 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "{} devices, {} online; setup {:.1} s, drain {:.1} s",
-            self.devices, self.online, self.setup_s, self.drain_s
+            "{} devices, {} light, {} online; setup {:.1} s, drain {:.1} s",
+            self.devices, self.light_devices, self.online, self.setup_s, self.drain_s
         )?;
         if let Census { accounts: accounts @ 1.., devices, conversations, sampled, whole } =
             self.dormant

@@ -1,0 +1,238 @@
+//! Puts the entries that reach a light device in order, checks each, and logs the messages as shown.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternpost_identity::{AccountId, EpochId};
+use lanternpost_wire::{
+    Body, Checkpoint, Entry, GroupFactId, LogHash, NodeId, Page, Stored, Tip, account_prefix,
+};
+
+use super::commons::{Generation, Ledger};
+use super::device::Device;
+use crate::dormant::Founder;
+use crate::{ChatNo, Micros, NEVER};
+
+/// How long a push has to fill a gap before the device reads.
+pub(super) const GAP_US: Micros = 20_000;
+/// A real device fetches the facts of all members of a conversation this small.
+const PREFETCH_ACCOUNTS: usize = 32;
+
+/// What a device has learnt from the cluster.
+#[derive(Clone, Default)]
+pub(super) struct Known {
+    pub cursor: Bytes,
+    pub latest_ms: u64,
+    pub home: Option<NodeId>,
+    /// The heads that it had not read to when it last hung up.
+    pub unread: Vec<(ChatNo, u64)>,
+    /// Sorted, as is the next, since a map would take twice the room.
+    logs: Vec<(ChatNo, Log)>,
+    /// How many facts it has fetched of each account, by prefix.
+    facts: Vec<([u8; 8], u32)>,
+}
+
+/// How far a device has read a conversation.
+#[derive(Clone, Default)]
+pub(super) struct Log {
+    pub end: Checkpoint,
+    pub generation: Option<Arc<Generation>>,
+    /// The last entry since that key record to have changed the group.
+    change: Option<Arc<Entry>>,
+}
+
+impl Log {
+    pub fn heads(&self) -> &[GroupFactId] {
+        let of_record = || self.generation.as_ref().map(|it| &it.heads[..]);
+        self.change.as_ref().map(|it| it.body.heads()).or_else(of_record).unwrap_or_default()
+    }
+}
+
+pub(super) fn row<K: Ord + Copy, V: Default>(sorted: &mut Vec<(K, V)>, key: K) -> &mut V {
+    let at = sorted.binary_search_by_key(&key, |(key, _)| *key).unwrap_or_else(|at| {
+        sorted.reserve_exact(1);
+        sorted.insert(at, (key, V::default()));
+        at
+    });
+    &mut sorted[at].1
+}
+
+impl Known {
+    pub fn log(&mut self, chat: ChatNo) -> &mut Log {
+        row(&mut self.logs, chat)
+    }
+
+    pub fn facts(&mut self, account: AccountId) -> &mut u32 {
+        row(&mut self.facts, account_prefix(&account))
+    }
+}
+
+/// The entries of a conversation that have yet to have their turn.
+pub(super) struct Arrears {
+    pub head: u64,
+    /// When to read on, if the next entry has not come by then.
+    pub read_us: Micros,
+    /// A page has vouched that the account may read nothing up to here but what it brought.
+    covered: u64,
+    waiting: BTreeMap<u64, Stored>,
+}
+
+impl Arrears {
+    /// Whether the entry after `seq` has yet to come.
+    pub fn lacks_next(&self, seq: u64) -> bool {
+        self.covered <= seq && !self.waiting.contains_key(&(seq + 1))
+    }
+}
+
+/// Something that a real device would fetch.
+pub(super) enum Want {
+    Facts(AccountId),
+    GroupFacts(ChatNo),
+}
+
+pub(super) struct Inbox<'a> {
+    ledger: &'a Ledger,
+    me: &'a Founder,
+    pub behind: BTreeMap<ChatNo, Arrears>,
+    pub wants: Vec<Want>,
+}
+
+impl<'a> Inbox<'a> {
+    pub fn new(ledger: &'a Ledger, me: &'a Founder) -> Self {
+        Self { ledger, me, behind: BTreeMap::new(), wants: Vec::new() }
+    }
+
+    /// Notes that a log reaches `seq`, and is to be read that far after `patience_us`.
+    pub fn raise(&mut self, chat: ChatNo, seq: u64, patience_us: Micros) -> &mut Arrears {
+        let empty = Arrears { head: 0, read_us: NEVER, covered: 0, waiting: BTreeMap::new() };
+        let arrears = self.behind.entry(chat).or_insert(empty);
+        if seq > arrears.head {
+            arrears.head = seq;
+            arrears.read_us = arrears.read_us.min(self.ledger.stage.clock.now_us() + patience_us);
+        }
+        arrears
+    }
+
+    /// Takes an entry, which may be early or a repeat. One of no known conversation is logged as damaged.
+    pub fn take(&mut self, device: &mut Device, stored: Stored) {
+        match self.ledger.chats.get(&stored.entry.chat) {
+            Some(&chat) => {
+                _ = self.raise(chat, stored.seq, GAP_US).waiting.insert(stored.seq, stored)
+            }
+            None => self.show(device, &stored.entry, false),
+        }
+    }
+
+    pub fn take_page(&mut self, device: &mut Device, chat: ChatNo, page: Page) {
+        let arrears = self.raise(chat, page.head, GAP_US);
+        arrears.covered = arrears.covered.max(page.until.min(page.head));
+        page.entries.into_iter().for_each(|stored| self.take(device, stored));
+    }
+
+    /// Accepts every entry whose turn has come.
+    pub fn advance(&mut self, device: &mut Device) {
+        let mut has_moved = true;
+        while std::mem::take(&mut has_moved) {
+            for chat in Vec::from_iter(self.behind.keys().copied()) {
+                while let Some(stored) = self.next(device, chat) {
+                    self.accept(device, chat, &stored);
+                    has_moved = true;
+                }
+            }
+        }
+    }
+
+    fn next(&mut self, device: &mut Device, chat: ChatNo) -> Option<Stored> {
+        let (arrears, end) = (self.behind.get_mut(&chat)?, &mut device.known.log(chat).end);
+        while let Some(repeat) = arrears.waiting.first_entry().filter(|it| *it.key() <= end.seq) {
+            repeat.remove();
+        }
+        let reach = arrears.covered.max(end.seq);
+        let Some(first) = arrears.waiting.first_entry().filter(|it| *it.key() <= reach + 1) else {
+            if reach > end.seq {
+                *end = Checkpoint { seq: reach, hash: LogHash::default() };
+            }
+            if reach >= arrears.head {
+                self.behind.remove(&chat);
+            }
+            return None;
+        };
+        let stored = first.remove();
+        if self.is_ready(device, chat, &stored) {
+            return Some(stored);
+        }
+        self.behind.get_mut(&chat)?.waiting.insert(stored.seq, stored);
+        None
+    }
+
+    /// Whether the device has its author's facts, and has shown the entries that its hints name.
+    fn is_ready(&mut self, device: &mut Device, chat: ChatNo, stored: &Stored) -> bool {
+        let entry = &stored.entry;
+        let mut is_ready = entry.is_marker() || self.knows(device, entry.account, entry.epoch);
+        for hint in &stored.hints {
+            if let Some(&other) = self.ledger.chats.get(&hint.chat)
+                && other != chat
+                && device.known.log(other).end.seq < hint.seq
+            {
+                self.raise(other, hint.seq, GAP_US);
+                is_ready = false;
+            }
+        }
+        is_ready
+    }
+
+    /// Whether the device has fetched an epoch's fact. If not, it wants to. Setup spares it the light accounts'.
+    pub fn knows(&mut self, device: &mut Device, account: AccountId, epoch: EpochId) -> bool {
+        let (Ledger { accounts, stage, .. }, count) = (self.ledger, device.known.facts(account));
+        if *count == 0
+            && (account == self.me.account || stage.clock.now_us() < 0)
+            && let Some(founder) = accounts.light.get(&account)
+        {
+            *count = founder.devices.len() as u32;
+        }
+        let knows = accounts.covers(account, (*count).into(), epoch);
+        if !knows {
+            self.wants.push(Want::Facts(account));
+        }
+        knows
+    }
+
+    fn accept(&mut self, device: &mut Device, chat: ChatNo, stored: &Stored) {
+        let (&Stored { seq, at_ms, hash, ref entry, .. }, log) = (stored, device.known.log(chat));
+        // A light account never leaves, so its log has no gap after its first key record.
+        let follows = log.generation.is_none()
+            || log.end.next(seq, LogHash::step(at_ms, &entry.signature)).hash == hash;
+        log.end = Checkpoint { seq, hash };
+        let heads = entry.body.heads();
+        if seq > 1 && !heads.is_empty() && heads != log.heads() {
+            self.wants.push(Want::GroupFacts(chat));
+            log.change = Some(entry.clone());
+        }
+        let is_sound = if let Body::Key(record) = &entry.body {
+            let opened = self.ledger.open(self.me, chat, stored, record);
+            let is_sound = opened.is_some();
+            if seq == 1 && entry.device == self.me.device(device.nth) {
+                // Setup wrote it for this device.
+                *row(&mut device.outbox.tips, chat) = Tip { n: entry.n, hash: entry.hash() };
+            }
+            (log.generation, log.change) = (opened.or(log.generation.take()), None);
+            for seat in record.roster.iter().filter(|_| record.roster.len() <= PREFETCH_ACCOUNTS) {
+                self.knows(device, seat.account, seat.epoch);
+            }
+            is_sound
+        } else {
+            entry.is_marker() || self.ledger.is_signed(entry)
+        };
+        let is_news = matches!(entry.body, Body::Message { .. })
+            && entry.device != self.me.device(device.nth);
+        if is_news || !(follows && is_sound) {
+            self.show(device, entry, follows && is_sound);
+        }
+    }
+
+    fn show(&self, device: &mut Device, entry: &Entry, is_sound: bool) {
+        let show = self.ledger.stage.compare(entry.id, entry.chat, entry.account, |_| is_sound);
+        device.log.shows.push(show);
+    }
+}

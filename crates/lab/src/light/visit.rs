@@ -1,0 +1,275 @@
+//! A light device while it is connected: it signs in, catches up, and takes pushes and answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lanternpost_client::Shaping;
+use lanternpost_client::bare::{Connection, Heard};
+use lanternpost_identity::AccountId;
+use lanternpost_wire::limits::PAGE_ENTRIES;
+use lanternpost_wire::{Answer, End, Failure, Filter, Moved, Notice, Read, Request};
+
+use super::commons::Commons;
+use super::device::Device;
+use super::inbox::{Inbox, Want};
+use super::sending::Offer;
+use crate::dormant::Founder;
+use crate::driver::Stage;
+use crate::{ChatNo, Micros, NEVER};
+
+/// A call that fails is made again after this long, which doubles up to [`DOUBLINGS`] times.
+const RETRY_US: Micros = 25_000;
+const DOUBLINGS: u32 = 5;
+const SIGN_INS_PER_NODE: u32 = 4;
+
+/// What a call is for. Only one for each purpose is open at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Purpose {
+    SignIn,
+    Moved,
+    Read(ChatNo),
+    Facts(AccountId),
+    GroupFacts(ChatNo),
+    Run,
+    Send(ChatNo),
+}
+
+pub(super) struct Visit<'a> {
+    pub commons: &'a Commons,
+    pub stage: &'a Stage,
+    pub me: &'a Founder,
+    pub device: Box<Device>,
+    pub inbox: Inbox<'a>,
+    pub offers: BTreeMap<ChatNo, Offer>,
+    connection: Connection<'a, Purpose>,
+    open: BTreeSet<Purpose>,
+    /// For each purpose that has met a setback, how many in a row, and when to try again.
+    retries: BTreeMap<Purpose, (u32, Micros)>,
+    is_signed_in: bool,
+    /// Whether conversations may have grown unseen since the last question about that left.
+    doubts_heads: bool,
+    wake_us: Micros,
+}
+
+impl<'a> Visit<'a> {
+    pub fn new(commons: &'a Commons, mut device: Box<Device>) -> Self {
+        let (ledger, stage) = (&commons.ledger, &*commons.ledger.stage);
+        let me = &ledger.accounts.light[&stage.account(device.log.user)];
+        let mut inbox = Inbox::new(ledger, me);
+        for (chat, head) in std::mem::take(&mut device.known.unread) {
+            inbox.raise(chat, head, 0);
+        }
+        Self {
+            commons,
+            stage,
+            me,
+            connection: commons.dialler.connect(device.known.home),
+            device,
+            inbox,
+            offers: BTreeMap::new(),
+            open: BTreeSet::new(),
+            retries: BTreeMap::new(),
+            is_signed_in: false,
+            doubts_heads: true,
+            wake_us: NEVER,
+        }
+    }
+
+    pub fn doubt_heads(&mut self) {
+        self.doubts_heads = true;
+    }
+
+    pub fn knows_heads(&self) -> bool {
+        !self.doubts_heads && !self.open.contains(&Purpose::Moved)
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.device.outbox.has_run
+            && self.knows_heads()
+            && self.inbox.behind.is_empty()
+            && self.open.is_empty()
+    }
+
+    /// Waits until there is something for [`Self::step`] to do.
+    pub async fn wait(&mut self) {
+        self.connection.wait(self.stage.clock.until(self.wake_us)).await;
+    }
+
+    /// Takes what has come, and makes the calls that are due.
+    pub fn step(&mut self) {
+        if self.stage.clock.now_us() >= 0 {
+            let delay_ms = self.stage.schedule.devices[self.device.log.device as usize].delay_ms;
+            let delay = Duration::from_millis(delay_ms.into());
+            self.connection.shape(Shaping { delay, ..self.commons.shaping });
+        }
+        loop {
+            while let Some(heard) = self.connection.poll() {
+                self.hear(heard);
+            }
+            self.wake_us = NEVER;
+            self.inbox.advance(&mut self.device);
+            if self.is_signed_in {
+                self.send();
+                self.fetch();
+            } else if self.may_call(Purpose::SignIn)
+                && let Some(request) =
+                    self.connection.sign_in(self.me.account, &self.me.devices[self.device.nth])
+            {
+                self.call(Purpose::SignIn, request);
+            }
+            if !self.connection.step(!self.device.outbox.is_empty()) {
+                return;
+            }
+        }
+    }
+
+    /// Whether `at_us` has come. If not, the device wakes for it.
+    pub fn is_due(&mut self, at_us: Micros) -> bool {
+        let is_due = at_us <= self.stage.clock.now_us();
+        if !is_due {
+            self.wake_us = self.wake_us.min(at_us);
+        }
+        is_due
+    }
+
+    pub fn may_call(&mut self, purpose: Purpose) -> bool {
+        !self.open.contains(&purpose)
+            && self.retries.get(&purpose).copied().is_none_or(|(_, at_us)| self.is_due(at_us))
+    }
+
+    pub fn call(&mut self, purpose: Purpose, request: Request) {
+        self.open.insert(purpose);
+        self.connection.call(purpose, request);
+    }
+
+    /// Puts the next call for `purpose` off, by `least_us` or more.
+    pub fn back_off(&mut self, purpose: Purpose, least_us: Micros) {
+        let (setbacks, at_us) = self.retries.entry(purpose).or_default();
+        let wait_us = RETRY_US << DOUBLINGS.min(*setbacks);
+        *at_us = self.stage.clock.now_us() + least_us.max(rand::random_range(wait_us / 2..wait_us));
+        *setbacks += 1;
+    }
+
+    fn fetch(&mut self) {
+        if self.doubts_heads && self.may_call(Purpose::Moved) {
+            self.doubts_heads = false;
+            let (cursor, latest_ms) =
+                (self.device.known.cursor.clone(), self.device.known.latest_ms);
+            self.call(Purpose::Moved, Request::Moved { cursor, backlog_after_ms: Some(latest_ms) });
+        }
+        for want in std::mem::take(&mut self.inbox.wants) {
+            let (purpose, request) = match want {
+                Want::Facts(account) => {
+                    let after = (*self.device.known.facts(account)).into();
+                    (Purpose::Facts(account), Request::Facts { account, after })
+                }
+                Want::GroupFacts(number) => {
+                    let (chat, after) = (self.stage.chat(number), Default::default());
+                    (Purpose::GroupFacts(number), Request::GroupFacts { chat, after })
+                }
+            };
+            if self.may_call(purpose) {
+                self.call(purpose, request);
+            }
+        }
+        for number in Vec::from_iter(self.inbox.behind.keys().copied()) {
+            let (after, arrears) =
+                (self.device.known.log(number).end.seq, &self.inbox.behind[&number]);
+            let (until, read_us, purpose) = (arrears.head, arrears.read_us, Purpose::Read(number));
+            if arrears.lacks_next(after) && self.may_call(purpose) && self.is_due(read_us) {
+                let (chat, from, filter) = (self.stage.chat(number), End::Oldest, Filter::All);
+                let read = Read { chat, after, until, from, filter, limit: PAGE_ENTRIES };
+                self.call(purpose, Request::Read(read));
+            }
+        }
+    }
+
+    fn hear(&mut self, heard: Heard<Purpose>) {
+        match heard {
+            Heard::Down => (self.is_signed_in, self.doubts_heads) = (false, true),
+            Heard::Notice(Notice::Entry(stored)) => {
+                self.device.known.latest_ms = stored.at_ms;
+                self.inbox.take(&mut self.device, stored);
+            }
+            Heard::Notice(notice @ (Notice::Resync | Notice::GoAway)) => {
+                self.doubts_heads |= notice == Notice::Resync;
+                self.inbox.wants.push(Want::Facts(self.me.account));
+            }
+            Heard::Notice(_) => {}
+            Heard::Answer(purpose, result) => {
+                self.open.remove(&purpose);
+                match result {
+                    Ok(answer) => self.on_answer(purpose, answer),
+                    Err(failure) => self.on_failure(purpose, failure),
+                }
+            }
+        }
+    }
+
+    fn on_failure(&mut self, purpose: Purpose, failure: Failure) {
+        tracing::debug!(self.device.log.device, ?purpose, %failure, "a call is retried");
+        let least_us = match (purpose, failure) {
+            (Purpose::Send(chat), Failure::Denied(denial)) => self.refuse(chat, &denial),
+            (_, Failure::Unavailable { retry_ms, .. }) => Micros::from(retry_ms) * 1_000,
+            _ => 0,
+        };
+        self.back_off(purpose, least_us);
+        if purpose == Purpose::SignIn && self.retries[&purpose].0.is_multiple_of(SIGN_INS_PER_NODE)
+        {
+            self.connection.move_on();
+        }
+    }
+
+    fn on_answer(&mut self, purpose: Purpose, answer: Answer) {
+        let has_helped = match (purpose, answer) {
+            (_, Answer::Welcome(welcome)) => {
+                self.device.known.home = welcome.home.or(self.device.known.home);
+                self.is_signed_in = true;
+                true
+            }
+            (_, Answer::Moved(moved)) => self.on_moved(moved),
+            (Purpose::Read(chat), Answer::Page(page)) => {
+                let has_helped = page.until.min(page.head) > page.after;
+                self.inbox.take_page(&mut self.device, chat, page);
+                has_helped
+            }
+            (Purpose::Facts(account), Answer::Facts(page)) => {
+                self.commons.ledger.accounts.learn(account, &page);
+                *self.device.known.facts(account) = page.next as u32;
+                !page.facts.is_empty()
+            }
+            (Purpose::Run, _) => {
+                self.device.outbox.has_run = true;
+                true
+            }
+            (Purpose::Send(chat), answer) => return self.on_send_answer(chat, answer),
+            _ => true,
+        };
+        if has_helped { self.forgive(purpose) } else { self.back_off(purpose, 0) }
+    }
+
+    pub fn forgive(&mut self, purpose: Purpose) {
+        self.retries.remove(&purpose);
+    }
+
+    fn on_moved(&mut self, Moved { heads, cursor, complete, backlog, .. }: Moved) -> bool {
+        for head in &heads {
+            if let Some(&chat) = self.commons.ledger.chats.get(&head.chat) {
+                self.inbox.raise(chat, head.seq, 0);
+            }
+        }
+        backlog.into_iter().for_each(|stored| self.inbox.take(&mut self.device, stored));
+        let known = &mut self.device.known;
+        known.latest_ms = heads.first().map_or(known.latest_ms, |head| head.at_ms);
+        known.cursor = cursor;
+        self.doubts_heads |= !complete;
+        complete || !heads.is_empty()
+    }
+
+    /// Hangs up. The cursor has passed the heads that are still unread, so the device keeps those.
+    pub fn end(mut self) -> Box<Device> {
+        let unread = self.inbox.behind.iter().map(|(&chat, arrears)| (chat, arrears.head));
+        self.device.known.unread = unread.collect();
+        self.device
+    }
+}
