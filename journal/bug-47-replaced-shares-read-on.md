@@ -46,17 +46,26 @@ Both failed before, the second as the test of an open form. A contact whose proc
 Its running process sent as soon as it had signed in, before it had fetched the new key. A device that has reconnected now asks the conversation's shard first, until it has caught up or 10 s have passed.
 That costs such a send one round trip. The test is `replaced_shares_open_no_refused_attempt_of_a_contact_who_was_offline`.
 
-## Still open
+## Redacting at the leader
 
-The renewal does not reach beyond the 256 latest conversations, or those of over 128 accounts, or go on once the command's time is up. There, a connected contact offers its next messages
-under the old key before it is told. No device is ever given those attempts, so reading them takes the old shares, or a removed device, and also a node's log or memory, or the backup's copy of the log.
+The renewal does not reach beyond the 256 latest conversations, or those of over 128 accounts, and a suspended account can renew nothing. There, a connected contact offers its next message
+under the old key. It was refused, but only after it had been logged, so every replica and the backup kept it.
 
-We weighed these, and built neither.
-
-| Option | Why not |
+| Option | Outcome |
 |---|---|
-| Ask the store before each send that follows a pause | Nearly every send follows one, so it doubles the round trips. A message could still cross the change. |
-| The leader drops a stale entry's ciphertext before it logs it | It would decode every append twice. The quiet conversations that matter are not in its memory, so it would also wait for the disk before it proposes, or reorder a pipeline. |
+| Ask the store before each send that follows a pause | Not built. Nearly every send follows one, so it doubles the round trips. |
+| The leader answers a stale entry by itself | Not built. A refusal also chooses who writes the next key, and a repeat of a saved message must be answered as saved. Both need the log. |
+| The leader empties the entry, and proposes the rest | Chosen. It needs no new command. |
 
-An independent model tester found that a suspended account renews no key, since it may write no key record, and that the command still exits 0. `known_issue_a_replacement_under_a_suspension_renews_the_keys` shows it.
-No fix was built. The device would have to remember the renewal until the suspension ends, and a contact may send before then. Repeating the command afterwards does renew them, as `a_replacement_that_is_repeated_after_a_suspension_renews_the_keys` shows.
+An emptied entry has a wrong signature, so it must never be saved. A message can't be, since a stale key never becomes current again. A key record could be, since the epoch that it names may be on its way
+to the shard. So the leader blanks that seat too, and the record is refused with the roster that holds by then.
+
+We had turned this down twice, because quiet conversations are not in the leader's memory. Their entries now wait in order while another thread reads the disk. Applying them needed the same row anyway.
+The leader also decodes each command once more, and reads a key record's standings twice. Neither cost was measured.
+
+The tests are `no_text_under_a_removed_devices_key_is_logged`, `shares_that_are_replaced_under_a_suspension_open_nothing_later_in_the_log` and `a_key_record_that_a_removed_device_could_open_is_logged_without_its_title`.
+
+## What no design closes
+
+A sender who has not heard of the change acts as if there were none, so the nodes that carry its offer see it in memory. A leader that has not heard of the change logs it: one that has yet to be told,
+before the change is confirmed, or one that has just been deposed and does not know. The backup never gets the second kind, since that is not committed.

@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use lanternpost_replica::{Fate, Load, Loaded, Refusal, ShardId, Token};
-use lanternpost_store::{self as store, Outcome, Query, Reply};
-use lanternpost_wire::{FromNode, NodeId, encode};
+use lanternpost_store::{self as store, Offered, Outcome, Query, Reply};
+use lanternpost_wire::{ChatId, FromNode, NodeId, encode};
 
 use crate::{
     Host, Output,
     links::{Asker, Barrier, Ended, Links, Work},
 };
+
+/// How many entries may wait for the disk before they are proposed.
+const MAX_QUEUED: usize = 8_192;
 
 /// Reads the disk, away from the thread that drives the node.
 #[derive(Debug)]
@@ -31,12 +35,15 @@ enum Read {
     History(store::ReadJob),
     /// What a query has missed.
     State(Box<Waiting>, Load),
+    /// What tells whether a conversation's queued entries are under a stale key.
+    Keys((ShardId, ChatId), Load),
 }
 
 #[derive(Debug)]
 enum Done {
     Ended(Ended),
     Loaded(Box<Waiting>, Loaded),
+    Keys((ShardId, ChatId), Loaded),
 }
 
 /// A query that is to be tried again.
@@ -67,6 +74,7 @@ impl ReadJob {
     pub fn run(self) -> ReadDone {
         let result = match self.read {
             Read::State(waiting, load) => Done::Loaded(waiting, load.run()),
+            Read::Keys(queue, load) => Done::Keys(queue, load.run()),
             Read::History(read) => Done::Ended(match read.run() {
                 Ok(reply) => self.recipient.ended(reply),
                 Err(error) => {
@@ -104,6 +112,9 @@ pub(crate) struct Means<'a> {
 #[derive(Debug, Default)]
 pub(crate) struct Server {
     proposed: BTreeMap<Token, Asker>,
+    /// Entries that wait for a read before they are proposed, in order.
+    queues: BTreeMap<(ShardId, ChatId), Vec<(Asker, Offered)>>,
+    queued: usize,
     barriers: BTreeMap<Token, Vec<(Asker, Work)>>,
     /// Barriers that have been asked for but not yet started, which later queries may share.
     unstarted: BTreeMap<ShardId, Token>,
@@ -119,9 +130,10 @@ impl Server {
     pub fn ask(&mut self, asker: Asker, shard: ShardId, work: Work, means: &mut Means) {
         let refusal = match work {
             Work::Command(command) | Work::Dated(command, _) => {
-                means.host.propose(shard, command).map(|token| {
-                    self.proposed.insert(token, asker);
-                })
+                return match Offered::parse(&command) {
+                    Some(offered) => self.offer(asker, shard, offered, means),
+                    None => self.propose(asker, shard, command, means),
+                };
             }
             Work::Query(_, Barrier::With) | Work::Page { barrier: Barrier::With, .. } => {
                 let shared = self.unstarted.get(&shard).copied();
@@ -139,6 +151,58 @@ impl Server {
         };
         if let Err(refusal) = refusal {
             means.links.answer(asker, Ended::Refused(refusal));
+        }
+    }
+
+    fn offer(&mut self, asker: Asker, shard: ShardId, offered: Offered, means: &mut Means) {
+        let at = (shard, offered.chat);
+        match self.queues.get_mut(&at) {
+            Some(_) if self.queued >= MAX_QUEUED => {
+                means.links.answer(asker, Ended::Refused(Refusal::Busy))
+            }
+            Some(queue) => {
+                queue.push((asker, offered));
+                self.queued += 1;
+            }
+            None => self.propose_redacted(at, vec![(asker, offered)], Loaded::default(), means),
+        }
+    }
+
+    fn propose_redacted(
+        &mut self,
+        at @ (shard, _): (ShardId, ChatId),
+        queue: Vec<(Asker, Offered)>,
+        loaded: Loaded,
+        means: &mut Means,
+    ) {
+        let redacted = means.host.try_read(shard, loaded, |machine, kv| {
+            Vec::from_iter(queue.iter().map(|(asker, it)| (*asker, machine.redact(it, kv))))
+        });
+        let refusal = match redacted {
+            Some(Ok(commands)) => {
+                for (asker, command) in commands {
+                    self.propose(asker, shard, command, means);
+                }
+                return;
+            }
+            Some(Err(load)) if self.queued < MAX_QUEUED => {
+                let recipient = Recipient { asker: queue[0].0, call: None, committed: false };
+                self.queued += queue.len();
+                self.queues.insert(at, queue);
+                return self.start(Read::Keys(at, load), recipient, false, means);
+            }
+            Some(Err(_)) => Refusal::Busy,
+            None => means.host.why_not(shard),
+        };
+        for (asker, _) in queue {
+            means.links.answer(asker, Ended::Refused(refusal));
+        }
+    }
+
+    fn propose(&mut self, asker: Asker, shard: ShardId, command: Bytes, means: &mut Means) {
+        match means.host.propose(shard, command) {
+            Ok(token) => drop(self.proposed.insert(token, asker)),
+            Err(refusal) => means.links.answer(asker, Ended::Refused(refusal)),
         }
     }
 
@@ -177,6 +241,11 @@ impl Server {
         self.open_reads = self.open_reads.saturating_sub(1);
         match done.result {
             Done::Ended(ended) => means.links.answer(done.recipient.asker, ended),
+            Done::Keys(at, loaded) => {
+                let queue = self.queues.remove(&at).unwrap_or_default();
+                self.queued -= queue.len();
+                self.propose_redacted(at, queue, loaded, means);
+            }
             // A replica that has been opened anew may be further back.
             Done::Loaded(waiting, _) if means.host.applied(waiting.shard) < waiting.applied => {
                 means.links.answer(done.recipient.asker, Ended::Refused(Refusal::NotLeader(None)))

@@ -28,7 +28,7 @@ mod shard;
 mod strangers;
 
 pub use chat::{Asker, Bar, Commit, ShardCursor};
-pub use chat::{Consent, NewFacts};
+pub use chat::{Consent, NewFacts, Offered};
 pub use closure::Closure;
 pub use command::{Caller, Command, Origin, Times};
 pub use log_hash::{Moment, hash_command};

@@ -11,9 +11,9 @@ use crate::keys::Space;
 use crate::log_hash::Trail;
 use crate::served::{Served, Watch};
 use crate::{
-    Applied, Asker, Change, Claim, Closure, Command, Commit, HeldStanding, Leap, Moment, Outcome,
-    Query, Telling, Times, Work, closure, directory, hash_command, offers, quota, reconcile, runs,
-    strangers,
+    Applied, Asker, Change, Claim, Closure, Command, Commit, HeldStanding, Leap, Moment, Offered,
+    Outcome, Query, Telling, Times, Work, closure, directory, hash_command, offers, quota,
+    reconcile, runs, strangers,
 };
 
 /// The version of the layout of keys, values and history records.
@@ -127,6 +127,11 @@ impl Shard {
     /// Answers from this replica's state, which it leaves as it is.
     pub fn query(&mut self, query: &Query, kv: &Kv) -> Work {
         self.answer(query, kv).unwrap_or_else(|denial| Work::Ready(Err(denial)))
+    }
+
+    /// The command to propose: `offered`, less whatever is under a stale key.
+    pub fn redact(&self, offered: &Offered, kv: &Kv) -> Bytes {
+        self.chats.redact(offered, kv).unwrap_or_else(|| offered.bytes.clone())
     }
 
     /// The [running hash](hash_command) of the commands that it has applied.

@@ -468,7 +468,8 @@ impl<M: Machine> Host<M> {
         Token(self.last_token)
     }
 
-    fn why_not(&self, shard: ShardId) -> Refusal {
+    /// Why this node takes no work for a shard that it does not serve.
+    pub fn why_not(&self, shard: ShardId) -> Refusal {
         let homes = self.cx.homes(shard);
         let reachable = homes.iter().filter(|node| self.cx.is_up(**node)).count();
         let is_alone = self

@@ -51,13 +51,18 @@ impl Backup {
 
     /// How many commands a restore would apply.
     pub fn replayed(&self) -> usize {
-        let (mut commands, log) = (0, self.log.iter().cloned().map(Ok));
+        self.commands().len()
+    }
+
+    /// The commands that a restore would apply.
+    pub fn commands(&self) -> Vec<Bytes> {
+        let (mut commands, log) = (Vec::new(), self.log.iter().cloned().map(Ok));
         let cut = self.catalog.cut.as_ref().expect("the backup has a cut");
-        let count = |stretch: Stretch, _: &_| {
-            commands += stretch.entries.commands.len();
+        let collect = |stretch: Stretch, _: &_| {
+            commands.extend(stretch.entries.commands);
             Ok(())
         };
-        cut.walk(log, count).expect("the backup is whole");
+        cut.walk(log, collect).expect("the backup is whole");
         commands
     }
 

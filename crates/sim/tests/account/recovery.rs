@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Bound;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use lanternpost_client::{
     ChangeStatus, Command, Direction, Error, Event, Quorum, Reply, Secrets, SignUp, Signer, Space,
     Storage, Warning,
@@ -16,7 +17,7 @@ use lanternpost_node::Inquiry;
 use lanternpost_sim::{Frame, Verdict, Who, World, thief};
 use lanternpost_store::{Outcome, Query, Restriction, SavedEntry};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Answer, Append, FromNode, Request, encode};
+use lanternpost_wire::{Answer, Append, Body, FromNode, Request, encode};
 
 use crate::{ada_with, assert_agree, at_every_step, count_events, hold_submissions};
 
@@ -229,11 +230,55 @@ fn replaced_shares_open_no_refused_attempt_of_a_contact_who_was_offline() {
 }
 
 #[test]
-#[should_panic(expected = "the old shares open a later message")]
-fn known_issue_a_replacement_under_a_suspension_renews_the_keys() {
-    assert_replaced_shares_open_nothing_later(|world, [ada, _], replace| {
+fn shares_that_are_replaced_under_a_suspension_open_nothing_later_in_the_log() {
+    assert_copy_opens_nothing_later(Copied::Log, |world, [ada, _], replace| {
         replace_while_suspended(world, ada, replace);
     });
+}
+
+#[test]
+fn no_text_under_a_removed_devices_key_is_logged() {
+    for seed in 0..8 {
+        let (mut world, [ada, stolen], _) = ada_with(seed);
+        let bob = world.sign_up("bob").0;
+        world.create_group(bob, "texts", &["ada"]);
+        world.say(bob, "texts", "before");
+        world.follow();
+        // Ada's device would renew the keys before bob writes.
+        let offered = Rc::new(RefCell::new(Vec::new()));
+        let copy = offered.clone();
+        world.filter(move |who, frame| {
+            let Frame::Up(call) = frame else { return Verdict::Pass };
+            let Request::Append(append) = &call.request else { return Verdict::Pass };
+            if who != bob {
+                return Verdict::Drop;
+            }
+            copy.borrow_mut().push(append.entry.clone());
+            Verdict::Pass
+        });
+        world.remove(&[ada], stolen);
+        for node in world.node_ids().into_iter().filter(|_| seed % 2 == 1) {
+            world.disk(node).set_miss_rate(0.5, seed);
+        }
+        let sends = ["one", "two", "three"].map(|text| world.start_send(bob, "texts", text));
+        sends.into_iter().for_each(|send| _ = world.finish_send(send));
+        world.run_for(5_000);
+        assert_eq!(world.texts(ada, "texts"), ["before", "one", "two", "three"]);
+
+        let log = world.backup_so_far().commands();
+        let mut stale = 0;
+        for entry in offered.borrow().iter() {
+            if let Body::Message { generation, ciphertext } = &entry.body {
+                stale += usize::from(*generation == 1);
+                assert_eq!(is_logged(&log, ciphertext), *generation > 1, "seed {seed}");
+            }
+        }
+        assert!(stale > 0);
+    }
+}
+
+fn is_logged(log: &[Bytes], part: &[u8]) -> bool {
+    !part.is_empty() && log.iter().any(|it| it.windows(part.len()).any(|at| at == part))
 }
 
 #[test]
@@ -260,9 +305,25 @@ fn replace_while_suspended(world: &mut World, ada: Who, replace: Command) {
     restrict(world, Restriction::Resume);
 }
 
-/// The copy has every entry that reached the store, also those that it refused.
+/// Which messages a thief has a copy of. Either way, those that the store refused are among them.
+#[derive(PartialEq)]
+enum Copied {
+    Offers,
+    Log,
+}
+
 fn assert_replaced_shares_open_nothing_later(act: impl FnOnce(&mut World, [Who; 2], Command)) {
+    assert_copy_opens_nothing_later(Copied::Offers, act);
+}
+
+fn assert_copy_opens_nothing_later(
+    copied: Copied,
+    act: impl FnOnce(&mut World, [Who; 2], Command),
+) {
     let mut world = World::new(17, 3);
+    if copied == Copied::Log {
+        world.follow();
+    }
     let (facts, entries) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(Vec::new())));
     let copies = (facts.clone(), entries.clone());
     world.filter(move |_, frame| {
@@ -303,6 +364,14 @@ fn assert_replaced_shares_open_nothing_later(act: impl FnOnce(&mut World, [Who; 
     }
     world.set_online(bob, true);
     let after = world.say(bob, "@ada", "after").id;
+    if copied == Copied::Log {
+        world.run_for(5_000);
+        let log = world.backup_so_far().commands();
+        entries.borrow_mut().retain(|it| match &it.entry.body {
+            Body::Message { ciphertext, .. } => is_logged(&log, ciphertext),
+            _ => true,
+        });
+    }
 
     let keys = HolderKeys::recovery(&RecoverySecret::from_shares(&old.join("\n")).expect("a set"));
     let (device, keyring) = (keys.id(), Keyring::new(account, keys));

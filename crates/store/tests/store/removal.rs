@@ -218,3 +218,24 @@ fn a_long_proof_comes_in_pages_that_end_only_at_that_devices_entries() {
         assert_eq!(page(Some(place)), Default::default());
     }
 }
+
+#[test]
+fn a_key_record_that_a_removed_device_could_open_is_logged_without_its_title() {
+    let w = &mut World::new(8);
+    let (mut ann, bob) = (Person::new(w, 2), Person::new(w, 1));
+    let [_, mut b] = group(w, [&ann, &bob]);
+    let titled = |w: &mut World, pen: &Pen| {
+        let Body::Key(mut record) = pen.next_key(w, &[], &[]) else { panic!("no key") };
+        record.info = b"a new title"[..].into();
+        Body::Key(record)
+    };
+    let is_logged = |w: &World| w.logged.windows(11).any(|it| it == b"a new title");
+    let early = titled(w, &b);
+    ann.remove(w, 1);
+    w.tell();
+    assert!(matches!(stale(b.write(w, early)), StaleReason::Roster(_)));
+    assert!(!is_logged(w));
+    let current = titled(w, &b);
+    saved(b.write(w, current));
+    assert!(is_logged(w));
+}

@@ -27,6 +27,8 @@ pub struct World {
     pub change: Option<Change>,
     /// How long the last command took the replica that never restarts.
     pub took: Duration,
+    /// The last command, as it went into the log.
+    pub logged: Vec<u8>,
 }
 
 /// `steady` flushes only at the end. `forgetful` keeps evicting, restarts every few commands, and makes a dry
@@ -77,6 +79,7 @@ impl World {
             is_before_upgrade: false,
             change: None,
             took: Duration::ZERO,
+            logged: Vec::new(),
         }
     }
 
@@ -85,6 +88,9 @@ impl World {
         let Pair { index, steady, forgetful, witness } = &mut self.shards[usize::from(id)];
         *index += 1;
         let bytes = if self.is_before_upgrade { as_of_0_2_0(&command) } else { command.encode() };
+        let offered = lanternpost_store::Offered::parse(&bytes).filter(|_| !self.is_before_upgrade);
+        let bytes = offered.map_or(bytes, |it| steady.0.redact(&it, &steady.1));
+        self.logged = bytes.to_vec();
         forgetful.1.test_dry_run(|kv| drop(forgetful.0.apply(*index, &bytes, kv)));
         forgetful.0.undo();
         let memory = |shard: &Shard| (shard.log_hash(), shard.last_entry(), shard.pending(8));
