@@ -19,7 +19,8 @@ pub enum Wait {
     GroupFacts,
     /// The line of admins before a joiner's record.
     Succession,
-    /// A proof that the entry that put this account out leads to its author's cut.
+    /// A proof that an entry leads to its author's cut: the one that put this account out, or an edit
+    /// that was made while it was out.
     Departure { account: AccountId, device: DeviceId, at: Tip },
     /// A version of the program that knows the entry that has stopped the conversation.
     Update,

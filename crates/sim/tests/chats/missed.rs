@@ -1,6 +1,8 @@
 //! A member who returns gets the edits and deletions that it has missed, and nothing else (D12).
 
-use lanternpost_client::Content;
+use std::ops::Bound;
+
+use lanternpost_client::{Content, Direction, Space, Storage};
 use lanternpost_client::cipher::Ratchet;
 use lanternpost_wire::{cbor, to_bytes};
 
@@ -79,5 +81,76 @@ fn an_edit_that_is_passed_on_needs_its_signature_and_a_place_in_the_absence() {
         let carrier = seal(&mut world, bob, &all, Some(&[&[1, 2], &fields[..]].concat()));
         push(&mut world, cyd, &carrier);
         assert_eq!(held(&mut world, cyd, chat).contains(&last), is_signed && !is_moved);
+    }
+}
+
+#[test]
+fn an_edit_that_is_passed_on_is_news_once_and_not_on_a_later_device() {
+    let (mut world, [bob, cyd], _, last) = after_a_return();
+    world.restart(bob);
+    world.run_for(150_000);
+    let laptop = world.link(&[cyd]);
+    world.sync(laptop);
+    let [phones, laptops] = [cyd, laptop].map(|who| {
+        let inbox = world.chat(who, ChatCommand::Inbox { after: 0, limit: 100 });
+        let ChatReply::Messages(inbox) = inbox else { panic!("no inbox") };
+        Vec::from_iter(inbox.into_iter().map(|it| (it.content, it.is_repair)))
+    });
+    assert_eq!(phones, [("at 5".into(), false), (last, true)]);
+    assert_eq!(laptops, []);
+}
+
+#[test]
+fn the_edit_of_a_device_that_has_been_removed_since_counts_if_it_leads_to_its_cut() {
+    for has_proof in [true, false] {
+        let (mut world, [ada, bob, cyd], chat) = club(2);
+        let (old, name) = (world.link(&[bob]), chat.to_string());
+        world.say(old, &name, "at 5");
+        world.sync(cyd);
+        world.chat(ada, remove(chat, "cyd"));
+        let last = edit(&mut world, old, chat, "at 7");
+        world.say(old, &name, "not for cyd");
+        world.sync(ada);
+        world.remove(&[bob], old);
+        world.filter(move |who, frame| {
+            if let Frame::Down(FromNode::Answer { result: Ok(Answer::Proof(proof)), .. }, _) = frame
+                && who == cyd
+                && !has_proof
+            {
+                proof.digests.clear();
+            }
+            Verdict::Pass
+        });
+        world.chat(ada, add(chat, "cyd"));
+        world.run_for(20_000);
+        world.say(ada, &name, "welcome");
+        let edit = has_proof.then_some(last);
+        let all = [Some("at 5".into()), edit, Some("welcome".into())];
+        assert_eq!(held(&mut world, cyd, chat), Vec::from_iter(all.into_iter().flatten()));
+    }
+}
+
+#[test]
+fn an_edit_that_every_member_read_under_0_3_0_is_passed_on() {
+    let (mut world, [ada, bob, cyd], chat) = club(3);
+    world.say(bob, &chat.to_string(), "at 5");
+    world.sync(cyd);
+    world.chat(ada, remove(chat, "cyd"));
+    let last = edit(&mut world, bob, chat, "at 7");
+    world.sync(ada);
+    [ada, bob].into_iter().for_each(|who| world.stop(who));
+    // That version had neither the rows of missed amendments nor the mark that they are whole.
+    for table in [200, 203] {
+        let range = (Bound::Included(&[table][..]), Bound::Excluded(&[table + 1][..]));
+        let rows = world.storage(ada).scan(Space::Cache, range, Direction::Forward, 9).unwrap();
+        assert_eq!(rows.len(), 1);
+        let batch = rows.into_iter().map(|(key, _)| (key, None)).collect();
+        world.storage(ada).commit(Space::Cache, batch).unwrap();
+    }
+    world.restart(ada);
+    world.chat(ada, add(chat, "cyd"));
+    world.run_for(20_000);
+    for who in [ada, cyd] {
+        assert_eq!(held(&mut world, who, chat), ["at 5".into(), last.clone()]);
     }
 }

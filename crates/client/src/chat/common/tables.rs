@@ -96,6 +96,8 @@ pub enum Table {
     OwedSince = 201,
     /// By chat: the date of the first key record that this device has read.
     Begun = 202,
+    /// By chat: present once `Missed` is known to lack nothing that an earlier version read.
+    MissedChecked = 203,
     /// By chat, first fact and count: a group's facts.
     GroupFacts = 180,
     /// By chat: what follows from those.

@@ -183,8 +183,12 @@ impl Receiver<'_> {
             proof::note_proved(&mut cx.db, self.chat, &entry.hash);
             return self.holds.wake(Waiter::Roster(self.chat));
         };
-        if let Some(hold) = self.holds.get_mut(chain).filter(|hold| hold.linked == Some(entry)) {
-            hold.proved = entry.n;
+        match self.holds.get_mut(chain) {
+            Some(Hold { wait: Wait::Departure { .. }, .. }) => {
+                proof::note_proved(&mut cx.db, self.chat, &entry.hash)
+            }
+            Some(hold) if hold.linked == Some(entry) => hold.proved = entry.n,
+            _ => {}
         }
     }
 }

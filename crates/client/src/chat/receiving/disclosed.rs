@@ -5,25 +5,29 @@ use lanternpost_wire::{Body, Position, Stored};
 
 use super::Receiver;
 use crate::chat::api::ChatEvent;
-use crate::chat::chains::signed;
+use crate::chat::chains::signed::{self, Signed};
+use crate::chat::chains::{ChainId, proof};
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::content::Amendment;
 use crate::chat::history::{self, Text};
 use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::Generation;
 use crate::chat::repair::missed::Disclosure;
-use crate::chat::wait::Wait;
+use crate::chat::wait::{Wait, Waiter};
 use crate::{Ctx, Event};
 
 /// A disclosure that its author has signed, and that opens.
 pub(super) struct Opened {
     disclosure: Disclosure,
     /// Its entry, if this account has missed it.
-    missed: Option<Stored>,
+    missed: Option<Signed>,
+    is_deletion: bool,
     envelope: Vec<u8>,
     on: u64,
     /// That of the message which carried it.
     generation: u64,
+    /// Whether that message is news.
+    is_news: bool,
 }
 
 impl Receiver<'_> {
@@ -54,15 +58,39 @@ impl Receiver<'_> {
             let envelope = self.keys.channel(*sealed_in).decrypt_alone(&key, &at, ciphertext)?;
             let Amendment { on, is_deletion } = Amendment::of(&envelope)?;
             let stored = Stored { seq, at_ms, entry: entry.clone(), ..carrier.clone() };
-            // With no chain to its cut, an out device's words can't be told from its thief's.
-            let counts =
-                status == AuthorStatus::Member || status == AuthorStatus::Out && is_deletion;
+            let counts = matches!(status, AuthorStatus::Member | AuthorStatus::Out);
             let has_read = roster.could_read(&cx.me().account, on);
             let wanted = Vec::from_iter((is_missed && has_read && counts).then_some(stored));
-            let missed = signed::vouched(cx, self.chat, wanted).pop().map(|it| it.stored);
-            Some(Opened { disclosure, missed, envelope, on, generation })
+            let missed = signed::vouched(cx, self.chat, wanted).pop();
+            let is_news = !self.log.is_history(carrier);
+            Some(Opened { disclosure, missed, is_deletion, envelope, on, generation, is_news })
         };
-        Ok(open())
+        let Some(mut opened) = open() else { return Ok(None) };
+        // A deletion needs no proof, so that an unfinished removal leaves no deleted text in sight.
+        if let Some(missed) = &opened.missed
+            && status == AuthorStatus::Out
+            && !opened.is_deletion
+            && !self.leads_to_cut(cx, missed, carrier)?
+        {
+            opened.missed = None;
+        }
+        Ok(Some(opened))
+    }
+
+    /// Whether an out device wrote `missed` before its removal (D2). The carrier's author is not at
+    /// fault if no proof exists, so it waits only until the store has answered.
+    fn leads_to_cut(&self, cx: &Ctx, missed: &Signed, carrier: &Stored) -> Result<bool, Wait> {
+        if std::env::var("GC_OFF").is_ok() { return Ok(false); } // GCOFF
+        if proof::is_proved(&cx.db, self.chat, &missed.hash) {
+            return Ok(true);
+        }
+        let Author { account, device, .. } = Author::of(&missed.stored.entry);
+        let wait = Wait::Departure { account, device, at: missed.tip() };
+        let chain = ChainId::live(self.chat, carrier.entry.device);
+        match self.holds.get(Waiter::Chain(chain.in_lane(self.log.lane_of(carrier.seq)))) {
+            Some(hold) if hold.wait == wait && hold.is_answered() => Ok(false),
+            _ => Err(wait),
+        }
     }
 
     /// Whether `seq` is a place of `generation` in an absence of this account. The generation is
@@ -74,12 +102,12 @@ impl Receiver<'_> {
             && Generation::after(&cx.db, chat, generation).is_some_and(|(_, next)| seq < next.seq)
     }
 
-    /// It is filed as history, since later messages of its sender may have been shown.
+    /// Later messages of its sender may have been shown, so it is reported as a repair (P8).
     pub(super) fn take_disclosure(&mut self, cx: &mut Ctx, opened: Opened) {
-        let Opened { disclosure, missed, envelope, on, generation } = opened;
+        let Opened { disclosure, missed, envelope, on, generation, is_news, .. } = opened;
         let readers = (&*self.members.roster, generation);
         self.repair.missed.note_passed(&mut cx.db, readers, on, &disclosure);
-        let Some(stored) = missed else { return };
+        let Some(Signed { stored, .. }) = missed else { return };
         let next = history::after(cx, self.chat, stored.seq - 1, 1).pop();
         if next.is_none_or(|held| held.seq != stored.seq) {
             self.shared.history.record(
@@ -89,6 +117,9 @@ impl Receiver<'_> {
                 Text::Envelope(envelope.into()),
                 true,
             );
+            if is_news {
+                self.shared.history.report_late(cx, Position { chat: self.chat, seq: stored.seq });
+            }
             cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
         }
     }

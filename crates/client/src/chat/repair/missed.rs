@@ -3,6 +3,8 @@
 //! Each message has a key of its own, so a member can pass on one signed entry and open no other.
 //! Every member keeps such an entry until it has seen that done.
 
+pub mod migrate;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -105,9 +107,7 @@ impl Missed {
         if db.get(&key).is_some_and(is_later) {
             return;
         }
-        let then = roster.generation_at(db, Position { chat: self.chat, seq: on });
-        let mut absent = roster.readers(then).to_vec();
-        absent.retain(|account| !roster.had_seat(account, generation));
+        let absent = absentees(db, roster, Position { chat: self.chat, seq: on }, generation);
         if absent.is_empty() {
             return db.delete(key);
         }
@@ -187,4 +187,11 @@ impl Missed {
         let rows = Table::Missed.all_of(db, self.chat).into_iter().map(|Tagged::<Row>(row)| row);
         rows.filter(|row| row.absent.iter().any(|account| roster.is_member(account)))
     }
+}
+
+/// Who could read the message at `on`, and has no seat in `generation`.
+fn absentees(db: &Db, roster: &Roster, on: Position, generation: u64) -> Vec<AccountId> {
+    let mut absent = roster.readers(roster.generation_at(db, on)).to_vec();
+    absent.retain(|account| !roster.had_seat(account, generation));
+    absent
 }
