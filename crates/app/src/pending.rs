@@ -1,6 +1,6 @@
 //! What to tell the user of a change that has to wait.
 
-use lanternpost_client::{ChangeInfo, ProposalInfo};
+use lanternpost_client::{ChangeInfo, DeviceId, ProposalInfo};
 
 use crate::line::Waiting;
 
@@ -14,7 +14,7 @@ impl From<&ProposalInfo> for Waiting {
 
 /// Without this, someone who has signed on a second device could not tell why that changed nothing.
 fn exclude(info: &ProposalInfo) -> String {
-    let ids: Vec<_> = info.non_voters.iter().map(|device| format!("{device:.8}")).collect();
+    let ids = short_ids(&info.non_voters);
     let was = match ids.len() {
         0 => return String::new(),
         1 => "it was",
@@ -39,8 +39,25 @@ fn explain(info: &ProposalInfo) -> String {
     };
     let them = if devices.len() == 1 { "That device is" } else { "Those devices are" };
     let barred = format!("{them} barred from reading and sending, but no key has changed yet.");
+    let has_new_vote = info.signed_by.len() > info.must_connect.len();
     match (info.bars, info.wait_ms) {
         (false, _) => "No device is barred yet. More of your devices must sign this.".into(),
+        (true, Some(wait_ms))
+            if !info.must_connect.is_empty() && (wait_ms > 0 || !has_new_vote) =>
+        {
+            let then = match (has_new_vote, wait_ms) {
+                (true, _) => format!("then, or else in {}", in_hours(wait_ms)),
+                (false, 0) => "then".into(),
+                (false, _) => format!(
+                    "after that, once another of your devices signs it or in {}",
+                    in_hours(wait_ms)
+                ),
+            };
+            format!(
+                "{barred} The cluster has lost data since {} signed, so run `lanternpost sync` there. The removal is final {then}. To finish it now, {shares}.",
+                short_ids(&info.must_connect).join(" and ")
+            )
+        }
         (true, Some(0)) => {
             format!("{barred} The removal is final once a device that signed it syncs.")
         }
@@ -54,6 +71,10 @@ fn explain(info: &ProposalInfo) -> String {
     }
 }
 
+fn short_ids(devices: &[DeviceId]) -> Vec<String> {
+    devices.iter().map(|device| format!("{device:.8}")).collect()
+}
+
 fn in_hours(ms: u64) -> String {
     match ms.div_ceil(HOUR_MS) {
         1 => "an hour".into(),
@@ -63,10 +84,31 @@ fn in_hours(ms: u64) -> String {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_client::DeviceId;
     use lanternpost_identity::ProposalId;
 
     use super::*;
+
+    #[test]
+    fn the_advice_names_the_device_whose_vote_is_from_before_a_restore() {
+        let [first, second, target] = [0xab, 2, 3].map(|byte| DeviceId([byte; 32]));
+        let info = ProposalInfo {
+            proposal: ProposalId([0; 32]),
+            change: ChangeInfo::Remove(vec![target]),
+            signed_by: vec![first, second],
+            needs: 1,
+            voids: Vec::new(),
+            bars: true,
+            wait_ms: Some(72 * HOUR_MS),
+            non_voters: Vec::new(),
+            must_connect: vec![first],
+        };
+        let advice = Waiting::from(&info).advice;
+        assert!(
+            advice.contains("since abababab signed, so run `lanternpost sync` there"),
+            "{advice}"
+        );
+        assert!(advice.contains("final then, or else in 72 hours"), "{advice}");
+    }
 
     #[test]
     fn the_advice_names_the_devices_whose_signatures_do_not_count() {
@@ -80,6 +122,7 @@ mod tests {
                 bars: false,
                 wait_ms: None,
                 non_voters,
+                must_connect: Vec::new(),
             };
             Waiting::from(&info).advice
         };

@@ -408,6 +408,9 @@ pub struct ProposalInfo {
     /// Members whose signatures don't count for it. They were not in the account when a restore, or
     /// a removal by a single device, began the present wait.
     pub non_voters: Vec<DeviceId>,
+    /// Those that signed a removal before the cluster lost data. Their signatures bar its targets, but
+    /// help to make it final only once they have connected again.
+    pub must_connect: Vec<DeviceId>,
 }
 
 /// A change that was made.

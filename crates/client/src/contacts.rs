@@ -160,6 +160,13 @@ impl Ctx {
         self.contacts.known.entry(account).and_modify(|known| known.cursor = (0, 0));
     }
 
+    /// Keeps only `facts` of an account.
+    pub(crate) fn replace_journal(&mut self, account: AccountId, facts: Vec<Fact>) {
+        let mut journal = Journal::new(account);
+        journal.insert(&mut self.db, facts);
+        self.contacts.known.entry(account).and_modify(|known| known.journal = Arc::new(journal));
+    }
+
     /// Verifies and keeps a page of an account's facts, in `pool` if one is given.
     pub(crate) fn take_facts(
         &mut self,

@@ -83,6 +83,9 @@ pub enum Refusal {
     /// Its author's own removal is pending (S7).
     #[error("this device is barred while its removal is pending")]
     Barred,
+    /// The recovery key is fetching the account's facts (K6).
+    #[error("the account is being recovered with its shares; try again in an hour")]
+    Recovering,
     /// Its author would leave, and so drop its votes and lift its bars (S7).
     #[error(
         "this device's removal of another is still pending, and leaving would drop it and lift its bars; first see it confirmed, or else decline it"

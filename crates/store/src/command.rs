@@ -395,6 +395,14 @@ pub enum Command {
         #[n(0)]
         caller: Caller,
     },
+    /// Stops the account's devices from adding facts, if `caller` is its recovery key.
+    #[n(43)]
+    HoldFacts {
+        #[n(0)]
+        caller: Caller,
+        #[n(1)]
+        times: Times,
+    },
     /// As `Append`, for an entry that brings `new` facts into a group.
     #[n(80)]
     ChangeGroup {
@@ -531,6 +539,7 @@ impl Placed for Command {
             Self::Cast { cast, .. } => cast.signed.ballot.account.shard(shards),
             Self::BeginRun { caller, .. }
             | Self::ReturnBallots { caller, .. }
+            | Self::HoldFacts { caller, .. }
             | Self::GiveUpLink { caller } => caller.account.shard(shards),
             Self::EndRuns { shard, .. } | Self::Close { shard, .. } => *shard,
             Self::Consent { chat, .. } | Self::ReturnFacts { chat, .. } => chat.shard(shards),

@@ -101,6 +101,8 @@ pub(crate) enum Space {
     GroupTurns = 82,
     /// Account: the operator's latest closing or opening of it.
     Closure = 83,
+    /// Account: the recovery key that has stopped its devices' facts, and when.
+    Recovering = 84,
 }
 
 /// A key, or a prefix of keys.

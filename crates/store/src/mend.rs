@@ -60,6 +60,7 @@ impl Mend {
             | Command::Vote { .. }
             | Command::Cast { .. }
             | Command::ReturnBallots { .. }
+            | Command::HoldFacts { .. }
             | Command::GiveUpLink { .. }
             | Command::Withdraw { .. }
             | Command::Decline { .. }

@@ -149,6 +149,14 @@ pub enum Query {
         #[n(2)]
         asker: Asker,
     },
+    /// The caller's entries before one of its own. Answered `Chat`, with only `recent` set.
+    #[n(82)]
+    EarlierEntries {
+        #[n(0)]
+        before: lanternpost_wire::Position,
+        #[n(1)]
+        caller: Caller,
+    },
     /// Answered `Page`.
     #[n(15)]
     Read {
@@ -311,6 +319,7 @@ impl Placed for Query {
             Self::Open { chat, .. } | Self::Proof { chat, .. } | Self::Check { chat, .. } => {
                 chat.shard(shards)
             }
+            Self::EarlierEntries { before, .. } => before.chat.shard(shards),
             Self::Read { read, .. } => read.chat.shard(shards),
             Self::SignIn { account, .. }
             | Self::MemberAt { account, .. }

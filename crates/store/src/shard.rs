@@ -251,7 +251,7 @@ impl Shard {
             Command::Create { account, fact, secrets } => accounts.create(
                 &account,
                 FullFact { fact: *fact, secrets: *secrets },
-                account_index,
+                (account_index, version),
                 kv,
             )?,
             Command::Submit { account, facts } => {
@@ -285,6 +285,7 @@ impl Shard {
                 self.watch_dispute(&caller.account, times, kv);
                 result
             }
+            Command::HoldFacts { caller, times } => done(accounts.hold_facts(&caller, times, kv)?),
             Command::GiveUpLink { caller } => accounts.give_up_link(caller, kv)?,
             Command::Tick { times, .. } => {
                 self.watch = Served::note(times, 0, kv);
@@ -476,6 +477,9 @@ impl Shard {
             }
             Query::LacksFacts { chat, ids } => Outcome::GroupFactIds(chat::lacking(chat, ids, kv)),
             Query::Open { chat, caller, .. } => return chats.open(chat, caller, kv).map(Work::Job),
+            Query::EarlierEntries { before, caller } => {
+                return chats.earlier_entries(*before, *caller, kv).map(Work::Job);
+            }
             Query::Read { account, read, .. } => {
                 return chats.read(account, *read, kv).map(Work::Job);
             }

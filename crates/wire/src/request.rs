@@ -274,6 +274,14 @@ pub enum Request {
     /// or `Account` if the key has been added already.
     #[n(52)]
     GiveUpLink(#[n(0)] GiveUpLink),
+    /// From the recovery key: stops the account's devices from adding facts, until that key has added
+    /// one or an hour has passed. Answered `Done`.
+    #[n(53)]
+    HoldFacts,
+    /// From a device that is out: its entries before one that a `Fence` or this call has listed.
+    /// Answered `Chat`, with only `recent` set.
+    #[n(54)]
+    EarlierEntries(#[n(0)] crate::Position),
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),

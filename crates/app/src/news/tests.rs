@@ -37,6 +37,7 @@ impl Account {
             bars: true,
             wait_ms: None,
             non_voters: Vec::new(),
+            must_connect: Vec::new(),
         };
         match command {
             Ask::Notices => self.page_before(self.changes.len()),

@@ -88,6 +88,7 @@ pub(super) fn proposal(cx: &Ctx, journal: &Journal, proposal: &Proposal) -> Opti
         bars: false,
         wait_ms: None,
         non_voters: Vec::new(),
+        must_connect: Vec::new(),
     })
 }
 

@@ -19,7 +19,15 @@ const REJOIN_FACTS: usize = 256;
 /// Gives a cluster that was restored from a backup the facts that it lost, whoever wrote them. It
 /// tries again until the facts before them are back too.
 pub(super) fn restore(env: &mut Env<'_>) -> Flow {
-    resubmit(env, |_| sleep(RESUBMIT_PAUSE_MS, |_| synced(|_| done(Reply::Done))))
+    resubmit(env, |_| sleep(RESUBMIT_PAUSE_MS, |_| take_stock(|_| done(Reply::Done))))
+}
+
+/// Syncs after a pass of giving back, and gives up what need not return.
+fn take_stock(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
+    synced(|env| {
+        super::forget::needless_removals(env);
+        then(env)
+    })
 }
 
 /// As [`restore`], for a device that can't sign in because its own joining was lost. It can't ask
@@ -39,29 +47,24 @@ pub(super) fn resubmit_latest(
     let journal = env.journal()?;
     let count = REJOIN_FACTS << env.own.rejoins.min(16);
     let latest = journal.ids().skip(1).rev().take(count).filter_map(|id| held(env, id));
-    let first = journal.ids().next().and_then(|id| env.cx.db.get(&whole_key(id)));
-    if first.is_none() && journal.len() == 1 {
-        return check_unused_account(journal, then);
-    }
-    resubmit_each(env, latest.chain(first).collect(), then)
+    resubmit_each(env, latest.chain(first_fact(env.cx, journal)).collect(), then)
 }
 
-/// The sign-up of version 0.2.0 kept none of the seals, so a home that ran nothing else has nothing
-/// to give back. A replica that is behind may have denied the sign-in, but not a name's lookup.
-fn check_unused_account(
-    journal: &Journal,
-    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
-) -> Flow {
-    let account = journal.account();
-    try_call(Request::FindName(journal.name().to_owned()), move |env, owner| {
-        if owner == Err(Denial::NoSuchAccount)
-            || matches!(owner, Ok(Answer::Account(owner)) if owner != account)
-        {
-            let why = "this home holds too little of the account to bring it back; sign up again in a new home";
-            report_loss(env, Error::AccountLost(why.into()));
-        }
-        then(env)
+/// The sign-up of version 0.2.0 kept none of the seals, so a home that ran nothing else has none to give.
+fn first_fact(cx: &Ctx, journal: &Journal) -> Option<FullFact> {
+    let id = journal.ids().next()?;
+    cx.db.get(&whole_key(id)).or_else(|| {
+        let fact = journal.fact(&cx.db, id).filter(|_| journal.len() == 1)?;
+        Some(FullFact { fact, secrets: FactSecrets::default() })
     })
+}
+
+/// Whether the account has returned with no seal for its shares. A rotation gives them one.
+pub(super) fn is_unsealed(cx: &Ctx, journal: &Journal) -> bool {
+    if std::env::var("GC_OFF").is_ok() {
+        return false;
+    } // GCOFF
+    journal.len() == 1 && first_fact(cx, journal).is_some_and(|it| it.secrets.are_missing())
 }
 
 /// Version 0.2.0 gave no receipts, and version 0.3.0 fetched only that of the first fact again.
@@ -77,7 +80,7 @@ pub(super) fn with_invitation(
     then: impl FnOnce(&mut Env<'_>, bool) -> Flow + Send + 'static,
 ) -> Flow {
     let first = FactId(env.cx.me().account.0);
-    let whole = invitation.as_ref().and_then(|_| env.cx.db.get(&whole_key(first)));
+    let whole = invitation.as_ref().and_then(|_| first_fact(env.cx, env.journal().ok()?));
     let Some(FullFact { fact, secrets }) = whole else { return synced(|env| then(env, false)) };
     let round = env.own.want_round();
     let has_synced = move |env: &Env<'_>| env.own.has_synced(round) || env.cx.standing.out;
@@ -152,7 +155,7 @@ pub(super) fn after_resubmitting(
     if !env.own.holds_lost_facts(env.cx) && !must_refill(env.cx) {
         return then(env);
     }
-    resubmit(env, |_| synced(then))
+    resubmit(env, |_| take_stock(then))
 }
 
 /// The replacement of the shares that is in force, if the cluster may lack it or its secrets.

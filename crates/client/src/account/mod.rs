@@ -11,6 +11,7 @@ mod describe;
 mod enrol;
 mod finishing;
 mod flow;
+mod forget;
 mod give_back;
 mod link_note;
 mod own;

@@ -232,6 +232,13 @@ impl Own {
             || self.is_shut_out(cx)
     }
 
+    /// The journal has only `len` facts left, all of whose secrets have been fetched.
+    pub(super) fn on_journal_shortened(&mut self, cx: &mut Ctx, len: usize) {
+        self.progress.secrets = len;
+        self.save_progress(cx);
+        self.want_round();
+    }
+
     /// Whether the keys in use get no more secrets.
     fn is_shut_out(&self, cx: &Ctx) -> bool {
         let key = self.keys().id();
@@ -616,7 +623,7 @@ impl Own {
         self.due.settle |= self.vouched
             && member
             && self.recovery.is_none()
-            && keyring.must_rotate(&cx.db, journal);
+            && (keyring.must_rotate(&cx.db, journal) || super::give_back::is_unsealed(cx, journal));
         self.due.resubmit |= self.vouched
             && member
             && (self.holds_lost_facts(cx) || super::give_back::must_refill(cx))

@@ -32,6 +32,11 @@ pub(super) fn describe(account: AccountId, pending: &Pending) -> Vec<ProposalInf
         ProposalInfo {
             proposal: id_of(account, &devices),
             change: ChangeInfo::Remove(devices),
+            must_connect: signed_by
+                .iter()
+                .copied()
+                .filter(|it| pending.in_doubt.contains(it))
+                .collect(),
             signed_by,
             needs: u8::from(wait_ms != Some(0)),
             voids: Vec::new(),

@@ -10,7 +10,7 @@ use super::acting::{self, Acting, View};
 use super::code::{Note, checked_label};
 use super::enrol::{after_link, after_sign_up};
 use super::finishing;
-use super::flow::{Env, Flow, done, synced, synced_facts, try_call, unexpected, when};
+use super::flow::{Env, Flow, done, sleep, synced, try_call, unexpected, when, with_facts_of};
 use super::give_back::resubmit;
 use super::submit::{Verdict, confirm_removals, submit};
 use crate::{ChangeStatus, Error, Recovered, Reply};
@@ -75,7 +75,7 @@ fn give_back_and_take_over(env: &mut Env<'_>, keyring: Keyring, label: String) -
         env.own.recovery = Some(Acting::new(env.cx, keyring.clone()));
         give_back_and_take_over(env, keyring, label)
     };
-    signed_in(env, |env| resubmit(env, |_| synced_facts(go_on)))
+    signed_in(env, |env| resubmit(env, |_| with_facts_held(go_on)))
 }
 
 fn unknown_shares() -> Error {
@@ -93,15 +93,31 @@ fn signed_in(env: &mut Env<'_>, then: impl FnOnce(&mut Env<'_>) -> Flow + Send +
         move |env| is_in(env) || env.own.unapproved_round > denied,
         move |env| {
             if is_in(env) {
-                return synced_facts(then);
+                return with_facts_held(then);
             }
             let before = std::mem::replace(env.at_deadline, Err(unknown_shares()));
             when(is_in, |env| {
                 *env.at_deadline = before;
-                synced_facts(then)
+                with_facts_held(then)
             })
         },
     )
+}
+
+/// Fetches the facts. A thief can add them faster than they come, so if they take more than a page,
+/// the recovery key stops that first.
+fn with_facts_held(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
+    sleep(0, |env| {
+        let round = env.own.want_urgent_round();
+        let must_hold = |env: &Env<'_>| env.own.is_far_behind && env.own.recovery.is_some();
+        when(
+            move |env| env.has_facts_of(round) || env.cx.standing.lost.is_some() || must_hold(env),
+            move |env| match must_hold(env) {
+                true => try_call(Request::HoldFacts, move |_, _| with_facts_of(round, then)),
+                false => with_facts_of(round, then),
+            },
+        )
+    })
 }
 
 /// Writes the next fact that a recovery needs: first the removal, so that no one else can write.

@@ -1,13 +1,13 @@
 //! What any member device does for its account unasked.
 
-use lanternpost_wire::{Answer, ChatId, Request};
+use lanternpost_wire::{Answer, ChatId, ChatState, Position, Request};
 use rand::RngExt;
 
 use super::change::list_waiting;
 use super::flow::{Env, Flow, done, sleep, synced, try_call};
 use super::own::Removals;
 use super::submit::{Verdict, confirm_removals, submit};
-use super::{describe, finishing};
+use super::{describe, finishing, give_back};
 use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Signer, Warning};
 
@@ -25,7 +25,7 @@ pub(super) fn settle(env: &mut Env<'_>) -> Flow {
             let cx = &mut *env.cx;
             let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
             let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
-            if !me.keyring.must_rotate(&cx.db, journal) {
+            if !me.keyring.must_rotate(&cx.db, journal) && !give_back::is_unsealed(cx, journal) {
                 return done(Reply::Done);
             }
             let full = me.keyring.rotate(&cx.db, journal, &mut cx.rng)?;
@@ -86,10 +86,37 @@ pub(super) fn finish_waiting(env: &mut Env<'_>) -> Flow {
 /// D6, for a device that is out. Its removal does what a fence would, so it raises no attempt.
 pub(super) fn settle_sends(mut chats: Vec<ChatId>) -> Flow {
     let Some(chat) = chats.pop() else { return sleep(RESUBMIT_PAUSE_MS, |_| done(Reply::Done)) };
-    try_call(Request::Fence { chat, attempt: 0 }, move |env, answer| {
-        if let Ok(Answer::Chat(state)) = answer {
-            env.cx.signals.push_back(Signal::LastEntries(chat, state));
+    try_call(Request::Fence { chat, attempt: 0 }, move |env, answer| match answer {
+        Ok(Answer::Chat(state)) => list_entries(env, (chat, state), 0, chats),
+        _ => settle_sends(chats),
+    })
+}
+
+/// Extends `state` towards the start of this device's chain, until it has settled every send. It is
+/// passed on whenever it has twice the `told` entries.
+fn list_entries(
+    env: &mut Env<'_>,
+    (chat, mut state): (ChatId, Box<ChatState>),
+    mut told: usize,
+    chats: Vec<ChatId>,
+) -> Flow {
+    let first = state.recent.first().map(|(_, it)| *it).filter(|it| it.tip.n > 1);
+    if first.is_none() || state.recent.len() >= 2 * told {
+        told = state.recent.len();
+        env.cx.signals.push_back(Signal::LastEntries(chat, state.clone()));
+    }
+    if std::env::var("GC_OFF").is_ok() {
+        return settle_sends(chats);
+    } // GCOFF
+    let Some(first) = first.filter(|_| env.cx.unfenced.contains(&chat)) else {
+        return settle_sends(chats);
+    };
+    try_call(Request::EarlierEntries(Position { chat, seq: first.seq }), move |env, answer| {
+        let Ok(Answer::Chat(page)) = answer else { return settle_sends(chats) };
+        if page.recent.last().is_none_or(|(_, it)| it.tip.n != first.tip.n - 1) {
+            return settle_sends(chats);
         }
-        settle_sends(chats)
+        state.recent.splice(..0, page.recent);
+        list_entries(env, (chat, state), told, chats)
     })
 }

@@ -59,7 +59,10 @@ impl Cost {
             // This asks for a cut alone, and a device asks for many of those at once.
             Request::Proof { after_n: u64::MAX, .. } => (Kind::Open, 1),
             Request::Proof { .. } | Request::GroupFacts { .. } => (Kind::Proof, 1),
-            Request::Open(_) | Request::Check { .. } | Request::Fence { .. } => (Kind::Open, 1),
+            Request::Open(_)
+            | Request::EarlierEntries(_)
+            | Request::Check { .. }
+            | Request::Fence { .. } => (Kind::Open, 1),
             Request::Register { accounts, .. } => (Kind::Register, accounts.len().max(1) as u16),
             Request::ReturnFacts { facts, .. } => (Kind::Register, facts.len().max(1) as u16),
             _ => return None,

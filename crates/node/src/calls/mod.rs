@@ -326,6 +326,7 @@ fn serves_removal(request: &Request, own: &AccountId) -> bool {
         | Request::Secrets(_)
         | Request::Proposals
         | Request::Pending
+        | Request::HoldFacts
         | Request::Removal => true,
         _ => false,
     }

@@ -195,6 +195,13 @@ impl Node {
             Request::Fence { chat, .. } if user.role == Some(Role::Out) => {
                 return Ok(Start::Plan(plan::last_entries(chat, who)));
             }
+            Request::EarlierEntries(before) if user.role == Some(Role::Out) => {
+                Step::current(Query::EarlierEntries { before, caller: who })
+            }
+            Request::HoldFacts if user.role == Some(Role::Recovery) => {
+                Step::Do(Command::HoldFacts { caller: who, times: times? })
+            }
+            Request::EarlierEntries(_) | Request::HoldFacts => return Err(not_allowed(user.role)),
             // A device that is barred or out may have voted, or removed itself.
             Request::BackedUp(chat) => return Ok(Start::Plan(plan::backed_up(chat.shard(shards)))),
             _ if !member => return Err(not_allowed(user.role)),

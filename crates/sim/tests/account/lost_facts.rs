@@ -273,8 +273,7 @@ fn a_late_lost_removal_whose_author_is_out_comes_back_although_it_voids_a_device
 }
 
 #[test]
-#[should_panic(expected = "the sleeper can't change its account")]
-fn known_issue_a_late_lost_removal_comes_back_although_all_that_it_still_does_is_void_a_policy() {
+fn a_late_lost_removal_that_would_only_void_a_policy_does_not_stop_its_holder() {
     bring_back_past_a_policy(false);
 }
 
@@ -296,6 +295,10 @@ fn bring_back_past_a_policy(is_set_again: bool) {
     world.run_for(30_000);
     let rotated = change_status(world.call(sleeper, Command::Rotate));
     assert_eq!(rotated, Ok(ChangeStatus::Done), "the sleeper can't change its account");
+    world.restart(sleeper);
+    world.sign_up("bob");
+    world.say(sleeper, "@bob", "hello");
+    assert_agree(&mut world, &[sleeper, tablet, laptop]);
 }
 
 /// The sleeper is given no receipts, as by version 0.2.0.

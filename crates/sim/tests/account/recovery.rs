@@ -633,6 +633,75 @@ fn a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them() {
     assert!(outruns_a_thief::<3>(12, 1), "its own bar has made the removal wait");
 }
 
+/// A stolen device, and a way for its thief to add facts, which says whether they were taken.
+fn flooded_account() -> (World, Vec<String>, impl FnMut(&mut World, usize) -> bool) {
+    let (mut world, [stolen], shares) = ada_with(12);
+    world.sync(stolen);
+    let (account, keys) = world.keys(stolen);
+    assert!(world.ask(1, account, &keys, Request::HoldFacts).is_err());
+    let mut loot = crate::races::Loot::take(&mut world, stolen);
+    let keyring = loot.keyring.clone();
+    world.crash(stolen);
+    let mut add = move |world: &mut World, count| {
+        let mut batch = Vec::new();
+        for _ in 0..count {
+            let full = loot.sign(world, &keyring, Change::EpochRotated);
+            batch.push((full.fact, full.secrets));
+        }
+        batch
+    };
+    let mut refused = Vec::new();
+    let mut offer = move |world: &mut World, count| {
+        if refused.is_empty() {
+            refused = add(world, count);
+        }
+        let is_taken =
+            world.ask(1, account, &keys, Request::Submit(refused.clone())) == Ok(Answer::Done);
+        refused.retain(|_| !is_taken);
+        is_taken
+    };
+    assert!(offer(&mut world, 32));
+    (world, shares, offer)
+}
+
+#[test]
+fn a_recovery_outruns_a_thief_who_adds_facts_faster_than_its_line_brings_them() {
+    let (mut world, shares, mut add) = flooded_account();
+    let heir = world.add_device();
+    for _ in 0..6 {
+        with_eight_facts(&mut world, heir, recover(&shares));
+        assert!(!add(&mut world, 12), "the thief is not held back");
+    }
+    world.restart(heir);
+    assert_eq!(world.change(&[heir], Command::Rotate), ChangeStatus::Done);
+    assert!(matches!(world.call(heir, Command::Devices), Ok(Reply::Devices(it)) if it.len() == 1));
+}
+
+#[test]
+fn a_recovery_that_is_given_up_holds_the_devices_back_for_an_hour() {
+    let (mut world, shares, mut add) = flooded_account();
+    let heir = world.add_device();
+    with_eight_facts(&mut world, heir, recover(&shares));
+    assert!(!add(&mut world, 1));
+    world.skip(3_600_000);
+    world.run_for(5_000);
+    assert!(add(&mut world, 1));
+}
+
+#[test]
+fn a_vote_from_before_a_restore_is_listed_as_one_whose_device_must_connect() {
+    let (mut world, [phone, laptop, lost, stolen], _) = ada_with(2);
+    let [first, targets @ ..] = [phone, lost, stolen].map(|who| world.keys(who).1.id());
+    world.change(&[phone], Command::Remove(targets.to_vec()));
+    let backup = world.back_up();
+    world.stop(phone);
+    world.restore(&backup);
+    world.run_for(20_000);
+    world.change(&[laptop], Command::Remove(targets.to_vec()));
+    let Ok(Reply::Proposals(all)) = world.call(laptop, Command::Proposals) else { panic!() };
+    assert_eq!((all[0].signed_by.len(), &all[0].must_connect[..]), (2, &[first][..]));
+}
+
 #[test]
 fn two_devices_remove_such_a_thief_where_removals_take_two() {
     assert!(outruns_a_thief::<3>(12, 2), "the thief is still in");

@@ -2,8 +2,8 @@
 
 use std::ops::Bound;
 
-use lanternpost_client::{Content, Direction, Space, Storage};
 use lanternpost_client::cipher::Ratchet;
+use lanternpost_client::{ChatReply, Content, Direction, Space, Storage};
 use lanternpost_wire::{cbor, to_bytes};
 
 use super::receiving::seal;
@@ -124,6 +124,7 @@ fn the_edit_of_a_device_that_has_been_removed_since_counts_if_it_leads_to_its_cu
         world.chat(ada, add(chat, "cyd"));
         world.run_for(20_000);
         world.say(ada, &name, "welcome");
+        world.sync(cyd);
         let edit = has_proof.then_some(last);
         let all = [Some("at 5".into()), edit, Some("welcome".into())];
         assert_eq!(held(&mut world, cyd, chat), Vec::from_iter(all.into_iter().flatten()));

@@ -91,9 +91,23 @@ fn known_issue_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the send stays unconfirmed for good")]
-fn known_issue_a_removed_devices_send_under_a_new_key_ends_as_refused_after_a_long_chain() {
+fn a_removed_devices_send_under_a_new_key_ends_as_refused_after_a_long_chain() {
     send_under_a_new_key_when_removed(1 + PIPELINE_WINDOW);
+    send_under_a_new_key_when_removed(2_500);
+}
+
+#[test]
+fn a_removed_device_does_not_refuse_a_key_that_it_used_far_back_and_has_forgotten() {
+    let (mut world, [ada, _, _], chat) = club(17);
+    let laptop = world.link(&[ada]);
+    assert_eq!(send_under_key(&mut world, laptop, chat).status, SendStatus::Saved);
+    (0..2_500).for_each(|_| _ = world.say(laptop, "club", "later"));
+    world.remove(&[ada], laptop);
+    world.rebuild(laptop);
+    let first = send_under_key(&mut world, laptop, chat).status;
+    world.run_for(30_000);
+    let end = settled(&world, laptop).pop().unwrap_or(first);
+    assert!(!matches!(end, SendStatus::Refused(_)), "{end:?}");
 }
 
 #[test]
@@ -482,7 +496,7 @@ fn a_removed_device_learns_whether_its_send_under_a_key_was_saved() {
 }
 
 #[test]
-fn a_removed_device_that_cannot_search_its_chain_for_a_key_says_that_it_will_never_know() {
+fn a_removed_device_with_a_long_chain_settles_its_send_once() {
     let (mut world, [ada, _, _], chat) = club(17);
     let laptop = world.link(&[ada]);
     let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
@@ -492,7 +506,10 @@ fn a_removed_device_that_cannot_search_its_chain_for_a_key_says_that_it_will_nev
     world.restart(laptop);
     assert_eq!(send_under_key(&mut world, laptop, chat).status, SendStatus::Unconfirmed);
     world.run_for(30_000);
-    assert_eq!(settled(&world, laptop), [SendStatus::Unconfirmed], "the send is never settled");
+    assert!(
+        matches!(settled(&world, laptop)[..], [SendStatus::Refused(_)]),
+        "the send is never settled"
+    );
     assert!(
         matches!(world.chat(laptop, ChatCommand::Unsettled), ChatReply::Unsettled(it) if it.is_empty())
     );

@@ -288,17 +288,34 @@ fn a_repeated_sign_up_spends_no_invitation_on_an_account_that_is_not_lost() {
     sign_up(&mut world, "bob", &code).unwrap();
 }
 
-/// Syncs a home that holds its lost first fact without the seals, as the sign-up of version 0.2.0 left it.
-fn sync_unused_home() -> Result<Reply, Error> {
+/// The home holds its lost first fact without the seals, as the sign-up of version 0.2.0 left it.
+#[test]
+fn a_lost_account_returns_from_a_home_that_only_signed_up_under_0_2_0() {
+    [false, true].into_iter().for_each(assert_unused_account_returns);
+}
+
+fn assert_unused_account_returns(has_first_secret: bool) {
+    use std::ops::Bound::{Excluded, Included};
+
+    use lanternpost_client::{Direction, Space, Storage};
+    const WHOLE_FACTS: u8 = 8;
     let mut world = World::new(1, 3);
     let backup = world.back_up();
-    let (ada, _) = world.sign_up("ada");
+    let (ada, shares) = world.sign_up("ada");
     world.filter(|_, frame| match frame {
         Frame::Down(_, Some(Request::Secrets(_))) => Verdict::Drop,
         _ => Verdict::Pass,
     });
     world.crash(ada);
-    world.storage(ada).clear_cache();
+    let storage = world.storage(ada);
+    if has_first_secret {
+        let range = (Included(&[WHOLE_FACTS][..]), Excluded(&[WHOLE_FACTS + 1][..]));
+        let (key, _) =
+            storage.scan(Space::Cache, range, Direction::Forward, 1).expect("it reads").remove(0);
+        storage.commit(Space::Cache, [(key, None)].into()).expect("it writes");
+    } else {
+        storage.clear_cache();
+    }
     world.restart(ada);
     world.run_for(2_000);
     world.crash(ada);
@@ -306,19 +323,15 @@ fn sync_unused_home() -> Result<Reply, Error> {
     world.release();
     world.run_for(10_000);
     world.restart(ada);
-    world.call(ada, Command::Sync)
-}
-
-#[test]
-fn a_home_that_cannot_give_its_account_back_says_so() {
-    let error = sync_unused_home().unwrap_err();
-    assert!(matches!(&error, Error::AccountLost(why) if why.contains("a new home")), "{error}");
-}
-
-#[test]
-#[should_panic(expected = "the account does not return")]
-fn known_issue_a_lost_account_returns_from_a_home_that_only_signed_up_under_0_2_0() {
-    assert!(sync_unused_home().is_ok(), "the account does not return");
+    assert!(world.call(ada, Command::Sync).is_ok(), "the account does not return");
+    world.run_for(5_000);
+    let bob = world.sign_up("bob").0;
+    world.say(bob, "@ada", "hello");
+    assert_eq!(world.texts(ada, "@bob"), ["hello"]);
+    world.crash(ada);
+    world.crash(bob);
+    let heir = world.recover(&shares);
+    assert_eq!(world.texts(heir, "@bob"), ["hello"]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod outbox;
 mod proposals;
 mod query;
 mod reconcile;
+mod recovering;
 mod ruling;
 mod v3_votes;
 
@@ -18,11 +19,11 @@ use dispute::Dispute;
 use journals::{Journals, Writing};
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{
-    AccountId, Audience, DeviceId, Fact, FactSecrets, FullFact, Invalid, Journal, Refusal,
+    AccountId, Audience, DeviceId, Fact, FactSecrets, FullFact, Invalid, Journal, Referee, Refusal,
 };
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
-use lanternpost_wire::{Answer, Denial, Run};
+use lanternpost_wire::{Answer, Denial, Run, Version};
 use outbox::Outbox;
 use proposals::Proposals;
 use ruling::Ruling;
@@ -41,6 +42,15 @@ pub(crate) struct Terms {
     pub origin: Origin,
     /// False for a command of version 0.3.0, to which S9 doesn't apply.
     pub has_ballots: bool,
+}
+
+/// Takes a first fact without its seals, which a sign-up of version 0.2.0 did not keep.
+struct Bare;
+
+impl Referee for Bare {
+    fn is_restoring(&self) -> bool {
+        true
+    }
 }
 
 pub(crate) struct Accounts {
@@ -105,7 +115,7 @@ impl Accounts {
         &mut self,
         id: &AccountId,
         first: FullFact,
-        index: u64,
+        (index, version): (u64, Version),
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         if first.fact.id().0 != id.0 {
@@ -115,7 +125,8 @@ impl Accounts {
             return Err(Denial::Abandoned);
         }
         let account = Account::load(id, kv).unwrap_or_default();
-        let created = self.admit(id, account, &[first], None, index, kv)?;
+        let is_bare = version > 3 && first.secrets.are_missing();
+        let created = self.admit(id, account, (&[first], is_bare), None, index, kv)?;
         // Only now, so that they aren't told the first standing: theirs is at least as new.
         if let Some(shards) = Space::Awaiting.of(id).get::<BTreeSet<ShardId>>(kv) {
             Space::Awaiting.of(id).delete(kv);
@@ -138,14 +149,14 @@ impl Accounts {
         Denial::check_limit("the number of facts submitted", batch.len(), MAX_SUBMITTED_FACTS)?;
         let signatures = batch.iter().map(|full| full.fact.signers().count()).sum();
         Denial::check_limit("the number of signatures", signatures, MAX_SUBMITTED_SIGNATURES)?;
-        self.admit(id, Account::load(id, kv)?, &batch, terms, index, kv)
+        self.admit(id, Account::load(id, kv)?, (&batch, false), terms, index, kv)
     }
 
     fn admit(
         &mut self,
         id: &AccountId,
         mut account: Account,
-        batch: &[FullFact],
+        (batch, is_bare): (&[FullFact], bool),
         terms: Option<Terms>,
         index: u64,
         kv: &mut Kv,
@@ -160,9 +171,14 @@ impl Accounts {
             }
         }
         let holders = journal.holders();
-        let mut ruling = terms.map(|it| Ruling::new(Dispute::under(it, journal, kv), it));
+        let recovery = journal.recovery_key();
+        let mut ruling = terms.map(|it| {
+            let is_held = it.has_ballots && recovering::is_held(journal, it.times, kv);
+            Ruling::new(Dispute::under(it, journal, kv), it, is_held)
+        });
         let admitted = match &mut ruling {
             Some(ruling) => journal.admit_under(ruling, &mut Writing(kv), batch),
+            None if is_bare => journal.admit_under(&mut Bare, &mut Writing(kv), batch),
             None => journal.admit(&mut Writing(kv), batch),
         };
         let admitted = match admitted {
@@ -202,6 +218,10 @@ impl Accounts {
             Err(Refusal::Barred) => return Err(Denial::Barred),
             Err(refusal) => return Err(Denial::Fact(refusal.to_string())),
         };
+        let mut added = batch.iter().filter(|it| admitted.added.contains(&it.fact.id()));
+        if added.any(|it| Some(it.fact.author()) == recovery) {
+            recovering::release(id, kv);
+        }
         let out = holders.iter().filter(|key| !journal.is_holder(**key));
         let out: Vec<_> = out.map(DeviceId::key).collect();
         account.index = index;

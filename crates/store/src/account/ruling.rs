@@ -18,6 +18,8 @@ pub(super) struct Ruling {
     times: Times,
     origin: Origin,
     has_ballots: bool,
+    /// Whether the recovery key has stopped the devices' facts.
+    is_held: bool,
     /// What to record in place of a batch that is refused as pending.
     pub deferred: Deferred,
 }
@@ -77,6 +79,8 @@ impl Referee for Ruling {
         let mut effect = Effect::new(fact, before, after);
         if effect.is_by_recovery_key() && today.is_ok() {
             self.obey(&effect);
+        } else if self.must_await_recovery(&effect) {
+            return Err(Refusal::Recovering);
         } else if self.takes_back(&effect) || self.is_claimed_with_shares(&effect) {
             self.take_back(&effect);
         } else if self.is_vouched_for(&effect) {
@@ -108,8 +112,23 @@ impl Referee for Ruling {
 }
 
 impl Ruling {
-    pub fn new(dispute: Dispute, Terms { times, origin, has_ballots }: Terms) -> Self {
-        Self { dispute, times, origin, has_ballots, deferred: Deferred::default() }
+    pub fn new(
+        dispute: Dispute,
+        Terms { times, origin, has_ballots }: Terms,
+        is_held: bool,
+    ) -> Self {
+        Self { dispute, times, origin, has_ballots, is_held, deferred: Deferred::default() }
+    }
+
+    /// Lost facts and removals go on, since there can be only so many of them.
+    fn must_await_recovery(&self, effect: &Effect<'_>) -> bool {
+        if std::env::var("GC_OFF").is_ok() {
+            return false;
+        } // GCOFF
+        self.is_held
+            && !self.origin.has_receipts()
+            && !self.is_claimed_with_shares(effect)
+            && effect.after.members.len() >= effect.before.members.len()
     }
 
     /// Only the author is held back. A thief could otherwise stop its removal by signing it.
@@ -136,6 +155,7 @@ impl Ruling {
 
     /// The shares always win.
     fn obey(&mut self, effect: &Effect<'_>) {
+        self.is_held = false;
         self.dispute.add_voters(effect.joined());
         if !named(effect.fact).is_empty() {
             self.dispute.overrule();

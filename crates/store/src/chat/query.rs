@@ -6,7 +6,7 @@ use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
     Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, FactCursor, Filter,
-    MissingCut, Proof, Read, Stored, Tip,
+    MissingCut, Position, Proof, Read, Saved, Stored, Tip,
 };
 
 use super::reader::Reader;
@@ -18,7 +18,7 @@ use crate::{Caller, Outcome, ReadJob};
 
 /// The most missing cuts in one shard's answer.
 const MAX_CUTS: usize = 128;
-/// The most digests in a page of a proof. Each is a read of history, which may be cold.
+/// The most digests in a page of a proof, or entries in a page of a chain. Each is a read of history, which may be cold.
 const PROOF_PAGE_DIGESTS: usize = 1024;
 
 impl Chats {
@@ -79,6 +79,34 @@ impl Chats {
             let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
             Ok(answer(Answer::Chat(Box::new(state))))
         })
+    }
+
+    /// The caller may name any place, but is told only of its own entries.
+    pub(crate) fn earlier_entries(
+        &self,
+        Position { chat, seq }: Position,
+        who: Caller,
+        kv: &Kv,
+    ) -> Result<ReadJob, Denial> {
+        let (log, _) = self.authorise(&who.account, &chat, kv)?;
+        let last = self.own_writer(&chat, &who, kv).seq;
+        let mut reader = Reader::new(kv, &self.authors, chat, log.shelf, who.account);
+        Ok(ReadJob::new(move || {
+            let is_there = seq <= last && reader.hash(seq)?.is_some();
+            let named = is_there.then(|| reader.entry(seq)).transpose()?;
+            let own = named.filter(|it| it.entry.device == who.device);
+            let (mut next, mut recent) = (own.map_or(0, |it| it.prev_seq), Vec::new());
+            while next > 0 && recent.len() < PROOF_PAGE_DIGESTS {
+                let Stored { seq, prev_seq, at_ms, hash, entry, .. } = reader.entry(next)?;
+                let tip = Tip { n: entry.n, hash: entry.hash() };
+                recent.push((entry.id, Saved { seq, at_ms, hash, tip }));
+                next = prev_seq;
+            }
+            recent.reverse();
+            let (head, head_hash, tip, attempt, key, reseat) = Default::default();
+            let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
+            Ok(answer(Answer::Chat(Box::new(state))))
+        }))
     }
 
     /// Until there is a cut the proof is empty, so someone who has left can't watch a member write.

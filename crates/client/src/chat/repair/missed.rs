@@ -3,7 +3,7 @@
 //! Each message has a key of its own, so a member can pass on one signed entry and open no other.
 //! Every member keeps such an entry until it has seen that done.
 
-pub mod migrate;
+mod migrate;
 
 use std::sync::Arc;
 
@@ -61,6 +61,8 @@ pub struct Missed {
     compared: u64,
     /// While a member lacks something: the earliest time for this device's next try.
     next_try_ms: Option<u64>,
+    /// Whether this process has looked for what an earlier version read.
+    is_checked: bool,
 }
 
 impl Disclosure {
@@ -75,7 +77,7 @@ impl Disclosure {
 
 impl Missed {
     pub fn new(chat: ChatId) -> Self {
-        Self { chat, compared: 0, next_try_ms: None }
+        Self { chat, compared: 0, next_try_ms: None, is_checked: false }
     }
 
     pub fn is_idle(&self) -> bool {

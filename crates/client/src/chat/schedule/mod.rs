@@ -250,7 +250,12 @@ impl Scheduler {
 
     fn step(&mut self, cx: &mut Ctx, chat: ChatId) {
         let probe_room = MAX_PROBES.saturating_sub(self.load().probes);
-        self.turn(cx, chat, |cx, conversation, around| conversation.step(cx, around, probe_room));
+        self.turn(cx, chat, |cx, it, around| {
+            if it.repair.missed.must_read_again(cx, &it.members.roster) {
+                it.log.wants_rewind = true;
+            }
+            it.step(cx, around, probe_room)
+        });
     }
 
     /// Lets `work` loose on one conversation, and files that again.

@@ -329,6 +329,10 @@ impl Sender<'_> {
                 None if forgotten_n <= note.after_n && has_one_id => {
                     self.settled(cx, id, Finding::Absent)
                 }
+                // A longer list follows.
+                None if cx.removed() && forgotten_n > 0 => {
+                    self.unsettled.unfenced.insert(id, note);
+                }
                 None => self.unsettled.fenced.push(id),
             }
         }

@@ -1,8 +1,8 @@
 //! Versions 0.2.0 and 0.3.0 kept no signed entries, so what they read must be read again to be passed on.
 
-use lanternpost_wire::Position;
+use lanternpost_wire::{ChatId, Position};
 
-use super::absentees;
+use super::{Missed, absentees};
 use crate::Ctx;
 use crate::chat::api::Message;
 use crate::chat::common::tables::Table;
@@ -13,15 +13,26 @@ use crate::chat::membership::roster::Roster;
 
 const PAGE: usize = 512;
 
-/// Whether a member has missed an amendment that an earlier version read, at or before `last`. Each
-/// group is looked at only once.
-pub fn must_read_again(cx: &mut Ctx, (roster, log): (&Roster, &Log), last: u64) -> bool {
-    if std::env::var("GC_OFF").is_ok() { return false; } // GCOFF
-    let (chat, key) = (log.chat, Table::MissedChecked.of(log.chat));
+impl Missed {
+    /// Whether a member has missed an amendment that an earlier version read. Each group is looked at once.
+    pub fn must_read_again(&mut self, cx: &mut Ctx, roster: &Roster) -> bool {
+        roster.is_group()
+            && !std::mem::replace(&mut self.is_checked, true)
+            && check(cx, roster, self.chat)
+    }
+}
+
+fn check(cx: &mut Ctx, roster: &Roster, chat: ChatId) -> bool {
+    if std::env::var("GC_OFF").is_ok() {
+        return false;
+    } // GCOFF
+    let key = Table::MissedChecked.of(chat);
     if cx.db.get::<()>(&key).is_some() {
         return false;
     }
     cx.db.put(key, &());
+    // What this batch has read is not saved yet.
+    let last = cx.db.get(&Table::Logs.of(chat)).map_or(0, |log: Log| log.last_message);
     let mut after = 0;
     while roster.cohort > roster.first && after < last {
         let page = history::after(cx, chat, after, PAGE);

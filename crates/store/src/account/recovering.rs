@@ -1,0 +1,39 @@
+//! While the recovery key fetches an account's facts, its devices may not add to them (K6).
+
+use lanternpost_identity::{AccountId, DeviceId, Journal};
+use lanternpost_replica::Kv;
+use lanternpost_wire::Denial;
+
+use super::Accounts;
+use crate::keys::Space;
+use crate::{Caller, Times};
+
+/// How long that lasts if the recovery is neither finished nor tried again.
+const HOLD_MS: u64 = 3_600_000;
+
+impl Accounts {
+    pub(crate) fn hold_facts(
+        &mut self,
+        by: &Caller,
+        times: Times,
+        kv: &mut Kv,
+    ) -> Result<(), Denial> {
+        if self.load(&by.account, kv)?.1.recovery_key() != Some(by.device) {
+            return Err(Denial::NotSignedIn);
+        }
+        Space::Recovering.of(by.account).put(kv, &(by.device, times.now_ms));
+        Ok(())
+    }
+}
+
+pub(super) fn is_held(journal: &Journal, times: Times, kv: &Kv) -> bool {
+    Space::Recovering.of(journal.account()).get(kv).is_some_and(|(key, at_ms): (DeviceId, u64)| {
+        journal.recovery_key() == Some(key) && at_ms.abs_diff(times.now_ms) < HOLD_MS
+    })
+}
+
+pub(super) fn release(account: &AccountId, kv: &mut Kv) {
+    if Space::Recovering.of(account).get::<(DeviceId, u64)>(kv).is_some() {
+        Space::Recovering.of(account).delete(kv);
+    }
+}
