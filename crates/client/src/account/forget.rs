@@ -6,9 +6,6 @@ use super::flow::Env;
 
 /// Goes on from the cluster's facts, as a rebuilt device would, if that lets no key back in.
 pub(super) fn needless_removals(env: &mut Env<'_>) {
-    if std::env::var("GC_OFF").is_ok() {
-        return;
-    } // GCOFF
     let Ok(journal) = env.journal() else { return };
     if !env.own.holds_lost_facts(env.cx) || !env.own.has_all_secrets(env.cx) {
         return;

@@ -61,9 +61,6 @@ fn first_fact(cx: &Ctx, journal: &Journal) -> Option<FullFact> {
 
 /// Whether the account has returned with no seal for its shares. A rotation gives them one.
 pub(super) fn is_unsealed(cx: &Ctx, journal: &Journal) -> bool {
-    if std::env::var("GC_OFF").is_ok() {
-        return false;
-    } // GCOFF
     journal.len() == 1 && first_fact(cx, journal).is_some_and(|it| it.secrets.are_missing())
 }
 

@@ -105,9 +105,6 @@ fn list_entries(
         told = state.recent.len();
         env.cx.signals.push_back(Signal::LastEntries(chat, state.clone()));
     }
-    if std::env::var("GC_OFF").is_ok() {
-        return settle_sends(chats);
-    } // GCOFF
     let Some(first) = first.filter(|_| env.cx.unfenced.contains(&chat)) else {
         return settle_sends(chats);
     };

@@ -18,6 +18,8 @@ const DELETION: u8 = 2;
 const PLACE_MASK: u64 = (1 << 40) - 1;
 /// Begins the envelope of a message that passes another's entry on. It is never shown.
 pub(crate) const DISCLOSURE: [u8; 2] = [VERSION, 2];
+/// Begins that of a note to the account's own devices that groups share a title. It is never shown.
+pub(crate) const NAMESAKE: [u8; 2] = [VERSION, 3];
 
 /// An edit or a deletion from the command line or the page.
 pub(crate) struct Amendment {

@@ -271,8 +271,7 @@ fn a_running_device_finds_a_group_that_was_made_while_its_connection_was_dead() 
 }
 
 #[test]
-#[should_panic(expected = "the text went to the older group")]
-fn known_issue_a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down() {
+fn a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down() {
     use lanternpost_store::Placed;
     const SHARDS: u16 = 16;
     let setup = lanternpost_sim::Setup { nodes: 7, shards: SHARDS, replicas: 1, ..<_>::default() };

@@ -122,9 +122,6 @@ impl Ruling {
 
     /// Lost facts and removals go on, since there can be only so many of them.
     fn must_await_recovery(&self, effect: &Effect<'_>) -> bool {
-        if std::env::var("GC_OFF").is_ok() {
-            return false;
-        } // GCOFF
         self.is_held
             && !self.origin.has_receipts()
             && !self.is_claimed_with_shares(effect)

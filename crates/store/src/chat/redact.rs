@@ -37,9 +37,6 @@ impl Offered {
 impl Chats {
     /// What to propose in place of `offered`, if its key is stale.
     pub(crate) fn redact(&self, offered: &Offered, kv: &Kv) -> Option<Bytes> {
-        if std::env::var("GC_OFF").is_ok() {
-            return None;
-        } // GCOFF
         let body = self.redacted_body(append_of(&offered.command)?, kv)?;
         let mut command = offered.command.clone();
         if let Command::Append { append, .. } | Command::ChangeGroup { append, .. } = &mut command {

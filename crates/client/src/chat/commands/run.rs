@@ -13,6 +13,7 @@ use crate::chat::api::{
 };
 use crate::chat::common::tables::Table;
 use crate::chat::history;
+use crate::chat::schedule::namesakes;
 use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Founding;
 use crate::chat::sending::settle;
@@ -56,6 +57,10 @@ impl Runner<'_> {
     }
 
     pub fn run(&mut self, cx: &mut Ctx, open: &OpenCommand) -> Result<ChatReply, Halt> {
+        let title = super::title_of(&open.command);
+        if title.is_some_and(|it| namesakes::may_lack(cx, self.names.scheduler, it)) {
+            return Err(Halt::Lookup);
+        }
         let messages = |list: Vec<_>| {
             ChatReply::Messages(list.into_iter().map(|(_, message)| message).collect())
         };
@@ -288,6 +293,20 @@ impl Runner<'_> {
         id: Option<MessageId>,
         task: Task,
     ) -> Result<ChatReply, Halt> {
+        let known = self.names.scheduler.get(&cx.db, target.chat);
+        let taken_up = match &open.command {
+            ChatCommand::CreateGroup { title, .. } | ChatCommand::RenameGroup { title, .. } => {
+                Some(title)
+            }
+            _ => known.members.roster.title.as_ref().filter(|_| {
+                !known.log.answered
+                    && known.outbox.is_none()
+                    && matches!(task, Task::Message { .. })
+            }),
+        };
+        if let Some(title) = taken_up.cloned() {
+            namesakes::tell(cx, self.names.scheduler, target.chat, title.trim());
+        }
         self.names.scheduler.update(cx, target.chat, |cx, conversation, around| {
             let mut sender = conversation.sender(around);
             if let Some(peer) = target.peer {

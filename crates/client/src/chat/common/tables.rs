@@ -98,6 +98,8 @@ pub enum Table {
     Begun = 202,
     /// By chat: present once `Missed` is known to lack nothing that an earlier version read.
     MissedChecked = 203,
+    /// By chat and chat: a group that the account has taken up under the first one's title.
+    Namesakes = 204,
     /// By chat, first fact and count: a group's facts.
     GroupFacts = 180,
     /// By chat: what follows from those.

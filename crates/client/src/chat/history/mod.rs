@@ -319,9 +319,6 @@ impl History {
 
     /// Puts a message that has been filed as history into the inbox, out of its turn.
     pub fn report_late(&mut self, cx: &mut Ctx, at: Position) {
-        if std::env::var("GC_OFF").is_ok() {
-            return;
-        } // GCOFF
         let Some(mut row) = cx.db.get::<Row>(&Row::key(at)) else { return };
         (row.position, row.has_moved) = (self.inbox.push(&mut cx.db, at), true);
         cx.db.put(Row::key(at), &row);

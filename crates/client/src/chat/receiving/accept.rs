@@ -16,6 +16,7 @@ use crate::chat::log::Lane;
 use crate::chat::repair::missed::Disclosure;
 use crate::chat::repair::overtaken::Overtaken;
 use crate::chat::rungs;
+use crate::chat::schedule::namesakes;
 use crate::chat::wait::{Wait, Waiter};
 
 /// What becomes of an entry that need not wait.
@@ -236,6 +237,9 @@ impl Receiver<'_> {
             // Only the verified roster says who has missed it.
             Some(envelope) if !verified && Amendment::of(&envelope).is_some() => Err(Wait::Record),
             Some(envelope) => {
+                if namesakes::note(cx, self.chat, &envelope) {
+                    return Ok(Fate::Disclose(None));
+                }
                 let message = (stored, generation);
                 if let Some(disclosure) = Disclosure::parse(&envelope) {
                     let opened = self.open_disclosure(cx, message, disclosure)?;

@@ -80,9 +80,6 @@ impl Receiver<'_> {
     /// Whether an out device wrote `missed` before its removal (D2). The carrier's author is not at
     /// fault if no proof exists, so it waits only until the store has answered.
     fn leads_to_cut(&self, cx: &Ctx, missed: &Signed, carrier: &Stored) -> Result<bool, Wait> {
-        if std::env::var("GC_OFF").is_ok() {
-            return Ok(false);
-        } // GCOFF
         if proof::is_proved(&cx.db, self.chat, &missed.hash) {
             return Ok(true);
         }

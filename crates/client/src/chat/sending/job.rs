@@ -6,7 +6,7 @@ use lanternpost_identity::DeviceId;
 use lanternpost_wire::{Append, MessageId, Tip};
 
 use super::Wish;
-use crate::chat::content::DISCLOSURE;
+use crate::chat::content::{DISCLOSURE, NAMESAKE};
 use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::TextDigest;
 use crate::chat::repair::keys::KeyChore;
@@ -55,13 +55,13 @@ impl Task {
         }
     }
 
-    /// Passes on an edit or a deletion that a member has missed.
+    /// Passes on what other devices may have missed: an edit, a deletion, or that groups share a title.
     pub fn disclosure(envelope: Bytes) -> Self {
         Self::Message { envelope, keyed: false, outlives_home: false, former: None }
     }
 
     pub fn is_disclosure(&self) -> bool {
-        matches!(self, Self::Message { envelope, .. } if envelope.starts_with(&DISCLOSURE))
+        matches!(self, Self::Message { envelope, .. } if [DISCLOSURE, NAMESAKE].iter().any(|it| envelope.starts_with(it)))
     }
 
     pub fn former_id(&self) -> Option<MessageId> {

@@ -23,9 +23,6 @@ impl Missed {
 }
 
 fn check(cx: &mut Ctx, roster: &Roster, chat: ChatId) -> bool {
-    if std::env::var("GC_OFF").is_ok() {
-        return false;
-    } // GCOFF
     let key = Table::MissedChecked.of(chat);
     if cx.db.get::<()>(&key).is_some() {
         return false;
