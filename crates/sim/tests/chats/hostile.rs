@@ -92,7 +92,7 @@ fn a_name_whose_sign_up_never_finished_is_free_and_that_sign_up_never_will() {
     let (account, keys) = world.keys(ada);
     let whole = SignUp { fact, secrets, invitation: None };
     let mut halfway = whole.clone();
-    halfway.secrets.seals.clear();
+    halfway.secrets.seals.pop();
     assert!(world.ask(1, account, &keys, Request::SignUp(halfway.into())).is_err());
 
     let (bob, _) = world.sign_up("bob");

@@ -1,9 +1,11 @@
 //! Taking in an edit or a deletion that another member has passed on (D12).
 
 use lanternpost_crypto::Secret;
+use lanternpost_identity::AccountId;
 use lanternpost_wire::{Body, Position, Stored};
 
 use super::Receiver;
+use super::holds::Hold;
 use crate::chat::api::ChatEvent;
 use crate::chat::chains::signed::{self, Signed};
 use crate::chat::chains::{ChainId, proof};
@@ -48,7 +50,9 @@ impl Receiver<'_> {
         let (seq, at_ms) = (disclosure.seq, disclosure.at_ms.min(carrier.at_ms));
         let is_missed = seq < carrier.seq && self.was_out_at(cx, seq, *sealed_in);
         let status = Author::of(&entry).status(cx);
-        if status == AuthorStatus::Unknown && is_missed {
+        let may_be_out =
+            || status == AuthorStatus::Member && self.may_lack_facts(cx, entry.account, carrier);
+        if is_missed && (status == AuthorStatus::Unknown || may_be_out()) {
             return Err(Wait::Facts(entry.account));
         }
         let open = || {
@@ -85,11 +89,27 @@ impl Receiver<'_> {
         }
         let Author { account, device, .. } = Author::of(&missed.stored.entry);
         let wait = Wait::Departure { account, device, at: missed.tip() };
-        let chain = ChainId::live(self.chat, carrier.entry.device);
-        match self.holds.get(Waiter::Chain(chain.in_lane(self.log.lane_of(carrier.seq)))) {
+        match self.hold_of(carrier) {
             Some(hold) if hold.wait == wait && hold.is_answered() => Ok(false),
             _ => Err(wait),
         }
+    }
+
+    /// The store has not screened an entry that is passed on, so its author's removal must be looked for.
+    /// A member's seat names an epoch that follows it. Anyone else's facts are fetched once.
+    fn may_lack_facts(&self, cx: &Ctx, account: AccountId, carrier: &Stored) -> bool {
+        match self.members.roster.seats.iter().find(|seat| seat.account == account) {
+            Some(seat) if cx.journal(&account).is_some_and(|it| it.contains(seat.epoch)) => false,
+            _ => !self
+                .hold_of(carrier)
+                .is_some_and(|it| it.wait == Wait::Facts(account) && it.answers > 0),
+        }
+    }
+
+    fn hold_of(&self, carrier: &Stored) -> Option<&Hold> {
+        let (device, lane) = (carrier.entry.device, self.log.lane_of(carrier.seq));
+        let hold = self.holds.get(Waiter::Chain(ChainId { chat: self.chat, device, lane }));
+        hold.filter(|it| it.n == carrier.entry.n)
     }
 
     /// Whether `seq` is a place of `generation` in an absence of this account. The generation is

@@ -23,6 +23,9 @@ fn own_chat(cx: &Ctx) -> ChatId {
 /// This device is about to create `chat`, rename it or first write in it, under `title`.
 pub fn tell(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, title: &str) {
     let me = cx.me().account;
+    if cx.journal(&me).is_some_and(|it| it.members().len() == 1) {
+        return;
+    }
     let others = scheduler.titled(cx, title).into_iter().filter(|it| *it != chat);
     let older = Vec::from_iter(others.take(MAX_OLDER));
     if older.is_empty() {
