@@ -37,7 +37,7 @@ It also expected open proposals to lapse at the upgrade, which proved needless.
 - A sign-in reads one more row, and `Welcome` has 34 more bytes in an account with a ballot. A device whose digest matches makes no further call.
 - A removal that waits takes one more write, after its bar. A signature that is not the last takes three calls in place of one.
 - A device that is out stays connected while it has an open vote, and asks for it once a minute.
-- After a restore, a second vote makes a removal final only once the first voter has connected, or after the three days.
+- After a restore, a second vote makes a removal final only once the first voter has connected, or after the three days. The advice on the pending removal names that voter.
 - A thief that is barred for flooding can vote back before the fact arrives. In an account of two devices, the shares must then finish the removal.
 - Whoever has a retired disk can make a receipt, and so turn a barred device's answer into a bar. That gives a tie, and no removal.
 

@@ -95,8 +95,8 @@ A device [fetches receipts for its old facts](bug-new-lost-policy-has-no-receipt
 
 A late removal also stays out if its target has signed a policy since the restore and has then been removed again. All that it would still do is undo that policy. It bars no one, so no one would be asked to answer a vote, and
 one member with a kept receipt could weaken the policy unseen. It comes back once the policy has been changed again by devices that it leaves in.
-The store can't tell that member from a thief, so no rule there is right for both. The device could forget the fact instead, as a rebuilt one does. That was not built.
-The test is `known_issue_a_late_lost_removal_comes_back_although_all_that_it_still_does_is_void_a_policy`.
+The store can't tell that member from a thief, so no rule there is right for both. So the device now forgets the fact, as a rebuilt one does, if the members and the recovery key are the same without it.
+The test is `a_late_lost_removal_that_would_only_void_a_policy_does_not_stop_its_holder`.
 
 ## Attempts to break it
 

@@ -44,9 +44,15 @@ A removal that is still more than 16 facts or a page behind after 1.5 s now vote
 Where removals take several devices, each signs on the heads that it holds, and the last one's ballot bars. The tests are `a_device_removes_a_thief_who_adds_facts_faster_than_its_line_brings_them`
 and `two_devices_remove_such_a_thief_where_removals_take_two`.
 
+## A recovery with no device left
+
+The recovery key has no ballot. Once the facts run to a second page, it calls `HoldFacts`, and the store refuses every new fact of the devices but a removal. That ends with the key's own first fact, or an hour after its last call.
+Two other ways were only weighed. A bar by the recovery key would have put a key that is no member into every rule on votes. A removal on the heads at hand would silently void any policy set since.
+The thief can still read until the removal. The tests are `a_recovery_outruns_a_thief_who_adds_facts_faster_than_its_line_brings_them` and `a_recovery_that_is_given_up_holds_the_devices_back_for_an_hour`.
+
 ## Left
 
-By reading only: the recovery key casts no ballot, so a recovery with no device left still needs a line that outruns the thief. So does removing a device that this one has not heard of.
+A device can't bar one that it has not yet heard of. The shares have no such limit.
 
 ## Attempts to break it
 

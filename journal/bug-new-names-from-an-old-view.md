@@ -47,7 +47,12 @@ A write by title in the client crate waits in the same way for a namesake that i
 A device of the app that sees two groups with one title now saves that as a setting, after `group create`, `sync` or `chats`. Another device refuses the title while it lacks one of them and can't finish a sync.
 Saving every group's title would cost a message for each group, and only a clash matters. The test is `a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down`, in the app.
 
+## The library
+A program on the library alone has no settings. We first tried having a write by name wait for an answer from every shard. With one unrelated shard down, a send to a name that only one group had was then not delivered.
+That breaks [the promise](../docs/promises.md) that a device sends elsewhere while a shard is down, so we took it out.
+
+A device that creates, renames or first writes in a namesake now leaves a hidden note in the account's own conversation. We had guessed that this needed a new call, and it needs none.
+The app's setting stays, since the app also counts a contact's group as accepted. The test has the same name as the app's, in the simulator.
+
 ## What is left
-A program on the library alone has no settings. While a newer namesake's shard is down, a device that has not heard of that group sends to the older one: `known_issue_a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down`.
-Only that shard knows the group's name. We tried having a write by name wait for an answer from every shard. With one unrelated shard down, a send to a name that only one group had was then not delivered, and the search said that the cluster was unreachable.
-That breaks [the promise](../docs/promises.md) that a device sends elsewhere while a shard is down, so we took it out. A fix would have the account's own shard list its groups, which is a new protocol.
+By reading, the app goes by its setting alone, so it misses a namesake that only a program on the library has seen. A device that dies before its note is saved leaves the others nothing to go by. An only device writes no note, since founding that conversation counts against its rate. So one that is linked later, and has never heard from that shard, has none either.

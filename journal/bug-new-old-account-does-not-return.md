@@ -24,8 +24,9 @@ A home that first connects after the restore can get no receipt. There, `signup 
 code, and the error says so. It does that only once the account is found to be lost, so a repeated sign-up spends no code. It exits 0 and
 prints the status, since the shares are the old ones.
 
-In the second form, commands now end at once, name the restore, and say to sign up in a new home. A name's lookup confirms the loss first,
-because a replica that is behind can deny a sign-in. No loss is reported while the device is signed in, since a late denial could
+In the second form, the device gives the first fact back without its seals, which the store now takes. We had ruled that out, because the shares could not open the first epoch.
+But the device then rotates, and the new epoch is sealed to the shares and links to the first. Mail that comes before that rotation can be read only by the device until it is made.
+No loss is reported while the device is signed in, since a late denial could
 otherwise outlast the sign-in that ends it.
 
 The first version read the receipt at each sign-in, and `stored_data_of_every_format_still_opens` failed. Its fixture from an early build of 0.3.0
@@ -34,17 +35,13 @@ record when a restore makes it read one, as it did before. No released version w
 
 ## What stays open
 
-In the second form the account does not return. This was only reasoned, and nothing was built. The first fact commits to the hash of its
-seals, which were drawn at random, and the restore has lost the only copy. The store would have to create an account with no seal for its recovery
-key, so that the shares could not open its first epoch. Such a home has sent and read nothing, and the name is free again.
-
 A home that first connects after the restore needs an invitation, where the cluster asks for them. Nothing tells its first fact from a stranger's.
 
 ## Tests
 
 `an_account_with_no_receipt_gets_one_at_its_next_sign_in_and_returns`, `a_lost_account_with_no_receipt_returns_with_an_invitation` and
-`a_home_that_cannot_give_its_account_back_says_so` fail without the fix. `a_repeated_sign_up_spends_no_invitation_on_an_account_that_is_not_lost`
-guards the ordinary path. `known_issue_a_lost_account_returns_from_a_home_that_only_signed_up_under_0_2_0` shows the open form.
+`a_lost_account_returns_from_a_home_that_only_signed_up_under_0_2_0` fail without the fix. `a_repeated_sign_up_spends_no_invitation_on_an_account_that_is_not_lost`
+guards the ordinary path.
 
 The tester's case was run again with homes and a backup of 0.2.0. The account returned by itself if it had synced under 0.3.0, and with the
 invitation if it had not.

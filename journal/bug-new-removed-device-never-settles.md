@@ -19,8 +19,8 @@ A real fence was rejected, since a removed device could then make rows at will. 
 Only the first copy of an attempt was recorded, so a send under a key stayed unconfirmed if the group's key changed while it was on its way. The note now has the hash of every copy:
 `a_removed_device_settles_a_send_under_a_key_that_it_had_to_encrypt_again`.
 
-A device may also doubt a key that it has no record of, since its home may be an old copy. Only its whole chain could settle that, and a removed device may not read it. Such a send now
-[ends as unconfirmed](bug-new-shown-send-called-refused.md) and leaves `unsettled`: `a_removed_device_that_cannot_search_its_chain_for_a_key_says_that_it_will_never_know`.
+A device may also doubt a key that it has no record of, since its home may be an old copy. Only its whole chain could settle that, and a removed device may not read it. The store
+[lists the chain's ids](bug-new-shown-send-called-refused.md) instead: `a_removed_device_with_a_long_chain_settles_its_send_once`.
 
 ## What it cost
 A removed device with such a send keeps asking every 2 s until its removal is confirmed. A send under a key writes its note again for each further copy.

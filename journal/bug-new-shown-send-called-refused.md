@@ -44,7 +44,7 @@ The third ending is itself a broken promise, since C2 says that every unconfirme
 
 - After a restore, the store can't say whether it had the message. Saving it again was the attempt that failed, above. `known_issue_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused` shows it.
 - A removed device can't read its chain, so it can't rule out that a key was used by a send that it has forgotten. The store lists its latest 256 ids, and if those are the whole chain, the send is refused.
-  For a longer one the store would have to walk the chain, since it has no index of ids. We did not build that. `known_issue_a_removed_devices_send_under_a_new_key_ends_as_refused_after_a_long_chain` shows it.
+  For a longer one, the device now has the store walk the chain in pages, and stops once its sends are settled. The test is `a_removed_devices_send_under_a_new_key_ends_as_refused_after_a_long_chain`.
 
 ## With a follower
 Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

@@ -16,11 +16,19 @@ Only an account's last word on a message is kept, so an edit that was replaced d
 that message is out. An entry's place is not signed, but its generation is, and that keeps a false place from putting an old edit after the return.
 
 A member that has never written in the group takes no turn unless it did the adding, since the store would take its message for an answer to a request.
-The entry is filed as history, because later messages of its sender may have been shown (P8). So `sync` prints no `edited` or `retracted` line for it.
+The entry is filed as history, because later messages of its sender may have been shown (P8). It then joins the inbox as a repair, which may come out of turn, so `sync` prints its `edited` or `retracted` line.
+
+## Removed devices and earlier versions
+
+We had thought that a removed device's edit could not be checked, since its chain to the cut lies in the absence. But the store already proves such chains by their digests, so the returned member asks for that.
+It waits only until the store has answered twice. Waiting for good would hold back the honest member who carried the edit.
+
+The test of a missing proof found a hole. A returned member who had not fetched the author's latest facts took the device for a member, and asked for no proof. It now fetches those first.
+
+Version 0.3.0 kept no signed entries. So a device looks once through each group's history, and reads the log again if it finds an amendment that someone has missed.
 
 ## What is left
 
-The chain from an entry to its device's cut may lie in the absence. Without it, a removed device's edit can't be told from one that its thief has forged with a member's help,
-so only its deletions count. Such a pair can therefore hide that account's old messages from a returned member. Amendments that every member read under 0.3.0 have no rows.
+An edit is dropped if its device's removal is unfinished at the moment when it is passed on, since there is no cut to prove it by. A deletion needs no proof, so a thief and a member together can hide that account's old messages from a returned member.
 
 The tests are `a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time` and `an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time`. In both, the author never connects again. `crates/sim/tests/chats/missed.rs` has an adder who dies, and false disclosures.

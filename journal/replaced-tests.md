@@ -217,3 +217,15 @@ Each test played one seed and demanded a rare mark. New calls moved the dice, so
 | `aftermath` 106255 | A contact gives back a lost rotation that crosses a new one. The members merge the two in one epoch, agree with the store, and show the contact's message. |
 
 The old tests also ran three branches in which the stories' own checks forgive these races. Only sweeps reach those now. A branch that stopped forgiving would fail a sweep, and hide nothing.
+
+## Stale entries, long chains and stuck homes
+
+| Test | What took its place |
+|---|---|
+| `known_issue_a_replacement_under_a_suspension_renews_the_keys` | `shares_that_are_replaced_under_a_suspension_open_nothing_later_in_the_log` has the same story. It is less strict: the thief copies the log, where before it copied every offer. What a node sees in passing is now a stated limit. |
+| `a_removed_device_that_cannot_search_its_chain_for_a_key_says_that_it_will_never_know` | It demanded the bug. `a_removed_device_with_a_long_chain_settles_its_send_once` demands the refusal. |
+| `a_home_that_cannot_give_its_account_back_says_so` | It demanded the bug. The test of the return now also has mail read after a recovery. |
+| `known_issue_a_late_lost_removal_comes_back_although_all_that_it_still_does_is_void_a_policy` | It is renamed, since the removal is given up. It keeps its check, and adds a restart, a send and agreement. |
+| `known_issue_a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore` | It is unchanged, as a `limit_`. |
+| `a_name_whose_sign_up_never_finished_is_free_and_that_sign_up_never_will` | Its sign-up now stops halfway because one seal is missing, since one with none is taken. Its checks are the same. |
+| The store's tests | Their entries now pass through the leader's redaction, and must get the same answers. |

@@ -60,7 +60,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 18 | [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md) | partly fixed | No copy is pieced together if a committed command needs a damaged key: *impossible* in general once the other replica has flushed, and *not reached* before. |
 | 19 | [New folders and a node's first log file were never synced](bug-19-unsynced-folders.md) | fixed |  |
 | 20 | [A removal is called confirmed from a count of facts](bug-20-confirmed-from-a-count.md) | fixed |  |
-| 21 | [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md) | partly fixed | A removal from 0.2.0 stays lost if it misses today's threshold, and waits if only its author has it: *impossible*. A late removal that would only void a policy stays lost: *not reached*. |
+| 21 | [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md) | partly fixed | A removal from 0.2.0 stays lost if it misses today's threshold, and waits if only its author has it: *impossible*. A late removal that would only void a policy stays lost, and stops no one: *impossible*. |
 | 22 | [A group change that was given up landed later, and a saved one was called refused](bug-22-late-group-change.md) | fixed |  |
 | 23 | [The page said what was not so, and kept quiet about failures](bug-23-page-says-what-is-not-so.md) | fixed |  |
 | 24 | [A send was called refused, and was saved](bug-24-refused-but-saved.md) | partly fixed | In an outage, one of two running copies of a home refuses a key that the other has saved: *impossible*. |
@@ -86,11 +86,11 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 44 | [A violation of unknown kind under overload](bug-44-violation-under-overload.md) | not reached | The product is unchanged. One `diverged` was reproduced, and traced to a delay under overload. That it was the violation of unknown kind is likely, and not shown. That delay: *not reached*. 0.2.0's `sync` without a saved message did not show again. Tracing it, and the agreement that took 56 s: *not reached*. |
 | 45 | [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md) | fixed |  |
 | 46 | [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md) | fixed |  |
-| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | A connected contact first offers a message under a key that no one has replaced, as under a suspension: *not reached*. One that crosses the change: *impossible*. |
+| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | Nodes see a message that crosses the change: *impossible*. |
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
-| 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | partly fixed | A recovery with no device left needs a line that outruns the thief: *not reached*. |
+| 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | fixed | |
 | 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | fixed | |
 | 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
 | 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | partly fixed | A member who rotates without pause holds back messages: *tried and failed*. So does one who replaces devices without pause: *not reached*. |
@@ -192,15 +192,15 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A link or policy that is lost before its holder first connects after the upgrade stays lost: *impossible*. It sticks that holder even if it would change nothing: *not reached*. |
 | [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | fixed | |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
-| [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | partly fixed | An edit by a device that has been removed since, and amendments that every member read under 0.3.0: *not reached*. |
+| [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | partly fixed | An edit that is passed on while its device's removal is unfinished: *not reached*. |
 | [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md) | fixed |  |
 | [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md) | fixed |  |
 | [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md) | fixed |  |
 | [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md) | fixed |  |
 | [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | fixed |  |
-| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | For a program on the library alone, a name goes to the old group if its newer namesake is on a shard that is down: *tried and failed*. |
+| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | The app misses a namesake that only a program on the library has seen: *not reached*. |
 | [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md) | fixed |  |
-| [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md) | partly fixed | A home that only signed up under 0.2.0 can't bring its account back: *not reached*. One that first connects after the restore needs an invitation: *impossible*. |
+| [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md) | partly fixed | A home that first connects after the restore needs an invitation: *impossible*. |
 | [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
 | [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md) | fixed |  |
 | [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md) | fixed |  |
@@ -244,7 +244,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | fixed | |
-| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. So does a removed device's send under a new key: *not reached*. |
+| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. |
 | [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, and no follower reaches it, it serves alone until a peer calls, and what it saves is lost: *impossible*. So does a data folder that was already found to be old while its cluster had one node: *not reached*. |
 | [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md) | fixed |  |
 | [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md) | fixed |  |
