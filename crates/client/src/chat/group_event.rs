@@ -5,7 +5,7 @@ use std::fmt;
 use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
 
-use super::api::MemberChange;
+use crate::chat::api::MemberChange;
 
 /// One line of a group's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

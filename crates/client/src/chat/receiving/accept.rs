@@ -3,7 +3,7 @@
 use lanternpost_wire::{Body, ChatId, Target, Tip};
 
 use super::Receiver;
-use super::disclosed::Opened;
+use super::disclosed::{Opened, note_namesakes};
 use crate::Ctx;
 use crate::chat::chains::signed::Signed;
 use crate::chat::chains::{Chain, ChainId};
@@ -16,7 +16,6 @@ use crate::chat::log::Lane;
 use crate::chat::repair::missed::Disclosure;
 use crate::chat::repair::overtaken::Overtaken;
 use crate::chat::rungs;
-use crate::chat::schedule::namesakes;
 use crate::chat::wait::{Wait, Waiter};
 
 /// What becomes of an entry that need not wait.
@@ -237,7 +236,7 @@ impl Receiver<'_> {
             // Only the verified roster says who has missed it.
             Some(envelope) if !verified && Amendment::of(&envelope).is_some() => Err(Wait::Record),
             Some(envelope) => {
-                if namesakes::note(cx, self.chat, &envelope) {
+                if note_namesakes(cx, self.chat, &envelope) {
                     return Ok(Fate::Disclose(None));
                 }
                 let message = (stored, generation);

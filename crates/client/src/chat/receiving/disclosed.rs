@@ -2,7 +2,7 @@
 
 use lanternpost_crypto::Secret;
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Body, Position, Stored};
+use lanternpost_wire::{Body, ChatId, Position, Stored, cbor};
 
 use super::Receiver;
 use super::holds::Hold;
@@ -10,7 +10,8 @@ use crate::chat::api::ChatEvent;
 use crate::chat::chains::signed::{self, Signed};
 use crate::chat::chains::{ChainId, proof};
 use crate::chat::common::facts::{self, Author, AuthorStatus};
-use crate::chat::content::Amendment;
+use crate::chat::common::tables::Table;
+use crate::chat::content::{Amendment, NAMESAKE};
 use crate::chat::history::{self, Text};
 use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::Generation;
@@ -142,4 +143,21 @@ impl Receiver<'_> {
             cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
         }
     }
+}
+
+/// Takes a message of `chat`, and says whether it was a note that groups share a title.
+pub(super) fn note_namesakes(cx: &mut Ctx, chat: ChatId, envelope: &[u8]) -> bool {
+    let me = cx.me().account;
+    let Some(fields) =
+        envelope.strip_prefix(&NAMESAKE).filter(|_| chat == ChatId::direct(&me, &me))
+    else {
+        return false;
+    };
+    let Ok((newer, older)) = cbor::from_slice::<(ChatId, Vec<ChatId>)>(fields) else {
+        return false;
+    };
+    for group in older {
+        cx.db.put(Table::Namesakes.of(group).bytes(&newer.0), &newer);
+    }
+    true
 }

@@ -3,8 +3,6 @@
 //! Each message has a key of its own, so a member can pass on one signed entry and open no other.
 //! Every member keeps such an entry until it has seen that done.
 
-mod migrate;
-
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -56,13 +54,13 @@ struct Row {
 }
 
 pub struct Missed {
-    chat: ChatId,
+    pub chat: ChatId,
     /// The cohort of members that the rows were last compared with.
     compared: u64,
     /// While a member lacks something: the earliest time for this device's next try.
     next_try_ms: Option<u64>,
     /// Whether this process has looked for what an earlier version read.
-    is_checked: bool,
+    pub is_checked: bool,
 }
 
 impl Disclosure {
@@ -192,7 +190,7 @@ impl Missed {
 }
 
 /// Who could read the message at `on`, and has no seat in `generation`.
-fn absentees(db: &Db, roster: &Roster, on: Position, generation: u64) -> Vec<AccountId> {
+pub fn absentees(db: &Db, roster: &Roster, on: Position, generation: u64) -> Vec<AccountId> {
     let mut absent = roster.readers(roster.generation_at(db, on)).to_vec();
     absent.retain(|account| !roster.had_seat(account, generation));
     absent

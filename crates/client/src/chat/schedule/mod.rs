@@ -6,6 +6,7 @@
 
 pub mod agenda;
 mod directory;
+mod migrate;
 pub mod namesakes;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -39,20 +39,6 @@ pub fn tell(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, title: &str) 
     });
 }
 
-/// Takes a message of `chat`, and says whether it was such a note.
-pub fn note(cx: &mut Ctx, chat: ChatId, envelope: &[u8]) -> bool {
-    let Some(fields) = envelope.strip_prefix(&NAMESAKE).filter(|_| chat == own_chat(cx)) else {
-        return false;
-    };
-    let Ok((newer, older)) = cbor::from_slice::<(ChatId, Vec<ChatId>)>(fields) else {
-        return false;
-    };
-    for group in older.into_iter().take(MAX_OLDER) {
-        cx.db.put(Table::Namesakes.of(group).bytes(&newer.0), &newer);
-    }
-    true
-}
-
 /// Whether `title` may also be that of a group on a shard that has not answered.
 pub fn may_lack(cx: &mut Ctx, scheduler: &mut Scheduler, title: &str) -> bool {
     if scheduler.shared.knows_heads {

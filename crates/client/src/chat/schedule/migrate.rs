@@ -2,7 +2,6 @@
 
 use lanternpost_wire::{ChatId, Position};
 
-use super::{Missed, absentees};
 use crate::Ctx;
 use crate::chat::api::Message;
 use crate::chat::common::tables::Table;
@@ -10,6 +9,7 @@ use crate::chat::content::Amendment;
 use crate::chat::history;
 use crate::chat::log::Log;
 use crate::chat::membership::roster::Roster;
+use crate::chat::repair::missed::{Missed, absentees};
 
 const PAGE: usize = 512;
 
