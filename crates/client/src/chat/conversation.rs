@@ -496,11 +496,13 @@ impl Conversation {
             let roster = &self.members.roster;
             if roster.is_member(&me) && roster.is_outdated() {
                 self.sender(around).add_chore(cx, Task::Renew { over });
-            } else if roster.awaits_seat(&me)
-                || roster.is_member(&me) && self.members.can_supply_title(cx, &mut self.keys)
-            {
+            } else if roster.awaits_seat(&me) {
                 self.sender(around).add_chore(cx, Task::Rekey { over });
             }
+        }
+        if self.members.roster.is_member(&me) && self.members.must_supply_title(cx, &mut self.keys)
+        {
+            self.sender(around).add_chore(cx, Task::Rekey { over });
         }
     }
 

@@ -365,8 +365,20 @@ fn check_agreement(
         }
         titles.extend((!info.left).then_some(info.title));
     }
-    world.note(format_args!("* {chat:?} is called {titles:?}"));
+    // A renaming can come back without its text, if all who had that have gone.
+    if titles.len() > 1 && inside.iter().any(|who| knows_title(world, *who, chat)) {
+        return Err(format!("P4: {chat:?} is called {titles:?}"));
+    }
     Ok(agreed)
+}
+
+fn knows_title(world: &mut World, who: Who, chat: ChatId) -> bool {
+    let ChatReply::GroupLog(log) = world.chat(who, ChatCommand::GroupLog(chat.into())) else {
+        panic!("no log")
+    };
+    let counted = log.iter().filter(|it| it.standing != GroupStanding::Void);
+    let latest = counted.map(|it| &it.act).rfind(|it| matches!(it, GroupAct::Renamed(_)));
+    !matches!(latest, Some(GroupAct::Renamed(None)))
 }
 
 /// `None` unless the device takes its account for a member.

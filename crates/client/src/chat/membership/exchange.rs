@@ -48,6 +48,8 @@ pub struct Exchange {
     rest: Option<Retry>,
     /// Whether facts may have come back after a loss, so that the key may need bringing up to date.
     pub wants_key: bool,
+    /// The latest generation whose record has been searched for a title, and that title.
+    pub(super) title_sought: Option<(u64, Hash)>,
     /// What was wrong with the store's last list.
     pub fault: Option<Error>,
 }

@@ -78,14 +78,21 @@ impl MemberState {
     }
 
     /// Whether this device knows the group's title, and the latest record's author did not.
-    pub fn can_supply_title(&self, cx: &mut Ctx, keys: &mut Keys) -> bool {
-        let Some(wanted) = self.roster.facts().and_then(|view| view.state.title()) else {
+    /// It says so once for each record.
+    pub fn must_supply_title(&mut self, cx: &mut Ctx, keys: &mut Keys) -> bool {
+        // A record holds the title that the store's facts name.
+        let view = self.roster.facts().filter(|view| view.is_listed());
+        let Some(wanted) = view.and_then(|view| view.state.title()) else { return false };
+        let generation = self.roster.generation;
+        if self.exchange.title_sought == Some((generation, wanted))
+            || self.roster.is_outdated()
+            || keys.get(cx, generation).is_err()
+        {
             return false;
-        };
-        self.known_title(&cx.db, &wanted).is_some_and(|known| {
-            keys.get(cx, self.roster.generation).is_ok()
-                && self.title_in(cx, keys, self.roster.generation) != Some(known)
-        })
+        }
+        self.exchange.title_sought = Some((generation, wanted));
+        self.known_title(&cx.db, &wanted)
+            .is_some_and(|known| self.title_in(cx, keys, generation) != Some(known))
     }
 
     /// The `info` of a new record, whose facts name the title `wanted`.

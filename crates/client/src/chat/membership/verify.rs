@@ -151,14 +151,9 @@ impl MemberState {
             self.roster.unratified.clear();
         }
         ratify(&mut self.roster, &row.author, is_sound, record);
-        // Its author may have learned of a renaming from a fact that was given back, which has no text.
-        let listed_to = self.roster.listed_to();
-        let follows_marker = (self.roster.seq + 1..row.seq).contains(&listed_to)
-            && !self.has_carrier(&cx.db, listed_to);
         self.roster.advance(&me, row.seq, record);
         self.safe_with_own_facts = None;
-        self.exchange.wants_key |= self.roster.awaits_seat(&me)
-            || follows_marker && self.can_supply_title(cx, evidence.keys);
+        self.exchange.wants_key |= self.roster.awaits_seat(&me);
         Ok(())
     }
 
