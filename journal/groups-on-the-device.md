@@ -30,6 +30,7 @@ Groups that began before 0.4.0 don't get this for their old members, whose recor
 - We took a joiner to trust whoever added it. An old test showed that it must not, if that device is out and no one else has built on the change.
 - A message may be read before its key record is verified, and that became the usual order on a new device. An edit that was read so was not kept for a member who was out, so edits now wait for the record.
 - The first 2,000 random stories passed without voiding a single joining, since some device that knew of the loss was nearly always awake. Both modes now also put those devices to sleep, and have the others make changes. That voided 36 joinings in 500 stories of `restores`, and 10 in 600 of `rollbacks`.
+- We had a device supply a lost title only just after facts had come back, and the stories did not compare titles. Once they did, 7 of 2,000 left a member with an old or empty title. A device now looks for the title in each latest record, and writes another record if it is missing. All 2,000 then passed.
 
 ## What is weaker
 

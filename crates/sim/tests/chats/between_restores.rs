@@ -70,3 +70,16 @@ fn a_founding_that_is_answered_just_after_a_rewind_outlasts_a_restore() {
     answer_after_a_rewind(&mut world, ada, &backup, ChatCommand::CreateGroup { title, people });
     assert_eq!(members(&mut world, bob), ["ada", "bob"]);
 }
+
+#[test]
+fn a_title_that_the_store_does_not_take_back_starts_no_run_of_keys() {
+    let (mut world, [ada, bob], chat) = club(32);
+    let backup = world.back_up();
+    world.chat(ada, ChatCommand::RenameGroup { chat: chat.into(), title: "choir".into() });
+    world.sync(bob);
+    refuse_returns(&mut world);
+    restores::restore(&mut world, &backup, &[]);
+    let before = log(&mut world, ada, chat).len();
+    world.run_for(30_000);
+    assert_eq!(log(&mut world, ada, chat).len(), before);
+}
