@@ -66,7 +66,8 @@ pub enum Action {
     /// The shard has lost entries that the folder has, and will be copied again. Keep the cut that
     /// was last saved apart from those to come, since nothing else may have them.
     Forked(ShardId),
-    /// The folder has a cut in which no shard is behind. With [`Goal::Follow`], changes wait for it.
+    /// The folder has a cut in which no shard is behind. With [`Goal::Follow`], the nodes know
+    /// that, and changes wait for it.
     Ready,
     /// The cluster has been restored since the folder was begun, so the folder can't be extended.
     Outdated,
@@ -514,6 +515,8 @@ impl Follower {
         if self.leaderless.is_empty() || self.whole_ms.is_none() {
             self.whole_ms = Some(self.round.began_ms);
         }
+        // Nodes hear of a cut with the next marker, and never count the first round that they see.
+        let nodes_know = self.saved.as_ref().is_some_and(|it| it.round > 1 && it.behind.is_empty());
         let cut = self.cut(&shards, &ends, now_ms);
         let is_cut = cut.is_some();
         if let Some(cut) = cut {
@@ -527,7 +530,7 @@ impl Follower {
                 .push_back(Action::Save { catalog: self.catalog.clone(), is_current: is_cut });
         }
         let is_whole = is_cut && self.leaderless.is_empty();
-        let is_ready = is_whole && (self.goal == Goal::Once || self.round.follows);
+        let is_ready = is_whole && (self.goal == Goal::Once || self.round.follows && nodes_know);
         if is_ready && !std::mem::replace(&mut self.is_ready, true) {
             self.actions.push_back(Action::Ready);
         }

@@ -75,6 +75,20 @@ fn pair(world: &mut World) -> Pair {
 }
 
 #[test]
+fn a_follower_is_ready_only_once_the_nodes_report_that_it_keeps_up() {
+    let (mut world, mut folder) = (world(1, 3), None);
+    for _ in 0..2 {
+        world.start_following(folder);
+        assert!(world.run_until(5_000, |world| world.is_followed()));
+        for lag in [1, 2, 3].map(|node| lag(&world, node)) {
+            assert!(lag.stopped_shards == 0 && lag.age_ms.is_some_and(|it| it < 1_000), "{lag:?}");
+        }
+        folder = world.stop_following();
+        world.run_for(2 * STOPPED_MS);
+    }
+}
+
+#[test]
 fn a_removal_waits_for_the_backup_but_not_for_one_that_has_stopped() {
     let mut world = world(1, 3);
     let [(ada, phone), (bob, tablet), (cyd, watch)] = ["ada", "bob", "cyd"].map(|name| {

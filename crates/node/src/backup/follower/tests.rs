@@ -123,6 +123,8 @@ fn a_follower_that_starts_while_a_shard_has_no_leader_is_ready_only_once_it_has_
     let actions = round_of(&mut follower, FAILOVER_MS, 1, 7, true);
     assert!(matches!(actions[..], [Action::Save { is_current: true, .. }]), "{actions:?}");
     let actions = round_of(&mut follower, 2 * FAILOVER_MS, 2, 7, true);
+    assert!(matches!(actions[..], [Action::Save { is_current: true, .. }]), "{actions:?}");
+    let actions = round_of(&mut follower, 3 * FAILOVER_MS, 2, 7, true);
     assert!(matches!(actions[..], [Action::Save { is_current: true, .. }, Action::Ready]));
 }
 
