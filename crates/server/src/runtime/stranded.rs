@@ -1,5 +1,5 @@
-//! Speaks up for a node with no data that hears from no other. No peer can refuse such a node or
-//! list it, so only its own log and health check can say why it does nothing.
+//! Speaks up for a node with no data that hears from no other, or from no operator. No peer can
+//! refuse such a node or list it, so its own log and health check say why it does nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,11 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// What to tell the operator, if the node is stranded.
 pub(super) fn reason(node: &Node) -> Option<String> {
     let (host, peers) = (node.host(), node.host().peers());
+    if host.founding_disk().is_some() {
+        return Some(
+            "the founders have met, and wait for the operator to run `cluster wait`".into(),
+        );
+    }
     let is_alone = peers.iter().all(|peer| host.liveness(peer.id) != Liveness::Up);
     (host.map().is_none() && is_alone && !peers.is_empty()).then(|| {
         let peers = peers.iter().map(|peer| format!("{} at {}", peer.name, peer.addr));

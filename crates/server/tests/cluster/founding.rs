@@ -183,6 +183,15 @@ fn limit_old_nodes_that_reach_no_restored_node_save_nothing() {
 }
 
 #[test]
+fn a_founder_logs_that_it_waits_for_the_operator() {
+    let shell = Shell::new();
+    shell.run(&format!("cluster init --shards 2 --replicas 1 a={}", free_addr()));
+    let token = fs::read_to_string(shell.path("operator/a.token")).unwrap().parse().unwrap();
+    let _node = join(&shell, &token, "a", "");
+    wait_until("it names the command", || log(&shell, "a").contains("`cluster wait`"));
+}
+
+#[test]
 fn a_first_token_that_is_used_twice_founds_once() {
     let (shell, addr) = (Shell::new(), free_addr());
     shell.run(&format!("cluster init --shards 2 --replicas 1 a={addr}"));
