@@ -451,7 +451,7 @@ impl Conversation {
         self.keys.rewind(&mut cx.db);
         self.chains.rewind(&mut cx.db);
         self.holds.rewind(&mut cx.db, self.chat);
-        self.log.rewind(is_rollback);
+        self.log.rewind(&mut cx.db, is_rollback);
         // A restore can hide a rollback. A device that first heard of the log after the restore
         // keeps its split all the same, since nearly every restore hides none.
         let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();

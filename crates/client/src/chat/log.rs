@@ -108,7 +108,8 @@ impl Log {
     }
 
     /// Forgets every position at the store, and keeps what describes local history.
-    pub fn rewind(&mut self, is_rollback: bool) {
+    pub fn rewind(&mut self, db: &mut Db, is_rollback: bool) {
+        Table::Deferred.clear_of(db, self.chat);
         let Self { chat, at_ms, boundary, attempt, last_message, answered, overlap, .. } = *self;
         *self = Self {
             chat,

@@ -101,6 +101,29 @@ fn any_other_kind_stops_only_its_conversation_until_an_update() {
 }
 
 #[test]
+fn a_stop_outlasts_a_restore_only_if_its_entry_does() {
+    for is_in_backup in [false, true] {
+        let (mut world, [ada, bob], chat) = mixed(9);
+        world.version = next::VERSION;
+        let early = world.back_up();
+        world.say(ada, "club", "next! one");
+        let late = world.back_up();
+        assert_eq!(held(&mut world, bob), [(chat, HeldFor::Update)]);
+        world.restore(if is_in_backup { &late } else { &early });
+        world.run_for(10_000);
+        world.restart(bob);
+        world.say(ada, "club", "two");
+        if is_in_backup {
+            assert_eq!(held(&mut world, bob), [(chat, HeldFor::Update)]);
+            update(&mut world, bob);
+        }
+        world.say(bob, &chat.to_string(), "three");
+        let texts = &["next! one", "two", "three"][usize::from(!is_in_backup)..];
+        assert_eq!(world.texts(bob, "club"), texts);
+    }
+}
+
+#[test]
 fn a_device_can_be_removed_while_one_of_its_conversations_is_stopped() {
     let (mut world, [ada, bob], chat) = mixed(4);
     let phone = world.link(&[bob]);
