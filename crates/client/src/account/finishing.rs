@@ -1,12 +1,14 @@
 //! Makes the removals and links that this device has signed, once they need wait no longer (S7).
 
+use std::sync::Arc;
+
 use lanternpost_identity::{Change, DeviceId, Invalid, MAX_MEMBERS, Proposal};
 use lanternpost_wire::{Act, Ballot, Pending};
 
 use super::ballots;
 use super::change::{all_waiting, is_declining, make};
 use super::code::Note;
-use super::flow::{Env, Flow, after, synced};
+use super::flow::{Env, Flow, after, synced, when_if_soon};
 use crate::{Ctx, Error, Event, Warning};
 
 /// A device that waits asks again this often, since its own clock may stop or jump.
@@ -58,9 +60,18 @@ fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow
                 .into_iter()
                 .chain(alone.into_iter().map(|link| (link.change.clone(), label(link))));
             if let Some((change, label)) = changes.find(|(change, _)| !tried.contains(change)) {
+                // A sync and the background would each write a fact of their own.
+                let is_free = |env: &Env<'_>| Arc::strong_count(&env.own.finishing) == 1;
+                if !is_free(env) {
+                    return when_if_soon(is_free, |env| finish_untried(env, tried, then));
+                }
+                let turn = env.own.finishing.clone();
                 tried.push(change.clone());
                 let first = move |env: &mut Env<'_>| make(env, change, label, 0);
-                return after(first, |env| finish_untried(env, tried, then));
+                return after(first, |env| {
+ drop(turn);
+ finish_untried(env, tried, then)
+});
             }
             in_doubt.into_iter().for_each(|link| warn_of_doubt(env.cx, link));
             let waits = signed.iter().filter_map(|removal| removal.wait_ms);

@@ -5,6 +5,7 @@
 //! waits until that one or a later one has ended current.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use lanternpost_identity::{
     AccountId, DeviceId, DeviceState, EpochId, Fact, FactSecrets, FullFact, HolderKeys, Journal,
@@ -79,6 +80,8 @@ pub(super) struct Own {
     pub(super) removals: Removals,
     /// Whether a change may be waiting for this device to finish it.
     pub(super) waiting: bool,
+    /// A flow holds a clone while it finishes such a change, and so lets go however it ends.
+    pub(super) finishing: Arc<()>,
     pub(super) due: Due,
     /// The latest round at whose start the cluster said that this device had not been added.
     pub(super) unapproved_round: u64,
@@ -136,6 +139,7 @@ impl Own {
             recovery: None,
             removals: Removals::Confirmed,
             waiting: false,
+            finishing: Arc::default(),
             due: Due::default(),
             unapproved_round: 0,
             reviews_ballots: false,

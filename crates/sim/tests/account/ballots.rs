@@ -1,6 +1,6 @@
 //! Attempts to misuse ballots, and their receipts (S9).
 
-use lanternpost_client::{ChangeStatus, Command, Error, Event, Reply};
+use lanternpost_client::{ChangeInfo, ChangeStatus, Command, Error, Event, Reply};
 use lanternpost_client::{Space, Storage};
 use lanternpost_identity::Change;
 use lanternpost_sim::{Frame, Verdict, Who, World};
@@ -67,6 +67,25 @@ fn a_vote_from_before_a_restore_counts_again_once_its_device_connects() {
         world.restart(phone);
         world.sync(phone);
         assert_agree(&mut world, &[phone, laptop]);
+    }
+}
+
+#[test]
+fn a_removal_that_falls_due_as_its_device_starts_and_syncs_is_made_once() {
+    for seed in 0..8 {
+        let (mut world, [phone, laptop, lost, stolen], _) = ada_with(seed);
+        let backup = world.back_up();
+        let proposal = ask(&mut world, phone, &[lost, stolen]);
+        world.stop(phone);
+        restore(&mut world, &backup);
+        assert!(!world.change(&[laptop], Command::Sign(proposal)).is_confirmed());
+        world.stop(laptop);
+        world.restart(phone);
+        world.sync(phone);
+        world.run_for(1_000);
+        let Ok(Reply::Notices(log)) = world.call(phone, Command::Notices) else { panic!("no log") };
+        let removals = log.iter().filter(|it| matches!(it.change, ChangeInfo::Remove(_)));
+        assert_eq!(removals.count(), 1, "seed {seed}");
     }
 }
 
