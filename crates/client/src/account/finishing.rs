@@ -69,9 +69,9 @@ fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow
                 tried.push(change.clone());
                 let first = move |env: &mut Env<'_>| make(env, change, label, 0);
                 return after(first, |env| {
- drop(turn);
- finish_untried(env, tried, then)
-});
+                    drop(turn);
+                    finish_untried(env, tried, then)
+                });
             }
             in_doubt.into_iter().for_each(|link| warn_of_doubt(env.cx, link));
             let waits = signed.iter().filter_map(|removal| removal.wait_ms);

@@ -13,7 +13,7 @@ use crate::{BackupEvent, BackupSummary, Operator, verify_backup};
 
 pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) -> Result<()> {
     let mut tell = printer(dir.display().to_string(), json);
-    exit_when_signalled(i32::from(!follow))?;
+    exit_when_signalled(follow)?;
     if follow {
         return keep_following(operator, dir, tell);
     }
@@ -24,12 +24,13 @@ pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) ->
 
 /// A container's first process ignores the signals that it does not handle. The folder survives the
 /// end of its writer at any step.
-fn exit_when_signalled(code: i32) -> Result<()> {
+fn exit_when_signalled(follow: bool) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let mut signals = runtime.block_on(async { StopSignals::listen() })?;
+    let listen = if follow { StopSignals::listen_as_service } else { StopSignals::listen };
+    let mut signals = runtime.block_on(async { listen() })?;
     std::thread::Builder::new().spawn(move || {
         runtime.block_on(signals.next());
-        std::process::exit(code)
+        std::process::exit(i32::from(!follow))
     })?;
     Ok(())
 }

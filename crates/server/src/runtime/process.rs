@@ -34,6 +34,12 @@ impl StopSignals {
         Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
     }
 
+    /// As [`Self::listen`], for a process that must also outlive its terminal.
+    pub fn listen_as_service() -> io::Result<Self> {
+        ignore_hang_ups()?;
+        Self::listen()
+    }
+
     pub async fn next(&mut self) {
         let [interrupt, terminate] = &mut self.0;
         tokio::select! {

@@ -136,6 +136,7 @@ fn a_follower_takes_a_new_disk_and_ends_at_a_signal_and_then_the_status_fails() 
             && String::from_utf8_lossy(&output.stdout).contains(words)
     };
     wait_until("it keeps up", || status(0, "the backup keeps up"));
+    follower.hang_up();
     follower.interrupt();
     wait_until("the status fails", || status(4, "the backup has stopped"));
 }

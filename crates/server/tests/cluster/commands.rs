@@ -17,6 +17,10 @@ use crate::world::{Cluster, PROGRAM, People, read_cluster_file, wait_until};
 pub struct Running(Child);
 
 impl Running {
+    pub fn hang_up(&self) {
+        kill_process(Pid::from_child(&self.0), Signal::HUP).unwrap();
+    }
+
     pub fn interrupt(mut self) {
         kill_process(Pid::from_child(&self.0), Signal::INT).unwrap();
         assert!(self.0.wait().unwrap().success());
