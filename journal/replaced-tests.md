@@ -229,3 +229,7 @@ The old tests also ran three branches in which the stories' own checks forgive t
 | `known_issue_a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore` | It is unchanged, as a `limit_`. |
 | `a_name_whose_sign_up_never_finished_is_free_and_that_sign_up_never_will` | Its sign-up now stops halfway because one seal is missing, since one with none is taken. Its checks are the same. |
 | The store's tests | Their entries now pass through the leader's redaction, and must get the same answers. |
+
+## A follower's `ready`
+
+`a_follower_that_starts_while_a_shard_has_no_leader_is_ready_only_once_it_has_one` plays one more round. It now also demands that the first whole cut brings no `ready`, since the nodes have yet to hear of that cut.

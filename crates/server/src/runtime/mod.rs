@@ -140,8 +140,7 @@ fn serve(dir: &Path) -> Result<()> {
         .enable_all()
         .build()?;
     let _entered = front.enter();
-    let signals = StopSignals::listen()?;
-    process::ignore_hang_ups()?;
+    let signals = StopSignals::listen_as_service()?;
     let _lock = open::claim(dir, &settings)?;
     let node = open::node(dir, &settings)?;
 

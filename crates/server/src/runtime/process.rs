@@ -51,7 +51,7 @@ impl StopSignals {
 
 /// Survives SIGHUP, which log rotation and closing terminals send. Systemd would take death by it for
 /// a clean stop, and leave the node down. Needs a runtime.
-pub(super) fn ignore_hang_ups() -> io::Result<()> {
+fn ignore_hang_ups() -> io::Result<()> {
     let mut hang_ups = signal(SignalKind::hangup())?;
     tokio::spawn(async move {
         while hang_ups.recv().await.is_some() {
