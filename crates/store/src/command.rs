@@ -428,6 +428,9 @@ pub enum Command {
         era: u64,
         #[n(3)]
         at_ms: u64,
+        /// The leavings among them whose signers the cluster has lost.
+        #[n(4)]
+        unproven: Vec<lanternpost_group::FactId>,
     },
     /// Closes and opens accounts at `shard`, oldest decision first. Safe to repeat.
     #[n(82)]

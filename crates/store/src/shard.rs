@@ -219,9 +219,9 @@ impl Shard {
                 Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
                 kv,
             )?,
-            Command::ReturnFacts { chat, facts, era, at_ms } => {
+            Command::ReturnFacts { chat, facts, era, at_ms, unproven } => {
                 let occasion = Occasion { index, restores, era, at_ms };
-                (Answer::Done, chats.return_facts(chat, facts, occasion, kv))
+                (Answer::Done, chats.return_facts(chat, facts, &unproven, occasion, kv))
             }
             Command::Close { closures, era, .. } => (Answer::Done, self.close(&closures, era, kv)),
             Command::Fence { chat, caller, voucher, attempt } => {

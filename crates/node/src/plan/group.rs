@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use lanternpost_crypto::Secret;
-use lanternpost_group::{Change, Fact, Signer};
+use lanternpost_group::{Change, Fact, FactId, Signer};
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Query};
@@ -46,6 +46,7 @@ pub(crate) struct Return {
 
 impl Return {
     /// Members wait for a signer whom its account's journal does not show, so such a fact is left out.
+    /// They don't wait for a leaver on whom an admin has built, which only the store can tell.
     /// The epoch that a fact names does not matter, since a rotation can be lost for good.
     pub fn plan(self, held: Vec<HeldFact>, config: &Config) -> Planned {
         held.iter().try_for_each(|it| receipt::check_for_group(&config.receipt_key, it))?;
@@ -66,15 +67,18 @@ impl Return {
             });
             each(asks.collect(), move |results| {
                 let shown = granted(signers, results)?;
-                facts.retain(|fact| fact.signer().is_none_or(|it| shown.contains(&it)));
-                self.register(facts)
+                let is_proven = |fact: &Fact| fact.signer().is_none_or(|it| shown.contains(&it));
+                facts.truncate(facts.iter().rposition(is_proven).map_or(0, |last| last + 1));
+                facts.retain(|fact| is_proven(fact) || *fact.change() == Change::Leave);
+                let unproven = facts.iter().filter(|it| !is_proven(it)).map(Fact::id).collect();
+                self.register(facts, unproven)
             })
         })
     }
 
     /// Those whom the facts add gave their leave then. An account that is lost is registered for when
     /// it is back.
-    fn register(self, facts: Vec<Fact>) -> Planned {
+    fn register(self, facts: Vec<Fact>, unproven: Vec<FactId>) -> Planned {
         if facts.is_empty() {
             return Ok(Plan::Answer(Answer::Done));
         }
@@ -83,7 +87,7 @@ impl Return {
         let published =
             Query::Published { shard, accounts: joiners.into_iter().copied().collect() };
         let facts = facts.iter().map(|fact| fact.bytes().clone()).collect();
-        let take = Step::Do(Command::ReturnFacts { chat, facts, era, at_ms });
+        let take = Step::Do(Command::ReturnFacts { chat, facts, era, at_ms, unproven });
         Step::current(published).then(move |outcome| {
             let Outcome::Unregistered(missing) = outcome else { return take.last() };
             let register = |&account| Step::Do(Command::Reregister { account, at: shard });

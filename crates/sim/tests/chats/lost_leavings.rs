@@ -331,3 +331,42 @@ fn a_group_carries_on_although_a_rollback_has_lost_its_admins_second_leaving() {
     world.roll_back(disks);
     assert_the_group_carries_on(&mut world, bob);
 }
+
+/// Eve signs up after a backup, joins the group, leaves it, and never connects again.
+fn newcomer_leaves(seed: u64) -> (World, [Who; 3], ChatId, Backup) {
+    let (mut world, [ada, bob, cyd], chat) = club(seed);
+    let backup = world.back_up();
+    let (eve, _) = world.sign_up("eve");
+    world.crash(bob);
+    world.chat(ada, add(chat, "eve"));
+    world.sync(eve);
+    world.chat(eve, leave(chat));
+    world.crash(eve);
+    (world, [ada, bob, cyd], chat, backup)
+}
+
+#[test]
+fn the_leaving_of_a_lost_account_holds_back_no_later_removal() {
+    let (mut world, [ada, bob, cyd], chat, backup) = newcomer_leaves(40);
+    world.chat(ada, remove(chat, "cyd"));
+    restore(&mut world, &backup, &[cyd]);
+    world.crash(ada);
+    wake(&mut world, bob);
+    world.say(bob, &chat.to_string(), "secret");
+    let laptop = world.link(&[bob]);
+    assert_eq!(members(&mut world, laptop, chat), "ada bob");
+    [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    assert!(reads(&mut world, ada, "secret") && !reads(&mut world, cyd, "secret"));
+}
+
+#[test]
+fn those_who_saw_a_lost_account_leave_go_on_sending() {
+    let (mut world, [ada, bob, cyd], chat, backup) = newcomer_leaves(41);
+    restore(&mut world, &backup, &[ada]);
+    wake(&mut world, bob);
+    for (who, text) in [(cyd, "one"), (bob, "two")] {
+        world.say(who, &chat.to_string(), text);
+    }
+    wake(&mut world, ada);
+    assert_eq!(world.texts(ada, "club"), ["one", "two"]);
+}

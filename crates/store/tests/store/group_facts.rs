@@ -112,7 +112,10 @@ fn members(w: &mut World, pen: &Pen) -> Vec<AccountId> {
 fn give_back(w: &mut World, lost: &Group, skipped: usize) {
     let chat = lost.facts().next().unwrap().chat();
     let facts = lost.facts().skip(skipped).map(|it| it.bytes().clone()).collect();
-    assert_eq!(w.run(Command::ReturnFacts { chat, facts, era: 0, at_ms: 1 }), Ok(Answer::Done));
+    assert_eq!(
+        w.run(Command::ReturnFacts { chat, facts, era: 0, at_ms: 1, unproven: Vec::new() }),
+        Ok(Answer::Done)
+    );
 }
 
 fn set_closed(w: &mut World, account: AccountId, at_ms: u64, is_closed: bool) {

@@ -101,11 +101,14 @@ impl Sender<'_> {
     }
 
     /// Stops if the store counts someone among `readers` whom this device knows to be out (D7).
-    pub(super) fn check_no_outsider(
+    /// One whose account the store has lost gets no seat, and so stops nothing.
+    fn check_no_outsider(
         &mut self,
         cx: &mut Ctx,
         readers: impl Iterator<Item = AccountId>,
     ) -> Result<(), Stop> {
+        let seatable = self.outbox.store.seatable.as_ref();
+        let readers = readers.filter(|it| seatable.is_none_or(|all| all.contains(it)));
         let outsiders = self.members.outsiders(&cx.db, readers);
         if outsiders.is_empty() {
             return Ok(());
@@ -114,7 +117,8 @@ impl Sender<'_> {
             "the cluster has lost changes to this group, and counts {} as in it; an admin can remove them, or add them again",
             names(cx, &outsiders)
         ));
-        Err(self.ask(cx, Question::Records))
+        Err(self
+            .ask(cx, if self.outbox.store.opened { Question::Records } else { Question::State }))
     }
 
     /// Stops if building on `state` would vouch for someone whom a thief may have added (D2).

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternpost_group::{Fact, Group};
+use lanternpost_group::{Fact, FactId, Group};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, Closing, Entry, Origin};
 
@@ -29,28 +29,42 @@ pub(crate) struct Occasion {
 
 impl Chats {
     /// Takes those of `facts` that are new and valid. The gateway has checked their receipts.
+    /// One that is `unproven` is taken only if no device would wait for its signer.
     pub(crate) fn return_facts(
         &mut self,
         chat: ChatId,
         facts: Vec<Bytes>,
+        unproven: &[FactId],
         occasion: Occasion,
         kv: &mut Kv,
     ) -> Option<Change> {
         let circle = self.circles.load(&chat, kv).map(|it| Circle::clone(it));
         let shelf = self.logs.load(&chat, kv).map(|log| log.shelf).unwrap_or_default();
-        let new = connected(chat, facts, circle.as_ref(), kv);
+        let facts = facts.into_iter().filter_map(|it| Fact::from_trusted(it).ok());
+        let mut new = connected(chat, facts, circle.as_ref(), kv);
         new.first()?;
         let mut step = Step::new(chat, kv);
-        if new.iter().try_for_each(|fact| step.after.state.push(fact)).is_ok() {
+        if unproven.is_empty()
+            && new.iter().try_for_each(|fact| step.after.state.push(fact)).is_ok()
+        {
             step.facts = new;
         } else {
-            let mut group = match step.after.end.count {
+            let held = match step.after.end.count {
                 0 => Group::new(chat),
                 _ => load_group(chat, shelf, step.after.end, kv)?,
             };
-            let held = group.len();
-            group.extend(new).ok();
-            step.facts = group.facts().skip(held).cloned().collect();
+            let group = loop {
+                let mut group = held.clone();
+                group.extend(new.iter().cloned()).ok();
+                let mut awaited = BTreeSet::from_iter(group.signers().into_iter().map(Fact::id));
+                awaited.retain(|it| unproven.contains(it) && !held.contains(it));
+                if awaited.is_empty() {
+                    break group;
+                }
+                let rest = new.into_iter().filter(|it| !awaited.contains(&it.id()));
+                new = connected(chat, rest, circle.as_ref(), kv);
+            };
+            step.facts = group.facts().skip(held.len()).cloned().collect();
             step.after.state = group.state().clone();
         }
         let is_new = |account: &_| !circle.as_ref().is_some_and(|it| it.holds(account));
@@ -153,7 +167,12 @@ impl Step {
 }
 
 /// Those of `facts` that the group lacks, and whose past is held or among them.
-fn connected(chat: ChatId, facts: Vec<Bytes>, circle: Option<&Circle>, kv: &Kv) -> Vec<Fact> {
+fn connected(
+    chat: ChatId,
+    facts: impl Iterator<Item = Fact>,
+    circle: Option<&Circle>,
+    kv: &Kv,
+) -> Vec<Fact> {
     let mut taken = BTreeSet::new();
     let is_wanted = |fact: &Fact| {
         let is_held = |id: &_| taken.contains(id) || fact_key(&chat, id).get(kv) == Some(true);
@@ -163,5 +182,5 @@ fn connected(chat: ChatId, facts: Vec<Bytes>, circle: Option<&Circle>, kv: &Kv) 
             && (!fact.change().is_root() || may_begin(fact, circle));
         fits && taken.insert(fact.id())
     };
-    facts.into_iter().filter_map(|it| Fact::from_trusted(it).ok()).filter(is_wanted).collect()
+    facts.filter(is_wanted).collect()
 }
