@@ -8,7 +8,7 @@ use lanternpost_wire::{Closing, Denial};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::Space;
+use crate::keys::{Key, Space};
 use crate::{Claim, Command};
 
 /// The most closures in one command.
@@ -53,7 +53,9 @@ impl Closure {
         if is_news {
             Space::Closure.of(self.account).put(kv, &Tagged(self));
         }
-        self.closing().filter(|_| is_news)
+        let closing = self.closing().filter(|_| is_news)?;
+        last_key(&self.account).put(kv, &Tagged(&closing));
+        Some(closing)
     }
 
     fn closing(&self) -> Option<Closing> {
@@ -68,6 +70,15 @@ impl Closure {
 /// What shows the members of a group that `account` is closed, if it is.
 pub(crate) fn closing(account: &AccountId, kv: &Kv) -> Option<Closing> {
     Closure::load(account, kv)?.closing()
+}
+
+/// The latest closing of `account`, even if that has been undone.
+pub(crate) fn last_closing(account: &AccountId, kv: &Kv) -> Option<Closing> {
+    last_key(account).get(kv).map(|Tagged(it)| it)
+}
+
+fn last_key(account: &AccountId) -> Key {
+    Space::Closure.of(account).and("last")
 }
 
 /// Refuses `caller` if any of `accounts` is closed.

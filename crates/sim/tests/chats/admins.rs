@@ -277,3 +277,24 @@ fn no_one_is_told_to_appoint_someone_who_is_out() {
     assert_eq!(warnings(&world, ada), [""; 0]);
     assert!(refusal(&mut world, ada, add(chat, "bob")).ends_with("account (@bob)"));
 }
+
+#[test]
+fn a_lost_joining_gives_a_reopened_account_only_a_seat_from_after_its_closing() {
+    let (mut world, [ada, _], chat) = club(32);
+    let (eve, _) = world.sign_up("eve");
+    let (account, backup) = (world.keys(eve).0, world.back_up());
+    world.crash(Who(1));
+    world.chat(ada, add(chat, "eve"));
+    world.sync(eve);
+    [ada, eve].into_iter().for_each(|who| world.crash(who));
+    for is_closed in [true, false] {
+        world.run_for(60_000);
+        assert!(world.set_closed(account, "eve", is_closed));
+    }
+    restore(&mut world, &backup, &[]);
+    wake(&mut world, eve);
+    assert_eq!(members(&mut world, eve, chat), "ada bob");
+    let later = world.create_group(eve, "later", &["ada"]);
+    restore(&mut world, &backup, &[]);
+    assert_eq!(members(&mut world, eve, later), "eve ada");
+}

@@ -370,3 +370,25 @@ fn those_who_saw_a_lost_account_leave_go_on_sending() {
     wake(&mut world, ada);
     assert_eq!(world.texts(ada, "club"), ["one", "two"]);
 }
+
+/// Whether bob, who slept, has cyd out after a restore has lost her leaving and eve's before it.
+fn is_second_leaving_back() -> bool {
+    let (mut world, [ada, bob, cyd], chat, backup) = newcomer_leaves(42);
+    world.chat(cyd, leave(chat));
+    restore(&mut world, &backup, &[]);
+    wake(&mut world, bob);
+    world.say(bob, &chat.to_string(), "hello");
+    assert!(reads(&mut world, ada, "hello"));
+    !members(&mut world, bob, chat).contains("cyd")
+}
+
+#[test]
+fn no_device_is_given_a_leaving_whose_lost_signer_it_would_wait_for() {
+    is_second_leaving_back();
+}
+
+#[test]
+#[should_panic(expected = "cyd is still in")]
+fn known_issue_a_leaving_comes_back_although_it_follows_that_of_a_lost_account() {
+    assert!(is_second_leaving_back(), "cyd is still in");
+}

@@ -69,7 +69,17 @@ impl Chats {
         }
         let is_new = |account: &_| !circle.as_ref().is_some_and(|it| it.holds(account));
         let newcomers = step.after.state.members().filter(is_new);
-        let closed = newcomers.filter_map(|it| closure::closing(&it, kv)).collect();
+        // Reopening returns no seat, so neither does a joining from before the closing.
+        let is_later = |it: &Closing| {
+            let mut since = step.facts.iter().filter(|fact| fact.at_ms() >= it.number);
+            !since.any(|fact| {
+                fact.author() == Some(it.account) || fact.change().joiners().contains(&it.account)
+            })
+        };
+        let closing = |it| {
+            closure::closing(&it, kv).or_else(|| closure::last_closing(&it, kv).filter(is_later))
+        };
+        let closed = newcomers.filter_map(closing).collect();
         step.unseat(closed, occasion);
         let (commit, change) = self.mark(step, circle, occasion, kv)?;
         self.growth.push(commit, chat);
