@@ -82,6 +82,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Groups as signed facts, and closing an account](groups-as-facts.md)
 - [Groups and places after a restore](groups-after-a-restore.md)
 - [A group's facts on the device](groups-on-the-device.md)
+- [A model's test of groups and of closing accounts](testing-groups.md)
 - [A status that can be acted on](true-status.md)
 - [Reaching a node](reaching-a-node.md)
 - [Upgrading from 0.2.0](upgrading.md)

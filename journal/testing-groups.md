@@ -1,0 +1,54 @@
+# A model's test of groups and of closing accounts
+
+A model that wrote none of this code tried to get someone who is out to read or send, to lose a saved message, and to strand a group.
+It used clusters of three real processes, the command line, and the real programs of 0.2.0 and 0.3.0.
+
+## What was tried
+
+- Random stories of 60 steps with six accounts, some begun under an earlier release. Their steps were changes, races of three changes, killed nodes, wiped caches,
+  new, recovered and removed devices, closings, restores and rollbacks. They checked that all members agree on the members, title and log, that only
+  they send, that no one reads a message whose sender had them out, and that nothing saved since the last loss is missing.
+- About 30 scripted stories, with stolen and copied homes, titles that change hands, and accounts that are younger than the backup.
+- About 60 odd commands, and each stated effect of closing an account.
+
+Without a loss of the cluster's data, no one who was out read or sent, and no rename redirected a send. No saved message was lost.
+
+## What broke, and was fixed
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A removed member went on reading after a restore, although the admin had connected. | Someone who signed up after the backup had left the group earlier. The store refused that leaving, since it had lost its signer, and with it every later fact. | Devices don't check a leaving on which an admin has built, so the store now takes one that they would pass over. |
+| Those who saw that leaving could not send. | They counted the lost account as a reader, though it gets no seat. | Only accounts that would be seated stop a key. |
+| A removed member sent after a member who knew better had synced. | The remover's device was linked after the backup. The group's fact was offered before that link was back, and the process ended before the next offer. | The offer waits up to 2 s for its signers' accounts. |
+| A reopened account got its seat back after a restore. | It gave its own joining back, and no device held the closing. | Each shard keeps the last closing, and applies it to joinings that are dated before it. |
+| A member kept an old title. | It made the first key after a renaming was given back, without the text. | Whoever knows the title replaces such a key. |
+| `group leave NAME` left the group that a rename had passed the name to. | Only writing was checked. | Leaving is checked too. |
+| An old group's last leaving vanished from its log. | It moved to the next key record, which was past the import. | Whoever is not imported went before the import. |
+| A closed account's send took 10 s to be refused, and its recovery blamed the network. | Nothing woke the outbox, and the deadline's error was the default. | Both look at whether the device is shut out. |
+
+Smaller ones were a title's quotes that were not escaped in the log, titles of invisible characters, refusals that did not name the member concerned,
+advice to appoint someone who was out, and no warning on removing someone who was not in.
+
+## What is left
+
+- **Other facts of a lost account still hold back those after them.** That is so for a lost admin's changes, and for a leaving on which no admin has built.
+  `known_issue_a_leaving_comes_back_although_it_follows_that_of_a_lost_account` shows it. If devices took such a fact unchecked, a store could forge it. The cure is to let a member
+  give back enough of a lost account to prove a signer, which has not been tried.
+- **A backup that lacks a change from before the upgrade loses the later ones too,** since they rest on another import.
+- **A restore from before a closing voids what that admin granted since the backup.** The closing is applied to the backup's heads, and so crosses those facts. Letting the first closing's place count
+  would let a store that lies put a closing after a closed admin's forgery, since the operator signs no heads.
+- **A stolen device of an admin can give the group away for good,** also while a restore has lost its removal.
+
+## Times
+
+These are whole commands in a group of 1,000, from a release build, on 32 cores with a load of about 120. Each was run once or twice.
+
+| Command | Time |
+|---|---|
+| `group create`, which looks up 999 names | 3.8 s |
+| `send` | 50 to 130 ms |
+| A device's first `send` there, before and after 150 changes | 0.4 s and 0.9 s |
+| `group add`, `remove` or `rename` | 0.2 s |
+| `group admin add`, `hand-over` or `log` | 70 to 90 ms |
+| 30 leavings at once | 2.3 s |
+| `cluster account close` | 55 ms |
