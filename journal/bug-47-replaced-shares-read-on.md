@@ -65,7 +65,12 @@ The leader also decodes each command once more, and reads a key record's standin
 
 The tests are `no_text_under_a_removed_devices_key_is_logged`, `shares_that_are_replaced_under_a_suspension_open_nothing_later_in_the_log` and `a_key_record_that_a_removed_device_could_open_is_logged_without_its_title`.
 
+## Still open
+
+A contact that stays connected is not told of the change, so it may offer a message under the old key long afterwards. The store could tell it, and that has not been tried.
+`known_issue_a_replacement_under_a_suspension_renews_the_keys` shows such an offer, a minute after the change.
+
 ## What no design closes
 
-A sender who has not heard of the change acts as if there were none, so the nodes that carry its offer see it in memory. A leader that has not heard of the change logs it: one that has yet to be told,
+A sender who can't have heard of the change yet acts as if there were none, so the nodes that carry its offer see it in memory. A leader that has not heard of the change logs it: one that has yet to be told,
 before the change is confirmed, or one that has just been deposed and does not know. The backup never gets the second kind, since that is not committed.

@@ -119,8 +119,8 @@ before all that, and had not yet connected, filed all 100 as history. So did a r
 Other devices go by the store's time there. But they took that time from the head with which a conversation was first *listed*, and for these two that head already lay above the new messages.
 A link's note now has the time of its latest head, and a muted head's time is kept. `a_new_device_shows_what_was_written_between_a_deep_rollback_and_a_restore` and
 `a_rebuilt_device_shows_what_was_muted_between_a_deep_rollback_and_a_restore` failed before that. It costs 6 bytes in a note. A link that 0.2.0 approved has no such time, so the form remains for it.
-`limit_a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore` shows that, with an approver that is told no times.
-No design closes that. A note of 0.2.0 holds a label and each conversation's `seq`, and no date or hash. Take a second run with no rollback: the same 100 messages are written at the same times, a backup is taken,
+`known_issue_a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore` shows that, with an approver that is told no times.
+The approver could tell the new device, but no design closes that while it is away. A note of 0.2.0 holds a label and each conversation's `seq`, and no date or hash. Take a second run with no rollback: the same 100 messages are written at the same times, a backup is taken,
 200 more are written, the link is approved, and the backup is restored. The device gets the same note and the same log in both runs, but the 100 are news in the first and history in the second.
 
 **What is left is order.** A history of over 2,048 entries is split, and its end is read first. Of those 100 messages the last 64 were then shown before the rest

@@ -233,3 +233,41 @@ The old tests also ran three branches in which the stories' own checks forgive t
 ## A follower's `ready`
 
 `a_follower_that_starts_while_a_shard_has_no_leader_is_ready_only_once_it_has_one` plays one more round. It now also demands that the first whole cut brings no `ready`, since the nodes have yet to hear of that cut.
+
+## A model review of the changes since 0.3.0
+
+A model that wrote none of these changes compared the 1,779 Rust tests of `ed98e36` with those of `35e2f47`, by name and function by function. It also read the changes to the simulator's checks, the browser tests, `check/` and CI.
+No test has been newly ignored. Whatever the two tables below don't name is as strict as before, or stricter. That verdict is from reading, and the repairs were run.
+
+### Made strict again
+
+| Test or check | What was lost | What was done |
+|---|---|---|
+| `a_removed_device_repeats_a_vote_that_a_restore_has_lost` | Its successor had the user sync. The old test was right. | It is back, with no other device as a witness, and failed. A device that is out now stays connected while it has an open vote. |
+| The check of members in `restores` and `rollbacks` | Any fork in a group excused any void joining. | A void joining needs a cause: a departure that crosses it, or a crossing that touches its author. |
+| "Devices are still giving facts back", in `restores` | It was dropped with no record, when past members began to offer their facts for ever. Put back as it was, it failed 20 of 149 stories. | It is back for members. It stays **less strict** for past members. The store may leave a fact out and does not tell them, so they offer it at each sync, and at least every ten minutes. |
+| `a_device_cannot_leave_before_it_has_asked_again` | It held back a call that is no longer made, so the store always objected. | It holds the ballot back, and demands that no leaving is submitted meanwhile. |
+| `a_removal_after_its_accounts_shard_went_back_holds_on_other_shards` | It skipped three days, so no removal closely followed the loss. | It also has two devices make the removal at once. |
+| `a_store_that_claims_a_restore_cannot_put_a_stranger_in_a_group` | It did not see a key that leaves in `ChangeGroup`. | It does. |
+| The page's test of the order of edits | It became a test of reactions, and no other queued two edits. | A browser test queues three in an outage. |
+| `a_node_whose_clock_jumps_while_it_is_cut_off_dates_no_message` | It was new, and was deleted with no record. | It is back, and passes. |
+| `known_issue_a_replacement_under_a_suspension_renews_the_keys` | Its successor looks only at the log. The offer comes a minute after the change, so no limit covers it. | It is back beside its successor, and still fails. |
+
+`a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards` had begun to fail, since the barred device now gives the vote back itself. That device is now off during the vote. No assertion changed.
+The stories also gathered each group's titles and never compared them. They now do, which [found a bug](groups-on-the-device.md#wrong-guesses).
+
+### Less strict, and left so
+
+| Test | Verdict |
+|---|---|
+| A removed device's forged leaving | The loss was recorded, but no test showed it. `limit_a_removed_device_cannot_pass_the_post_on_by_signing_a_leaving` does. |
+| The lost accounts and the invitations of 0.2.0 | The old tests were right for their promise. Any node's key could forge the same request, so the promise changed, and the upgrade steps say so. |
+| The tests of groups after a restore | They now cover only facts. Lost changes in the old format came back under 0.3.0 and no longer do, which is a known issue. |
+| `a_new_device_can_ask_for_the_history_of_a_muted_conversation` | With the library's defaults, a recovery now ends the lost devices' blocks, with a warning. The changelog says so. |
+| `a_paste_that_stalls_is_discarded_to_its_end` | As an expected failure, its paste had no brackets. A stalled paste without them looks like typing, so the fix covers only terminals that bracket. This was not recorded. |
+| `known_issue_sigstop_on_the_owner_holds_up_the_other_commands` | The wait remains, and the error names its cause and cure. |
+| `a_return_asks_only_the_shards_that_have_news` | Its workload grew to avoid a real cost: a shard whose last news is a registration is asked at every return. No answer is wrong. |
+| `an_endless_token_is_refused_by_its_length` | The product's limit rose from 1 MiB to 64 MiB. This was not recorded. |
+| Seeds 311204 of `slow` and 312439 of `cluster` | They demand no mark, so they may play other stories by now. [Each cause has a test of its own](bug-new-four-seeds-that-fail.md). |
+
+Five tests that had become `limit_*` are known issues again, since [their arguments were too wide](what-no-design-closes.md).

@@ -282,6 +282,14 @@ fn is_logged(log: &[Bytes], part: &[u8]) -> bool {
 }
 
 #[test]
+#[should_panic(expected = "the old shares open a later message")]
+fn known_issue_a_replacement_under_a_suspension_renews_the_keys() {
+    assert_replaced_shares_open_nothing_later(|world, [ada, _], replace| {
+        replace_while_suspended(world, ada, replace);
+    });
+}
+
+#[test]
 fn a_replacement_that_is_repeated_after_a_suspension_renews_the_keys() {
     assert_replaced_shares_open_nothing_later(|world, [ada, _], replace| {
         replace_while_suspended(world, ada, replace.clone());
