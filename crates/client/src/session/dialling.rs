@@ -7,6 +7,7 @@
 //! A crowded node hangs up on those whom it can't serve. Where several addresses stay silent
 //! instead, the device *skims*: as few handshakes are open, but the newest gives way to the next.
 
+use super::line::Line;
 use super::nodes::Need;
 use super::standby::{Member, STANDBY_AFTER_MS, Watch};
 use super::{DEAD_MS, Link, Session};
@@ -141,6 +142,7 @@ impl<T> Session<T> {
             trickled_ms: None,
             heard_ms: now_ms,
             was_slow: false,
+            line: Line::new(),
             pinged_ms: None,
             watch: Watch::Unasked,
             shunned: Vec::new(),

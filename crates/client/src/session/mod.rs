@@ -6,6 +6,7 @@
 
 mod calls;
 mod dialling;
+mod line;
 mod nodes;
 mod overload;
 mod refusals;
@@ -22,6 +23,7 @@ use lanternpost_wire::{
 
 use self::calls::Calls;
 pub(crate) use self::calls::Lost;
+use self::line::Line;
 use self::nodes::Nodes;
 use self::overload::{Lane, Overload};
 use self::refusals::Refusals;
@@ -79,6 +81,7 @@ struct Link {
     heard_ms: u64,
     /// Whether it has ever been silent for [`DOUBT_MS`] with a call open, and then spoken.
     was_slow: bool,
+    line: Line,
     /// When a ping left that nothing has followed yet.
     pinged_ms: Option<u64>,
     watch: Watch,
@@ -261,6 +264,7 @@ impl<T> Session<T> {
             Input::Closed(_) => self.reject_node(now_ms),
             Input::Frame(_, FromNode::Answer { id, result }) => {
                 link.is_signing_in = false;
+                link.line.note(now_ms, (id, &result), link.trickled_ms);
                 let (tag, lane) = self.calls.answered(id).unzip();
                 match (&result, lane.flatten()) {
                     (Err(Failure::Unavailable { why: Outage::NoMajority, .. }), _) => {
@@ -333,10 +337,11 @@ impl<T> Session<T> {
             return self.hang_up();
         }
         self.review_patience(now_ms);
-        if let Some(link) = self.active.as_ref().map(|link| link.id) {
-            while let Some(frame) = self.calls.release(now_ms) {
-                self.outputs.push_back(Output::Send { link, frame });
-            }
+        if let Some(link) = &mut self.active {
+            let mut frames = Vec::from_iter(std::iter::from_fn(|| self.calls.release(now_ms)));
+            link.line.fit(now_ms, &mut frames);
+            self.outputs
+                .extend(frames.into_iter().map(|frame| Output::Send { link: link.id, frame }));
         }
         self.watch_active(now_ms);
         self.watch_spares(now_ms);

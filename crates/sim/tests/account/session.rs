@@ -262,8 +262,7 @@ fn proposals_are_announced_and_ended_although_their_notices_are_lost() {
 }
 
 #[test]
-#[should_panic(expected = "a short answer waits behind")]
-fn known_issue_a_removal_does_not_queue_behind_a_backlog_on_a_slow_line() {
+fn a_removal_does_not_queue_behind_a_backlog_on_a_slow_line() {
     /// What a line of 240 kbit/s carries in a command's 10 s.
     const CARRIED: usize = 300_000;
     let (mut world, [phone, lost], _) = ada_with(1);

@@ -1,0 +1,76 @@
+//! Sizes the reads of a backlog to the line, so that other answers don't wait long behind their pages.
+
+use std::collections::BTreeMap;
+
+use lanternpost_wire::{Answer, Call, End, Failure, Filter, Request};
+
+/// What a new link may have on its way. TCP needs several round trips to send this much anyway.
+const FIRST_WINDOW_BYTES: u64 = 128 << 10;
+/// What an entry is taken to weigh until a page has come.
+const FIRST_ENTRY_BYTES: u64 = 1 << 10;
+/// Less than this says nothing of a line's rate, and is never worth holding back.
+const BURST_BYTES: u64 = 16 << 10;
+
+/// What one link has shown of its speed.
+pub(super) struct Line {
+    /// What all open reads may ask for together: about a second of the line.
+    window_bytes: u64,
+    entry_bytes: u64,
+    received_bytes: u64,
+    /// For each open read, when it left and what had been received by then.
+    open: BTreeMap<u64, (u64, u64)>,
+}
+
+impl Line {
+    pub(super) fn new() -> Self {
+        Self {
+            window_bytes: FIRST_WINDOW_BYTES,
+            entry_bytes: FIRST_ENTRY_BYTES,
+            received_bytes: 0,
+            open: BTreeMap::new(),
+        }
+    }
+
+    /// Limits each read of a backlog among `calls` to its share of the window.
+    pub(super) fn fit(&mut self, now_ms: u64, calls: &mut [Call]) {
+        let mut reads = Vec::new();
+        for Call { id, request } in calls {
+            if let Request::Read(read) = request
+                && (read.filter, read.from) == (Filter::All, End::Oldest)
+                && !read.is_short()
+            {
+                self.open.insert(*id, (now_ms, self.received_bytes));
+                reads.push(read);
+            }
+        }
+        // A lone read leaves room for those that follow.
+        let share = self.window_bytes / self.open.len().max(2) as u64 / self.entry_bytes;
+        for read in reads {
+            read.limit = share.max(1).min(read.limit.into()) as u32;
+        }
+    }
+
+    /// Takes an answer. `trickled_ms` is when the link last carried part of a frame that took long.
+    pub(super) fn note(
+        &mut self,
+        now_ms: u64,
+        (id, result): (u64, &Result<Answer, Failure>),
+        trickled_ms: Option<u64>,
+    ) {
+        let Some((sent_ms, before_bytes)) = self.open.remove(&id) else { return };
+        let Ok(Answer::Page(page)) = result else { return };
+        let bytes = lanternpost_wire::cbor::encoded_len(&page.entries) as u64;
+        let Some(entry_bytes) = bytes.checked_div(page.entries.len() as u64) else { return };
+        // Other conversations may still have the long messages that were seen before.
+        self.entry_bytes = entry_bytes.max(self.entry_bytes / 2);
+        self.received_bytes += bytes;
+        let meanwhile_bytes = self.received_bytes - before_bytes;
+        let per_s = meanwhile_bytes * 1_000 / now_ms.saturating_sub(sent_ms).max(1);
+        // A page that is late but comes at once shows a busy node, for which small reads are more work.
+        if trickled_ms >= Some(sent_ms) {
+            self.window_bytes = per_s.max(BURST_BYTES);
+        } else if meanwhile_bytes >= BURST_BYTES {
+            self.window_bytes = per_s.max(self.window_bytes + bytes);
+        }
+    }
+}
