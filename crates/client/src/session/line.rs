@@ -57,10 +57,20 @@ impl Line {
         (id, result): (u64, &Result<Answer, Failure>),
         trickled_ms: Option<u64>,
     ) {
-        let Some((sent_ms, before_bytes)) = self.open.remove(&id) else { return };
+        let Some(asked) = self.open.remove(&id) else { return };
         let Ok(Answer::Page(page)) = result else { return };
         let bytes = lanternpost_wire::cbor::encoded_len(&page.entries) as u64;
-        let Some(entry_bytes) = bytes.checked_div(page.entries.len() as u64) else { return };
+        self.note_page(now_ms, asked, (page.entries.len() as u64, bytes), trickled_ms);
+    }
+
+    fn note_page(
+        &mut self,
+        now_ms: u64,
+        (sent_ms, before_bytes): (u64, u64),
+        (entries, bytes): (u64, u64),
+        trickled_ms: Option<u64>,
+    ) {
+        let Some(entry_bytes) = bytes.checked_div(entries) else { return };
         // Other conversations may still have the long messages that were seen before.
         self.entry_bytes = entry_bytes.max(self.entry_bytes / 2);
         self.received_bytes += bytes;
@@ -72,5 +82,22 @@ impl Line {
         } else if meanwhile_bytes >= BURST_BYTES {
             self.window_bytes = per_s.max(self.window_bytes + bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_follows_the_line_but_does_not_shrink_for_a_busy_node() {
+        let window_after = |took_ms, trickled_ms| {
+            let mut line = Line::new();
+            line.note_page(took_ms, (0, 0), (60, 60_000), trickled_ms);
+            line.window_bytes
+        };
+        assert_eq!(window_after(2_000, Some(1_900)), 30_000);
+        assert_eq!(window_after(2_000, None), FIRST_WINDOW_BYTES + 60_000);
+        assert_eq!(window_after(20, None), 3_000_000);
     }
 }

@@ -263,13 +263,23 @@ fn proposals_are_announced_and_ended_although_their_notices_are_lost() {
 
 #[test]
 fn a_removal_does_not_queue_behind_a_backlog_on_a_slow_line() {
+    remove_behind_messages_of(2_000);
+}
+
+#[test]
+#[should_panic(expected = "a short answer waits behind")]
+fn known_issue_a_removal_does_not_queue_behind_long_messages_on_a_slow_line() {
+    remove_behind_messages_of(8_000);
+}
+
+fn remove_behind_messages_of(text_bytes: usize) {
     /// What a line of 240 kbit/s carries in a command's 10 s.
     const CARRIED: usize = 300_000;
     let (mut world, [phone, lost], _) = ada_with(1);
     let (bob, lost) = (world.sign_up("bob").0, id(&mut world, lost));
     world.say(phone, "@bob", "hello");
     world.crash(phone);
-    (0..300).for_each(|_| _ = world.say(bob, "@ada", &"x".repeat(2_000)));
+    (0..300).for_each(|_| _ = world.say(bob, "@ada", &"x".repeat(text_bytes)));
     // Long pages never arrive, so that none leads to a read of the next.
     let (mut queued, ahead) = (0, Rc::new(RefCell::new(None)));
     let noted = ahead.clone();
