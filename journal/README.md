@@ -65,6 +65,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A log that lost writes](a-log-that-lost-writes.md)
 - [No answer rests on one clock](clocks.md)
 - [Moving devices off a silent node](moving-off-a-silent-node.md)
+- [Connections that give way](connections-that-give-way.md)
 - [The slowest message after a node fails](a-crowd-after-a-failure.md)
 - [How long a device takes to come back](back-after-a-heal.md)
 - [A slow node: demote it, or go round it](slow-nodes.md)

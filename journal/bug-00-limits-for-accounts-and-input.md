@@ -33,5 +33,5 @@ and the dev profile, on a machine with a load average of 50 to 80.
 A sender past its limit is slowed or refused, and [the manual](../docs/limits.md) has the figures. What metering costs a send was not measured.
 
 ## What is left
-With the default limits, eight addresses together can take every place for a handshake, until those time out. `known_issue_a_few_addresses_that_stall_their_handshakes_hold_up_no_other` shows that on the gates alone, with no sockets.
-One address can also hold any number of finished connections. That has no test, since a connection's place is taken only on a real socket.
+Eight addresses together could still take every place for a handshake. [It now takes a thousand](connections-that-give-way.md).
+One address can hold any number of finished connections. That has no test, since a connection's place is taken only on a real socket.

@@ -24,11 +24,11 @@ leader is out of reach and its shard is idle, two small messages a second.
 
 **Attempts to break it.** The stand-in and the frame were only read, beside the whole of the simulator's tests.
 
+**Dozens of addresses that accept a connection and stay silent** kept a device away for up to 301 s. Allowing 24 handshakes at once, 300 ms
+apart, brought that to 33 s, and raised a device's dials to a crowded cluster from 14 a minute to 132. That is the worse fault, so it was undone.
+[Skimming](connections-that-give-way.md) fixed it. Test: `one_live_address_among_dozens_that_stay_silent_is_found_within_30_s`.
+
 **Still open.**
-- Dozens of addresses that accept a connection and stay silent can keep a device away for minutes. Test:
-  `known_issue_one_live_address_among_dozens_that_stay_silent_is_found_within_30_s`.
-  The worst of 200 devices took 301 s with 48 such addresses. They look just like a crowded cluster. Allowing 24 handshakes at once, 300 ms
-  apart, brought that to 33 s, and raised a device's dials to a crowded cluster from 14 a minute to 132. That is the worse fault, so it was undone.
 - After overload, six nodes took 31 to 152 s to clear their backlog. That was seen at 0.2.0, with starved nodes, and the two longest
   with limits far below the defaults. It was not run again, has no test, and no fix was tried. [Overload](overload.md) says what limits recovery.
 

@@ -16,6 +16,19 @@ Smaller first pages were considered. They would cost round trips on every good l
 
 The tester's case now ends well at its first try, in 20 s. `a_sync_outlasts_its_timeout_only_while_a_page_comes_in_and_not_for_ever` and `only_a_frame_that_takes_long_counts_as_a_trickle` show it.
 
-**Cost.** A sync that trickles and never shrinks its backlog ends after seven timeouts. Short answers still queue behind pages on such a line, so a removal may need a longer `--timeout` while a backlog is being read.
-`known_issue_a_removal_does_not_queue_behind_a_backlog_on_a_slow_line` shows that: 522 KB are sent ahead of the removal's answer, which takes 17 s at 240 kbit/s.
-A cure needs a second connection, or reads that are sized to the line's rate. Neither was tried.
+**Cost.** A sync that trickles and never shrinks its backlog ends after seven timeouts.
+
+## Short answers behind pages
+A removal's answer still queued behind 522 KB of pages, which take 17 s at 240 kbit/s.
+
+The session now lowers the limit of each read of a backlog, so that all open reads share a window of about a second of the line.
+The window starts at 128 KiB, and follows the measured rate. It shrinks only if a page trickled in. A page that is late but comes
+at once shows a busy node, for which more and smaller reads would be more work.
+
+On real processes, with 3,000 unread messages at 240 kbit/s, the removal was confirmed in 4.6 s in one timed run.
+`a_removal_does_not_queue_behind_a_backlog_on_a_slow_line` fails without the window. A deep backlog on a good line takes a few more reads at first. That was not timed.
+
+We also considered hanging up to discard the pages. That would leave every open send in doubt.
+
+**What is left.** A read's limit counts entries, and their size is unknown until a page has come. So a first page of long messages can still be a full one.
+`known_issue_a_removal_does_not_queue_behind_long_messages_on_a_slow_line` shows that. The cure is a limit in bytes on `Read`, which was not tried.

@@ -31,7 +31,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | "Current" and "saved" | ["Current" is said while a saved message is held back](bug-00-current-while-holding.md). ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md). [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md). [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md) | partly fixed | After a deep rollback that takes the clocks and the sender back too, [a new message can be filed as history](log-hashes.md#history-that-a-device-never-saw): *not reached*. The two `seq`s are bug 38. |
 | Names, thieves and the page | [A name sent text to a stranger's group](bug-00-name-means-a-strangers-group.md). [One stolen device took the account](bug-00-one-thief-takes-the-account.md). [The only device removed itself, and a link that lost the last place was told nothing](bug-00-last-device-and-twelfth-place.md). [The page lost shares, unsent texts and drafts](bug-00-page-loses-shares-and-texts.md) | fixed |  |
 | What was kept for 0.1 | [A removed member could borrow a key that version 0.1 had made](bug-00-weaker-key-commitment.md) | fixed |  |
-| Limits | [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md) | partly fixed | Eight addresses together can still delay handshakes, and one can hold any number of finished connections: *not reached*. |
+| Limits | [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md) | partly fixed | One address can hold any number of finished connections: *not reached*. |
 | Everyday use | [Three everyday things did not work](bug-00-search-sockets-and-proxies.md) | fixed |  |
 | Libraries and tools | [Five wrong assumptions about libraries and standard tools](bug-00-what-libraries-and-tools-expect.md) | fixed |  |
 | Tests | [Tests that failed only now and then](bug-00-flaky-cluster-tests.md). [A browser test failed now and then on a locator that matched twice](bug-00-browser-locator.md) | partly fixed † | `check local` and `check restore` still miss their limit of 2 s on a starved machine: *not reached*. Three of the causes were in the product, and are fixed. |
@@ -113,7 +113,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 71 | [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md) | fixed |  |
 | 72 | [One bit in a finished log file failed every start](bug-72-bad-bit-in-a-finished-log-file.md) | fixed |  |
 | 73 | [A backup needed the operator close to every node](bug-73-distant-backup.md) | partly fixed | A node that takes over 5 s to answer can't be backed up from: *not reached*. |
-| 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | Dozens of silent addresses keep a device away for minutes: *tried and failed*. The backlog after an overload can take minutes to clear: *not reached*. |
+| 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | The backlog after an overload can take minutes to clear: *not reached*. |
 | 75 | [SIGTERM did not end `watch` or `sync` behind a stalled reader](bug-75-stalled-reader-ignores-sigterm.md) | partly fixed | SIGSTOP on a home's owner holds up its other commands: *impossible*. So does a job in the background that is stopped for reading its terminal: *not reached*. |
 | 76 | [A sixth tab hung the page, typed text was wiped, and states went stale](bug-76-page-hangs-and-goes-stale.md) | fixed |  |
 | 77 | [A silent keyring hung sign-up, and a dangling `key.json` overflowed the stack](bug-77-silent-keyring-and-dangling-key.md) | fixed |  |
@@ -257,7 +257,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md) | fixed |  |
 | [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md) | partly fixed | If all nodes take each other's addresses, they can still take 10 s to meet: *not reached*. |
 | [`sync` could end well without a conversation that it had just unmuted](bug-new-sync-done-before-unmuted-chat.md) | fixed |  |
-| [On a slow line, `sync` never got anywhere](bug-new-sync-on-a-slow-line.md) | partly fixed | A removal's answer waits behind a backlog: *not reached*. |
+| [On a slow line, `sync` never got anywhere](bug-new-sync-on-a-slow-line.md) | partly fixed | A removal's answer waits behind a backlog of long messages: *not reached*. |
 | [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md) | fixed † |  |
 | [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md) | fixed † |  |
 | [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md) | fixed |  |
