@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::incarnation::{Fences, Incarnation};
 use crate::kv::Damage;
-use crate::speed::{Slow, Stamp};
+use crate::speed::{Stamp, Vote};
 use crate::stored::{Charter, Checkpoint, Mark, Members, Position, ReplicaId};
 use crate::transfer::{Part, Summary};
 use crate::{Admin, AdminError, ClusterMap, NodeId, ShardId, Version};
@@ -165,7 +165,7 @@ pub(crate) struct Beat {
     pub usual_silence_ms: u64,
     /// The peers that the sender finds slow.
     #[n(17)]
-    pub suspects: Vec<Slow>,
+    pub suspects: Vec<Vote>,
     #[n(18)]
     pub claims: Vec<Claim>,
     /// The shards whose replicas on the sender take no part yet, in order.

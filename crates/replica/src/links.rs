@@ -34,6 +34,11 @@ pub(crate) struct Peer {
     pub liveness: Liveness,
     /// When it last became up or stopped being up, or its disk hung or went on.
     pub since_ms: u64,
+    /// It has caught up since it last became up.
+    pub has_caught_up: bool,
+    /// For how long a working cluster has been without it, and when that was last added to.
+    pub missed_ms: u64,
+    missed_at_ms: u64,
     pub beat: Beat,
     /// A heartbeat has news for it, and should go at once.
     pub beat_due: bool,
@@ -63,6 +68,9 @@ impl Links {
             given_up: None,
             liveness: Liveness::Down,
             since_ms: now_ms,
+            has_caught_up: false,
+            missed_ms: 0,
+            missed_at_ms: now_ms,
             beat: Beat::default(),
             beat_due: false,
             urgent: false,
@@ -127,6 +135,25 @@ impl Peer {
             self.beat_due = true;
         }
         restarted
+    }
+
+    /// Whether it is up, and its disk takes writes.
+    pub(crate) fn is_working(&self) -> bool {
+        self.liveness == Liveness::Up && !self.beat.disk_hung
+    }
+
+    /// Adds the time since the last call to its absence, if that time `counts`.
+    pub(crate) fn time_absence(&mut self, now_ms: u64, counts: bool) {
+        let passed_ms = now_ms - std::mem::replace(&mut self.missed_at_ms, now_ms);
+        let missed_ms = self.missed_ms + if counts { passed_ms } else { 0 };
+        self.missed_ms = if self.is_working() { 0 } else { missed_ms.min(now_ms - self.since_ms) };
+    }
+
+    /// Whether it has raised no false alarm of late, and is no shorter of time than this node,
+    /// which allows `usual_ms` of silence in calm and `own_ms` now.
+    pub(crate) fn is_steady(&self, usual_ms: u64, own_ms: u64) -> bool {
+        let calm_ms = usual_ms.max(self.beat.usual_silence_ms);
+        self.patience.limit_ms(usual_ms) <= calm_ms && self.beat.silence_ms <= calm_ms.max(own_ms)
     }
 
     pub(crate) fn close(&mut self) {

@@ -345,6 +345,10 @@ impl<M: Machine> Group<M> {
             return false;
         }
         let rank = |node| homes.iter().position(|home| *home == node).unwrap_or(homes.len());
+        let is_due = |node| {
+            cx.links.up(node).is_some_and(|peer| peer.has_caught_up)
+                && !cx.speeds.is_too_soon(node, self.shard())
+        };
         let is_better = |id: &ReplicaId| {
             let keeps_up = self.raft.raft.prs().get(*id).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate
@@ -357,22 +361,22 @@ impl<M: Machine> Group<M> {
             let Some(peer) = self.fellow(cx, *id).filter(|peer| keeps_up && is_fitter(peer)) else {
                 return false;
             };
-            let usual_ms = cx.config.tuning.silence_ms.max(peer.beat.usual_silence_ms);
-            let is_calm = peer.limit_ms <= usual_ms && cx.now_ms >= peer.since_ms + SETTLE_MS;
+            let is_calm = peer.is_steady(cx.config.tuning.silence_ms, cx.silence_ms())
+                && cx.now_ms >= peer.since_ms + SETTLE_MS;
             let node = node_of(*id);
             let is_wanted = if cx.speeds.is_slow(node) {
                 !homes.contains(&cx.me()) && homes.contains(&node) && is_calm
             } else if cx.speeds.is_slow(cx.me()) {
                 homes.contains(&node)
             } else {
-                rank(node) < rank(cx.me()) && is_calm && !cx.speeds.is_too_soon(node, self.shard())
+                rank(node) < rank(cx.me()) && is_calm && (is_due(node) || is_leaving)
             };
             cx.unfit || is_wanted
         };
         let voters = self.applied.members.voters.iter().copied();
         let order = |id: &ReplicaId| {
             let is_cut = self.fellow(cx, *id).is_some_and(|peer| peer.beat.unfit);
-            (is_cut, cx.speeds.is_slow(node_of(*id)), rank(node_of(*id)))
+            (is_cut, cx.speeds.is_slow(node_of(*id)), !is_due(node_of(*id)), rank(node_of(*id)))
         };
         let Some(heir) = voters.filter(is_better).min_by_key(order) else {
             return false;

@@ -120,6 +120,7 @@ impl<M: Machine> Host<M> {
                 None => {}
             }
         }
+        self.time_absences();
         self.watch_nodes();
     }
 
@@ -268,6 +269,16 @@ impl<M: Machine> Host<M> {
         self.groups.get(&MAP_GROUP).map_or(0, |group| group.least_map_version())
     }
 
+    /// While this node hears no leader of the map, the fault may be its own or everyone's. That time
+    /// counts against no peer.
+    fn time_absences(&mut self) {
+        let (counts, me, now_ms) = (self.leader(MAP_GROUP).is_some(), self.cx.me(), self.cx.now_ms);
+        let members = self.cx.cluster.iter().flat_map(|(_, map)| &map.nodes);
+        for (node, _) in members.filter(|(node, it)| **node != me && it.state.is_in_cluster()) {
+            self.cx.links.entry(*node, now_ms).time_absence(now_ms, counts);
+        }
+    }
+
     /// Gives up nodes that stay out of reach or whose disks stay hung, and takes back those that return.
     fn watch_nodes(&mut self) {
         let Some(map) = self.map_to_change() else { return };
@@ -276,19 +287,21 @@ impl<M: Machine> Host<M> {
         }
         let next = map.nodes.values().find_map(|member| {
             let id = member.info.id;
-            let since_ms =
-                self.cx.links.peers.get(&id).map_or(self.map_changed_ms, |peer| peer.since_ms);
-            let is_hung = self.cx.links.up(id).is_some_and(|peer| peer.beat.disk_hung);
-            let state =
-                match (member.state, self.cx.is_up(id) && !is_hung, self.cx.now_ms - since_ms) {
-                    (NodeState::Active, false, ms)
-                        if ms >= self.cx.config.tuning.replace_after_ms =>
-                    {
-                        NodeState::Dead
-                    }
-                    (NodeState::Dead, true, ms) if ms >= PROBATION_MS => NodeState::Active,
-                    _ => return None,
-                };
+            let (is_working, since_ms, missed_ms) = match self.cx.links.peers.get(&id) {
+                Some(peer) => (peer.is_working(), peer.since_ms, peer.missed_ms),
+                None => (id == self.cx.me(), self.map_changed_ms, 0),
+            };
+            let state = match (member.state, is_working) {
+                (NodeState::Active, false)
+                    if missed_ms >= self.cx.config.tuning.replace_after_ms =>
+                {
+                    NodeState::Dead
+                }
+                (NodeState::Dead, true) if self.cx.now_ms >= since_ms + PROBATION_MS => {
+                    NodeState::Active
+                }
+                _ => return None,
+            };
             let next = map.with(Member { state, ..member.clone() }).ok().flatten()?;
             let has_returned = state == NodeState::Active;
             Some(if has_returned { next.placed_as_before(self.earlier_maps.iter()) } else { next })

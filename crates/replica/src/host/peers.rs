@@ -9,6 +9,11 @@ use crate::frame::{self, Beat, Claim, Header, Item};
 use crate::stored::node_of;
 use crate::{Event, Liveness, Machine, NodeId, NodeInfo, Priority, ShardId};
 
+/// By then, the leaders have said whether a peer that has come up is behind.
+const REPORTED_MS: u64 = 250;
+/// A peer counts as caught up after this long, so that one stuck replica can't keep it from leading.
+const CATCH_UP_MS: u64 = 60_000;
+
 impl<M: Machine> Host<M> {
     /// A link to `peer` is open.
     pub fn link_up(&mut self, peer: NodeId) {
@@ -163,7 +168,7 @@ impl<M: Machine> Host<M> {
                 continue;
             }
             if before == Liveness::Up || liveness == Liveness::Up {
-                peer.since_ms = now_ms;
+                (peer.since_ms, peer.has_caught_up) = (now_ms, false);
                 self.groups.values_mut().for_each(|group| group.reprobe(node, false));
             }
             if (before, liveness) == (Liveness::Up, Liveness::Silent) {
@@ -172,6 +177,25 @@ impl<M: Machine> Host<M> {
             self.must_ask |= liveness == Liveness::Up;
             self.must_review = true;
             self.cx.events.push_back(Event::Peer { node, liveness });
+        }
+    }
+
+    /// Lets shards go back to the peers that have come up, once all their replicas have caught up.
+    pub(super) fn note_caught_up(&mut self) {
+        let Some(map) = self.cx.map() else { return };
+        let ready = self.cx.links.peers.iter().filter(|(node, peer)| {
+            let is_behind = || {
+                peer.beat.unfit || !peer.beat.lacking.is_empty() || self.is_called_behind(**node)
+            };
+            let wait_ms = || if is_behind() { CATCH_UP_MS } else { REPORTED_MS };
+            peer.liveness == Liveness::Up
+                && !peer.has_caught_up
+                && self.cx.now_ms >= peer.since_ms + wait_ms()
+        });
+        let share = |node| map.placement.iter().filter(|homes| homes.first() == Some(node)).count();
+        for (node, shards) in Vec::from_iter(ready.map(|(node, _)| (*node, share(node)))) {
+            self.cx.links.entry(node, self.cx.now_ms).has_caught_up = true;
+            self.cx.speeds.begin_return(node, shards);
         }
     }
 

@@ -43,7 +43,7 @@ impl<M: Machine> Host<M> {
             disk_hung: self.cx.disk_hung,
             slow: self.slow_nodes().collect(),
             catching_up: self.lacking().next().is_some()
-                || self.is_called_behind()
+                || self.is_called_behind(self.cx.me())
                 // A repair that may never end must not keep devices from all that is sound.
                 || self.damaged_histories().next().is_some() && self.repairs.stuck() == 0
                 || self
@@ -89,9 +89,10 @@ impl<M: Machine> Host<M> {
     }
 
     /// Only a leader can tell that a voter lacks much.
-    fn is_called_behind(&self) -> bool {
+    pub(super) fn is_called_behind(&self, node: NodeId) -> bool {
         let mut up = self.cx.links.peers.keys().filter_map(|node| self.cx.links.up(*node));
-        up.any(|peer| peer.beat.behind.contains(&self.cx.me()))
+        up.any(|peer| peer.beat.behind.contains(&node))
+            || node != self.cx.me() && self.beat.behind.contains(&node)
     }
 
     fn role(&self, group: &Group<M>) -> Role {

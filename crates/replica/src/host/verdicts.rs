@@ -25,6 +25,7 @@ impl<M: Machine> Host<M> {
             if self.beat.suspects != self.cx.speeds.votes() {
                 (self.cx.news, self.must_review) = (true, true);
             }
+            self.note_caught_up();
         }
     }
 
@@ -48,6 +49,7 @@ impl<M: Machine> Host<M> {
                 Some(slow) => tracing::warn!(node, "most of its peers find a node slow; {slow}"),
                 None => tracing::info!(node, "a node no longer counts as slow"),
             }
+            self.cx.news = true;
         }
     }
 }

@@ -8,8 +8,9 @@ mod suspicion;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod votes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use minicbor::{Decode, Encode};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::suspicion::{Suspicion, is_late_write, late_trip_ms};
 pub(crate) use self::timing::Stamp;
 use self::timing::{LinkTiming, OwnTiming, Trips, Vitals};
+pub(crate) use self::votes::Vote;
 use crate::{NodeId, ShardId};
 
 /// Measurements are compared over windows of this length.
@@ -28,6 +30,10 @@ const STAMP_MS: u64 = 10;
 const OVERLOAD_MS: u64 = 50;
 /// A node that is well again gets its shards back over this long.
 const RETURN_MS: u64 = 10_000;
+/// One that was away gets them about this far apart, if that is quicker.
+const RETURN_GAP_MS: u64 = 400;
+/// Before that, it follows live traffic for this long.
+const WARM_MS: u64 = 750;
 
 /// A node that is found slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -96,12 +102,10 @@ pub(crate) struct Speeds {
     vitals: Vitals,
     write_ms: Option<u64>,
     window_ends_ms: u64,
-    /// The nodes that most suspect, which may be more than can be demoted.
-    suspects: BTreeSet<NodeId>,
     /// Each verdict in force, and since when.
     verdicts: BTreeMap<NodeId, (Slow, u64)>,
-    /// When each node's last verdict ended.
-    cleared_ms: BTreeMap<NodeId, u64>,
+    /// From when each node last got its shards back, and over how long.
+    returns: BTreeMap<NodeId, (u64, u64)>,
     /// The driver's time, which unlike the host's goes on during a stall.
     now_ms: u64,
 }
@@ -226,52 +230,36 @@ impl Speeds {
             suspicion.note_usual_trip(theirs_ms.max(self.vitals.trip_ms));
             suspicion.pauses.push(trip_ms.filter(|ms| vitals.paused_ms >= (ms / 4).max(10)));
             suspicion.disk.push(own.and(vitals.write_ms).filter(is_late));
-            suspicion.review(node, self.now_ms, is_loss_rare);
+        }
+        let late: Vec<_> =
+            self.peers.iter().map(|(node, it)| (*node, it.suspicion.late_windows())).collect();
+        for (&node, peer) in &mut self.peers {
+            let others = late.iter().filter(|it| it.0 != node);
+            let usual = [0, 1].map(|kind| median(others.clone().map(|it| it.1[kind])).unwrap_or(0));
+            peer.suspicion.review(node, self.now_ms, is_loss_rare, usual);
         }
     }
 
     /// The peers that this node finds slow.
-    pub(crate) fn votes(&self) -> Vec<Slow> {
-        self.peers.values().filter_map(|peer| peer.suspicion.vote).collect()
+    pub(crate) fn votes(&self) -> Vec<Vote> {
+        let votes = self.peers.values().filter_map(|peer| peer.suspicion.vote);
+        votes.map(|vote| Vote { is_demoted: self.is_slow(vote.node), ..vote }).collect()
     }
 
     /// Counts the `ballots` of the members that are up, of `members` in all. Returns the nodes
     /// whose verdicts began, ended or changed their cause.
-    pub(crate) fn count(&mut self, ballots: &[(NodeId, &[Slow])], members: usize) -> Vec<NodeId> {
-        let votes_on = |node: NodeId| {
-            let others = ballots.iter().filter(move |(voter, _)| *voter != node);
-            others.filter_map(move |(_, votes)| votes.iter().find(|vote| vote.node == node))
-        };
-        let verdict = |&(node, _): &(NodeId, _)| {
-            let is_most = 2 * votes_on(node).count() >= members;
-            let cause = median(votes_on(node).map(|vote| vote.cause)).filter(|_| is_most)?;
-            let agreed = votes_on(node).filter(|vote| vote.cause == cause);
-            Some(Slow {
-                node,
-                cause,
-                took_ms: median(agreed.map(|vote| vote.took_ms))?,
-                is_recovering: median(votes_on(node).map(|vote| vote.is_recovering))?,
-            })
-        };
-        let mut found: Vec<_> = ballots.iter().filter_map(verdict).collect();
-        // Those who are left out below are held too, or they would keep coming and going.
-        let earlier =
-            std::mem::replace(&mut self.suspects, found.iter().map(|it| it.node).collect());
-        for slow in found.iter().filter(|slow| !earlier.contains(&slow.node)) {
-            self.peers.entry(slow.node).and_modify(|it| it.suspicion.hold(*slow, self.now_ms));
-        }
-        // The rest must be most of those that are up, and able to carry the load.
-        found.sort_by_key(|slow| (slow.is_recovering, slow.node));
-        found.truncate((ballots.len().saturating_sub(1) / 2).min((ballots.len() / 6).max(2)));
-
+    pub(crate) fn count(&mut self, ballots: &[(NodeId, &[Vote])], members: usize) -> Vec<NodeId> {
         let mut before = std::mem::take(&mut self.verdicts);
         let mut changed = Vec::new();
-        for slow in found {
+        for slow in votes::tally(ballots, members) {
             let old = before.remove(&slow.node);
+            if old.is_none() {
+                self.peers.entry(slow.node).and_modify(|it| it.suspicion.hold(slow, self.now_ms));
+            }
             changed.extend(old.is_none_or(|old| old.0.cause != slow.cause).then_some(slow.node));
             self.verdicts.insert(slow.node, (slow, old.map_or(self.now_ms, |old| old.1)));
         }
-        self.cleared_ms.extend(before.keys().map(|node| (*node, self.now_ms)));
+        self.returns.extend(before.keys().map(|node| (*node, (self.now_ms, RETURN_MS))));
         changed.extend(before.keys());
         changed
     }
@@ -289,10 +277,17 @@ impl Speeds {
         self.verdicts.get(&node).map(|(_, since_ms)| self.now_ms - since_ms)
     }
 
-    /// Whether it is too soon after a node's verdict for this shard to go back to it.
+    /// A node that was away has caught up. It gets its share of about `shards` back from now on.
+    pub(crate) fn begin_return(&mut self, node: NodeId, shards: usize) {
+        let over_ms = (shards as u64 * RETURN_GAP_MS).min(RETURN_MS);
+        self.returns.insert(node, (self.now_ms + WARM_MS, over_ms));
+    }
+
+    /// Whether it is too soon after a node's verdict or absence for this shard to go back to it.
     pub(crate) fn is_too_soon(&self, node: NodeId, shard: ShardId) -> bool {
         // Multiples of the golden ratio spread any set of shards evenly.
-        let turn_ms = u64::from(shard) * 6_181 % RETURN_MS;
-        self.cleared_ms.get(&node).is_some_and(|ms| self.now_ms < ms + turn_ms)
+        let turn = u64::from(shard) * 6_181 % 10_000;
+        let due_ms = |(from_ms, over_ms): &(u64, u64)| from_ms + over_ms * turn / 10_000;
+        self.returns.get(&node).is_some_and(|it| self.now_ms < due_ms(it))
     }
 }

@@ -1,12 +1,14 @@
 //! One node's opinion of one peer, from how that peer's windows compare with its fellows'.
 
 use super::timing::Trips;
+use super::votes::{Stage, Vote};
 use super::{Cause, Slow};
 use crate::NodeId;
 
 /// How many late windows, of how many of the latest, make a suspect: a steady fault, or a
 /// recurring one. A single pause is neither.
-const RULES: [(u32, u32); 2] = [(4, 6), (8, 40)];
+const STEADY: (u32, u32) = (4, 6);
+const RECURRING: (u32, u32) = (8, 40);
 /// The same for stalls of at least this long, which do harm even if they are seconds apart.
 const LONG_STALL_MS: u64 = 80;
 const LONG_STALLS: (u32, u32) = (3, 20);
@@ -15,6 +17,12 @@ const SEPARATE_STALLS: (u32, u32) = (2, 12);
 /// For how many windows a stall of one link alone, as from a lost packet, makes a suspect. Each
 /// link of a lossy node stalls too seldom for the other rules, but soon most have stalled once.
 const LOSS_WINDOWS: u32 = 24;
+/// A fault that comes and goes counts only if the peer is late this many times as often as the
+/// usual one, and was late within this many windows.
+const OUTLIER_TIMES: u32 = 4;
+const PRESENT_WINDOWS: u32 = 12;
+/// A suspicion this old has outlived what one short spell or one lost packet leaves behind.
+const LASTING_MS: u64 = 7_000;
 /// What is let pass above the usual figure, once that is multiplied.
 const DELAY_MS: u64 = 3;
 const STALL_MS: u64 = 8;
@@ -40,13 +48,28 @@ impl History {
         self.late_ms = late_ms.unwrap_or(self.late_ms);
     }
 
-    fn is_suspect(&self) -> bool {
-        let meets =
-            |windows: u64, (late, of): (u32, u32)| (windows & ((1 << of) - 1)).count_ones() >= late;
-        RULES.iter().any(|rule| meets(self.windows, *rule))
+    /// `usual` is how many of the recent windows the usual peer was late in.
+    fn is_suspect(&self, usual: u32) -> bool {
+        let meets = |windows: u64, (late, of): (u32, u32)| count(windows, of) >= late;
+        let recurs = meets(self.windows, RECURRING)
             || meets(self.long_stalls, LONG_STALLS)
-            || meets(self.long_stalls & !(self.long_stalls >> 1), SEPARATE_STALLS)
+            || meets(self.long_stalls & !(self.long_stalls >> 1), SEPARATE_STALLS);
+        meets(self.windows, STEADY)
+            || recurs && self.stands_out(usual) && count(self.windows, PRESENT_WINDOWS) > 0
     }
+
+    fn late_windows(&self) -> u32 {
+        count(self.windows, RECURRING.1)
+    }
+
+    fn stands_out(&self, usual: u32) -> bool {
+        self.late_windows() > OUTLIER_TIMES * usual
+    }
+}
+
+/// How many of the `latest` windows are marked.
+fn count(windows: u64, latest: u32) -> u32 {
+    (windows & ((1 << latest) - 1)).count_ones()
 }
 
 /// The longest round trip, if these are late beside the `usual` ones. Twice the usual trip is
@@ -70,19 +93,30 @@ pub(super) struct Suspicion {
     /// The windows in which most of its links stalled, or most of this node's.
     pub wide_stalls: u64,
     /// What this node tells the others.
-    pub vote: Option<Slow>,
+    pub vote: Option<Vote>,
+    /// Since when the peer has been a suspect, without a break.
+    suspect_since_ms: Option<u64>,
     /// Until when the vote stands, once most nodes have shared it.
     held_until_ms: Option<u64>,
     demotions: u32,
 }
 
 impl Suspicion {
-    /// Most nodes have come to find the peer slow. This one joins them, so that the verdict does
+    /// The peer has been demoted. This node joins the vote, so that the verdict does
     /// not hang on a single vote.
     pub(super) fn hold(&mut self, verdict: Slow, now_ms: u64) {
         let is_relapse = self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms + FORGIVE_MS);
-        self.demotions = if is_relapse { self.demotions + 1 } else { 0 };
-        self.vote.get_or_insert(verdict);
+        if !self.is_held(now_ms) {
+            self.demotions = if is_relapse { self.demotions + 1 } else { 0 };
+        }
+        let Slow { node, cause, took_ms, .. } = verdict;
+        self.vote.get_or_insert(Vote {
+            node,
+            cause,
+            took_ms,
+            stage: Stage::Lull,
+            is_demoted: true,
+        });
         self.held_until_ms = Some(now_ms + self.hold_ms());
     }
 
@@ -98,15 +132,31 @@ impl Suspicion {
         self.link.long_stalls >> 2 & !explained & ((1 << LOSS_WINDOWS) - 1) != 0
     }
 
+    /// In how many of the recent windows its link was late, and its disk.
+    pub(super) fn late_windows(&self) -> [u32; 2] {
+        [self.link.late_windows(), self.disk.late_windows()]
+    }
+
+    fn is_held(&self, now_ms: u64) -> bool {
+        self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms)
+    }
+
     fn hold_ms(&self) -> u64 {
         FIRST_HOLD_MS << self.demotions.min(MOST_DOUBLINGS)
     }
 
-    /// Brings the vote up to date at the end of a window.
-    pub(super) fn review(&mut self, node: NodeId, now_ms: u64, is_loss_rare: bool) {
-        let is_held = self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms);
-        let is_late_link = self.link.is_suspect() || is_loss_rare && self.has_lost_packets();
-        let found = match (is_late_link, self.disk.is_suspect()) {
+    /// Brings the vote up to date at the end of a window, given the usual peer's late windows.
+    pub(super) fn review(
+        &mut self,
+        node: NodeId,
+        now_ms: u64,
+        is_loss_rare: bool,
+        [usual_link, usual_disk]: [u32; 2],
+    ) {
+        let is_held = self.is_held(now_ms);
+        let is_late_link = self.link.is_suspect(usual_link)
+            || is_loss_rare && self.has_lost_packets() && self.link.stands_out(usual_link);
+        let found = match (is_late_link, self.disk.is_suspect(usual_disk)) {
             (true, _) if self.pauses.windows & 0xff != 0 => Some((Cause::Pauses, &self.link)),
             (true, _) => Some((Cause::Link, &self.link)),
             (false, true) => Some((Cause::Disk, &self.disk)),
@@ -116,13 +166,17 @@ impl Suspicion {
             let held = self.vote.filter(|_| is_held);
             // One that recovers gives way to any other suspect, so a short lull must not count.
             let is_recovering = self.held_until_ms <= Some(now_ms + self.hold_ms() / 2);
-            return self.vote = held.map(|vote| Slow { is_recovering, ..vote });
+            let stage = if is_recovering { Stage::Recovering } else { Stage::Lull };
+            self.suspect_since_ms = None;
+            return self.vote = held.map(|vote| Vote { stage, ..vote });
         };
+        let is_lasting = now_ms >= *self.suspect_since_ms.get_or_insert(now_ms) + LASTING_MS;
+        let stage = if is_lasting { Stage::Lasting } else { Stage::Slow };
         // Each change of a vote costs a heartbeat to every node, so its figure stays as first found.
         let is_late = history.windows & 1 == 1;
         let kept = self.vote.filter(|vote| vote.cause == cause || !is_late);
-        let fresh = Slow { node, cause, took_ms: history.late_ms, is_recovering: false };
-        self.vote = Some(Slow { is_recovering: false, ..kept.unwrap_or(fresh) });
+        let fresh = Vote { node, cause, took_ms: history.late_ms, stage, is_demoted: false };
+        self.vote = Some(Vote { stage, ..kept.unwrap_or(fresh) });
         if is_held && is_late {
             self.held_until_ms = Some(now_ms + self.hold_ms());
         }

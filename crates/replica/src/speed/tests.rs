@@ -1,11 +1,12 @@
+use super::votes::Stage;
 use super::*;
 
-fn vote(node: NodeId) -> Slow {
-    Slow { node, cause: Cause::Link, took_ms: 50, is_recovering: false }
+fn vote(node: NodeId) -> Vote {
+    Vote { node, cause: Cause::Link, took_ms: 50, stage: Stage::Slow, is_demoted: false }
 }
 
 /// The nodes that are found slow if the first `up` of `members` each cast `votes(voter)`.
-fn found(members: usize, up: NodeId, votes: impl Fn(NodeId) -> Vec<Slow>) -> Vec<NodeId> {
+fn found(members: usize, up: NodeId, votes: impl Fn(NodeId) -> Vec<Vote>) -> Vec<NodeId> {
     let cast: Vec<_> = (1..=up).map(|voter| (voter, votes(voter))).collect();
     let ballots: Vec<_> = cast.iter().map(|(voter, votes)| (*voter, &votes[..])).collect();
     let mut speeds = Speeds::default();
@@ -34,7 +35,8 @@ fn even_if_all_suspect_all_most_are_left() {
 
 #[test]
 fn a_node_that_is_slow_now_goes_before_one_that_recovers() {
-    assert_eq!(found(3, 3, |_| vec![Slow { is_recovering: true, ..vote(1) }, vote(2)]), [2]);
+    let recovering = Vote { stage: Stage::Recovering, is_demoted: true, ..vote(1) };
+    assert_eq!(found(3, 3, |_| vec![recovering, vote(2)]), [2]);
 }
 
 /// Closes a window in which the longest round trips to peers 1, 2 and 3 were these.
@@ -91,7 +93,7 @@ fn a_node_joins_a_verdict_and_holds_it_until_long_after_the_last_late_window() {
     window(&mut speeds, [2; 3]);
     let votes = [vote(1)];
     speeds.count(&[(1, &[]), (2, &votes), (3, &votes), (4, &[])], 4);
-    assert_eq!(speeds.votes(), votes);
+    assert_eq!(speeds.votes(), [Vote { stage: Stage::Lull, is_demoted: true, ..vote(1) }]);
     for (most_ms, secs, votes) in [(50, 60, 1), (2, 29, 1), (2, 2, 0)] {
         (0..secs * 4).for_each(|_| window(&mut speeds, [most_ms, 2, 2]));
         assert_eq!(speeds.votes().len(), votes);

@@ -14,6 +14,7 @@ mod identity;
 mod lost_history;
 mod old_disks;
 mod real_disk;
+mod returns;
 mod slow;
 mod splice;
 mod toy;

@@ -262,3 +262,79 @@ fn more_suspects_than_may_be_demoted_do_not_take_turns() {
     }
     assert!((2..=15).contains(&demotions), "{demotions} in two minutes");
 }
+
+/// Makes each of these nodes slow for 3 s, in turn.
+fn spells(world: &mut World, nodes: impl IntoIterator<Item = NodeId>) {
+    for id in nodes {
+        world.node(id).drag = DELAY;
+        world.run(3_000);
+        world.node(id).drag = NONE;
+    }
+}
+
+fn nine_nodes(seed: u64) -> World {
+    let mut world = World::serving(seed, 9, 9, 3);
+    world.load = 0.02;
+    world
+}
+
+#[test]
+fn no_node_is_demoted_once_its_slow_spell_is_over() {
+    let mut world = nine_nodes(13);
+    spells(&mut world, 1..=6);
+    world.run(4_000);
+    let mut before = slow(&mut world, 9);
+    assert!(!before.is_empty());
+    world.run_until(35_000, |world| {
+        let now = slow(world, 9);
+        assert!(now.iter().all(|it| before.contains(it)), "{before:?}, and then {now:?}");
+        before = now;
+        before.is_empty()
+    });
+}
+
+#[test]
+fn a_node_that_stays_slow_stays_demoted_whoever_else_has_a_spell() {
+    let mut world = nine_nodes(14);
+    world.node(9).drag = DELAY;
+    world.run(2_000);
+    spells(&mut world, [1, 2]);
+    for _ in 0..200 {
+        assert!(slow(&mut world, 5).contains(&(9, Cause::Link)));
+        world.run(100);
+    }
+}
+
+#[test]
+fn a_node_that_stays_slow_takes_the_place_of_one_whose_spell_is_over() {
+    let mut world = nine_nodes(15);
+    spells(&mut world, [1, 2]);
+    world.node(9).drag = DELAY;
+    world.run_until(9_000, |world| leads(world, 9) == 0);
+}
+
+#[test]
+fn a_node_that_restarts_comes_to_the_same_verdicts_as_the_rest() {
+    let mut world = nine_nodes(16);
+    for id in [9, 8, 1] {
+        world.node(id).drag = DELAY;
+        world.run(3_000);
+    }
+    world.kill(5);
+    world.start(5);
+    world.run(10_000);
+    (1..=9).for_each(|at| assert_eq!(slow(&mut world, at), [(8, Cause::Link), (9, Cause::Link)]));
+}
+
+#[test]
+fn pauses_that_all_nodes_have_demote_no_one() {
+    let mut world = World::serving(17, 12, 12, 3);
+    world.load = 0.02;
+    // Each stops for 60 to 170 ms, about every 3 s.
+    world.now_ms += 1_000_000;
+    for id in 1..=12 {
+        let nth = u64::from(id);
+        world.node(id).drag.stutter_ms = Some((50 + 10 * nth, 2_500 + nth * 397 % 1_000));
+    }
+    none_is_demoted(&mut world, 60_000, |_| {});
+}
