@@ -12,7 +12,9 @@ const RECURRING: (u32, u32) = (8, 40);
 /// The same for stalls of at least this long, which do harm even if they are seconds apart.
 const LONG_STALL_MS: u64 = 80;
 const LONG_STALLS: (u32, u32) = (3, 20);
-/// Fewer will do if each has a good window before it, since one stall can reach into two windows.
+/// Fewer will do if they are longer than a sound node's hiccups, two of which may meet by chance.
+/// Each needs a better window before it, since one stall can reach into two windows.
+const SEVERE_STALL_MS: u64 = 150;
 const SEPARATE_STALLS: (u32, u32) = (2, 12);
 /// For how many windows a stall of one link alone, as from a lost packet, makes a suspect. Each
 /// link of a lossy node stalls too seldom for the other rules, but soon most have stalled once.
@@ -38,6 +40,7 @@ const FORGIVE_MS: u64 = 30 * 60_000;
 pub(super) struct History {
     windows: u64,
     long_stalls: u64,
+    severe_stalls: u64,
     late_ms: u64,
 }
 
@@ -45,6 +48,7 @@ impl History {
     pub(super) fn push(&mut self, late_ms: Option<u64>) {
         self.windows = self.windows << 1 | u64::from(late_ms.is_some());
         self.long_stalls = self.long_stalls << 1 | u64::from(late_ms >= Some(LONG_STALL_MS));
+        self.severe_stalls = self.severe_stalls << 1 | u64::from(late_ms >= Some(SEVERE_STALL_MS));
         self.late_ms = late_ms.unwrap_or(self.late_ms);
     }
 
@@ -53,7 +57,7 @@ impl History {
         let meets = |windows: u64, (late, of): (u32, u32)| count(windows, of) >= late;
         let recurs = meets(self.windows, RECURRING)
             || meets(self.long_stalls, LONG_STALLS)
-            || meets(self.long_stalls & !(self.long_stalls >> 1), SEPARATE_STALLS);
+            || meets(self.severe_stalls & !(self.severe_stalls >> 1), SEPARATE_STALLS);
         meets(self.windows, STEADY)
             || recurs && self.stands_out(usual) && count(self.windows, PRESENT_WINDOWS) > 0
     }
