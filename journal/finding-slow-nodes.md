@@ -52,7 +52,7 @@ In the final runs, 3% and 5% loss were found in 6.5 and 1.8 s, and gave a p99 of
 The limit on demotions was applied afresh at each count, and only the demoted were held. With more suspects than places, those left out came and went, and any lull
 made a demoted node give way. A cluster of 36 nodes that was short of CPU [swapped verdicts about once a second](two-million.md), and our own final run did so in bursts.
 The lower thresholds probably made that far more likely. Now every node that most suspect is held, and it counts as recovering only after half of its time (`629d3ea`).
-With nine simulated nodes that turn slow in turn, two minutes have 12 demotions where they had 78. That change has not run on real processes.
+With nine simulated nodes that turn slow in turn, two minutes have 12 demotions where they had 78. On real processes, it had sound nodes demoted long after their trouble, and was [replaced](moving-leaders-gently.md).
 
 ## The sweep on separate machines
 One run of `669f6f8`, before the changes for loss and for starved nodes, on [the machines of the final runs](../docs/slow-nodes.md#what-it-costs-people). There were 10,400 sends and 300 connects

@@ -206,6 +206,13 @@ Tests that are not listed only lost their `should_panic`, or had a filter widene
 | `a_removed_node_can_make_no_invitation` | The refusal has other words. |
 | `known_issue_no_command_in_the_file_that_0_2_0_was_writing_is_taken_for_a_write` | It is now a `limit_`, and also checks that the two runs leave the same bytes. |
 
+## Votes on slow nodes
+
+| Test | Change, and why |
+|---|---|
+| `a_node_that_is_slow_now_goes_before_one_that_recovers` | Votes have a new type. The recovering node's also says that it is demoted, or it would be no rival. |
+| `a_node_joins_a_verdict_and_holds_it_until_long_after_the_last_late_window` | The joined vote now says that its voter has seen nothing itself. The times are the same. |
+
 ## Three pinned seeds
 
 Each test played one seed and demanded a rare mark. New calls moved the dice, so the stories still passed, but no longer reached their marks. `late_facts.rs` now scripts each story, and every one of eight seeds must play it.
