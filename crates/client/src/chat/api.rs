@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 
 pub use crate::chat::content::Content;
-pub use crate::chat::group_event::{GroupAct, GroupEvent, GroupStanding, Named};
+pub use crate::chat::group_event::{GroupAct, GroupEvent, GroupStanding, MemberChange, Named};
 
 /// A way to name a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -416,17 +416,6 @@ pub struct ChatMember {
     pub name: String,
     /// Whether it may add and remove members.
     pub admin: bool,
-}
-
-/// An account's coming into a group, or its going.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberChange {
-    /// It comes before the messages from this place on.
-    pub seq: u64,
-    /// Who came or went. The name is empty until this device has fetched the account's facts.
-    pub name: String,
-    /// The name of the admin who added it. `None` if it left or was removed.
-    pub added_by: Option<String>,
 }
 
 /// A conversation as this device knows it.

@@ -5,8 +5,6 @@ use std::fmt;
 use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
 
-use crate::chat::api::MemberChange;
-
 /// One line of a group's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupEvent {
@@ -68,6 +66,17 @@ pub enum GroupStanding {
     Void,
     /// It has taken a seat or a post away, although its author may have lost the right to by then.
     ByPastAdmin,
+}
+
+/// An account's coming into a group, or its going.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberChange {
+    /// It comes before the messages from this place on.
+    pub seq: u64,
+    /// Who came or went. The name is empty until this device has fetched the account's facts.
+    pub name: String,
+    /// The name of the admin who added it. `None` if it left or was removed.
+    pub added_by: Option<String>,
 }
 
 impl GroupEvent {
