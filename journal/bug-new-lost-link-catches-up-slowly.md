@@ -43,3 +43,10 @@ Such a device is now like any other. Every new device is *current* only once it 
 ## What it cost
 
 One more number for each conversation in the cache.
+
+## Every cut woke every chain
+
+We tried again with more past devices, each of which had written 60 messages across four conversations. In the simulator, a new device took 0.03, 0.18 and 2.7 s with 10, 40 and 160 of them, even with no restore.
+Each cut had the device look again at every held chain, although it can free only that of the device which it names. It now wakes only that one.
+With 100 past devices and a lost link, the device scanned 70,808 rows before and 5,202 after, and took 0.81 and 0.51 s. Those are single runs on a busy machine, from a script that was not kept.
+The 100 s were again not reproduced.

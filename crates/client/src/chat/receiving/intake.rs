@@ -154,8 +154,12 @@ impl Receiver<'_> {
     }
 
     pub(super) fn note_cut(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) {
-        if self.chains.note_cut(cx, signed, chained) {
-            self.holds.wake_chains();
+        if self.chains.note_cut(cx, signed, chained)
+            && let Body::Cut { device, .. } = signed.stored.entry.body
+        {
+            for lane in Lane::BOTH {
+                self.holds.wake(Waiter::Chain(ChainId { chat: self.chat, device, lane }));
+            }
         }
     }
 
