@@ -10,7 +10,7 @@ would be quicker, but would miss one that is stuck for any other reason. Test:
 A first version took the next replica at every change of source, which moved streams in ordinary hand-overs for nothing.
 
 **The frame.** Gateways' messages were written back to back, so one that did not parse lost the whole frame. Each now has
-its length before it, and only that one is left out. Test: `a_message_that_does_not_parse_takes_no_other_with_it`.
+its length before it, and only that one is left out. Since 0.4.0, a message of an unknown kind is skipped (`an_unknown_item_takes_no_other_with_it`), and a frame with a malformed field is dropped and logged.
 
 **A node that is cut off** already tells its devices to shun it. `crates/sim/tests/cluster/zones.rs` shows that.
 

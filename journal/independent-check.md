@@ -114,7 +114,7 @@ script lost lines in 8 of 8 rounds, and the repaired one in none.
 
 With all those fixes, at `95050ab`, every judgement held in `local` (seed 1, 6,747 saved sends), `restore` (seed 3, 8,502) and `mishaps`
 (seeds 6 and 7, which had failed before; 5,485).
-No run of this round lost, repeated or reordered a message, or showed one to a device that was out. These were debug builds, on a machine with
+None of these runs lost, repeated or reordered a message, or showed one to a device that was out. These were debug builds, on a machine with
 a load average of 40 to 200 on 32 cores.
 
 After `6cb7cf4`, the first whole CI run broke two judgements of `mishaps`. One was the product: both twins stopped again ([incarnations.md](incarnations.md)). The other was a script that still expected a stranger's

@@ -18,7 +18,7 @@ The command is `run.py --faults SET --nodes N --seed S`. The set `all` has 27 fa
 
 A seed fixes the order of the faults, but not the timing.
 
-## The runs at `7edce37`, before this round's fixes
+## The runs at `7edce37`, before the later fixes
 
 Every promise that a row doesn't name held. The machine had 32 cores, and builds kept its load average between 11 and 60.
 

@@ -38,7 +38,7 @@ account's journal at once: up to 50,000 queries a second on core threads. Sharin
 
 ## The last runs, on `5d0d0ab`
 Healthy p99, in the order run: 50, 49, 49, 35, 24, 27 and 45 ms. We blamed the first four on our own other loads, on up to 36
-more machines, but the last run had none of those beside it. The code from before this round gave 69 ms between the third and the fourth. So the likeliest limit is the
+more machines, but the last run had none of those beside it. The earlier code gave 69 ms between the third and the fourth. So the likeliest limit is the
 machines, though we can't rule out the code: the same code ranges over a factor of two, and at best sits near the goal. A freeze run on `7167b79` a little
 earlier gave 33 ms when healthy, and 69 ms in its worst 10 s.
 
@@ -56,7 +56,7 @@ These were the first runs. [The cause was found later](busy-groups-and-accounts.
 | Code | Others, calm and meanwhile | Everyone meanwhile |
 |---|---|---|
 | `5d0d0ab` | 49, 136 ms | 8.4 s |
-| Before this round | 69, 61 ms | 87 ms |
+| The earlier code | 69, 61 ms | 87 ms |
 | `5d0d0ab` | 24, 53 ms | 68 ms |
 
 Messages to that account were saved in about 0.1 s in the first run, and shown up to 11.7 s later. We took it for a

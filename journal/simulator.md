@@ -37,7 +37,7 @@ next, after fixes, 10 times. At `6c1b559` all passed: 60,000 `devices`, 40,800 `
 **Checks of mine that were wrong.** I expected secrecy of what the thief's own device sends or
 reseals, though it can pass on anything it may read. I assumed that agreeing on history meant a
 device had the cut, and that an interrupted recovery could not land its removal after the final
-audit began.
+check began.
 
 I also took "all devices agree" to mean that every node serves again, and then read from a random
 node with no second try. One `cluster` seed in 50,000 (39748, at `6cb7cf4`) failed on that. It looked
@@ -143,3 +143,9 @@ Six seeds failed.
 
 The check now compares all members before anyone chats, and reads the facts again when a member has moved on. Our first try at it failed, because a node answers a contact's call for all facts from its cache.
 A second model read it and found it as strict: every member must still have the store's root and the others' `key_check`, and now must have them earlier too.
+
+## Sweeps before 0.3.0
+
+At `629d3ea`, the first 50,000 seeds passed in each of the nine modes that there were then, and
+the longest that devices took to agree after the faults ended was 23 s of virtual time. At `53d1cd1`, four of 20,000 seeds in each of the ten modes failed.
+Three had one cause, which is fixed, and the fourth needed a store that lies. At `f05e2f3`, about 7,000 seeds of each mode passed.

@@ -1,6 +1,6 @@
 # Where each bug stands
 
-A model that wrote none of the fixes judged each bug from its journal file, the README's [known issues](../README.md#known-issues) and the `known_issue_*` tests.
+A model that wrote none of the fixes judged each bug from its journal file, the README's [known issues](../docs/known-issues.md) and the `known_issue_*` tests.
 It read those, and did not run the first cases again. [The checks of the promises](promise-checks.md) have the runs.
 
 | Verdict | Meaning |
