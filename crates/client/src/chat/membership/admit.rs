@@ -38,7 +38,7 @@ impl MemberState {
         if let Some(incoming) = self.exchange.incoming.take_if(|it| it.is_complete) {
             match self.check_list(cx, evidence, &incoming) {
                 Ok(grown) => {
-                    let has_grown = grown.is_some();
+                    let has_grown = !incoming.facts.is_empty();
                     self.take_list(cx, evidence.log, incoming, grown);
                     self.end_fetch(cx, has_grown);
                 }
@@ -53,7 +53,8 @@ impl MemberState {
         if self.is_behind() { Err(Wait::GroupFacts) } else { Ok(()) }
     }
 
-    /// The union of what is held and `incoming`, unless that lists nothing.
+    /// The union of what is held and `incoming`, unless that only continues the facts held, with
+    /// signers who are known. That is usual, and must not cost more as the facts grow.
     fn check_list(
         &mut self,
         cx: &mut Ctx,
@@ -73,6 +74,15 @@ impl MemberState {
             }
         };
         check_order(incoming, held, listing)?;
+        let mut state = held.group.state().clone();
+        let mut is_known =
+            |it| matches!(Author::from(it).status(cx), AuthorStatus::Member | AuthorStatus::Out);
+        let continues = |(fact, ..): &(Fact, _, _)| {
+            fact.signer().is_some_and(&mut is_known) && state.push(fact).is_ok()
+        };
+        if incoming.facts.iter().all(continues) {
+            return Ok(None);
+        }
         let mut group = held.group.clone();
         group.extend(incoming.facts.iter().map(|(fact, ..)| fact.clone()))?;
         check_signers(cx, &group, &held.group)?;
@@ -86,8 +96,11 @@ impl MemberState {
         if incoming.from_start {
             self.restart_listing();
         }
-        let Some(group) = grown else { return };
-        let root = group.facts().next().expect("a fact was listed").clone();
+        if incoming.facts.is_empty() {
+            return;
+        }
+        let group = grown.as_ref().or_else(|| Some(&self.held(&cx.db)?.0.group));
+        let root = group.and_then(|it| it.facts().next()).expect("a fact was listed").clone();
         if self.view_mut().root != Some(root.id()) {
             self.keep_acquaintances(&mut cx.db);
             (self.view_mut().root, self.held) = (Some(root.id()), None);
@@ -95,7 +108,11 @@ impl MemberState {
         self.held(&cx.db);
         let (me, view) = (cx.me().account, self.roster.view.get_or_insert_default());
         let held = self.held.as_mut().expect("it has just been loaded");
-        let before = std::mem::replace(&mut held.group, group);
+        let known = held.group.len();
+        let before = grown.map(|group| std::mem::replace(&mut held.group, group));
+        held.group
+            .extend(incoming.facts.iter().map(|(fact, ..)| fact.clone()))
+            .expect("they have been checked");
         for listed in incoming.facts {
             let signer = listed.0.signer().map(Author::from);
             let is_in = signer
@@ -110,13 +127,13 @@ impl MemberState {
         changes.dedup();
         view.listing.cursor = incoming.next;
         view.listing.heads = held.listed_state().heads().to_vec();
-        let new = held.group.facts().skip(before.len());
-        let has_crossed = !is_line(before.state().heads(), new);
+        let new = held.group.facts().skip(known);
+        let crossed = before.filter(|it| known > 0 && !is_line(it.state().heads(), new));
         if held.group.state() != &view.state {
-            view.follow(&held.group, before.len(), &me);
+            view.follow(&held.group, known, &me);
             self.news.has_changed = true;
         }
-        if has_crossed && !before.is_empty() {
+        if let Some(before) = crossed {
             self.news.upsets.extend(upsets(&before, &held.group));
         }
         self.defer_older(log, &changes);
