@@ -38,3 +38,29 @@ A store that lies, with a removed device of the only admin, can make that admin 
 A leaving that was lost and given back is on no chain, and has no such proof. If its device was removed afterwards, a new device holds the same facts as under the forgery. Refusing both would stop an honest group for good. The lie needs a present member's help, who can read the group anyway.
 
 Changes that earlier versions wrote [no longer come back](bug-60-departed-admin-returns.md#what-is-left) after a restore.
+
+## What it costs
+
+`lanternpost-lab scenario turnover` runs three nodes and 1,000 members' devices on one machine. A new device has opened the group once it shows the title and all members, and has had a message saved. That time starts with its approval.
+
+With two changes behind the group, we ran release builds in turn on an idle machine with 32 cores. Two of the three runs of `32ed53f` passed our limit of 80 s and gave no figures. The finished runs took 74 to 78 s.
+
+| Median of 21, until all show it | `ed98e36`, three runs | `32ed53f`, one run |
+|---|---|---|
+| The first message after a member's removal | 21, 29 and 37 ms | 22 ms |
+| An ordinary message | 15, 18 and 17 ms | 17 ms |
+
+The full scenario needs about 18 minutes, and our limit stopped it after 9,000 changes. **So a history of 10,000 additions and removals has not been timed.**
+We timed one of 200 such changes and 9,800 appointments and demotions, which has as many facts but far fewer key records. These are single runs of a test build, on a busy machine.
+
+| | Copying the facts at each change | Extending them in place |
+|---|---|---|
+| A late member's new device opens the group | 557 ms | 353 ms |
+| The founder's new device opens it | 788 ms | 687 ms |
+| The first message after a removal, median and slowest of five | 455 and 546 ms | 45 and 69 ms |
+| An ordinary message, median of five | 31 ms | 15 ms |
+
+A device first checked each new list on a copy of all its facts, so that a bad list would leave no trace. A thousand devices then copied 10,000 facts each at every change. A fact that continues the line, with a known signer, is now checked against the present members alone.
+Only the third row is that change's gain. The others differ with the machine's load.
+
+A group that began before 0.4.0, with a long history, was not timed.
