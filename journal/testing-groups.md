@@ -5,7 +5,7 @@ It used clusters of three real processes, the command line, and the real program
 
 ## What was tried
 
-- Random stories of 60 steps with six accounts, some begun under an earlier release. Their steps were changes, races of three changes, killed nodes, wiped caches,
+- 45 random stories of 60 steps with six accounts, some begun under an earlier release. Their steps were changes, races of three changes, killed nodes, wiped caches,
   new, recovered and removed devices, closings, restores and rollbacks. They checked that all members agree on the members, title and log, that only
   they send, that no one reads a message whose sender had them out, and that nothing saved since the last loss is missing.
 - About 30 scripted stories, with stolen and copied homes, titles that change hands, and accounts that are younger than the backup.
@@ -21,6 +21,7 @@ Without a loss of the cluster's data, no one who was out read or sent, and no re
 | Those who saw that leaving could not send. | They counted the lost account as a reader, though it gets no seat. | Only accounts that would be seated stop a key. |
 | A removed member sent after a member who knew better had synced. | The remover's device was linked after the backup. The group's fact was offered before that link was back, and the process ended before the next offer. | The offer waits up to 2 s for its signers' accounts. |
 | A reopened account got its seat back after a restore. | It gave its own joining back, and no device held the closing. | Each shard keeps the last closing, and applies it to joinings that are dated before it. |
+| Someone who had left and returned could never send from a new device. | The next admin was added in between, by a device that was later replaced. No earlier member was left to end that doubt. | A return after one's own leaving is trusted as a first joining is. |
 | A member kept an old title. | It made the first key after a renaming was given back, without the text. | Whoever knows the title replaces such a key. |
 | `group leave NAME` left the group that a rename had passed the name to. | Only writing was checked. | Leaving is checked too. |
 | An old group's last leaving vanished from its log. | It moved to the next key record, which was past the import. | Whoever is not imported went before the import. |
@@ -34,6 +35,8 @@ advice to appoint someone who was out, and no warning on removing someone who wa
 - **Other facts of a lost account still hold back those after them.** That is so for a lost admin's changes, and for a leaving on which no admin has built.
   `known_issue_a_leaving_comes_back_although_it_follows_that_of_a_lost_account` shows it. If devices took such a fact unchecked, a store could forge it. The cure is to let a member
   give back enough of a lost account to prove a signer, which has not been tried.
+- **That doubt stays for someone who was removed and returns,** and where a restore has lost the entries that would end it. A thief can sign a removal and a return too, so trusting those would let it seat a reader.
+  The cure is for the store to prove to the cut an entry from the member's absence, which has not been tried. `known_issue_someone_who_was_removed_and_is_back_takes_the_changes_in_between` shows it.
 - **A backup that lacks a change from before the upgrade loses the later ones too,** since they rest on another import.
 - **A restore from before a closing voids what that admin granted since the backup.** The closing is applied to the backup's heads, and so crosses those facts. Letting the first closing's place count
   would let a store that lies put a closing after a closed admin's forgery, since the operator signs no heads.

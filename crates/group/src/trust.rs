@@ -45,6 +45,7 @@ impl Group {
     /// An addition or appointment is in doubt unless it `is_sound`, or is no later than the joining
     /// of `me`, or an earlier member has built on it. That member did so with a sound fact, or is
     /// among the `witnesses`: the authors of sound key records, each with that record's heads.
+    /// A joining does not count once `me` has left, unless the same thief could have signed that leaving.
     pub fn doubtful(
         &self,
         me: &AccountId,
@@ -62,6 +63,18 @@ impl Group {
                 && change(at).targets().contains(me)
         };
         let joinings: Vec<_> = (0..self.len()).filter(seats_me).collect();
+        let fact = |at: Index| &graph.nodes[at].fact;
+        let is_my_leaving =
+            |&at: &Index| *change(at) == Change::Leave && fact(at).author() == Some(*me);
+        let leavings: Vec<_> = (0..self.len()).filter(is_my_leaving).collect();
+        let is_before_my_stay = |at: Index| {
+            let left = leavings.iter().rfind(|&&it| {
+                fact(it).signer().map(|by| by.device) != fact(at).signer().map(|by| by.device)
+            });
+            joinings.iter().all(|&joining| {
+                graph.includes(joining, at) || left.is_some_and(|&it| graph.includes(it, joining))
+            })
+        };
         let seats = self.state().seats.iter();
         let seats: Vec<_> =
             seats.filter_map(|it| Some((it.account, graph.index(&it.fact)?))).collect();
@@ -77,7 +90,7 @@ impl Group {
             };
             let is_trusted = sound[at]
                 || !matches!(change(at), Change::Add(_) | Change::Appoint(_))
-                || joinings.iter().all(|&joining| graph.includes(joining, at))
+                || is_before_my_stay(at)
                 || vouchers.iter().rev().any(vouches);
             let inherited = node.basis.grants().find_map(|grant| doubts[grant]);
             doubts.push(if is_trusted { inherited } else { Some(at) });

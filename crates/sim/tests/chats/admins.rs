@@ -298,3 +298,33 @@ fn a_lost_joining_gives_a_reopened_account_only_a_seat_from_after_its_closing() 
     restore(&mut world, &backup, &[]);
     assert_eq!(members(&mut world, eve, later), "eve ada");
 }
+
+/// While bob is out, ada adds the next admin, leaves, and replaces her device. Then he is added again.
+fn send_from_a_rebuilt_device_after_returning(has_left: bool) {
+    let mut world = World::new(33, 3);
+    let (ada, shares) = world.sign_up("ada");
+    let [bob, eve] = ["bob", "eve"].map(|name| world.sign_up(name).0);
+    let chat = world.create_group(ada, "club", &["bob"]);
+    world.sync(bob);
+    let (who, departure) = if has_left { (bob, leave(chat)) } else { (ada, remove(chat, "bob")) };
+    for (who, change) in [(who, departure), (ada, add(chat, "eve")), (ada, leave(chat))] {
+        world.chat(who, change);
+    }
+    world.recover(&shares);
+    world.chat(eve, add(chat, "bob"));
+    world.rebuild(bob);
+    world.sync(bob);
+    world.say(bob, &chat.to_string(), "back");
+    assert!(reads(&mut world, eve, "back"));
+}
+
+#[test]
+fn someone_who_left_and_is_back_takes_the_changes_in_between_as_a_joiner_does() {
+    send_from_a_rebuilt_device_after_returning(true);
+}
+
+#[test]
+#[should_panic(expected = "a removed device changed this group")]
+fn known_issue_someone_who_was_removed_and_is_back_takes_the_changes_in_between() {
+    send_from_a_rebuilt_device_after_returning(false);
+}
