@@ -224,6 +224,7 @@ Each test played one seed and demanded a rare mark. New calls moved the dice, so
 | `aftermath` 106255 | A contact gives back a lost rotation that crosses a new one. The members merge the two in one epoch, agree with the store, and show the contact's message. |
 
 The old tests also ran three branches in which the stories' own checks forgive these races. Only sweeps reach those now. A branch that stopped forgiving would fail a sweep, and hide nothing.
+Another model read the three scripts, and found each at least as strict as the test that it replaced.
 
 ## Stale entries, long chains and stuck homes
 

@@ -146,6 +146,6 @@ A second model read it and found it as strict: every member must still have the 
 
 ## Sweeps before 0.3.0
 
-At `629d3ea`, the first 50,000 seeds passed in each of the nine modes that there were then, and
+At a working commit that was not kept, the first 50,000 seeds passed in each of the nine modes that there were then, and
 the longest that devices took to agree after the faults ended was 23 s of virtual time. At `53d1cd1`, four of 20,000 seeds in each of the ten modes failed.
 Three had one cause, which is fixed, and the fourth needed a store that lies. At `f05e2f3`, about 7,000 seeds of each mode passed.

@@ -1,7 +1,7 @@
 # Where each bug stands
 
-A model that wrote none of the fixes judged each bug from its journal file, the README's [known issues](../docs/known-issues.md) and the `known_issue_*` tests.
-It read those, and did not run the first cases again. [The checks of the promises](promise-checks.md) have the runs.
+A model that wrote none of the fixes judged each bug from its journal file, the [known issues](../docs/known-issues.md) and the `known_issue_*` tests.
+It read those, and did not run the first cases again. For 0.4.0, each fix's author changed its rows, and another model compared those with the tests' names and the open forms in the bugs' files. [The checks of the promises](promise-checks.md) have the runs.
 
 | Verdict | Meaning |
 |---|---|
@@ -12,14 +12,17 @@ It read those, and did not run the first cases again. [The checks of the promise
 | not reached | Neither of those. Ways to fix it may have been weighed on paper. |
 
 A dagger (†) marks a fault of a test or a tool, and not of the product. A bug that was found while another was being fixed has its own row, so "fixed" does not
-say that the same symptom has no other cause. A *rollback* is every disk being put back with no `cluster restore`.
+say that the same symptom has no other cause. A *rollback* is every disk being put back with no `cluster restore` while no backup follows.
+Most forms that are impossible have a test named `limit_*`. A few keep a `known_issue_*` test, and are listed for users as known issues.
 
 | Rows | fixed | partly fixed | tried and failed | impossible | not reached | All |
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
-| Bugs 1 to 79 | 48 | 29 | 0 | 0 | 1 | 78 |
-| Found since | 102 | 35 | 1 | 0 | 4 | 142 |
-| Faults of tests and tools, from all three | 8 | 1 | 0 | 0 | 0 | 9 |
+| Bugs 1 to 79 | 52 | 25 | 0 | 0 | 1 | 78 |
+| Found since | 117 | 28 | 0 | 0 | 0 | 145 |
+| Reviews of 0.3.0 and tests of 0.4.0 | 5 | 3 | 0 | 0 | 0 | 8 |
+| All faults of the product | 179 | 60 | 0 | 0 | 1 | 240 |
+| Faults of tests and tools, not counted above | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
 
@@ -87,7 +90,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 45 | [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md) | fixed |  |
 | 46 | [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md) | fixed |  |
 | 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | Nodes see a message that crosses the change: *impossible*. They see a connected contact's later one too: *not reached*. |
-| 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*. A device that has not connected since a removal trusts that node: *impossible*. |
+| 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*, and *impossible* with three replicas under Raft. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
 | 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | fixed | |
@@ -113,7 +116,7 @@ say that the same symptom has no other cause. A *rollback* is every disk being p
 | 71 | [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md) | fixed |  |
 | 72 | [One bit in a finished log file failed every start](bug-72-bad-bit-in-a-finished-log-file.md) | fixed |  |
 | 73 | [A backup needed the operator close to every node](bug-73-distant-backup.md) | partly fixed | A node that takes over 5 s to answer can't be backed up from: *not reached*. |
-| 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | The backlog after an overload can take minutes to clear: *not reached*. |
+| 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | The backlog after an overload can take minutes to clear: *not reached*. Since 0.4.0, a message of an unknown kind is skipped, but a malformed one takes its frame with it. |
 | 75 | [SIGTERM did not end `watch` or `sync` behind a stalled reader](bug-75-stalled-reader-ignores-sigterm.md) | partly fixed | SIGSTOP on a home's owner holds up its other commands: *impossible*. So does a job in the background that is stopped for reading its terminal: *not reached*. |
 | 76 | [A sixth tab hung the page, typed text was wiped, and states went stale](bug-76-page-hangs-and-goes-stale.md) | fixed |  |
 | 77 | [A silent keyring hung sign-up, and a dangling `key.json` overflowed the stack](bug-77-silent-keyring-and-dangling-key.md) | fixed |  |
@@ -279,3 +282,18 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md) | fixed |  |
 | [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md) | fixed |  |
 | [A `watch` that started in an outage said nothing for ten seconds](bug-new-watch-starts-silent-in-an-outage.md) | fixed | |
+
+## Found by the model reviews of 0.3.0 and tests of 0.4.0
+
+These are told in the files of the designs that mended them. Those with a file of their own are in the table above.
+
+| File | Verdict | What stays open |
+|---|---|---|
+| [Commands exited 0 for what they had not done, a passphrase was called wrong, times had no zone, and the manual's bot skipped replies](exit-0-means-done.md) | fixed |  |
+| [The page lost typed text in four ways](unsent-messages.md#text-is-always-in-at-least-one-row) | fixed |  |
+| [A chosen port could leak the page's token, and the browser kept drafts and names](page-access.md#a-port-that-the-user-chooses) | fixed |  |
+| [A removal that had failed was said to be stored](bug-00-untrue-status.md#a-removal-that-was-only-a-guess) | fixed |  |
+| [A slow name server passed for a dead cluster](name-servers.md) | fixed |  |
+| [Standbys, vanished devices and silent addresses kept devices out](connections-that-give-way.md) | partly fixed | A thousand addresses together can still delay new connections: *not reached*. |
+| [Busy leaders kept their shards, and sound nodes were demoted or replaced](moving-leaders-gently.md) | partly fixed | A node can be demoted while it catches up, and keepers of the map that reach only each other give up the rest: *not reached*. |
+| [Groups after closings, renamings and lost accounts](testing-groups.md) | partly fixed | A lost account's changes hold back a group's later ones: *not reached*. Someone who was removed and is back may be unable to send from a new device: *not reached*. A restore from before a closing voids what that admin has granted since, and an admin's stolen device can give the group away: both follow from the rules, and are *not reached*. |
