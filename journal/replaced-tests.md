@@ -244,7 +244,7 @@ Another model read the three scripts, and found each at least as strict as the t
 
 ## A model review of the changes since 0.3.0
 
-A model that wrote none of these changes compared the 1,779 Rust tests of `ed98e36` with those of `35e2f47`, by name and function by function. It also read the changes to the simulator's checks, the browser tests, `check/` and CI.
+A model that wrote none of these changes compared the 1,779 Rust tests of `ed98e36` with those of `f558a38`, by name and function by function. It also read the changes to the simulator's checks, the browser tests, `check/` and CI.
 No test has been newly ignored. Whatever the two tables below don't name is as strict as before, or stricter. That verdict is from reading, and the repairs were run.
 
 ### Made strict again
