@@ -117,6 +117,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Fuzzing past the signatures](fuzzing.md)
 - [An independent check of the promises](independent-check.md)
 - [Checking the promises from outside](promise-checks.md)
+- [A model's test of backups, ballots and upgrades](backups-ballots-and-upgrades-tested.md)
 - [Are the replaced tests as strict?](replaced-tests.md)
 - [What the checkers excused](checker-exemptions.md)
 - [Model review of the protocol code](model-review-protocol.md)
