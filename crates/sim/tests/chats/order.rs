@@ -158,6 +158,44 @@ fn a_rebuilt_device_reads_what_it_can_while_a_shard_is_out_of_reach_and_keeps_or
 }
 
 #[test]
+fn a_rebuilt_device_does_not_ask_for_cuts_that_only_wait_behind_a_hint() {
+    let (mut world, [mut ada, bob], [x, y, _], _) = three_groups(2);
+    for _ in 0..8 {
+        let next = world.link(&[ada]);
+        world.say(next, &x.to_string(), "first");
+        world.say(next, &y.to_string(), "second");
+        world.remove(&[next], ada);
+        ada = next;
+    }
+    let reads = Rc::new(Cell::new(0));
+    let counted = reads.clone();
+    world.filter(move |who, frame| match frame {
+        // The first heads lack both groups, so all their history has to keep its turn.
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) if who == bob => {
+            moved.heads.retain(|head| ![x, y].contains(&head.chat));
+            (moved.complete, moved.cursor) = Default::default();
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    world.rebuild(bob);
+    world.run_for(3_000);
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Read(read))) if who == bob && read.chat == x => Verdict::Drop,
+        Frame::Down(_, Some(Request::Read(read))) if who == bob && read.chat == y => {
+            counted.set(counted.get() + 1);
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    world.run_for(8_000);
+    assert!((1..=6).contains(&reads.get()), "{} reads", reads.get());
+    world.filter(|_, _| Verdict::Pass);
+    world.restart(bob);
+    assert_eq!(world.texts(bob, "y"), ["second"; 8]);
+}
+
+#[test]
 fn order_holds_whatever_the_reader_has_to_do_with_the_conversation_between() {
     type Step = fn(&mut World, [Who; 2], ChatId);
     let nothing: Step = |_, _, _| {};

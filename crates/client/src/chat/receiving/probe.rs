@@ -47,6 +47,7 @@ impl Receiver<'_> {
                 match by_proof {
                     true if self.follows_from_later_proof(cx, &of) => return Attempt::NotYet,
                     true => self.ask_proof(cx, id, &of, n),
+                    false if self.is_behind_a_hint(cx, of) => return Attempt::Done,
                     false => self.probe_cut(cx, id, &of, seq),
                 }
             }
@@ -96,6 +97,24 @@ impl Receiver<'_> {
     fn probe_chain(&mut self, cx: &mut Ctx, id: ChainId, until: u64) {
         let after = self.chains.get(&cx.db, id.device, id.lane).seq;
         self.ask(cx, Waiter::Chain(id), Read { after, ..newest(self.chat, until.max(after)) });
+    }
+
+    /// Whether the cut of `author` is here, and counts as soon as a message ahead of it has had its
+    /// turn. Asking for it would bring nothing, and take the room of the calls that do.
+    fn is_behind_a_hint(&mut self, cx: &mut Ctx, mut author: Author) -> bool {
+        let mut seq = 0;
+        while let Some(cut) = self.chains.cut(&cx.db, author.account, author.device)
+            && cut.seq > seq
+            && !cut.counts(cx)
+        {
+            let lane = self.log.lane_of(cut.seq);
+            let id = ChainId { chat: self.chat, device: cut.by.device, lane };
+            match self.holds.get(Waiter::Chain(id)).map(|hold| hold.wait) {
+                Some(Wait::Cut { .. }) => (author, seq) = (cut.by, cut.seq),
+                wait => return matches!(wait, Some(Wait::Hint { .. })),
+            }
+        }
+        false
     }
 
     fn probe_cut(&mut self, cx: &mut Ctx, id: ChainId, author: &Author, after: u64) {
