@@ -104,6 +104,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Light devices](light-devices.md)
 - [The baseline](baseline.md)
 - [The tail at peak load on separate machines](separate-machines.md)
+- [Light devices](light-devices.md)
 - [Towards two million accounts](two-million.md)
 - [What a message costs the nodes](server-cpu.md)
 - [What more cores buy one node](splitting-the-core.md)

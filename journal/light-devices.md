@@ -30,3 +30,20 @@ If the client changes those, compare `answers` again.
   first send. Real ones had all done so during setup, and now light ones do too.
 - It also had 275 stale entries against 10. A founder's device did not know the end of its own chain, since setup had written its first key
   record for it. Neither mistake caused a violation, so only the counts showed them.
+
+## What is open
+
+All of this was measured at `f60701e7`, on 32 vCPUs with six nodes unless stated.
+
+- `light-peak` set up in 74 s and played its 70 s. A limit of 255 s on the benchmark then ended it with no report, although the drain alone
+  may take 300 s. It logged no warning. It is not known whether the nodes were still behind, or a device of either kind was stuck.
+  At `--scale 0.04`, on a busy machine, the same file drained in 5 s with no violation.
+- At that scale, with its three faults, light devices got 1,523 pages, 609 states of conversations and 98 failures. Real ones got 2,291, 955 and 367,
+  in a run that was void. The five commonest kinds of answer were within 6%. So light devices seem to press a failing cluster less.
+- Of 100,000 accounts, enrolment took 62 s. About 70% of them had opened their conversations when the same limit ended the run.
+  By extrapolation, two million need 20 minutes for accounts and 90 for conversations. Opening only the conversations that a run touches would
+  shorten that, but would shrink the store too.
+- The generator's CPU only halved, while its memory fell to a sixth. It has not been profiled.
+- The size of a resting device was not measured by itself.
+- Nearly half of all calls in a short run fetch facts, from real devices too. A likely cause is the first message of each author in a group of over 32.
+  A longer warm-up would then change the mix.
