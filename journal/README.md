@@ -101,7 +101,6 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 
 ## Speed
 - [Measuring without fooling ourselves](measuring.md)
-- [Light devices](light-devices.md)
 - [The baseline](baseline.md)
 - [The tail at peak load on separate machines](separate-machines.md)
 - [Light devices](light-devices.md)

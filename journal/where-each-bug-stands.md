@@ -132,7 +132,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 |---|---|---|
 | [News of the account went untold](bug-new-account-news-untold.md) | fixed | A proposal that ends and is made again between two looks is told only once, which a tester took for a bug. |
 | [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md) | partly fixed | A contact who holds a replacement of the shares that another has overtaken can't write to that account: *impossible*. Its other edges have their own rows. |
-| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | A home that is deleted, or whose withdrawal is lost, can still be added: *impossible*. |
+| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | A home that is deleted can still be added: *impossible*. So can one whose withdrawal a restore has lost, since no device gives that back: *not reached*. |
 | [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md) | fixed |  |
 | [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md) | fixed |  |
 | [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md) | fixed |  |
@@ -296,4 +296,5 @@ These are told in the files of the designs that mended them. Those with a file o
 | [A slow name server passed for a dead cluster](name-servers.md) | fixed |  |
 | [Standbys, vanished devices and silent addresses kept devices out](connections-that-give-way.md) | partly fixed | A thousand addresses together can still delay new connections: *not reached*. |
 | [Busy leaders kept their shards, and sound nodes were demoted or replaced](moving-leaders-gently.md) | partly fixed | A node can be demoted while it catches up, and keepers of the map that reach only each other give up the rest: *not reached*. |
+| [Followers, removals, rebuilds and updates](backups-ballots-and-upgrades-tested.md) | partly fixed | A single backup into a follower's folder accepts a fork, which lets a removed device read. A restore revives a link that was given up. An older device can write after an entry that will stop it, and `unblock` blames the network while it waits for an update. All are *not reached*. |
 | [Groups after closings, renamings and lost accounts](testing-groups.md) | partly fixed | A lost account's changes hold back a group's later ones: *not reached*. Someone who was removed and is back may be unable to send from a new device: *not reached*. A restore from before a closing voids what that admin has granted since, and an admin's stolen device can give the group away: both follow from the rules, and are *not reached*. |
