@@ -70,10 +70,16 @@ class Circle:
         self._before = {person.name: self._view(person, person.live[0]) for person in self._people}
 
     def come_back(self) -> None:
-        ann, bob, _, dan, _ = self._people
+        ann, bob, cat, dan, _ = self._people
         old = self._groups[0]
-        early = bob.live[0].run("--timeout", "2", "send", old, "too early")
-        bob.expect("who saw a removal sends nothing until it is back", early.code, 3)
+        # No admin has connected, so this device must bring the lost changes back itself.
+        early = bob.say(old)[0]
+        leaked = [self._find(cat, device, old, early) for device in cat.live]
+        bob.expect("who saw a removal sends nothing to its target", leaked, [{}, {}])
+        self._only_reaches(early, old, [ann, bob, dan])
+        for person in (ann, dan):
+            self._before[person.name]["unread counts"]["old"] = 1
+        del self._before[bob.name]["unread counts"]["old"]
         self._sync_all()
         kept = [bool(self._find(ann, device, bob.at, self._lost)) for device in ann.live]
         ann.expect("a lost message stays on devices that had it", kept, [True, True])
