@@ -319,3 +319,30 @@ fn a_direct_request_is_answered_by_a_holder_that_has_yet_to_read_the_group() {
         assert!(log(&mut world, bob, chat).iter().any(is_answer), "seed {seed}");
     }
 }
+
+#[test]
+fn a_message_waits_for_a_withheld_key_record_with_which_its_readers_stay_began() {
+    for is_return in [false, true] {
+        let (mut world, [ada, bob, _]) = people(31);
+        let chat = world.create_group(ada, "club", &["cyd"]);
+        if is_return {
+            world.chat(ada, add(chat, "bob"));
+            world.chat(ada, remove(chat, "bob"));
+        }
+        world.sync(bob);
+        world.stop(bob);
+        world.chat(ada, add(chat, "bob"));
+        let joined = log(&mut world, ada, chat).len() as u64;
+        world.say(ada, "club", "first");
+        world.change(&[ada], lanternpost_client::Command::Rotate);
+        world.say(ada, "club", "second");
+
+        withhold(&mut world, bob, move |it| it.entry.chat == chat && it.seq == joined);
+        world.restart(bob);
+        world.run_for(3_000);
+        assert_eq!(world.shown(bob), [""; 0], "a return: {is_return}");
+        world.filter(|_, _| Verdict::Pass);
+        world.run_for(30_000);
+        assert_eq!(world.shown(bob), ["first", "second"], "a return: {is_return}");
+    }
+}

@@ -193,6 +193,15 @@ impl Roster {
             || stays.any(|&(first, last)| (first..=last).contains(&generation))
     }
 
+    /// Whether the roster has gone past a generation without its record, although that was in use at
+    /// `seq`, while this account, `me`, was a member. A stay begins with the first record that comes,
+    /// so this happens if the store withholds the true first.
+    pub fn has_skipped(&self, db: &Db, me: &AccountId, channel: Channel, seq: u64) -> bool {
+        channel.generation < self.of(channel.generation).generation
+            && self.could_read(me, seq)
+            && Generation::load(db, channel).is_none()
+    }
+
     /// The `seq` of the entry that ended the stay in which `account` had a seat in `generation`, and
     /// whether all that came before that entry has been read.
     pub fn departure(

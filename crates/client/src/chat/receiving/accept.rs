@@ -190,7 +190,9 @@ impl Receiver<'_> {
         let verified = generation <= roster.of(generation).generation;
         if verified {
             if [entry.account, me].iter().any(|account| !roster.had_seat(account, generation)) {
-                return Ok(Fate::Pass);
+                let channel = self.keys.channel(generation);
+                let is_unknown = roster.has_skipped(&cx.db, &me, channel, stored.seq);
+                return if is_unknown { Err(Wait::Record) } else { Ok(Fate::Pass) };
             }
             // Only a store that lies has more from someone who has gone.
             let gone = roster.of(generation).departure(

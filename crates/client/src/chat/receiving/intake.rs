@@ -216,6 +216,13 @@ impl Receiver<'_> {
             Body::Key(record) if self.members.roster.expect(record.generation, stored.seq) => {
                 self.keys.add_record(cx, signed, record)
             }
+            Body::Key(record) if self.holds.causes().any(|(wait, _)| wait == Wait::Record) => {
+                // The roster only moves forward, so it has to start over for a record that it skipped.
+                let channel = self.keys.channel(record.generation);
+                if self.members.roster.has_skipped(&cx.db, &me, channel, stored.seq) {
+                    self.log.wants_rewind = true;
+                }
+            }
             body if body.leaves_by().is_some() => self.members.add_leaving(cx, self.chains, signed),
             Body::Cut { .. } => self.note_cut(cx, signed, false),
             _ => match KeyNews::of(stored, me) {

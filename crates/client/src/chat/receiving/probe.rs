@@ -51,7 +51,10 @@ impl Receiver<'_> {
                     false => self.probe_cut(cx, id, &of, seq),
                 }
             }
-            (Wait::Record, _) => return self.probe_records(),
+            (Wait::Record, _) => match self.read_of_skipped_record(cx, waiter, n) {
+                Some(read) => self.ask(cx, waiter, read),
+                None => return self.probe_records(),
+            },
             (Wait::Succession, _) => {
                 let first = self.members.begin_succession(cx);
                 self.ask(cx, waiter, first);
@@ -79,6 +82,17 @@ impl Receiver<'_> {
             _ => return Attempt::NotYet,
         }
         Attempt::Asked
+    }
+
+    /// The read that brings the key record of a chain's message `n`, if the roster has skipped it.
+    fn read_of_skipped_record(&self, cx: &Ctx, waiter: Waiter, n: u64) -> Option<Read> {
+        let Waiter::Chain(id) = waiter else { return None };
+        let stored = id.parked(&cx.db, n, 1).pop()?.stored;
+        let (generation, _) = stored.entry.body.as_message(cx.config.version())?;
+        let (roster, channel) = (&self.members.roster, self.keys.channel(generation));
+        roster
+            .has_skipped(&cx.db, &cx.me().account, channel, stored.seq)
+            .then(|| Read { filter: Filter::Control, ..newest(self.chat, stored.seq) })
     }
 
     fn probe_records(&mut self) -> Attempt {
