@@ -346,6 +346,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md)
 - [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md)
 - [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md)
+- [A withheld key record made a device pass over messages](bug-new-skipped-key-record.md)
 - [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md)
 - [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md)
 - [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md)

@@ -19,9 +19,9 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 52 | 25 | 0 | 0 | 1 | 78 |
-| Found since | 117 | 28 | 0 | 0 | 0 | 145 |
+| Found since | 117 | 29 | 0 | 0 | 0 | 146 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 5 | 3 | 0 | 0 | 0 | 8 |
-| All faults of the product | 179 | 60 | 0 | 0 | 1 | 240 |
+| All faults of the product | 179 | 61 | 0 | 0 | 1 | 241 |
 | Faults of tests and tools, not counted above | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -238,6 +238,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md) | fixed |  |
 | [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md) | fixed |  |
 | [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md) | fixed |  |
+| [A withheld key record made a device pass over messages](bug-new-skipped-key-record.md) | partly fixed | A store can still pass a message off as one from before the reader joined: *not reached*. |
 | [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md) | fixed |  |
