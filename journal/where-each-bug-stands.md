@@ -20,8 +20,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 52 | 25 | 0 | 0 | 1 | 78 |
 | Found since | 117 | 29 | 0 | 0 | 0 | 146 |
-| Reviews of 0.3.0 and tests of 0.4.0 | 5 | 3 | 0 | 0 | 0 | 8 |
-| All faults of the product | 179 | 61 | 0 | 0 | 1 | 241 |
+| Reviews of 0.3.0 and tests of 0.4.0 | 5 | 4 | 0 | 0 | 0 | 9 |
+| All faults of the product | 179 | 62 | 0 | 0 | 1 | 242 |
 | Faults of tests and tools, not counted above | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
