@@ -1,6 +1,6 @@
 //! Contacts and blocks.
 
-use lanternpost_client::{ChatCommand, Command as Ask, Contact, Error, Reply};
+use lanternpost_client::{ChatCommand, ChatId, Command as Ask, Contact, Error, HeldFor, Reply};
 use lanternpost_identity::AccountId;
 
 use crate::account::bare;
@@ -57,7 +57,7 @@ impl App {
         let now = match is_current {
             true => Some(now),
             false if standing == Standing::Blocked => None,
-            false => return Err(Error::NotCurrent),
+            false => return Err(self.why_settings_lag().await?),
         };
         let standing = self.restand((account, &name), now, wanted).await?;
         let line = Line::Person { name, account, standing, safety_number: None };
@@ -79,8 +79,10 @@ impl App {
     ) -> Result<Outcome, Error> {
         let (index, true) = self.current_settings(out).await? else {
             let status = ask!(self.device, Ask::LocalStatus, Reply::Status(status) => status).await;
-            let by = status.ok().and_then(|status| status.barred_by);
-            return Err(by.map_or(Error::NotCurrent, |by| Error::Barred { by }));
+            return Err(match status.ok().and_then(|status| status.barred_by) {
+                Some(by) => Error::Barred { by },
+                None => self.why_settings_lag().await?,
+            });
         };
         let name = plain(name);
         let mut accounts: Vec<_> = index.settings().named(&name).collect();
@@ -127,7 +129,7 @@ impl App {
         };
         let Contact { name, account, safety_number, .. } = self.look_up(name, &index).await?;
         let standing = match index.settings().standing(&account) {
-            _ if !may_go_on => return Err(Error::NotCurrent),
+            _ if !may_go_on => return Err(self.why_settings_lag().await?),
             now if !verify => now,
             Standing::Blocked => {
                 return Err(Error::Invalid("they are blocked; unblock them first".into()));
@@ -169,6 +171,18 @@ impl App {
         self.current_index(out).await?;
         let is_current = self.read_settings().await?.is_current;
         Ok((self.index().await?, is_current))
+    }
+
+    /// The error for a command that needs current settings, and has none.
+    async fn why_settings_lag(&self) -> Result<Error, Error> {
+        let me = self.me().await?.account;
+        let stop = (ChatId::direct(&me, &me), HeldFor::Update);
+        Ok(match self.held().await?.into_iter().any(|it| (it.chat, it.waits_for) == stop) {
+            true => Error::Unavailable(
+                "your contacts and blocks can't be changed here, since a newer version wrote to your chat with yourself; update Lanternpost".into(),
+            ),
+            false => Error::NotCurrent,
+        })
     }
 
     /// Gives an account a standing. Returns the one that it ends with, since the end of a block brings

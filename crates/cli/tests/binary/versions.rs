@@ -60,6 +60,23 @@ fn entries_of_a_newer_version_are_announced_and_then_open_after_an_update() -> R
 }
 
 #[test]
+fn a_change_to_contacts_that_needs_an_update_does_not_blame_the_network() -> Result<()> {
+    let World { mut stage, alice, .. } = world()?;
+    alice.run(&["block", "bob"])?.done()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    upgrade(&mut stage)?;
+    run_updated(&laptop, &["send", "@alice", "next! stops"])?;
+    assert_eq!(alice.run(&["sync"])?.column("waits_for"), ["update"]);
+    for args in
+        [&["unblock", "bob"][..], &["contact", "add", "bob"], &["safety", "bob", "--verify"]]
+    {
+        let ran = alice.run(args)?;
+        assert!(ran.code == 3 && ran.stderr.contains("yourself; update Lanternpost"), "{ran:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_device_that_is_too_old_is_told_to_update() -> Result<()> {
     let stage = Stage::start(PROGRAM.as_ref())?;
     let cluster = ClusterFile::parse(&std::fs::read_to_string(stage.cluster.cluster_file())?)?;
