@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternpost_replica::{NodeId, Position, ShardId};
+use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,9 @@ pub enum Action {
     /// The shard has lost entries that the folder has, and will be copied again. Keep the cut that
     /// was last saved apart from those to come, since nothing else may have them.
     Forked(ShardId),
+    /// With [`Goal::Once`], no cut will come: so many shards lack entries that the folder has, and
+    /// have been told to stop. All others have been compared with the folder, and are whole.
+    Stopped(usize),
     /// The folder has a cut in which no shard is behind. With [`Goal::Follow`], the nodes know
     /// that, and changes wait for it.
     Ready,
@@ -101,6 +104,8 @@ pub struct Follower {
     forked: BTreeSet<u64>,
     /// Shards whose copies showed that they have not been through the cut, each with its term then.
     astray: BTreeMap<ShardId, u64>,
+    /// Shards that have been told to stop, and have not agreed with the folder since.
+    stopped: BTreeSet<ShardId>,
     /// Where each shard's latest whole copy of this run began. The next one builds on that copy.
     bases: BTreeMap<ShardId, u64>,
     round: Round,
@@ -170,6 +175,7 @@ impl Follower {
             stranded: BTreeMap::new(),
             forked: BTreeSet::new(),
             astray: BTreeMap::new(),
+            stopped: BTreeSet::new(),
             bases: BTreeMap::new(),
             round: Round::default(),
             saved: None,
@@ -276,7 +282,7 @@ impl Follower {
         self.round.pinned.insert(copy);
         // If the log since the cut is out of reach, nothing else shows the fork.
         if let Some(cut) = self.catalog.point(shard).filter(|_| pin.is_forked) {
-            if self.accepts_loss(cut.end(), pin.at.term) {
+            if cut.end().may_be_given_up_by(pin.at.term) {
                 self.report_fork(shard, cut.copy);
             } else {
                 self.give_up(shard, copy);
@@ -485,17 +491,26 @@ impl Follower {
         forked.extend(cut.filter(is_lost).map(|cut| cut.copy));
         for copy in forked {
             // What was fetched since the cut may be of the new log.
-            if cut.is_none_or(|cut| self.accepts_loss(cut.end(), term)) {
+            if cut.is_none_or(|cut| cut.end().may_be_given_up_by(term)) {
                 self.report_fork(shard, copy);
             } else {
                 self.round.forks.push(Fork { shard, leader, term });
+                self.stopped.insert(shard);
             }
         }
     }
 
-    /// Whether to copy a shard that lacks the entry `saved` in `term`, rather than stop it.
-    fn accepts_loss(&self, saved: Position, term: u64) -> bool {
-        self.goal == Goal::Once || saved.may_be_given_up_by(term)
+    /// Ends a single backup that has found a fork, once no forked shard can still be serving.
+    fn end_if_stopped(&mut self, ends: &[Option<u64>]) {
+        let is_whole = |shard: usize| {
+            self.catalog.heads[shard].iter().any(|head| Some(head.checked) == ends[shard])
+        };
+        self.stopped.retain(|shard| !is_whole(usize::from(*shard)));
+        let whole = (0..ends.len()).filter(|shard| is_whole(*shard)).count();
+        let stopped = self.stopped.len();
+        if stopped > 0 && stopped + whole == ends.len() && self.round.forks.is_empty() {
+            self.actions.push_back(Action::Stopped(stopped));
+        }
     }
 
     fn report_fork(&mut self, shard: ShardId, copy: u64) {
@@ -533,6 +548,9 @@ impl Follower {
         let is_ready = is_whole && (self.goal == Goal::Once || self.round.follows && nodes_know);
         if is_ready && !std::mem::replace(&mut self.is_ready, true) {
             self.actions.push_back(Action::Ready);
+        }
+        if self.goal == Goal::Once {
+            self.end_if_stopped(&ends);
         }
         let mut heads = self.catalog.heads.iter().zip(ends);
         let is_short =

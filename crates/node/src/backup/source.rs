@@ -101,9 +101,13 @@ impl Answering {
 }
 
 impl Marker {
-    /// A follower that has outlived a restore has no say in the new cluster.
+    /// A backup that has outlived a restore has no say in the new cluster.
+    fn has_a_say(&self, host: &Host) -> bool {
+        host.map().is_some_and(|map| map.era == self.era)
+    }
+
     fn follows(&self, host: &Host) -> bool {
-        self.follows && host.map().is_some_and(|map| map.era == self.era)
+        self.follows && self.has_a_say(host)
     }
 }
 
@@ -244,7 +248,8 @@ impl Node {
                     return;
                 }
                 backups.markers += 1;
-                for fork in marker.forks.iter().filter(|_| follows) {
+                let has_a_say = marker.has_a_say(&self.host);
+                for fork in marker.forks.iter().filter(|_| has_a_say) {
                     self.host.hear_of_fork(fork.shard, fork.leader, fork.term);
                 }
                 match word {

@@ -223,6 +223,12 @@ impl Driver<'_> {
                     (self.tell)(BackupEvent::Forked { shard, kept })?;
                 }
             }
+            Action::Stopped(shards) => bail!(
+                "{shards} shards have lost entries that {} has, and have been told to stop. That \
+                 backup keeps its last cut: restore from it with `cluster restore`. `cluster \
+                 trust-disk` would give those entries up, and could let removed devices back in",
+                self.dir.display()
+            ),
             Action::Ready => (self.tell)(BackupEvent::Ready)?,
             Action::Outdated => bail!(outdated(self.dir)),
             Action::TooOld(version) => bail!(

@@ -45,7 +45,9 @@ impl BackupStatus {
         let forked_shards = BTreeSet::from_iter(reports.flat_map(|it| &it.status.forked)).len();
         let best =
             |lag: &Lag| (lag.age_ms.unwrap_or(u64::MAX), std::cmp::Reverse(lag.stopped_shards));
-        let Lag { age_ms, stopped_shards } = lags.min_by_key(best)?;
+        // A single backup can find a fork on disks that know of no follower.
+        let unfollowed = (forked_shards > 0).then_some(Lag { age_ms: None, stopped_shards: 0 });
+        let Lag { age_ms, stopped_shards } = lags.min_by_key(best).or(unfollowed)?;
         let state = match age_ms {
             _ if forked_shards > 0 => BackupState::Forked,
             _ if stopped_shards > 0 => BackupState::Stopped,

@@ -238,6 +238,42 @@ fn a_single_backup_outlasts_the_death_of_a_node_that_it_copies_from() {
 }
 
 #[test]
+fn a_single_backup_that_finds_a_fork_fails_and_stops_the_shards() {
+    let mut cluster = Cluster::new(3);
+    let (shell, dir) = (Shell::new(), cluster.backup_dir());
+    let operator = format!("cluster --operator {}", cluster.dir().join("operator").display());
+    // These disks know of no follower.
+    (0..3).for_each(|node| cluster.snapshot_disk(node).unwrap());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        let options = Options::memory(read_cluster_file(&cluster.cluster_file()));
+        let ada = Client::open(options, drop).unwrap().with_timeout(PATIENCE);
+        ada.sign_up(SignUp::new("ada", "phone")).await.unwrap();
+        ada.close().await;
+    });
+    cluster.follow(PATIENCE).unwrap();
+    cluster.kill_follower().unwrap();
+    let entries = || lanternpost_server::verify_backup(&dir).unwrap().entries;
+    let before = entries();
+    for node in 0..3 {
+        cluster.roll_back_disk(node).unwrap();
+        cluster.reboot(node).unwrap();
+    }
+    cluster.restart_all().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+
+    shell.fails(&format!("{operator} backup {}", dir.display()), "`cluster restore`");
+    assert_eq!(entries(), before, "the last good cut is kept");
+    let status = shell.output(&format!("{operator} status"));
+    let said = String::from_utf8_lossy(&status.stdout);
+    assert!(status.status.code() == Some(4) && said.contains("have lost entries"), "{said}");
+
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    cluster.restore().unwrap();
+    wait_until("the lost account is back", || cluster.operator().account("ada").is_ok());
+}
+
+#[test]
 fn a_backup_of_the_first_format_restores() {
     restore_fixture(1, "restored but not extended");
 }

@@ -103,15 +103,23 @@ struct Process {
     round_ms: u64,
     wake_ms: u64,
     is_ready: bool,
+    has_failed: bool,
 }
 
 impl World {
     /// Takes a backup into a new folder.
     pub fn back_up(&mut self) -> Backup {
-        let run = self.start_backup(Goal::Once, None);
-        let is_done = self.run_until(20_000, |world| world.backups.running[&run].is_ready);
+        self.back_up_into(None).0
+    }
+
+    /// Takes a single backup into `folder` or a new one. Returns that, and whether it has a new cut.
+    pub fn back_up_into(&mut self, folder: Option<Backup>) -> (Backup, bool) {
+        let run = self.start_backup(Goal::Once, folder);
+        let has_ended = |process: &Process| process.is_ready || process.has_failed;
+        let is_done = self.run_until(20_000, |world| has_ended(&world.backups.running[&run]));
         assert!(is_done, "the backup did not end");
-        self.backups.running.remove(&run).expect("it is running").folder
+        let process = self.backups.running.remove(&run).expect("it is running");
+        (process.folder, process.is_ready)
     }
 
     /// Starts a backup that follows, in `folder` or a new one, and lets no time pass.
@@ -255,7 +263,8 @@ impl World {
             follower.limit_log(LogLimit { least_bytes: bytes, part_of_copies: 1 });
         }
         let (unsaved, round_ms, wake_ms, is_ready) = (Vec::new(), 0, u64::MAX, false);
-        let process = Process { follower, folder, unsaved, round_ms, wake_ms, is_ready };
+        let process =
+            Process { follower, folder, unsaved, round_ms, wake_ms, is_ready, has_failed: false };
         self.backups.running.insert(run, process);
         self.drive_backup(run);
         run
@@ -292,6 +301,7 @@ impl World {
                     let folder = process.folder.clone();
                     process.folder.before_fork.get_or_insert(folder.into());
                 }
+                Some(Action::Stopped(_)) => process.has_failed = true,
                 Some(Action::Ready) => process.is_ready = true,
                 Some(Action::TooOld(_)) => process.is_ready = false,
                 Some(Action::Outdated) => panic!("the backup is of an earlier era"),

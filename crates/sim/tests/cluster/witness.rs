@@ -106,6 +106,36 @@ fn a_follower_that_comes_late_stops_the_shards_even_if_their_logs_are_trimmed() 
 }
 
 #[test]
+fn a_single_backup_stops_every_forked_shard_and_accepts_no_loss_by_itself() {
+    for seed in 0..8 {
+        let mut setup = Setup::default();
+        (setup.tuning.flush_every_ms, setup.tuning.retain_log_bytes) = (200, (seed % 2) << 30);
+        let Story { mut world, phone, disks, .. } = story(seed, setup, seed % 4 < 2);
+        let folder = world.stop_following().expect("a backup follows");
+        let entries = folder.entries();
+        world.roll_back(disks);
+        let bob = world.sign_up("bob").0;
+        (0..50).for_each(|_| _ = world.say(bob, "@bob", "past the backup's end"));
+        world.run_for(2_000);
+        world.crash(bob);
+        let (folder, is_cut) = world.back_up_into(Some(folder));
+        assert!(!is_cut && folder.entries() == entries && folder.before_fork().is_none());
+        assert_stays_stopped(&mut world);
+        if seed < 4 {
+            let stopped = forked(&world);
+            world.start_following(Some(folder));
+            world.run_for(5_000);
+            assert_eq!(forked(&world), stopped, "the single backup missed a fork");
+            assert_a_restore_keeps_the_removal(&mut world, phone);
+        } else {
+            world.trust_disks(&[]);
+            let (folder, is_cut) = world.back_up_into(Some(folder));
+            assert!(is_cut && folder.before_fork().is_some_and(|it| it.entries() == entries));
+        }
+    }
+}
+
+#[test]
 fn two_old_disks_beside_a_node_that_was_away_do_not_serve() {
     let mut world = World::with(3, Setup::default());
     let ada = world.sign_up("ada").0;
