@@ -35,6 +35,13 @@ The simulator found one thing that we had missed. The last marker of a follower 
 
 A follower no longer copies a forked shard until the loss is accepted, so the folder to restore from is the usual one.
 
+## Single backups
+At first a single backup accepted any fork, and only set the old cut aside. That took the evidence out of the folder, so a later follower stopped nothing.
+Now nodes take word of a fork from any backup of their era. A single backup does not fail at the first fork, since the word travels in the next marker, and a shard with a trimmed log
+shows its fork a second later. It fails once every shard has either agreed with the folder or been told to stop.
+
+It still does not end the wait after a reboot. Its folder may be a day old, and its word would let shards vote before the follower had spoken.
+
 ## What it costs
 After a power cut, shards wait for the follower's next round, which is 200 ms away, or up to 5 s while its old connections time out. If the follower is dead they wait 8 s. A disk that knows of no follower waits 1 s,
 since it may be from before the first one began. A follower that comes after those waits stops the shards then, and what they saved meanwhile is lost by a restore.

@@ -28,6 +28,8 @@ The amended judge finds no wrong edit in either record. One send was shown just 
 | Just after a follower's `ready`, `cluster status` said that it was behind or had stopped. | Nodes hear of a cut only with the next marker. | `a_follower_is_ready_only_once_the_nodes_report_that_it_keeps_up` |
 | A removal that fell due was made, and shown, twice. | A sync and the background each finished it. | `a_removal_that_falls_due_as_its_device_starts_and_syncs_is_made_once` |
 | Sign-ups timed out on a cluster that waited for `cluster wait`, and no log said why. | Only the status had that line, and asking for it founds the cluster. | `a_founder_logs_that_it_waits_for_the_operator` |
+| A single backup into a stopped follower's folder accepted a fork and exited 0. A later follower stopped nothing, and a removed device read new mail. | [Only a follower was a witness](backup-as-witness.md#single-backups). | `a_single_backup_that_finds_a_fork_fails_and_stops_the_shards`, `a_single_backup_stops_every_forked_shard_and_accepts_no_loss_by_itself` |
+| While an account's own chat waited for an update, `unblock` blamed the network. | All settings that were not current gave one error, also in `contact` and `safety --verify`. | `a_change_to_contacts_that_needs_an_update_does_not_blame_the_network` |
 
 We first took the dead follower for a livelock after power cuts, and played 100 more of those in vain. Its exit status would have told us at once.
 
@@ -50,7 +52,5 @@ took 1.2, 4.2, 1.6 and 14.3 s of CPU before the change, and 1.2 to 1.3 s after i
 - No send by title reached a stranger. Read marks and settings agreed on all devices, and settings did so after a rollback and a restore.
 
 ## Seen and left
-- A single backup into a follower's folder accepts a fork and exits 0, as its documentation says. A follower that starts afterwards then stops nothing, and a removed device read new mail.
 - If a restore loses the giving up of a link, the proposal is listed again, and signing it adds a device whose home has moved on. No device gives that word back.
 - An older device that is 3,000 entries behind can write after an entry that will stop it, since it has yet to read that entry.
-- While an account's own chat waits for an update, `unblock` warns of the held messages, but its error blames the network.
