@@ -205,7 +205,7 @@ impl Fact {
     }
 
     /// The accounts that are no admins after it.
-    pub(crate) fn losers(&self) -> &[AccountId] {
+    pub fn losers(&self) -> &[AccountId] {
         match (self.change(), &self.0.body.signer) {
             (Change::Leave, Some(signer)) => slice::from_ref(&signer.account),
             (change @ (Change::Remove(_) | Change::Demote(_) | Change::Close(_)), _) => {

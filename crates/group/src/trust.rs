@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use lanternpost_identity::AccountId;
 
 use crate::graph::Index;
-use crate::{Change, Fact, FactId, Group};
+use crate::{Change, Effect, Fact, FactId, Group, Kind};
 
 /// An account that has built on the fact `on`, with a device that was not stolen.
 struct Voucher {
@@ -45,7 +45,7 @@ impl Group {
     /// An addition or appointment is in doubt unless it `is_sound`, or is no later than the joining
     /// of `me`, or an earlier member has built on it. That member did so with a sound fact, or is
     /// among the `witnesses`: the authors of sound key records, each with that record's heads.
-    /// A joining does not count once `me` has left, unless the same thief could have signed that leaving.
+    /// A return counts as the joining only after a departure that is itself beyond doubt.
     pub fn doubtful(
         &self,
         me: &AccountId,
@@ -57,47 +57,75 @@ impl Group {
         if !sound.contains(&false) {
             return Vec::new();
         }
-        let change = |at: Index| graph.nodes[at].fact.change();
         let seats_me = |&at: &Index| {
-            (change(at).is_root() || matches!(change(at), Change::Add(_)))
-                && change(at).targets().contains(me)
+            let change = graph.nodes[at].fact.change();
+            (change.is_root() || matches!(change, Change::Add(_))) && change.targets().contains(me)
         };
-        let joinings: Vec<_> = (0..self.len()).filter(seats_me).collect();
-        let fact = |at: Index| &graph.nodes[at].fact;
-        let is_my_leaving =
-            |&at: &Index| *change(at) == Change::Leave && fact(at).author() == Some(*me);
-        let leavings: Vec<_> = (0..self.len()).filter(is_my_leaving).collect();
-        let is_before_my_stay = |at: Index| {
-            let left = leavings.iter().rfind(|&&it| {
-                fact(it).signer().map(|by| by.device) != fact(at).signer().map(|by| by.device)
-            });
-            joinings.iter().all(|&joining| {
-                graph.includes(joining, at) || left.is_some_and(|&it| graph.includes(it, joining))
-            })
-        };
+        let mut joinings: Vec<_> = (0..self.len()).filter(seats_me).collect();
         let seats = self.state().seats.iter();
         let seats: Vec<_> =
             seats.filter_map(|it| Some((it.account, graph.index(&it.fact)?))).collect();
         let vouchers = self.vouchers(&seats, &sound, witnesses);
 
-        let mut doubts: Vec<Option<Index>> = Vec::with_capacity(self.len());
-        for (at, node) in graph.nodes.iter().enumerate() {
-            let vouches = |it: &Voucher| {
-                graph.includes(it.on, at)
-                    && graph.includes(at, it.seat)
-                    && !change(at).targets().contains(&it.account)
-                    && doubts.get(it.seat) == Some(&None)
-            };
-            let is_trusted = sound[at]
-                || !matches!(change(at), Change::Add(_) | Change::Appoint(_))
-                || is_before_my_stay(at)
-                || vouchers.iter().rev().any(vouches);
-            let inherited = node.basis.grants().find_map(|grant| doubts[grant]);
-            doubts.push(if is_trusted { inherited } else { Some(at) });
+        let mut doubts = self.doubts(&sound, &joinings, &vouchers);
+        if joinings.len() > 1
+            && seats.iter().any(|&(_, seat)| doubts[seat].is_some())
+            && let Some(departure) = self.last_real_departure(me, &sound, &doubts)
+        {
+            joinings.retain(|&joining| !graph.includes(departure, joining));
+            if !joinings.is_empty() {
+                doubts = self.doubts(&sound, &joinings, &vouchers);
+            }
         }
         let doubted =
             |(account, seat): (_, Index)| Some((account, &graph.nodes[doubts[seat]?].fact));
         seats.into_iter().filter_map(doubted).collect()
+    }
+
+    /// For each fact, the fact in doubt that it is or rests on.
+    fn doubts(
+        &self,
+        sound: &[bool],
+        joinings: &[Index],
+        vouchers: &[Voucher],
+    ) -> Vec<Option<Index>> {
+        let graph = &self.graph;
+        let mut doubts: Vec<Option<Index>> = Vec::with_capacity(self.len());
+        for (at, node) in graph.nodes.iter().enumerate() {
+            let change = node.fact.change();
+            let vouches = |it: &Voucher| {
+                graph.includes(it.on, at)
+                    && graph.includes(at, it.seat)
+                    && !change.targets().contains(&it.account)
+                    && doubts.get(it.seat) == Some(&None)
+            };
+            let is_trusted = sound[at]
+                || !matches!(change, Change::Add(_) | Change::Appoint(_))
+                || joinings.iter().all(|&joining| graph.includes(joining, at))
+                || vouchers.iter().rev().any(vouches);
+            let inherited = node.basis.grants().find_map(|grant| doubts[grant]);
+            doubts.push(if is_trusted { inherited } else { Some(at) });
+        }
+        doubts
+    }
+
+    /// The last departure of `me` that no thief can have brought about. It is a sound leaving, or a
+    /// sound removal by an admin who could as well have added anyone beyond doubt. A closing is
+    /// neither, since a store can use an old one again.
+    fn last_real_departure(
+        &self,
+        me: &AccountId,
+        sound: &[bool],
+        doubts: &[Option<Index>],
+    ) -> Option<Index> {
+        self.log().iter().rev().filter(|event| event.account == *me).find_map(|event| {
+            let at = self.graph.index(&event.fact).filter(|&at| sound[at])?;
+            let basis = self.graph.nodes[at].basis;
+            let could_add = event.effect == Effect::Counts
+                && doubts[at].is_none()
+                && (basis.post.is_some() || basis.is_accession);
+            (event.kind == Kind::Left || event.kind == Kind::Removed && could_add).then_some(at)
+        })
     }
 
     /// Someone who has gone can sign on any heads, and so vouches only by an addition that counts.

@@ -150,20 +150,32 @@ fn past_admins_and_a_store_that_lies_seat_no_reader() {
 
 #[test]
 fn no_member_seals_a_key_to_anyone_whom_a_removed_device_has_brought_in() {
+    attack_with_removed_devices(|_, admin| vec![admin]);
+}
+
+#[test]
+fn removed_devices_of_all_the_members_together_seat_no_reader() {
+    attack_with_removed_devices(|group, _| members(group));
+}
+
+/// `victims` says whose devices the thief has, given the group and one of its admins.
+fn attack_with_removed_devices(victims: impl Fn(&Group, AccountId) -> Vec<AccountId>) {
     let mut seated = 0;
     each(|seed, Story { mut rng, all: real, .. }| {
         let Some(&victim) = real.state().admins().choose(&mut rng) else { return };
         let outsiders = (0..=ACCOUNTS).map(account).filter(|it| !real.state().is_member(it));
         let outsiders: Vec<_> = outsiders.collect();
         let accomplices = outsiders.iter().map(|it| device(*it, false));
-        let keys: Vec<_> = [device(victim, true)].into_iter().chain(accomplices).collect();
+        let mut keys = Vec::from_iter(victims(&real, victim).iter().map(|it| device(*it, true)));
+        let stolen: Vec<_> = keys.iter().map(|key| Some(key.0)).collect();
+        keys.extend(accomplices);
         for _ in 0..ATTACKS_PER_STORY {
             let forged = attack(&real, &keys, &mut rng);
             seated += u64::from(forged.state().is_member(&STRANGER));
             let records: Vec<_> =
                 outsiders.iter().map(|it| (*it, forged.state().heads())).collect();
             for me in members(&real) {
-                let doubts = forged.doubtful(&me, |it| it.signer() != Some(keys[0].0), &records);
+                let doubts = forged.doubtful(&me, |it| !stolen.contains(&it.signer()), &records);
                 let is_sealed_to = |it: &&AccountId| {
                     forged.state().is_member(it) && !doubts.iter().any(|(who, _)| who == *it)
                 };

@@ -1,7 +1,7 @@
 //! One short story for each rule.
 
 use lanternpost_group::Change::{Add, Appoint, Demote, Leave, Remove};
-use lanternpost_group::{Effect, Group, Invalid, Kind};
+use lanternpost_group::{Change, Effect, Group, Invalid, Kind};
 use lanternpost_identity::AccountId;
 
 use crate::cast::{account, act, device, founded, members, sign, union};
@@ -108,4 +108,77 @@ fn an_earlier_members_key_record_ends_a_doubt() {
         group.doubtful(&me, |it| it.signer() != Some(thief.0), &records).len()
     };
     assert_eq!([doubts(CYD, DEE), doubts(CYD, BOB), doubts(DEE, DEE)], [1, 0, 0]);
+}
+
+/// Makes a change with the stolen device of `by`.
+fn forge(group: &mut Group, by: AccountId, change: Change) {
+    group.extend([sign(&device(by, true), group.state().heads(), 0, change)]).unwrap();
+}
+
+/// Whether bob would seal a key to dee, once every stolen device has been removed.
+fn bob_trusts_dee(group: &Group) -> bool {
+    assert!(group.state().is_member(&BOB) && group.state().is_member(&DEE));
+    let stolen = [ADA, BOB, CYD].map(|it| Some(device(it, true).0));
+    let doubts = group.doubtful(&BOB, |it| !stolen.contains(&it.signer()), &[]);
+    doubts.iter().all(|(who, _)| *who != DEE)
+}
+
+#[test]
+fn a_leaving_that_a_second_stolen_device_signs_ends_no_doubt() {
+    let group = &mut founded(3);
+    forge(group, BOB, Leave);
+    forge(group, ADA, Add(vec![BOB, DEE]));
+    assert!(!bob_trusts_dee(group));
+}
+
+#[test]
+fn two_stolen_devices_of_one_admin_end_no_doubt_of_its_own() {
+    let group = &mut founded(3);
+    act(group, 0, ADA, Appoint(BOB)).unwrap();
+    forge(group, BOB, Add(vec![DEE]));
+    forge(group, BOB, Appoint(DEE));
+    act(group, 0, BOB, Leave).unwrap();
+    act(group, 0, DEE, Add(vec![BOB])).unwrap();
+    let doubts = group.doubtful(&BOB, |it| it.author() != Some(BOB), &[]);
+    assert!(doubts.iter().any(|(who, _)| *who == DEE));
+}
+
+#[test]
+fn a_removal_by_a_thief_or_its_accomplice_ends_no_doubt() {
+    for is_by_thief in [true, false] {
+        let group = &mut founded(3);
+        forge(group, ADA, Appoint(CYD));
+        if is_by_thief {
+            forge(group, ADA, Remove(vec![BOB]));
+        } else {
+            act(group, 0, CYD, Remove(vec![BOB])).unwrap();
+        }
+        forge(group, ADA, Add(vec![BOB, DEE]));
+        assert!(!bob_trusts_dee(group));
+    }
+}
+
+#[test]
+fn a_removal_by_a_past_admin_ends_no_doubt() {
+    let mut real = founded(3);
+    act(&mut real, 0, ADA, Appoint(CYD)).unwrap();
+    let mut forged = real.clone();
+    act(&mut real, 0, ADA, Remove(vec![CYD])).unwrap();
+    act(&mut forged, 0, CYD, Remove(vec![BOB])).unwrap();
+    let group = &mut union(&real, &forged);
+    forge(group, ADA, Add(vec![BOB, DEE]));
+    assert!(!bob_trusts_dee(group));
+}
+
+#[test]
+fn a_return_after_a_real_departure_ends_only_the_doubts_before_it() {
+    for (by, departure) in [(BOB, Leave), (ADA, Remove(vec![BOB]))] {
+        let mut real = founded(3);
+        act(&mut real, 0, by, departure).unwrap();
+        let mut other = real.clone();
+        act(&mut real, 0, ADA, Add(vec![BOB])).unwrap();
+        forge(&mut other, ADA, Add(vec![BOB, DEE]));
+        assert!(bob_trusts_dee(&other), "a joiner takes the word of whoever adds it");
+        assert!(!bob_trusts_dee(&union(&real, &other)));
+    }
 }

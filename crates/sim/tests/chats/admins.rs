@@ -300,10 +300,10 @@ fn a_lost_joining_gives_a_reopened_account_only_a_seat_from_after_its_closing() 
 }
 
 /// While bob is out, ada adds the next admin, leaves, and replaces her device. Then he is added again.
-fn send_from_a_rebuilt_device_after_returning(has_left: bool) {
+fn send_without_a_cache_after_returning(has_left: bool, is_recovered: bool) {
     let mut world = World::new(33, 3);
     let (ada, shares) = world.sign_up("ada");
-    let [bob, eve] = ["bob", "eve"].map(|name| world.sign_up(name).0);
+    let [(mut bob, bobs_shares), (eve, _)] = ["bob", "eve"].map(|name| world.sign_up(name));
     let chat = world.create_group(ada, "club", &["bob"]);
     world.sync(bob);
     let (who, departure) = if has_left { (bob, leave(chat)) } else { (ada, remove(chat, "bob")) };
@@ -312,7 +312,11 @@ fn send_from_a_rebuilt_device_after_returning(has_left: bool) {
     }
     world.recover(&shares);
     world.chat(eve, add(chat, "bob"));
-    world.rebuild(bob);
+    if is_recovered {
+        bob = world.recover(&bobs_shares);
+    } else {
+        world.rebuild(bob);
+    }
     world.sync(bob);
     world.say(bob, &chat.to_string(), "back");
     assert!(reads(&mut world, eve, "back"));
@@ -320,11 +324,47 @@ fn send_from_a_rebuilt_device_after_returning(has_left: bool) {
 
 #[test]
 fn someone_who_left_and_is_back_takes_the_changes_in_between_as_a_joiner_does() {
-    send_from_a_rebuilt_device_after_returning(true);
+    send_without_a_cache_after_returning(true, false);
+    send_without_a_cache_after_returning(true, true);
+}
+
+#[test]
+fn someone_who_was_removed_and_is_back_takes_the_changes_in_between() {
+    send_without_a_cache_after_returning(false, false);
+    send_without_a_cache_after_returning(false, true);
+}
+
+/// Bob is removed twice, the second time by the admin who was added while he was first out.
+fn send_without_a_cache_after_two_returns(is_second_admin_replaced: bool) {
+    let mut world = World::new(33, 3);
+    let [(ada, adas_shares), (eve, eves_shares), (bob, _), (cyd, _)] =
+        ["ada", "eve", "bob", "cyd"].map(|name| world.sign_up(name));
+    let chat = world.create_group(ada, "club", &["bob"]);
+    let eves_shares = is_second_admin_replaced.then_some(eves_shares);
+    for (admin, shares, next, name) in
+        [(ada, Some(adas_shares), eve, "eve"), (eve, eves_shares, cyd, "cyd")]
+    {
+        for change in [remove(chat, "bob"), add(chat, name), leave(chat)] {
+            world.chat(admin, change);
+        }
+        if let Some(shares) = shares {
+            world.recover(&shares);
+        }
+        world.chat(next, add(chat, "bob"));
+    }
+    world.rebuild(bob);
+    world.sync(bob);
+    world.say(bob, &chat.to_string(), "back");
+    assert!(reads(&mut world, cyd, "back"));
+}
+
+#[test]
+fn someone_who_is_back_twice_has_its_first_removal_proved() {
+    send_without_a_cache_after_two_returns(false);
 }
 
 #[test]
 #[should_panic(expected = "a removed device changed this group")]
-fn known_issue_someone_who_was_removed_and_is_back_takes_the_changes_in_between() {
-    send_from_a_rebuilt_device_after_returning(false);
+fn known_issue_someone_who_is_back_twice_takes_a_new_admin_from_each_absence() {
+    send_without_a_cache_after_two_returns(true);
 }

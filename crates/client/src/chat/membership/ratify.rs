@@ -111,7 +111,9 @@ impl MemberState {
         }
         // The latest vouches for those before it.
         let carriers = doubtful.iter().filter_map(|(_, fact)| judge.carrier(&cx.db, fact));
-        let entry = carriers.max_by_key(|it| it.tip.n).map(|it| (it.by.into(), it.tip));
+        let carrier = carriers.max_by_key(|it| it.tip.n);
+        let carrier = carrier.or_else(|| judge.unproved_departure(cx, chains, warrant));
+        let entry = carrier.map(|it| (it.by.into(), it.tip));
         Some(Doubt { accounts: Some(doubtful.iter().map(|(it, _)| *it).collect()), entry })
     }
 
@@ -168,6 +170,21 @@ impl Judge<'_> {
         carrier.is_chained && chains.has_reached_cut(cx, &author)
             || proof::is_proved(&cx.db, self.chat, &carrier.tip.hash)
             || is_seen && chains.counting_cut(cx, &author).is_none()
+    }
+
+    /// The latest entry that took this account out and is not known to be sound. Someone who is back
+    /// can't read the entries of its absence, but needs none of them once this one is proved.
+    fn unproved_departure(
+        &self,
+        cx: &mut Ctx,
+        chains: &mut Chains,
+        warrant: Warrant,
+    ) -> Option<Carrier> {
+        let me = cx.me().account;
+        let takes_me_out = |it: &&Fact| it.change().is_departure() && it.losers().contains(&me);
+        self.held.group.facts().rev().filter(takes_me_out).find_map(|it| {
+            self.carrier(&cx.db, it).filter(|_| !self.is_sound(cx, chains, it, warrant))
+        })
     }
 
     /// The entry with which a fact's own signer brought it into this log.
