@@ -352,6 +352,8 @@ fn send_without_a_cache_after_two_returns(is_second_admin_replaced: bool) {
         }
         world.chat(next, add(chat, "bob"));
     }
+    // So that whichever replica he asks knows of the replacements.
+    world.run_for(60_000);
     world.rebuild(bob);
     world.sync(bob);
     world.say(bob, &chat.to_string(), "back");
