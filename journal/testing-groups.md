@@ -21,7 +21,7 @@ Without a loss of the cluster's data, no one who was out read or sent, and no re
 | Those who saw that leaving could not send. | They counted the lost account as a reader, though it gets no seat. | Only accounts that would be seated stop a key. |
 | A removed member sent after a member who knew better had synced. | The remover's device was linked after the backup. The group's fact was offered before that link was back, and the process ended before the next offer. | The offer waits up to 2 s for its signers' accounts. |
 | A reopened account got its seat back after a restore. | It gave its own joining back, and no device held the closing. | Each shard keeps the last closing, and applies it to joinings that are dated before it. |
-| Someone who had left and returned could never send from a new device. | The next admin was added in between, by a device that was later replaced. No earlier member was left to end that doubt. | A return after one's own leaving is trusted as a first joining is. |
+| Someone who had left or been removed, and had returned, could never send from a new device. | The next admin was added in between, by a device that was later replaced. No earlier member was left to end that doubt. | A return after a departure that is beyond doubt is trusted as a first joining is. [The first fix was unsafe](#a-model-review-of-the-rule-for-returns). |
 | A member kept an old title. | It made the first key after a renaming was given back, without the text. | Whoever knows the title replaces such a key. |
 | `group leave NAME` left the group that a rename had passed the name to. | Only writing was checked. | Leaving is checked too. |
 | An old group's last leaving vanished from its log. | It moved to the next key record, which was past the import. | Whoever is not imported went before the import. |
@@ -35,12 +35,38 @@ advice to appoint someone who was out, and no warning on removing someone who wa
 - **Other facts of a lost account still hold back those after them.** That is so for a lost admin's changes, and for a leaving on which no admin has built.
   `known_issue_a_leaving_comes_back_although_it_follows_that_of_a_lost_account` shows it. If devices took such a fact unchecked, a store could forge it. The cure is to let a member
   give back enough of a lost account to prove a signer, which has not been tried.
-- **That doubt stays for someone who was removed and returns,** and where a restore has lost the entries that would end it. A thief can sign a removal and a return too, so trusting those would let it seat a reader.
-  The cure is for the store to prove to the cut an entry from the member's absence, which has not been tried. `known_issue_someone_who_was_removed_and_is_back_takes_the_changes_in_between` shows it.
+- **The doubt of someone who returns stays in three cases:** its account was closed, a restore has lost the entries that would end the doubt, or it was removed again by an admin from its first absence.
+  `known_issue_someone_who_is_back_twice_takes_a_new_admin_from_each_absence` shows the last, and the first is from reading. The cure for those two is for the store to prove to the cut an entry from the member's absence, which has not been tried.
 - **A backup that lacks a change from before the upgrade loses the later ones too,** since they rest on another import.
 - **A restore from before a closing voids what that admin granted since the backup.** The closing is applied to the backup's heads, and so crosses those facts. Letting the first closing's place count
   would let a store that lies put a closing after a closed admin's forgery, since the operator signs no heads.
 - **A stolen device of an admin can give the group away for good,** also while a restore has lost its removal.
+
+## A model review of the rule for returns
+
+A second model reviewed `f558a381`, which let a return count as a joining if different devices had signed the leaving and the doubted fact.
+
+**Verdict: it was unsafe.** It never asked whether the leaving was real. With a store that lies and two removed devices, a thief signed a member's leaving with one, and added that
+member and a stranger with the other. The member then had no doubt of the stranger, although it held every real fact. The two devices could be one admin's, as after a recovery.
+From reading, one device was enough, since no device checks the signer of a leaving on which an admin has built. The random attacks had missed it because their thief had one key.
+A past admin or a store gained nothing without a removed device.
+
+The departure must now be sound itself. That does not depend on who signed it, so it also covers a removal, if that admin could as well have added anyone beyond doubt.
+A member can read the entry that took it out, so the device has that entry proved to its author's cut. No format changed.
+
+| Check | At `f558a381` | Now |
+|---|---|---|
+| Two scripted thefts of two devices, in `rules.rs` | The stranger is trusted. | It is in doubt. |
+| `removed_devices_of_all_the_members_together_seat_no_reader` | It fails at seed 2. | It passes 10,000 stories, in which 74,847 attacks got the stranger listed. |
+| A removal by a thief, its accomplice or a past admin | It ends no doubt. | It ends no doubt. |
+| Someone who was removed and is back sends without a cache | It is refused. | It is read, from a rebuilt device and from a recovered one. |
+
+**The cost.** Someone who really was out is as exposed as a first joiner. A thief and a store that lies can add it to a false list, on a device that holds no real return.
+Reverting would have ended that, but would have stopped honest members for good with no fault at all. The new rule has had no second reader.
+
+The doubts are worked out at most twice. Repeating that until nothing changes would cover second removals, but a hostile admin could then cost each member a pass over all facts for each removal.
+
+One wrong guess: the story of two removals was to fail at once, and passed. The rebuilt device had not yet heard of a recovery from moments before. The test now lets a minute go by first.
 
 ## Times
 
