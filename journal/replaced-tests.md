@@ -213,6 +213,8 @@ Tests that are not listed only lost their `should_panic`, or had a filter widene
 | `a_node_that_is_slow_now_goes_before_one_that_recovers` | Votes have a new type. The recovering node's also says that it is demoted, or it would be no rival. |
 | `a_node_joins_a_verdict_and_holds_it_until_long_after_the_last_late_window` | The joined vote now says that its voter has seen nothing itself. The times are the same. |
 
+Another model read both changes, and found them as strict. The expected verdict and times are the same, and the joined vote is still compared whole.
+
 ## Three pinned seeds
 
 Each test played one seed and demanded a rare mark. New calls moved the dice, so the stories still passed, but no longer reached their marks. `late_facts.rs` now scripts each story, and every one of eight seeds must play it.
@@ -241,6 +243,11 @@ Another model read the three scripts, and found each at least as strict as the t
 ## A follower's `ready`
 
 `a_follower_that_starts_while_a_shard_has_no_leader_is_ready_only_once_it_has_one` plays one more round. It now also demands that the first whole cut brings no `ready`, since the nodes have yet to hear of that cut.
+
+## A plain member's send after a restore
+
+`check/drive/restore.py` demanded that a member who saw a lost removal is refused. That member now gives the removal back itself, so the check demands that its send is saved, and reaches every device of the true members and no other.
+Another model read this change, without running it, and found it as strict. The refusal served to keep the message from those who had gone, and their histories are now checked directly. The check no longer shows what happens if a removal can't be given back.
 
 ## A model review of the changes since 0.3.0
 
