@@ -243,6 +243,7 @@ Another model read the three scripts, and found each at least as strict as the t
 ## A follower's `ready`
 
 `a_follower_that_starts_while_a_shard_has_no_leader_is_ready_only_once_it_has_one` plays one more round. It now also demands that the first whole cut brings no `ready`, since the nodes have yet to hear of that cut.
+Another model read it, and found it as strict: it still names the one round that brings `ready`, and forbids it in one more.
 
 ## A plain member's send after a restore
 
