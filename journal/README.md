@@ -19,6 +19,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 
 ## Sending and reading
 - [An envelope that lets versions mix](envelope.md)
+- [What each release's fixes cost, and the time of CI](what-each-release-cost.md)
 - [When a send may be called refused](refused-means-never.md)
 - [Each sender's chain decides what is shown](chains-not-cursors.md)
 - [Hints that cover what was saved, not what was sent](order-across-conversations.md)

@@ -16,7 +16,12 @@ Only an account's last word on a message is kept, so an edit that was replaced d
 that message is out. An entry's place is not signed, but its generation is, and that keeps a false place from putting an old edit after the return.
 
 A member that has never written in the group takes no turn unless it did the adding, since the store would take its message for an answer to a request.
-The entry is filed as history, because later messages of its sender may have been shown (P8). It then joins the inbox as a repair, which may come out of turn, so `sync` prints its `edited` or `retracted` line.
+The entry is filed as history, because later messages of its sender may have been shown (P8).
+
+For a while it also joined the inbox as a repair, so that `sync` printed its `edited` or `retracted` line. That passed the simulator, which excuses repairs from the order.
+But such a line looks like any other edit. The outside check of the promises found 35 of them after their senders' later messages, and 34 shown as news on devices younger than the edit.
+A bot that applies edits in the order of its stream could have ended with an older text. So that was taken out again, and a bot learns of such a change only from `history`.
+
 
 ## Removed devices and earlier versions
 

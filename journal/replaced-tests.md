@@ -287,3 +287,8 @@ The stories also gathered each group's titles and never compared them. They now 
 | Seeds 311204 of `slow` and 312439 of `cluster` | They demand no mark, so they may play other stories by now. [Each cause has a test of its own](bug-new-four-seeds-that-fail.md). |
 
 Five tests that had become `limit_*` are known issues again, since [their arguments were too wide](what-no-design-closes.md).
+
+## An edit that is passed on
+
+`an_edit_that_is_passed_on_is_news_once_and_not_on_a_later_device` demanded a line that [broke the promise of order](missed-edits.md). No release had it. Its successor demands that the
+edit is in both devices' history and in neither's inbox. No second model has read this change.

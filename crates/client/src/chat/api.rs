@@ -249,8 +249,7 @@ pub enum ChatEvent {
     /// A message from before this device was linked, recovered or rebuilt has been loaded. Reported
     /// only if [`Config::report_history`](crate::Config::report_history) is set.
     History(Message),
-    /// A message that was reported as [`Content::Unreadable`] has had its key repaired. Or another
-    /// member has passed on an edit or a deletion that was made while this account was out of a group.
+    /// A message that was reported as [`Content::Unreadable`] has had its key repaired.
     Repaired(Message),
     /// An unconfirmed send has ended, as saved or as refused. It ends as unconfirmed if nothing can
     /// show which, as when the cluster has lost data since.
@@ -396,7 +395,7 @@ pub struct Message {
     /// put back from a copy may have a message at the same position, with others before it.
     pub trail: u32,
     /// In the inbox, whether this is no new message, but the content of one that an earlier position
-    /// has as [`Content::Unreadable`], or an edit or a deletion that has been passed on late.
+    /// has as [`Content::Unreadable`].
     pub is_repair: bool,
 }
 

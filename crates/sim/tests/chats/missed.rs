@@ -85,8 +85,8 @@ fn an_edit_that_is_passed_on_needs_its_signature_and_a_place_in_the_absence() {
 }
 
 #[test]
-fn an_edit_that_is_passed_on_is_news_once_and_not_on_a_later_device() {
-    let (mut world, [bob, cyd], _, last) = after_a_return();
+fn an_edit_that_is_passed_on_is_history_and_never_news() {
+    let (mut world, [bob, cyd], chat, last) = after_a_return();
     world.restart(bob);
     world.run_for(150_000);
     let laptop = world.link(&[cyd]);
@@ -96,8 +96,9 @@ fn an_edit_that_is_passed_on_is_news_once_and_not_on_a_later_device() {
         let ChatReply::Messages(inbox) = inbox else { panic!("no inbox") };
         Vec::from_iter(inbox.into_iter().map(|it| (it.content, it.is_repair)))
     });
-    assert_eq!(phones, [("at 5".into(), false), (last, true)]);
+    assert_eq!(phones, [("at 5".into(), false)]);
     assert_eq!(laptops, []);
+    assert!([cyd, laptop].into_iter().all(|who| held(&mut world, who, chat).contains(&last)));
 }
 
 #[test]

@@ -317,15 +317,6 @@ impl History {
         cx.emit(Event::Chat(event(message)));
     }
 
-    /// Puts a message that has been filed as history into the inbox, out of its turn.
-    pub fn report_late(&mut self, cx: &mut Ctx, at: Position) {
-        let Some(mut row) = cx.db.get::<Row>(&Row::key(at)) else { return };
-        (row.position, row.has_moved) = (self.inbox.push(&mut cx.db, at), true);
-        cx.db.put(Row::key(at), &row);
-        let message = row.message(cx, at);
-        cx.emit(Event::Chat(ChatEvent::Repaired(message)));
-    }
-
     /// The message that [`History::record`] would store now, if any.
     pub fn preview(
         &mut self,

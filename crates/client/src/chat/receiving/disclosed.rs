@@ -29,8 +29,6 @@ pub(super) struct Opened {
     on: u64,
     /// That of the message which carried it.
     generation: u64,
-    /// Whether that message is news.
-    is_news: bool,
 }
 
 impl Receiver<'_> {
@@ -67,8 +65,7 @@ impl Receiver<'_> {
             let has_read = roster.could_read(&cx.me().account, on);
             let wanted = Vec::from_iter((is_missed && has_read && counts).then_some(stored));
             let missed = signed::vouched(cx, self.chat, wanted).pop();
-            let is_news = !self.log.is_history(carrier);
-            Some(Opened { disclosure, missed, is_deletion, envelope, on, generation, is_news })
+            Some(Opened { disclosure, missed, is_deletion, envelope, on, generation })
         };
         let Some(mut opened) = open() else { return Ok(None) };
         // A deletion needs no proof, so that an unfinished removal leaves no deleted text in sight.
@@ -122,9 +119,9 @@ impl Receiver<'_> {
             && Generation::after(&cx.db, chat, generation).is_some_and(|(_, next)| seq < next.seq)
     }
 
-    /// Later messages of its sender may have been shown, so it is reported as a repair (P8).
+    /// It is filed as history, since later messages of its sender may have been shown (P8).
     pub(super) fn take_disclosure(&mut self, cx: &mut Ctx, opened: Opened) {
-        let Opened { disclosure, missed, envelope, on, generation, is_news, .. } = opened;
+        let Opened { disclosure, missed, envelope, on, generation, .. } = opened;
         let readers = (&*self.members.roster, generation);
         self.repair.missed.note_passed(&mut cx.db, readers, on, &disclosure);
         let Some(Signed { stored, .. }) = missed else { return };
@@ -137,9 +134,6 @@ impl Receiver<'_> {
                 Text::Envelope(envelope.into()),
                 true,
             );
-            if is_news {
-                self.shared.history.report_late(cx, Position { chat: self.chat, seq: stored.seq });
-            }
             cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
         }
     }
