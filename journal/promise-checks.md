@@ -277,3 +277,36 @@ Twenty minutes of chaos (seed 11211, `--scale 0.3 --zones 3`) passed at `caf344f
 Independent model testers tried most of them, and their finds are in the bugs' files. The fixes to the page and to `send NAME` had only two short checks, on a healthy cluster. No tester tried those to read marks and `contact remove`,
 nor `f950b7e`, `8ea8431`, `b09c1b4`, `0a1a1cb` or `3b9362b`, which mend what testers had found in earlier fixes. The tester of the page left two leads, from reading: a closing tab's hand-over stops at the first message that is refused,
 and a browser may refuse a hand-over of more than 64 KiB. Neither has been reproduced.
+
+## After groups became facts
+
+[The runs at `32ed53f`](backups-ballots-and-upgrades-tested.md) came first. These use the same mended judge, with every fault, among them all nodes rebooting on old disks beside a follower.
+
+| Run | Commit | Result |
+|---|---|---|
+| Three nodes, seed 92703 | `7b21a45` | P8, C7, G1 and B3 broke, all on [edits that were passed on and printed as news](missed-edits.md). C6 broke for two messages. |
+| Five nodes, seed 92705 | `7b21a45` | P8, C7 and G1 broke in the same way. |
+| Three nodes, the same seed | `8c5b9e0`, with that fixed | 51 promises held, and none broke. P9 was not exercised. |
+| Five nodes, the same seed | `8c5b9e0` | 50 held, and **C6 broke**. P9 was not exercised. |
+| The 142 scripted cases | `7b21a45` | 141 held. An idle phone still makes too many round trips and wake-ups. |
+| `scripts/check_upgrade.py`, from 0.3.0 | `8c5b9e0` | Nothing was lost of 15,428 messages before the upgrade and 53,375 after it. |
+
+C6 breaks when a send is shown just before a restore loses it, and is then saved again under a new `seq`. The manual states that limit, and the judge was left strict.
+
+### The simulator
+
+| Seeds | Commit | Modes | Result |
+|---|---|---|---|
+| 1,000 from 4,100,000 | `2c50d99` | All eleven | Two of `aftermath` failed, since a group's title stayed empty. That is fixed. |
+| 2,000 from 4,200,000 | `f558a38` | All eleven | Two of `liar` failed, on [a skipped key record](bug-new-skipped-key-record.md). Both pass now. |
+| 20,000 from 4,300,000 | `f558a38` | `restores`, `rollbacks`, `thieves`, `cluster`, `follows`, `aftermath`, `returns` | None failed. |
+| The same | `8c5b9e0` | `liar`, `devices` | None failed. |
+| The same | `8c5b9e0` | `upgrades` | **Seed 4319765 failed.** |
+
+In that story the operator runs `trust-disk` 3 ms after a replacement of the shares has begun to wait for the backup. The command now begins an era, so the replacement ends as unconfirmed,
+where the story demands success. That answer looks right, since the device can't know what the old era has lost. The story's check has not been changed, and the rest of that story was not played.
+
+The seven modes were not swept again after the later fixes to G8 and to skipped key records.
+
+**What the sweeps missed.** At `f558a38`, 40,000 stories of groups passed while rule G8 [let a forged leaving seat a reader](testing-groups.md), and while passed-on edits came out of order.
+A second reader found the first, and real processes found the second.
