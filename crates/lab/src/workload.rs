@@ -130,6 +130,8 @@ pub struct Phase {
     pub secs: f64,
     /// Sends a second, over all users.
     pub rate: f64,
+    /// Swaps a second, in place of the workload's own rate.
+    pub reconnects_per_s: Option<f64>,
     /// The share of sends that go to the hot group.
     #[serde(default)]
     pub hot_group_share: f64,
@@ -227,6 +229,11 @@ impl Workload {
         self.phases.iter().map(|phase| phase.secs).sum()
     }
 
+    /// How often one device goes offline and another comes online, in this phase.
+    pub fn swaps_per_s(&self, phase: &Phase) -> f64 {
+        phase.reconnects_per_s.unwrap_or(self.reconnects_per_s)
+    }
+
     /// The dormant users that `owns` picks, as a workload in which nothing happens. They have as many groups
     /// each as the others.
     pub fn dormant_share(&self, owns: impl Fn(User) -> bool) -> Option<Self> {
@@ -263,7 +270,10 @@ impl Workload {
         }
         self.reconnects_per_s *= scale;
         self.churn_per_s *= scale;
-        self.phases.iter_mut().for_each(|phase| phase.rate *= scale);
+        for phase in &mut self.phases {
+            phase.rate *= scale;
+            phase.reconnects_per_s = phase.reconnects_per_s.map(|rate| rate * scale);
+        }
         self.scale = 1.0;
         Ok(())
     }
@@ -305,8 +315,8 @@ impl Workload {
             event.validate(self).with_context(|| format!("in event {}", index + 1))?;
         }
         let people = f64::from(self.users + self.dormant_users);
-        let steps = self.phases.iter().map(|phase| phase.secs * phase.rate).sum::<f64>()
-            + self.secs() * (self.reconnects_per_s + self.churn_per_s)
+        let arrivals = |phase: &Phase| phase.rate + self.swaps_per_s(phase) + self.churn_per_s;
+        let steps = self.phases.iter().map(|phase| phase.secs * arrivals(phase)).sum::<f64>()
             + f64::from(self.sleepers)
                 * (f64::from(self.sleeper_messages) + f64::from(self.sleeper_epochs))
             + people * self.contacts.mean().min(people)
@@ -355,6 +365,7 @@ impl Phase {
         within("secs", self.secs, MAX_SECS)?;
         ensure!(self.secs > 0.0, "`secs` must be above 0");
         within("rate", self.rate, MAX_STEPS)?;
+        within("reconnects_per_s", self.reconnects_per_s.unwrap_or(0.0), MAX_STEPS)?;
         within("hot_group_share", self.hot_group_share, 1.0)?;
         within("hot_inbox_share", self.hot_inbox_share, 1.0)?;
         ensure!(

@@ -5,11 +5,11 @@ use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::ValueEnum;
 use serde::Serialize;
 
-use super::{FailoverArg, Output, generate, generate_on};
+use super::{FailoverArg, Output, cpus, generate, generate_on};
 use crate::bench::{Figures, Row};
 use crate::report::plot;
 use crate::versus::{self, Case, Load, Outcome};
@@ -19,30 +19,6 @@ struct Cores {
     /// How many cores the servers share. The generator gets the rest.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
     cores: u16,
-}
-
-impl Cores {
-    /// Keeps this thread, and those that it starts, off the servers' cores, and returns those.
-    #[cfg(target_os = "linux")]
-    fn set_aside(&self) -> Result<Vec<usize>> {
-        use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-        let mut own = sched_getaffinity(None)?;
-        let servers: Vec<_> =
-            (0..CpuSet::MAX_CPU).filter(|&cpu| own.is_set(cpu)).take(self.cores.into()).collect();
-        servers.iter().for_each(|&cpu| own.unset(cpu));
-        ensure!(
-            own.count() > 0,
-            "{} cores leave none for the generator; lower --cores",
-            servers.len()
-        );
-        sched_setaffinity(None, &own)?;
-        Ok(servers)
-    }
-
-    #[cfg(not(target_os = "linux"))]
-    fn set_aside(&self) -> Result<Vec<usize>> {
-        anyhow::bail!("pinning the servers to {} cores needs Linux", self.cores)
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -99,7 +75,7 @@ fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
 impl VersusArgs {
     pub fn run(self, out: Output) -> Result<bool> {
         let (plot_file, cpus) =
-            (super::run::create(self.plot.as_deref())?, self.cores.set_aside()?);
+            (super::run::create(self.plot.as_deref())?, cpus::set_aside(self.cores.cores.into())?);
         let (program, mut clean, mut svg) = (std::env::current_exe()?, true, String::new());
         let cores = std::thread::available_parallelism()?.get();
         let repeat = |case| std::iter::repeat_n(case, self.repeats.into());
@@ -164,7 +140,7 @@ impl fmt::Display for Measured {
 
 impl BenchArgs {
     pub fn run(self, out: Output) -> Result<bool> {
-        let (cpus, program) = (self.cores.set_aside()?, std::env::current_exe()?);
+        let (cpus, program) = (cpus::set_aside(self.cores.cores.into())?, std::env::current_exe()?);
         generate(async {
             for &row in or_all(&self.rows) {
                 out.print(&Measured {

@@ -1,6 +1,7 @@
 //! The command line.
 
 mod compare;
+mod cpus;
 mod run;
 
 use std::fmt::Display;

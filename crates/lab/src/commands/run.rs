@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use lanternpost_client::Failover;
 use lanternpost_wire::ClusterFile;
 
-use super::{FailoverArg, Output, generate};
+use super::{FailoverArg, Output, cpus, generate};
 use crate::dormant::Dormant;
 use crate::driver::{self, Crowd};
 use crate::fleet::Fleet;
@@ -33,6 +33,9 @@ pub struct RunArgs {
     /// Starts this many nodes, and injects the file's faults into them.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=256), conflicts_with = "cluster")]
     nodes: u16,
+    /// Gives each of those nodes this many cores of its own, so that a dead one frees nothing. The generator gets the rest.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "cluster")]
+    cores_each: Option<u16>,
     /// Keeps those nodes' data and logs in this folder.
     #[arg(long, conflicts_with = "cluster")]
     dir: Option<PathBuf>,
@@ -109,14 +112,16 @@ impl RunArgs {
         let first = self.generator.unwrap_or(0) == 0;
         let record_file = create(self.record.as_deref().filter(|_| first))?;
         let plot_file = create(self.plot.as_deref().filter(|_| first))?;
-        let record = generate(self.play(&workload))?;
+        let cpus = self.cores_each.map(|each| usize::from(each) * usize::from(self.nodes));
+        let cpus = cpus.map(cpus::set_aside).transpose()?.unwrap_or_default();
+        let record = generate(self.play(&workload, cpus))?;
         if let Some(file) = record_file {
             record.write_lines(BufWriter::new(file)).context("cannot write the record")?;
         }
         if first { conclude(&record, plot_file, out) } else { Ok(true) }
     }
 
-    async fn play(&self, workload: &Workload) -> Result<Record> {
+    async fn play(&self, workload: &Workload, cpus: Vec<usize>) -> Result<Record> {
         let schedule = Schedule::of(workload);
         let failover = self.failover.into();
         let online = schedule.devices.iter().filter(|device| device.start == Start::Online).count();
@@ -128,7 +133,7 @@ impl RunArgs {
             "this generator would hold {sockets} connections, but may open only {limit} files; \
              raise `ulimit -n`, lower --scale, add generators, or use --failover background"
         );
-        let (cluster, mut nodes) = self.nodes(schedule.zones)?;
+        let (cluster, mut nodes) = self.nodes(schedule.zones, cpus)?;
         let mut fleet = match (&self.meet, self.generator, self.generators) {
             (Some(addr), Some(index), Some(count)) => Fleet::meet(addr, index, count).await?,
             _ => Fleet::solo(),
@@ -149,13 +154,17 @@ impl RunArgs {
         Ok(record)
     }
 
-    fn nodes(&self, zones: usize) -> Result<(ClusterFile, Box<dyn Servers>)> {
+    fn nodes(&self, zones: usize, cpus: Vec<usize>) -> Result<(ClusterFile, Box<dyn Servers>)> {
         let Some(path) = &self.cluster else {
             let mut local = Local::start(
                 &std::env::current_exe()?,
                 self.dir.as_deref(),
                 self.nodes.into(),
-                |options| options.zones = zones,
+                |options| {
+                    options.zones = zones;
+                    options.cpus = cpus;
+                    options.cpus_each = self.cores_each.unwrap_or(0).into();
+                },
             )?;
             if self.follow {
                 local.cluster.follow(Duration::from_secs(600))?;

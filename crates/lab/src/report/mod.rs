@@ -119,6 +119,12 @@ pub struct Phase {
     pub ordinary: Spread,
     /// The same for ordinary sends from devices that had been online for 5 s, and so were no part of a storm.
     pub bystanders: Spread,
+    /// The p99 delivery time in its worst 10 s.
+    pub worst_window_p99_ms: f64,
+    /// Catch-up times of the devices that came online in it.
+    pub catch_up: Spread,
+    /// How long after its end the last of those was current, or had left.
+    pub catching_up_for_s: f64,
     /// All nodes' CPU time during it, for each message saved.
     pub server_cpu_us_per_message: Option<f64>,
 }
@@ -165,6 +171,7 @@ fn phases(
     record: &Record,
     sends: &[&Send],
     [all, ordinary, bystanders]: [&[Delivery]; 3],
+    catch_ups: &[(Arrival, Micros, Micros)],
 ) -> Vec<Phase> {
     let ends = &record.run.phase_ends_us;
     let bounds = std::iter::once(&0).chain(ends).zip(ends).enumerate();
@@ -181,6 +188,8 @@ fn phases(
             .flat_map(|device| &device.shows)
             .filter(|show| during.contains(&show.at_us));
         let spread = |deliveries| Spread::between(deliveries, from_us, until_us);
+        let arrivals = || catch_ups.iter().filter(|(_, from_us, _)| during.contains(from_us));
+        let current_us = arrivals().map(|(_, from_us, took)| from_us.saturating_add(*took));
         let cpu_s = record.run.usage.as_ref().and_then(|usage| usage.phase_cpu_s.get(nth));
         Phase {
             warm_up: nth == 0 && ends.len() > 1,
@@ -193,6 +202,9 @@ fn phases(
             delivery: spread(all),
             ordinary: spread(ordinary),
             bystanders: spread(bystanders),
+            worst_window_p99_ms: worst_window(between(all, from_us, until_us), from_us, until_us).1,
+            catch_up: Spread::of(arrivals().map(|&(_, _, took)| took)),
+            catching_up_for_s: seconds(current_us.fold(until_us, Ord::max) - until_us),
             server_cpu_us_per_message: cpu_s.map(|cpu_s| cpu_s * 1e6 / saved as f64),
         }
     };
@@ -210,7 +222,7 @@ impl Report {
         let warm_ups = usize::from(run.phase_ends_us.len() > 1);
         let from_us = run.phase_ends_us[..warm_ups].last().copied().unwrap_or(0);
         let until_us = run.phase_ends_us.last().copied().unwrap_or(0);
-        let phases = phases(record, &sends, [&deliveries, &ordinary, &bystanders]);
+        let phases = phases(record, &sends, [&deliveries, &ordinary, &bystanders], &catch_ups);
         let lags = sends
             .iter()
             .filter(|send| send.due_us >= from_us)

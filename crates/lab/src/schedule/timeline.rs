@@ -39,7 +39,8 @@ impl<'a> World<'a> {
         for phase in &workload.phases {
             let end_s = now_s + phase.secs;
             // The three Poisson processes run as one, whose arrivals are then split by rate.
-            let total = phase.rate + workload.reconnects_per_s + workload.churn_per_s;
+            let swaps = workload.swaps_per_s(phase);
+            let total = phase.rate + swaps + workload.churn_per_s;
             loop {
                 now_s = end_s.min(now_s + draw::gap_s(&mut self.rng, total));
                 self.work_off(&mut agenda, micros(now_s));
@@ -49,7 +50,7 @@ impl<'a> World<'a> {
                 let point = self.rng.random::<f64>() * total;
                 let happened = if point < phase.rate {
                     self.send(phase)
-                } else if point < phase.rate + workload.reconnects_per_s {
+                } else if point < phase.rate + swaps {
                     self.swap()
                 } else {
                     self.churn()

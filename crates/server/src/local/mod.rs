@@ -50,6 +50,8 @@ pub struct LocalOptions {
     pub zones: usize,
     /// The CPUs that all nodes share, or empty for any.
     pub cpus: Vec<usize>,
+    /// If above 0, the nodes do not share `cpus`: each in turn gets this many of them.
+    pub cpus_each: usize,
     /// Whether signing up takes an invitation.
     pub invitations: bool,
     // It lets a resumed cluster's nodes vouch for their disks, which has no figure. It is off because
@@ -78,6 +80,7 @@ impl LocalOptions {
             replicas: 3,
             zones: 0,
             cpus: Vec::new(),
+            cpus_each: 0,
             invitations: false,
             lasts: false,
             limits: Limits::default(),
@@ -232,7 +235,10 @@ impl LocalCluster {
         let mut settings = token.settings("data".into());
         settings.listen = token.node.addr.parse()?;
         settings.http = Some(http.parse()?);
-        settings.cpus.clone_from(&self.options.cpus);
+        settings.cpus = match (&self.options.cpus, self.options.cpus_each) {
+            (all, 0) => all.clone(),
+            (all, each) => all.iter().cycle().skip(index * each).take(each).copied().collect(),
+        };
         settings.limits = self.options.limits.clone();
         settings.accounts = self.options.accounts;
         settings.load = self.options.load;
