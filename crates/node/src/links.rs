@@ -75,15 +75,11 @@ pub(crate) enum PeerMessage {
         #[n(2)]
         news: News,
     },
-    /// The sender's Unix time in milliseconds.
     #[n(6)]
-    Clock(#[n(0)] u64),
+    Clock(#[n(0)] crate::clocks::Reading),
     /// The receiver's last `Clock` was so many milliseconds ahead when it came.
     #[n(50)]
     ClockLead(#[n(0)] u64),
-    /// The time as most nodes have it. It is sent as a link opens, and now and then.
-    #[n(7)]
-    VotedClock(#[n(0)] u64),
     #[n(8)]
     Backup(#[n(0)] crate::backup::Word),
     /// Begins a round. Answering it answers all earlier ones.
@@ -127,7 +123,6 @@ impl PeerMessage {
             Self::Presence { .. }
             | Self::Clock(_)
             | Self::ClockLead(_)
-            | Self::VotedClock(_)
             | Self::RunningTime(_)
             | Self::Backup(_)
             | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
@@ -297,6 +292,10 @@ impl Links {
         self.open.values_mut().for_each(|link| link.push(message));
     }
 
+    pub fn send_to_each(&mut self, message_for: impl Fn(NodeId) -> PeerMessage) {
+        self.open.iter_mut().for_each(|(peer, link)| link.push(&message_for(*peer)));
+    }
+
     pub fn asker(&self, node: NodeId, ticket: u64, work: &Work) -> Asker {
         let link = self.open.get(&node).map_or(0, |link| link.number);
         Asker { node, link, ticket, is_bulk: work.is_bulk(), haste: work.haste() }
@@ -367,13 +366,13 @@ mod tests {
     #[test]
     fn unknown_messages_and_fields_are_skipped_and_a_malformed_field_is_an_error() {
         let between = |odd: cbor::Unknown| {
-            let [first, last] = [1, 3].map(|it| cbor::to_vec(&PeerMessage::Clock(it)));
+            let [first, last] = [1, 3].map(|it| cbor::to_vec(&PeerMessage::ClockLead(it)));
             parse(&[first, cbor::to_vec(&odd), last].concat()).map(|it| format!("{it:?}")).ok()
         };
-        assert_eq!(between(cbor::Unknown::new(900, (2,))).unwrap(), "[Clock(1), Clock(3)]");
-        let longer = between(cbor::Unknown::new(6, (2, "later")));
-        assert_eq!(longer.unwrap(), "[Clock(1), Clock(2), Clock(3)]");
-        assert_eq!(between(cbor::Unknown::new(6, ("no time",))), None);
+        assert_eq!(between(cbor::Unknown::new(900, (2,))).unwrap(), "[ClockLead(1), ClockLead(3)]");
+        let longer = between(cbor::Unknown::new(50, (2, "later")));
+        assert_eq!(longer.unwrap(), "[ClockLead(1), ClockLead(2), ClockLead(3)]");
+        assert_eq!(between(cbor::Unknown::new(50, ("no time",))), None);
     }
 
     #[test]

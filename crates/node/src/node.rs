@@ -317,10 +317,8 @@ impl Node {
                 self.links.up(peer);
                 self.tell_of_backups(peer);
                 self.links.send(peer, PeerMessage::RunningTime(self.running_time.count));
-                self.links.send(peer, PeerMessage::Clock(self.now.unix_ms));
-                if let Some(unix_ms) = self.clocks.voted_ms(self.now) {
-                    self.links.send(peer, PeerMessage::VotedClock(unix_ms));
-                }
+                self.clocks.forget_link(peer);
+                self.links.send(peer, PeerMessage::Clock(self.clocks.reading_for(peer, self.now)));
                 self.sessions.announce_all(peer, &mut self.links);
                 self.follower.align_all(&self.host, &mut self.links);
             }
@@ -384,15 +382,17 @@ impl Node {
                     .filter(|it| self.feed.knows(shard, (leap, *it), &self.host, self.config.me));
                 self.feed.follow((from, id), shard, (since, heard), &self.host, &mut self.links);
             }
-            PeerMessage::Clock(_) if from == self.config.me => {}
-            PeerMessage::Clock(unix_ms) => {
-                self.clocks.hear(from, unix_ms, self.now);
-                if let Some(lead_ms) = Clocks::lead_of(unix_ms, self.now) {
+            PeerMessage::Clock(reading) => {
+                self.clocks.hear(from, reading, self.now);
+                if reading.is_first() {
+                    let answer = self.clocks.reading_for(from, self.now);
+                    self.links.send(from, PeerMessage::Clock(answer));
+                }
+                if let Some(lead_ms) = Clocks::lead_of(reading.unix_ms, self.now) {
                     self.links.send(from, PeerMessage::ClockLead(lead_ms));
                 }
             }
             PeerMessage::ClockLead(lead_ms) => self.clocks.hear_lead(from, lead_ms, self.now),
-            PeerMessage::VotedClock(unix_ms) => self.clocks.borrow_vote(unix_ms, self.now),
             PeerMessage::RunningTime(count) => self.running_time.hear(count),
             PeerMessage::Backup(word) => self.hear_of_backups(word),
             PeerMessage::AskTerms { round, haste } => self.rounds.hear_question(from, round, haste),
@@ -484,7 +484,7 @@ impl Node {
         self.sweep_running_time();
         self.sweep_reconciling();
         self.clocks.sweep(self.now, self.addresses.nodes.addresses.len());
-        self.links.broadcast(PeerMessage::Clock(self.now.unix_ms));
+        self.links.send_to_each(|peer| PeerMessage::Clock(self.clocks.reading_for(peer, self.now)));
         self.send_resyncs();
         self.check_doubted();
         self.tell_addresses();

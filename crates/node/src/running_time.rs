@@ -118,9 +118,6 @@ impl Node {
         if self.now.steady_ms >= time.tell_at_ms {
             time.tell_at_ms = self.now.steady_ms + TELL_EVERY_MS;
             self.links.send_to_peers(&PeerMessage::RunningTime(time.count));
-            if let Some(unix_ms) = self.clocks.voted_ms(self.now) {
-                self.links.send_to_peers(&PeerMessage::VotedClock(unix_ms));
-            }
         }
         let Count { generation, ms, .. } = time.count;
         if (generation, ms) >= (time.saved.0, time.saved.1 + SAVE_EVERY_MS) {
