@@ -21,8 +21,8 @@ pub struct Outside {
     pub authority: u64,
     /// The node has been in a cluster, as it has once its counter has been written on any machine.
     pub has_joined: bool,
-    /// Its disk has known of another node, so one that knows of none is an old one.
-    pub has_had_fellows: bool,
+    /// The most meetings with other nodes that its disk has counted. A disk with fewer is not current.
+    pub meetings: u32,
     /// Its cluster is a restored one, so it founds only from a backup.
     pub needs_backup: bool,
     /// It founds a cluster only by [`Host::found`](crate::Host::found), and not as soon as it can.
@@ -33,9 +33,9 @@ impl Outside {
     /// The same node after a reboot, or on another machine, with its counter in memory.
     pub fn rebooted(&self) -> Self {
         let has_joined = self.has_joined || !self.counter.read().is_empty();
-        let has_had_fellows =
-            self.has_had_fellows || Count::read(&*self.counter).is_some_and(|it| it.has_fellows);
-        Self { has_joined, has_had_fellows, counter: Self::default().counter, ..*self }
+        let counted = Count::read(&*self.counter).map_or(0, |count| count.meetings);
+        let meetings = self.meetings.max(counted);
+        Self { has_joined, meetings, counter: Self::default().counter, ..*self }
     }
 }
 
@@ -45,7 +45,7 @@ impl Default for Outside {
             counter: Arc::new(Mutex::new(Vec::new())),
             authority: 0,
             has_joined: false,
-            has_had_fellows: false,
+            meetings: 0,
             needs_backup: false,
             awaits_order: false,
         }
@@ -61,8 +61,8 @@ pub trait Counter: Send + Sync {
     fn read(&self) -> Vec<u8>;
     /// Replaces the bytes, all at once.
     fn write(&self, bytes: &[u8]) -> io::Result<()>;
-    /// Keeps [`Outside::has_had_fellows`] for after a reboot. It is called at every later write too.
-    fn note_fellows(&self) {}
+    /// Keeps [`Outside::meetings`] for after a reboot, if this is more. It is called at every write.
+    fn note_meetings(&self, _meetings: u32) {}
 }
 
 impl Counter for Mutex<Vec<u8>> {
@@ -83,8 +83,8 @@ pub(crate) struct Count {
     pub mark: Mark,
     /// The last run to start. It may have made one write more than was counted.
     pub run: u32,
-    /// The disk knows of another node.
-    pub has_fellows: bool,
+    /// See [`Outside::meetings`].
+    pub meetings: u32,
 }
 
 impl Count {
@@ -118,9 +118,7 @@ impl Count {
     }
 
     pub(crate) fn write(&self, counter: &dyn Counter) -> Result<(), DiskError> {
-        if self.has_fellows {
-            counter.note_fellows();
-        }
+        counter.note_meetings(self.meetings);
         let others =
             Self::read_all(counter).into_iter().filter(|it| it.mark.disk != self.mark.disk);
         let counts: Vec<_> = [*self].into_iter().chain(others).take(COUNTED_DISKS).collect();
@@ -159,7 +157,7 @@ mod tests {
         let incarnation = Incarnation::default().next(1, 7);
         let mark = |run, writes| Mark { disk: 1, run, writes };
         // Run 8 has started from what run 7 left, and has yet to count a write.
-        let count = Count { incarnation, mark: mark(7, 100), run: 8, has_fellows: false };
+        let count = Count { incarnation, mark: mark(7, 100), run: 8, meetings: 0 };
         assert!(count.is_met_by(incarnation, mark(7, 100)));
         assert!(count.is_met_by(incarnation, mark(8, 101)));
         assert!(!count.is_met_by(incarnation, mark(7, 99)));

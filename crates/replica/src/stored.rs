@@ -27,6 +27,8 @@ pub(crate) const OWNER_KEY: u8 = b'o';
 pub(crate) const INCARNATIONS_KEY: u8 = b'i';
 /// How far the disk had come in the incarnations that ended with a start.
 pub(crate) const ENDS_KEY: u8 = b'e';
+/// The meetings that the node had had, and that this disk had missed, when it last started.
+pub(crate) const MISSED_MEETINGS_KEY: u8 = b'M';
 pub(crate) const ACTIVE_VERSION_KEY: u8 = b'v';
 pub(crate) const ERA_KEY: u8 = b'E';
 pub(crate) const FOLLOWED_KEY: u8 = b'B';

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
@@ -35,7 +36,7 @@ struct SharedMemory {
     file: Option<File>,
     joined: PathBuf,
     note_joining: Once,
-    note_fellows: Once,
+    meetings: AtomicU32,
 }
 
 impl SharedMemory {
@@ -64,17 +65,17 @@ impl Counter for SharedMemory {
         self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(bytes, 0))
     }
 
-    fn note_fellows(&self) {
-        self.note_fellows.call_once(|| {
-            if !tells_of_fellows(&self.joined) {
-                self.note(&format!("{JOINED_TEXT}{FELLOWS_TEXT}"));
-            }
-        });
+    fn note_meetings(&self, meetings: u32) {
+        if self.meetings.fetch_max(meetings, Ordering::Relaxed) < meetings {
+            self.note(&format!("{JOINED_TEXT}{FELLOWS_TEXT}{meetings}\n"));
+        }
     }
 }
 
-fn tells_of_fellows(joined: &Path) -> bool {
-    fs::read_to_string(joined).is_ok_and(|text| text.ends_with(FELLOWS_TEXT))
+/// Version 0.3.0 wrote no number after the text.
+fn meetings_in(joined: &Path) -> u32 {
+    let text = fs::read_to_string(joined).unwrap_or_default();
+    text.split_once(FELLOWS_TEXT).map_or(0, |(_, number)| number.trim().parse().unwrap_or(1))
 }
 
 /// Takes the counter of the node in `dir`. A process that was just killed has `patience` to let go.
@@ -94,6 +95,7 @@ pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Resul
         }
     }
     let joined = dir.join(JOINED);
+    let meetings = meetings_in(&joined);
     // Only the tokens of `cluster init` begin at 1.
     let needs_backup = settings.first_number() > 1;
     // Version 0.2.0 wrote no `joined_at`, and no note of having been in a cluster.
@@ -101,14 +103,14 @@ pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Resul
     Ok(Outside {
         authority: authority(dir)?,
         has_joined: joined.exists() || may_have_joined,
-        has_had_fellows: tells_of_fellows(&joined),
+        meetings,
         needs_backup,
         awaits_order: true,
         counter: Arc::new(SharedMemory {
             file: file.ok(),
             joined,
             note_joining: Once::new(),
-            note_fellows: Once::new(),
+            meetings: meetings.into(),
         }),
     })
 }

@@ -11,7 +11,8 @@ use crate::incarnation::{Fences, Incarnation};
 use crate::migrate::v1_disks;
 use crate::outside::Count;
 use crate::stored::{
-    self, ENDS_KEY, INCARNATIONS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner, Position,
+    self, ENDS_KEY, INCARNATIONS_KEY, MISSED_MEETINGS_KEY, Mark, NODE_SLOT, OWNER_KEY, Owner,
+    Position,
 };
 use crate::{Machine, NodeId, OpenError, Outside, ShardId};
 
@@ -29,6 +30,7 @@ pub(super) struct Identity {
     /// The same for earlier starts that nothing vouched for. A peer that saw more may come
     /// after any number of them.
     ends: Vec<(Incarnation, u64)>,
+    missed_meetings: u32,
 }
 
 impl Identity {
@@ -41,6 +43,7 @@ impl Identity {
             questions: BTreeMap::new(),
             found: None,
             ends: Vec::new(),
+            missed_meetings: 0,
         }
     }
 }
@@ -118,6 +121,7 @@ impl<M: Machine> Host<M> {
 
     /// Goes on with the disk's incarnation if the counter vouches for the disk, or else begins one.
     pub(super) fn resume(&mut self) -> Result<(), OpenError> {
+        let has_missed_meetings = self.catch_up_on_meetings()?;
         let (own, counter) = (self.cx.incarnations.own, &*self.identity.outside.counter);
         let count = Count::read(counter);
         self.identity.was_counted = count.is_some();
@@ -136,7 +140,9 @@ impl<M: Machine> Host<M> {
                 self.supersede(count.incarnation);
             }
             // A disk of version 0.2.0 has no incarnation yet that names it.
-            _ if self.has_forgotten_fellows() => self.supersede(own.next(self.mark.disk, 0)),
+            _ if has_missed_meetings && self.has_no_one_to_ask() => {
+                self.supersede(own.next(self.mark.disk, 0));
+            }
             _ => {
                 self.identity.ends.push((own, self.found.writes));
                 self.save_ends();
@@ -146,17 +152,30 @@ impl<M: Machine> Host<M> {
         Ok(())
     }
 
-    /// A disk from before its cluster grew has no one to ask. One that was caught before, and has
-    /// met no one since, goes on only by an operator's word, which need not be given twice.
-    fn has_forgotten_fellows(&self) -> bool {
-        let known = &self.cx.incarnations;
-        let is_alone = self.cx.map().is_some_and(|map| {
+    /// As on a disk from before its cluster grew.
+    fn has_no_one_to_ask(&self) -> bool {
+        self.cx.map().is_some_and(|map| {
             map.nodes.iter().all(|(node, it)| *node == self.cx.me() || !it.state.is_in_cluster())
-        });
-        self.identity.outside.has_had_fellows
-            && is_alone
-            && known.others.is_empty()
-            && known.old_before == 0
+        })
+    }
+
+    /// Rises whenever the disk first hears of a node.
+    fn meetings(&self) -> u32 {
+        self.identity.missed_meetings + self.cx.incarnations.others.len() as u32
+    }
+
+    /// Says whether the disk has missed meetings, and counts on from those. So it is caught once, and
+    /// an operator's word need not be given twice, while every copy of it from before is caught too.
+    fn catch_up_on_meetings(&mut self) -> Result<bool, OpenError> {
+        let stored = self.cx.disk.log.get(NODE_SLOT, MISSED_MEETINGS_KEY);
+        self.identity.missed_meetings = stored.map_or(Ok(0), |bytes| stored::decode(&bytes))?;
+        let missed = self.identity.outside.meetings.saturating_sub(self.meetings());
+        if missed > 0 {
+            self.identity.missed_meetings += missed;
+            let value = stored::encode(&self.identity.missed_meetings);
+            self.cx.ops.push(LogOp::Put(NODE_SLOT, MISSED_MEETINGS_KEY, value));
+        }
+        Ok(missed > 0)
     }
 
     fn save_ends(&mut self) {
@@ -165,9 +184,8 @@ impl<M: Machine> Host<M> {
 
     /// What the counter is raised to after a write. Outside a cluster there is nothing to forget.
     pub(super) fn count(&self, mark: Mark) -> Option<Count> {
-        let known = &self.cx.incarnations;
-        let has_fellows = !known.others.is_empty();
-        let count = Count { incarnation: known.own, mark, run: mark.run, has_fellows };
+        let (incarnation, meetings) = (self.cx.incarnations.own, self.meetings());
+        let count = Count { incarnation, mark, run: mark.run, meetings };
         self.cx.cluster.is_some().then_some(count)
     }
 

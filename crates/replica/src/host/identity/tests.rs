@@ -91,7 +91,7 @@ fn a_disk_of_the_earlier_format_opens_whole_but_only_for_its_own_node() {
 fn a_lone_disk_of_the_earlier_format_waits_if_its_node_has_had_fellows() {
     for has_had_fellows in [false, true] {
         let config = run(1, MemoryDisk::new().disk()).unwrap().cx.config;
-        let outside = Outside { has_had_fellows, ..Outside::default() };
+        let outside = Outside { meetings: has_had_fellows.into(), ..Outside::default() };
         let mut host = Host::<Blank>::open_with(config, (), earlier_disk(), outside, 0).unwrap();
         work(&mut host);
         assert_eq!(host.propose(0, Bytes::new()).is_err(), has_had_fellows);

@@ -281,6 +281,29 @@ fn a_sole_founder_whose_old_disk_was_trusted_needs_no_second_word() {
 }
 
 #[test]
+fn a_lone_disk_that_was_once_trusted_waits_if_its_cluster_has_grown_since() {
+    let mut world = World::serving(1, 1, 4, 3);
+    world.load = 0.0;
+    world.run(500);
+    let first = world.node(1).disk.copy();
+    world.host(1).probe_disk();
+    world.run(500);
+    restart_on(&mut world, 1, first);
+    assert!(!leads_alone(&mut world), "the counter did not catch it");
+    world.trust_disks(&[]);
+    assert!(leads_alone(&mut world));
+    let trusted = world.node(1).disk.copy();
+    (2..=3).for_each(|id| world.start(id));
+    world.run_until(2_000, |world| world.host(1).map().is_some_and(|map| map.nodes.len() == 3));
+    world.settle();
+    partition(&mut world, &[1]);
+    reboot_on(&mut world, 1, trusted);
+    assert!(!leads_alone(&mut world), "a disk from before the cluster grew leads alone");
+    world.cuts.clear();
+    world.settle();
+}
+
+#[test]
 #[should_panic(expected = "a machine from before the cluster grew leads alone")]
 fn limit_a_sole_founder_whose_whole_machine_is_from_before_it_had_fellows_waits() {
     let (mut world, machine, old) = grown_from_one();
