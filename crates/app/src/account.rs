@@ -2,6 +2,7 @@
 
 use lanternpost_client::{ChangeStatus, Command as Ask, DeviceInfo, Error, Reply, SignUp};
 use lanternpost_identity::ProposalId;
+use lanternpost_platform::timeout;
 use lanternpost_wire::ClusterFile;
 
 use crate::device::ask;
@@ -65,7 +66,7 @@ impl App {
             Err(Error::NotCurrent) if !self.syncs => ask(Ask::Status).await,
             status => status,
         }?;
-        let protection = Protection::of(&self.home)?.unwrap_or(Protection::None);
+        let protection = self.home.protection()?;
         let line = Status {
             account: status.account,
             device: status.device,
@@ -108,10 +109,10 @@ impl App {
                 // New labels come as messages. Someone with a stolen device can't wait for many.
                 let early = async {
                     if self.syncs {
-                        tokio::time::timeout(LABELS_WAIT, self.read_settings()).await.ok();
+                        timeout(LABELS_WAIT, self.read_settings()).await.ok();
                     }
                 };
-                let synced = tokio::time::timeout(LABELS_WAIT, self.current_index(out));
+                let synced = timeout(LABELS_WAIT, self.current_index(out));
                 if tokio::join!(early, synced).1.is_err() {
                     let message = "a device may have a newer label; `sync` reads those".into();
                     out.emit(Event::Warning { message }).await?;

@@ -7,7 +7,7 @@ use lanternpost_client::{
     ChatCommand, ChatId, ChatMember, ChatRef, ChatReply, Command as Ask, Error, GroupAct,
     GroupEvent, Person, Reply,
 };
-use tokio::time::{Instant, sleep};
+use lanternpost_platform::{Instant, sleep};
 
 use crate::account::{bare, progress};
 use crate::device::{ask, ask_chat};

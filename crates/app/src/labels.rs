@@ -9,9 +9,11 @@ const MAX_LABEL_BYTES: usize = 256;
 
 /// The computer's own name, which only the account's other devices get to see.
 pub fn default_label() -> String {
-    let system = rustix::system::uname();
-    let host = system.nodename().to_string_lossy();
-    host.split('.').next().filter(|name| !name.is_empty()).unwrap_or("computer").to_owned()
+    #[cfg(not(target_family = "wasm"))]
+    if let Some(name) = crate::native::host_name() {
+        return name;
+    }
+    "computer".to_owned()
 }
 
 impl App {

@@ -3,7 +3,8 @@
 //! The command line parses commands from arguments and the page sends them as JSON, so both do the
 //! same things in the same way. On top of the client library this crate adds replies, reactions,
 //! edits and deletions, search, settings that follow an account, the protection of a home's key,
-//! and the sharing of one home among processes.
+//! and the sharing of one home among processes. Only the module `native` needs an operating system;
+//! a browser has [`App::alone`] instead.
 //!
 //! ```no_run
 //! use lanternpost_app::{App, Command, Credentials, Out};
@@ -22,14 +23,15 @@
 //! ```
 
 mod account;
+mod alone;
 mod command;
 mod device;
 mod drafts;
 mod entrusting;
 mod groups;
 mod held;
+mod home;
 mod index;
-mod key;
 mod labels;
 mod line;
 mod marking;
@@ -37,11 +39,15 @@ mod migrate;
 #[cfg(test)]
 mod model;
 mod names;
+#[cfg(not(target_family = "wasm"))]
+mod native;
 mod news;
 mod note;
 mod out;
 mod pending;
 mod people;
+mod protection;
+mod pulse;
 mod reading;
 mod recovery;
 mod removal;
@@ -55,16 +61,13 @@ mod storing;
 mod stream;
 pub mod text;
 mod titles;
-mod trying;
 mod turn;
 mod unicode;
 mod unread;
 mod unsent;
 
 use std::fmt::Display;
-use std::fs::{File, TryLockError};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -77,12 +80,15 @@ pub use crate::account::read_cluster_file;
 pub use crate::command::*;
 use crate::device::{Device, ask};
 pub use crate::drafts::Draft;
+use crate::home::Home;
 use crate::index::Folded;
-pub use crate::key::{Credentials, Prompt, Protection};
 pub use crate::labels::default_label;
 pub use crate::line::*;
+#[cfg(not(target_family = "wasm"))]
+pub use crate::native::{Credentials, Prompt};
 pub use crate::note::{Target, text_of};
 pub use crate::out::{Lines, Out};
+pub use crate::protection::{Protection, passphrase_key};
 pub use crate::sending::Input;
 use crate::short_id::by_part;
 pub use crate::unsent::Queued;
@@ -91,7 +97,7 @@ pub use crate::unsent::Queued;
 #[derive(Clone)]
 pub struct App {
     device: Device,
-    home: PathBuf,
+    home: Arc<dyn Home>,
     me: Arc<OnceCell<Membership>>,
     index: Arc<Folded>,
     /// The number of the last warning that was passed on.
@@ -120,18 +126,9 @@ impl App {
     /// The usual limit on how long a send or a change may take.
     pub const TIMEOUT: Duration = Duration::from_secs(10);
 
-    /// Opens the device in `home`, creating the folder if need be. It does not wait for the network.
-    pub async fn open(home: &Path, keys: Credentials, timeout: Duration) -> Result<Self, Error> {
-        // A home that another process has open is joined without being unlocked.
-        keys.check_needed(home)?;
-        let folder = home.to_owned();
-        let unlock = async move || {
-            let unlocking = tokio::task::spawn_blocking(move || keys.unlock(&folder));
-            unlocking.await.unwrap_or(Err(Error::Closed))
-        };
-        let device = Device::open(home, unlock, timeout).await?;
+    fn new(device: Device, home: Arc<dyn Home>) -> Self {
         let (me, index, warned, is_aside) = Default::default();
-        Ok(Self { device, home: home.to_owned(), me, index, warned, is_aside, syncs: true })
+        Self { device, home, me, index, warned, is_aside, syncs: true }
     }
 
     /// The same home, with commands that read showing what it holds without syncing first.
@@ -257,17 +254,6 @@ impl From<&Error> for Outcome {
             }
             _ => Self::Failed,
         }
-    }
-}
-
-/// Locks a file until the result is dropped, creating it if need be. `None` if another holds it.
-fn try_lock(path: &Path) -> Result<Option<File>, Error> {
-    let file = File::options().append(true).create(true).mode(0o600).open(path);
-    let file = file.map_err(disk_error(path))?;
-    match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(cause)) => Err(disk_error(path)(cause)),
     }
 }
 

@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, Message};
-use tokio::time::timeout;
+use lanternpost_platform::timeout;
 
 use crate::device::ask_chat;
 use crate::index::{ReadMarks, Row, Seen, is_former_mark};
 use crate::note::{Setting, place};
 use crate::people::after_acting;
-use crate::shown::Shown;
 use crate::{App, Line, Out, Outcome, Progress};
 
 const ROW: &[u8] = b"vault/seen1";
@@ -56,7 +55,7 @@ impl App {
 
     /// After a send: whoever answers has read what this home has printed.
     pub(crate) async fn mark_printed(&self, chat: ChatId) -> Result<(), Error> {
-        let (me, shown) = (self.me().await?.account, Shown::printed(&self.home)?);
+        let (me, shown) = (self.me().await?.account, self.home.printed()?);
         let (_, (from, printed)) = Row::read::<Printed>(&self.device, &printed_key(chat)).await?;
         if (shown, printed.end()) == (0, 0) {
             return Ok(());

@@ -3,13 +3,49 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
-use lanternpost_client::{AccountId, Command, DeviceId, Error, Membership, Reply};
-use tokio::sync::OnceCell;
+use futures_util::future::BoxFuture;
+use lanternpost_client::{AccountId, Command, DeviceId, Error, Membership, MessageId, Reply};
+use lanternpost_platform::spawn;
+use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 
 use crate::App;
-use crate::device::Device;
+use crate::device::{Answer, Device, Handle, Pulse};
+
+struct Model(mpsc::UnboundedSender<(Command, oneshot::Sender<Result<Reply, Error>>)>);
+
+impl Handle for Model {
+    fn submit(&self, command: Command, _: Option<MessageId>, _: Duration) -> Answer {
+        let (caller, reply) = oneshot::channel();
+        self.0.send((command, caller)).ok();
+        Box::pin(async { reply.await.unwrap_or(Err(Error::Closed)) })
+    }
+
+    fn close(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+}
+
+impl Device {
+    /// A device whose commands are answered by `answer`, each in a task of its own.
+    pub(crate) fn answered_by<F>(answer: impl Fn(Command) -> F + Send + 'static) -> Self
+    where
+        F: Future<Output = Result<Reply, Error>> + Send + 'static,
+    {
+        let (calls, mut queue) = mpsc::unbounded_channel();
+        let (model, (beat, pulse)) = (Model(calls), watch::channel(Pulse::fresh()));
+        spawn(async move {
+            let _beat = beat;
+            while let Some((command, caller)) = queue.recv().await {
+                let reply = answer(command);
+                spawn(async move { drop(caller.send(reply.await)) });
+            }
+        });
+        Self::new(model, pulse, App::TIMEOUT)
+    }
+}
 
 /// An app whose rows are kept in memory, and whose other commands go to `answer`.
 pub(crate) fn app(
@@ -17,7 +53,7 @@ pub(crate) fn app(
     answer: impl Fn(Command) -> Result<Reply, Error> + Send + Sync + 'static,
 ) -> App {
     let rows = Mutex::new(BTreeMap::<Bytes, Bytes>::new());
-    let device = Device::answered_by(home, move |command| {
+    let device = Device::answered_by(move |command| {
         let mut rows = rows.lock().unwrap();
         std::future::ready(match command {
             Command::AppRead { from, to, backward, limit } => {
@@ -40,5 +76,5 @@ pub(crate) fn app(
     let me =
         Membership { account: AccountId([1; 32]), device: DeviceId::default(), name: "ada".into() };
     let (me, (index, warned, is_aside)) = (Arc::new(OnceCell::from(me)), Default::default());
-    App { device, home: home.into(), me, index, warned, is_aside, syncs: false }
+    App { device, home: crate::native::Folder::at(home), me, index, warned, is_aside, syncs: false }
 }

@@ -2,11 +2,12 @@
 //! which ones the user has accepted.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, ChatRef, Command as Ask, Error};
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
+use lanternpost_platform::{Instant, sleep};
 
 use crate::device::ask_chat;
 use crate::held::despite_held;
@@ -227,7 +228,7 @@ impl App {
             if Instant::now() >= deadline {
                 return Err(unread_namesakes(title, namesakes.iter().map(|it| it.chat).collect()));
             }
-            tokio::time::sleep(BACKLOG_POLL).await;
+            sleep(BACKLOG_POLL).await;
         }
     }
 
@@ -382,7 +383,7 @@ mod tests {
         let (chat, folder) = (ChatId([7; 16]), Path::new("unused"));
         let (missed, is_open) = (CancellationToken::new(), Arc::new(AtomicBool::new(false)));
         let has_synced = Arc::new(AtomicBool::new(false));
-        let device = Device::answered_by(folder, move |command| {
+        let device = Device::answered_by(move |command| {
             let (missed, is_open, has_synced) =
                 (missed.clone(), is_open.clone(), has_synced.clone());
             async move {
@@ -408,7 +409,15 @@ mod tests {
             }
         });
         let (me, index, warned, is_aside) = Default::default();
-        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let app = App {
+            device,
+            home: crate::native::Folder::at(folder),
+            me,
+            index,
+            warned,
+            is_aside,
+            syncs: false,
+        };
         assert_eq!(app.destination(&chat.to_string()).await, Ok(chat.into()));
     }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use lanternpost_client::{ChangeInfo, Command as Ask, Error, Notice, Reply, Signer};
 use lanternpost_identity::{FactId, ProposalId};
+use lanternpost_platform::sleep;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::device::ask;

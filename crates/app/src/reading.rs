@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command as Ask, Error, OwnChatRead};
 use lanternpost_identity::AccountId;
+use lanternpost_platform::{Instant, sleep, timeout};
 
 use crate::device::{Device, ask_chat};
 use crate::index::{Index, ReadMarks, Seen, Walk};
@@ -58,7 +59,7 @@ impl App {
         let (mut backlogs, mut progressed, mut trickles) = (Backlogs::default(), false, 0);
         let mut syncing = Box::pin(self.device.call(Ask::Sync));
         loop {
-            match tokio::time::timeout(PROGRESS_EVERY, &mut syncing).await {
+            match timeout(PROGRESS_EVERY, &mut syncing).await {
                 Ok(Err(Error::NotCurrent)) if std::mem::take(&mut progressed) => {
                     syncing = Box::pin(self.device.call(Ask::Sync));
                 }
@@ -114,7 +115,7 @@ impl App {
         }
         let reading = async {
             while Instant::now() < deadline {
-                tokio::time::sleep(SETTINGS_POLL).await;
+                sleep(SETTINGS_POLL).await;
                 if self.read_settings_by(&self.until(deadline).device).await?.is_current {
                     return Ok(());
                 }
@@ -170,7 +171,7 @@ impl App {
                 self.tell_namesakes(&infos).await.ok();
                 return Ok(());
             }
-            tokio::time::sleep(NAME_POLL).await;
+            sleep(NAME_POLL).await;
         }
     }
 
@@ -371,7 +372,7 @@ mod tests {
     async fn slow_sync(needed: u32, ago_ms: Option<u64>) -> (Result<(), Error>, u32) {
         let (tries, home) = (Arc::new(AtomicU32::new(0)), Path::new("unused"));
         let (counted, polled) = (tries.clone(), Arc::new(tokio::sync::Notify::new()));
-        let device = Device::answered_by(home, move |command| {
+        let device = Device::answered_by(move |command| {
             let (counted, polled) = (counted.clone(), polled.clone());
             async move {
                 match command {

@@ -1,10 +1,11 @@
 //! Removing devices, by id or by label.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use lanternpost_client::{ChangeInfo, Command as Ask, Error, Reply};
 use lanternpost_identity::DeviceId;
+use lanternpost_platform::{Instant, system_time, timeout};
 
 use crate::device::ask;
 use crate::index::Row;
@@ -35,7 +36,7 @@ impl App {
             return self.preview_removal(ids, out).await;
         }
         let labelled =
-            found.into_iter().filter_map(|(id, label)| Some((id, (label?, SystemTime::now()))));
+            found.into_iter().filter_map(|(id, label)| Some((id, (label?, system_time()))));
         self.change_begun(|begun| begun.extend(labelled.clone())).await?;
         let outcome = self.change(Ask::Remove(ids.clone()), out).await?;
         if outcome == Outcome::Done {
@@ -46,7 +47,9 @@ impl App {
 
     async fn begun(&self) -> Result<(Row, Begun), Error> {
         let (row, mut begun) = Row::read::<Begun>(&self.device, ROW).await?;
-        begun.retain(|_, (_, at)| at.elapsed().unwrap_or_default() < RESUMABLE_FOR);
+        begun.retain(|_, (_, at)| {
+            system_time().duration_since(*at).unwrap_or_default() < RESUMABLE_FOR
+        });
         Ok((row, begun))
     }
 
@@ -115,7 +118,7 @@ impl App {
     async fn read_labels(&self) -> bool {
         let patience = LABELS_WAIT.min(self.device.timeout() / 2);
         let reading = self.await_settings(Instant::now() + patience);
-        matches!(tokio::time::timeout(patience, reading).await, Ok(Ok(())))
+        matches!(timeout(patience, reading).await, Ok(Ok(())))
     }
 
     async fn preview_removal(&self, ids: Vec<DeviceId>, out: &Out) -> Result<Outcome, Error> {

@@ -2,22 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesOrdered};
 use lanternpost_client::{
     ChatCommand, ChatId, ChatRef, ChatReply, Command, Content, Error, MessageId, Reply, SendKeys,
 };
+use lanternpost_platform::{Instant, sleep};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
 
 use crate::device::{ask, ask_chat};
 use crate::index::Walk;
 use crate::names::Purpose;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
-use crate::trying::Trying;
 use crate::{App, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, by_part};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -230,7 +229,7 @@ impl App {
     ) -> impl Future<Output = Result<Sent, Error>> {
         // Without a key, an id is used again only while it is in doubt, so that a refusal stands.
         let keyed_id = to.keys.as_ref().zip(key.as_ref()).map(|(keys, key)| keys.id(key));
-        let trying = keyed_id.filter(|_| keep_trying).map(|id| Trying::begin(&self.home, id));
+        let trying = keyed_id.filter(|_| keep_trying).map(|id| self.home.mark_trying(id));
         let start = move |in_doubt: Option<MessageId>| {
             let (chat, content) = (to.chat.clone(), Content::Text(text.clone()));
             let (id, command) = match (keyed_id, in_doubt) {
@@ -375,7 +374,7 @@ fn refuses_a_send(error: &Error) -> bool {
 /// The time, a set bit, then random bits. Rising ids are the cheapest for recipients to index.
 pub(crate) fn next_id() -> MessageId {
     static LAST: Mutex<u128> = Mutex::new(0);
-    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    let now_ms = lanternpost_platform::unix_time().as_millis();
     let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
     *last = (now_ms << 80 | 1 << 79).max(*last) + 1 + u128::from(rand::random::<u64>());
     MessageId(last.to_be_bytes())

@@ -8,31 +8,16 @@
 //! What a reader prints also depends on the list of messages that are set aside for a block. So the
 //! file names an [`Edition`] of that list, and only a reader that goes by that one can move the place.
 
-use std::fs::{self, File, OpenOptions};
-use std::io;
+use std::fmt::Debug;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use lanternpost_crypto::Hash;
-use lanternpost_wire::to_bytes;
 
+use crate::Error;
 use crate::device::Device;
+use crate::home::Home;
 use crate::index::Row;
-use crate::{Error, disk_error};
-
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-const FILE: &str = "shown";
-const VERSION: u8 = 1;
-
-/// Held whenever this process has the file's lock.
-static LOCKING: Mutex<()> = Mutex::new(());
-
-/// The file: [`VERSION`], a position, and the boot during which it was written. An [`Edition`] follows,
-/// once there has been one.
-type Note = (u8, u64, Hash);
 
 /// Random, so that none comes twice.
 pub(crate) type Edition = Option<[u8; 8]>;
@@ -42,7 +27,7 @@ pub(crate) struct Shown {
     /// Every message up to this position has been taken.
     pub position: u64,
     pub edition: Edition,
-    file: Arc<Place>,
+    file: Arc<dyn Cursor>,
     row: Row,
     reserved: u64,
 }
@@ -50,7 +35,7 @@ pub(crate) struct Shown {
 /// The right to print one message, unless another reader takes it first.
 #[derive(Debug)]
 pub(crate) struct Claim {
-    file: Arc<Place>,
+    file: Arc<dyn Cursor>,
     /// Where the line before it was. If that one has been given back, this one must wait.
     after: u64,
     position: u64,
@@ -58,34 +43,44 @@ pub(crate) struct Claim {
 }
 
 /// What the file says.
-#[derive(Clone, Copy, Default)]
-struct Noted {
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Noted {
     /// `None` unless it was written during this boot.
-    position: Option<u64>,
-    of_any_boot: Option<u64>,
-    edition: Edition,
+    pub position: Option<u64>,
+    pub of_any_boot: Option<u64>,
+    pub edition: Edition,
 }
 
-#[derive(Debug)]
-struct Place {
-    file: File,
-    path: PathBuf,
-    boot: Hash,
-    /// After a failure nothing more is taken, so no message is passed over.
-    failure: OnceLock<io::Error>,
+/// Where a home keeps its place: a file that its processes share, or memory.
+pub(crate) trait Cursor: Debug + Send + Sync {
+    /// Writes what `change` gives, if anything, and returns what was there, all in one step.
+    fn update_any(&self, change: &dyn Fn(Noted) -> Option<(u64, Edition)>) -> Result<Noted, Error>;
+
+    /// Makes what was written outlast a power cut, if it can.
+    fn sync(&self) {}
+}
+
+impl dyn Cursor {
+    /// As [`Cursor::update_any`], for the position alone.
+    pub fn update(
+        &self,
+        change: impl Fn(Option<u64>) -> Option<u64>,
+    ) -> Result<Option<u64>, Error> {
+        Ok(self.update_any(&|now| Some((change(now.position)?, now.edition)))?.position)
+    }
 }
 
 impl Shown {
     /// If the computer has restarted, `tell` first gets the positions that may not have been printed.
     pub async fn read<'a>(
-        home: &Path,
+        home: &dyn Home,
         device: &Device,
         tell: impl Fn(RangeInclusive<u64>) -> BoxFuture<'a, Result<(), Error>>,
     ) -> Result<Self, Error> {
-        let file = Arc::new(Place::open(home.join(FILE))?);
+        let file = home.cursor()?;
         loop {
             // The row is raised before the file is, so in this order a sound file is never ahead.
-            let Noted { position: noted, of_any_boot, edition } = file.update_any(|_| None)?;
+            let Noted { position: noted, of_any_boot, edition } = file.update_any(&|_| None)?;
             let (row, reserved) = Row::read::<u64>(device, b"shown").await?;
             let position = noted.filter(|noted| *noted <= reserved).unwrap_or(reserved);
             let printed = of_any_boot.unwrap_or(0);
@@ -98,15 +93,6 @@ impl Shown {
                 return Ok(Self { position, edition, file, row, reserved });
             }
         }
-    }
-
-    /// The position up to which messages are known to have been printed.
-    pub fn printed(home: &Path) -> Result<u64, Error> {
-        let bytes = match fs::read(home.join(FILE)) {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Vec::new(),
-            read => read.map_err(disk_error(home))?,
-        };
-        Ok(postcard::take_from_bytes::<Note>(&bytes).map_or(0, |((_, at, _), _)| at))
     }
 
     /// Makes sure that no message up to `last` is shown again after a power cut. False if another
@@ -122,7 +108,7 @@ impl Shown {
         let is_as_read = |now: Noted| (now.position, now.edition) == (Some(position), edition);
         self.edition = Some(rand::random());
         let next = (position, self.edition);
-        self.file.update_any(|now| is_as_read(now).then_some(next)).map(is_as_read)
+        self.file.update_any(&|now| is_as_read(now).then_some(next)).map(is_as_read)
     }
 
     /// For a message that has been reserved, and is the next that has a line.
@@ -139,12 +125,6 @@ impl Shown {
     }
 }
 
-/// Keeps this process from locking the file during `work`. Other readers wait for that lock.
-pub(crate) fn while_unlocked<T>(work: impl FnOnce() -> T) -> T {
-    let _locking = LOCKING.lock();
-    work()
-}
-
 impl Claim {
     /// Whether the message is this reader's to print. [`Shown::pass`] reports a failure.
     pub fn take(&self) -> bool {
@@ -157,7 +137,7 @@ impl Claim {
                 && now.position.is_some_and(|it| (self.after..self.position).contains(&it))
         };
         let next = (self.position, self.edition);
-        self.file.update_any(|now| is_free(now).then_some(next)).map(is_free)
+        self.file.update_any(&|now| is_free(now).then_some(next)).map(is_free)
     }
 
     /// For one that was taken and could not be printed. False if another reader has gone past it.
@@ -165,59 +145,8 @@ impl Claim {
         let is_last = |noted| noted == Some(self.position);
         let noted = self.file.update(|noted| is_last(noted).then_some(self.position - 1));
         // After a restart, the file must not say that more was printed than was.
-        self.file.file.sync_data().ok();
+        self.file.sync();
         noted.is_ok_and(is_last)
-    }
-}
-
-impl Place {
-    fn open(path: PathBuf) -> Result<Self, Error> {
-        let id = fs::read_to_string(BOOT_ID).map_err(disk_error(BOOT_ID.as_ref()))?;
-        let boot = Hash::of("lanternpost boot", &[id.as_bytes()]);
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = options.open(&path).map_err(disk_error(&path))?;
-        Ok(Self { file, path, boot, failure: OnceLock::new() })
-    }
-
-    /// Writes the position that `change` gives, if any, and returns the one that was there.
-    fn update(
-        &self,
-        change: impl FnOnce(Option<u64>) -> Option<u64>,
-    ) -> Result<Option<u64>, Error> {
-        Ok(self.update_any(|now| Some((change(now.position)?, now.edition)))?.position)
-    }
-
-    /// As [`Place::update`], for all that the file says.
-    fn update_any(
-        &self,
-        change: impl FnOnce(Noted) -> Option<(u64, Edition)>,
-    ) -> Result<Noted, Error> {
-        let locked = || {
-            let mut bytes = [0; 64];
-            let length = self.file.read_at(&mut bytes, 0)?;
-            let noted = match postcard::take_from_bytes::<Note>(&bytes[..length]) {
-                Ok(((VERSION, at, boot), rest)) => Noted {
-                    position: (boot == self.boot).then_some(at),
-                    of_any_boot: Some(at),
-                    edition: rest.first_chunk().copied(),
-                },
-                _ => Noted::default(),
-            };
-            if let Some((position, edition)) = change(noted) {
-                let note = to_bytes(&(VERSION, position, self.boot));
-                self.file
-                    .write_all_at(&[&note[..], edition.as_slice().as_flattened()].concat(), 0)?;
-            }
-            Ok(noted)
-        };
-        if let Some(failure) = self.failure.get() {
-            return Err(disk_error(&self.path)(failure));
-        }
-        let _locking = LOCKING.lock();
-        let noted = self.file.lock().and_then(|()| locked());
-        let noted = self.file.unlock().and(noted);
-        noted.map_err(|cause| disk_error(&self.path)(self.failure.get_or_init(|| cause)))
     }
 }
 
@@ -228,7 +157,7 @@ mod tests {
     #[test]
     fn no_reader_goes_past_a_line_that_another_has_given_back() {
         let home = tempfile::tempdir().unwrap();
-        let file = Arc::new(Place::open(home.path().join("shown")).unwrap());
+        let file = crate::native::Folder::at(home.path()).cursor().unwrap();
         file.update(|_| Some(4)).unwrap();
         let claim = |after, position| Claim { file: file.clone(), after, position, edition: None };
         assert!(claim(4, 5).take() && !claim(4, 5).take());

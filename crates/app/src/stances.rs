@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_client::{AccountId, ChatCommand, ChatId, Command, Error, Reply, Stance};
+use lanternpost_platform::sleep;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Pulse, ask, ask_chat};
@@ -123,7 +124,7 @@ impl App {
         let (mut pulse, mut gap) = (self.device.pulse(), TELLING_GAP);
         let telling = async {
             loop {
-                tokio::time::sleep(gap).await;
+                sleep(gap).await;
                 let news = |now: &Pulse| (now.chats, now.vault);
                 let seen = news(&pulse.borrow_and_update());
                 if self.tell_stances().await.and(self.offer_marks().await).is_err() {

@@ -1,8 +1,9 @@
 //! Saving a setting, as a message from the account to itself.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lanternpost_client::ChatCommand;
+use lanternpost_platform::Instant;
 
 use crate::device::ask_chat;
 use crate::note::{Note, Setting};

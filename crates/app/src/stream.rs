@@ -13,8 +13,8 @@ use lanternpost_client::{
     ChatCommand, ChatId, Command as Ask, Content, Error, Message, MessageId, Reply, SendStatus,
     Sent, Warning,
 };
+use lanternpost_platform::{Instant, sleep, sleep_until};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
 
 use self::aside::{Aside, List, Muted, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
@@ -24,7 +24,6 @@ use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
 use crate::shown::Shown;
 use crate::stances::ToldBlocks;
-use crate::trying::Trying;
 use crate::turn::Turn;
 use crate::{Amended, App, Body, Event, Line, Missed, Out, Outcome, Placeholder, Resume, signers};
 
@@ -522,7 +521,7 @@ impl<'a> Reader<'a> {
         }
         let (app, out) = (self.app, self.out);
         let tell = |doubted| tell_missed(app, doubted, out).boxed();
-        let shown = Shown::read(&app.home, &app.device, tell).await?;
+        let shown = Shown::read(&*app.home, &app.device, tell).await?;
         let position = shown.position;
         Ok((Some(shown), position))
     }
@@ -612,7 +611,7 @@ impl<'a> Reader<'a> {
         let mut settled = all().await?;
         self.withholds = false;
         if settled.iter().any(|sent| sent.status != SendStatus::Saved) {
-            let mut tried = Trying::ids(&app.home);
+            let mut tried = app.home.trying();
             tried.extend(app.unsent_ids().await?);
             // A try that has ended meanwhile has taken its refusal back.
             let still = all().await?.into_iter().map(|sent| ((sent.chat, sent.id), sent.status));
@@ -712,7 +711,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use lanternpost_client::{AccountId, ChatReply, DeviceId, Membership};
-    use tokio::time::timeout;
+    use lanternpost_platform::timeout;
 
     use super::*;
     use crate::device::Device;
@@ -720,7 +719,7 @@ mod tests {
     /// Runs `watch` on a device whose owner leaves one call unanswered, and afterwards closes.
     async fn watch_behind_a_slow_owner(is_slow: fn(&Ask) -> bool) -> Result<Outcome, Error> {
         let (folder, has_stalled) = (Path::new("unused"), AtomicBool::new(false));
-        let device = Device::answered_by(folder, move |command| {
+        let device = Device::answered_by(move |command| {
             std::future::ready(match command {
                 _ if is_slow(&command) && !has_stalled.swap(true, Ordering::Relaxed) => {
                     Err(Error::HomeInUse("this device".into()))
@@ -734,7 +733,15 @@ mod tests {
             })
         });
         let (me, index, warned, is_aside) = Default::default();
-        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let app = App {
+            device,
+            home: crate::native::Folder::at(folder),
+            me,
+            index,
+            warned,
+            is_aside,
+            syncs: false,
+        };
         let (out, _lines) = Out::channel();
         app.watch(Resume { after: Some("start".into()) }, &out).await
     }
@@ -768,7 +775,7 @@ mod tests {
             trail: 0,
             is_repair: false,
         };
-        let device = Device::answered_by(folder, move |command| {
+        let device = Device::answered_by(move |command| {
             let (stop, has_read, waiting) = (stop.clone(), has_read.clone(), waiting.clone());
             async move {
                 match command {
@@ -793,7 +800,15 @@ mod tests {
         let (account, name) = (AccountId([1; 32]), "ada".into());
         let me = Membership { account, device: DeviceId::default(), name };
         let (me, (index, warned, is_aside)) = (Arc::new(me.into()), Default::default());
-        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let app = App {
+            device,
+            home: crate::native::Folder::at(folder),
+            me,
+            index,
+            warned,
+            is_aside,
+            syncs: false,
+        };
         let ended = app.watch(Resume { after: Some("start".into()) }, &out).await;
         assert!(matches!(ended, Ok(Outcome::Done)), "{:?}", ended.err());
         drop(out);
@@ -806,7 +821,7 @@ mod tests {
     async fn a_watch_looks_for_messages_after_it_has_learned_that_none_is_held() {
         let asked = Arc::new(std::sync::Mutex::new(Vec::new()));
         let (folder, noted) = (Path::new("unused"), asked.clone());
-        let device = Device::answered_by(folder, move |command| {
+        let device = Device::answered_by(move |command| {
             let (name, reply) = match command {
                 Ask::Sync => return std::future::ready(Err(Error::Held)),
                 Ask::Chat(ChatCommand::Held) => ("held", ChatReply::Held(Vec::new())),
@@ -817,7 +832,15 @@ mod tests {
             std::future::ready(Ok(Reply::Chat(reply)))
         });
         let (me, index, warned, is_aside) = Default::default();
-        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let app = App {
+            device,
+            home: crate::native::Folder::at(folder),
+            me,
+            index,
+            warned,
+            is_aside,
+            syncs: false,
+        };
         let (out, mut lines) = Out::channel();
         let ready = async {
             while let Some(line) = lines.recv().await {
@@ -840,7 +863,7 @@ mod tests {
     async fn a_watch_that_starts_in_an_outage_says_so_before_its_sync_gives_up() {
         let (folder, told) = (Path::new("unused"), tokio_util::sync::CancellationToken::new());
         let (heard, syncs) = (told.clone(), std::sync::atomic::AtomicUsize::new(0));
-        let device = Device::answered_by(folder, move |command| {
+        let device = Device::answered_by(move |command| {
             let is_sync = matches!(command, Ask::Sync);
             let (heard, earlier) =
                 (heard.clone(), syncs.fetch_add(is_sync.into(), Ordering::Relaxed));
@@ -860,7 +883,15 @@ mod tests {
             }
         });
         let (me, index, warned, is_aside) = Default::default();
-        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let app = App {
+            device,
+            home: crate::native::Folder::at(folder),
+            me,
+            index,
+            warned,
+            is_aside,
+            syncs: false,
+        };
         let (out, mut lines) = Out::channel();
         let offline_until_ready = async {
             let mut offline = 0;
@@ -925,14 +956,22 @@ mod tests {
     #[tokio::test]
     async fn a_watch_that_has_a_link_to_finish_says_offline_before_its_timeout() {
         let (folder, (out, mut lines)) = (Path::new("unused"), Out::channel());
-        let device = Device::answered_by(folder, |command| async move {
+        let device = Device::answered_by(|command| async move {
             if matches!(command, Ask::Status) {
                 sleep(Duration::from_secs(60)).await;
             }
             Err(Error::NoAccount)
         });
         let (me, index, warned, is_aside) = Default::default();
-        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let app = App {
+            device,
+            home: crate::native::Folder::at(folder),
+            me,
+            index,
+            warned,
+            is_aside,
+            syncs: false,
+        };
         tokio::select! {
             biased;
             line = lines.recv() => assert_eq!(serde_json::to_value(line).unwrap()["event"], "offline"),
@@ -944,7 +983,7 @@ mod tests {
     async fn a_watch_that_has_a_link_to_finish_ends_when_it_is_stopped() {
         let (folder, (out, _lines)) = (Path::new("unused"), Out::channel());
         let stop = out.stopper();
-        let device = Device::answered_by(folder, move |command| {
+        let device = Device::answered_by(move |command| {
             let stop = stop.clone();
             async move {
                 if matches!(command, Ask::Status) {
@@ -955,7 +994,15 @@ mod tests {
             }
         });
         let (me, index, warned, is_aside) = Default::default();
-        let app = App { device, home: folder.into(), me, index, warned, is_aside, syncs: false };
+        let app = App {
+            device,
+            home: crate::native::Folder::at(folder),
+            me,
+            index,
+            warned,
+            is_aside,
+            syncs: false,
+        };
         let watch = app.join_and_watch(Resume { after: None }, &out);
         let ended = timeout(Duration::from_secs(20), watch).await.expect("it ends");
         assert!(matches!(ended, Ok(Outcome::Done)));

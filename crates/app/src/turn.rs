@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use lanternpost_platform::sleep;
 
-use crate::{App, Error, try_lock};
+use crate::{App, Error};
 
 /// Lets a process that has given up its turn get on with being suspended.
 const PAUSE: Duration = Duration::from_millis(25);
@@ -18,7 +18,7 @@ pub(crate) enum Turn<T> {
 }
 
 impl App {
-    /// Does `work` while it holds the lock on the home's file `lock`.
+    /// Does `work` while it holds the home's lock of that name.
     pub(crate) async fn in_turn<T>(
         &self,
         lock: &str,
@@ -26,7 +26,7 @@ impl App {
     ) -> Result<Turn<T>, Error> {
         let mut is_aside = self.is_aside.subscribe();
         let working = async {
-            let Some(_turn) = try_lock(&self.home.join(lock))? else { return Ok(Turn::Taken) };
+            let Some(_turn) = self.home.try_lock(lock)? else { return Ok(Turn::Taken) };
             work.await.map(Turn::Done)
         };
         tokio::select! {

@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use lanternpost_client::{ChatRef, Content, Error, MessageId};
+use lanternpost_platform::{sleep, timeout};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
 
 use crate::index::Row;
 use crate::migrate;

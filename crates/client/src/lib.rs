@@ -1,6 +1,6 @@
 //! A Lanternpost device: the library that apps and bots are built on.
 //!
-//! [`Client`] runs a device on Tokio. It is a thin shell around [`Device`], which has no sockets,
+//! [`Client`] runs a device on Tokio or in a browser. It is a thin shell around [`Device`], which has no sockets,
 //! clock or randomness of its own, so that a simulator can drive the same code.
 //!
 #![doc = include_str!("../../../docs/client.md")]
@@ -39,7 +39,7 @@ pub use lanternpost_crypto::Secret;
 pub use lanternpost_identity::{AccountId, DeviceId, ProposalId};
 pub use lanternpost_wire::ClusterFile;
 pub use pool::JournalPool;
-pub use runtime::{Client, Options, Pending, StorageOptions};
+pub use runtime::{ByteStream, Client, Opening, Options, Pending, StorageOptions, Transport};
 #[cfg(feature = "testing")]
 pub use runtime::{Filter, Probe, Shaping, bare};
 pub(crate) use session::Lost;

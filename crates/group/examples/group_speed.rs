@@ -1,5 +1,7 @@
 //! Times opening a group of 1,000 with 10,000 changes behind it, and changing it.
 
+#![allow(clippy::disallowed_methods, reason = "it does not run in a browser")]
+
 use std::time::Instant;
 
 use lanternpost_crypto::{Hash, Secret, SigningKey};

@@ -1,6 +1,8 @@
 //! Times reduction from scratch, opening from a checkpoint, and a late removal that reaches back
 //! to the account's start: `cargo run --release -p lanternpost-identity --example journal_speed`.
 
+#![allow(clippy::disallowed_methods, reason = "it does not run in a browser")]
+
 #[path = "../tests/journal/forge.rs"]
 mod forge;
 

@@ -150,7 +150,7 @@ impl Keyring {
         journal: &Journal,
         due: &BTreeMap<Position, Option<OwnSecrets>>,
     ) -> BTreeMap<EpochId, Secret> {
-        if due.len() <= EPOCHS_PER_THREAD {
+        if cfg!(target_family = "wasm") || due.len() <= EPOCHS_PER_THREAD {
             return BTreeMap::new();
         }
         let (mut offered, mut claims) = (BTreeMap::new(), Vec::new());
@@ -169,6 +169,7 @@ impl Keyring {
             good.map(|(id, secret, _)| (*id, secret.clone())).collect()
         };
         let shares = claims.chunks(EPOCHS_PER_THREAD.max(claims.len().div_ceil(MAX_THREADS)));
+        #[expect(clippy::disallowed_methods, reason = "a browser has returned")]
         thread::scope(|scope| {
             // What a thread does not prove, `learn` checks for itself.
             let start =

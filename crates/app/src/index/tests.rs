@@ -1,11 +1,11 @@
 use std::time::Duration;
 
-use lanternpost_client::{ChatReply, DeviceId, MessageId, Received, Reply};
+use lanternpost_client::{ChatReply, DeviceId, MessageId, Options, Received, Reply};
 use lanternpost_crypto::Secret;
 
 use super::*;
 use crate::note::{MarkKind, Setting};
-use crate::{Placeholder, Standing};
+use crate::{App, Placeholder, Protection, Standing};
 
 fn message(seq: u64, content: Content) -> Message {
     Message {
@@ -28,8 +28,9 @@ fn message(seq: u64, content: Content) -> Message {
 #[tokio::test]
 async fn a_deletion_and_a_reply_that_come_first_find_their_target_however_rollbacks_number_it() {
     let home = tempfile::tempdir().unwrap();
-    let key = async || Ok(Secret::from_bytes([1; 32]));
-    let device = Device::open(home.path(), key, Duration::from_secs(600)).await.unwrap();
+    let options = Options::home(home.path(), Secret::from_bytes([1; 32]));
+    let app = App::alone(options, Protection::Key).unwrap().0;
+    let device = app.device.with_timeout(Duration::from_secs(600));
     let after = |rollbacks: u64, place: u64| rollbacks << Message::RELAPSE_SHIFT | place;
     for (early, late) in [(1, 0), (0, 1), (2, 1), (1, 1), (0, 0)] {
         let mut index = Index::load(device.clone(), AccountId::default()).await.unwrap();

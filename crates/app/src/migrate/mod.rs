@@ -1,7 +1,9 @@
 //! Opens the rows that earlier releases stored.
 
+#[cfg(not(target_family = "wasm"))]
 mod v1_passphrases;
 mod v1_unsent;
 
+#[cfg(not(target_family = "wasm"))]
 pub(crate) use v1_passphrases::passphrase_forms;
 pub(crate) use v1_unsent::unsent;

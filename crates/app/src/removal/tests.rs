@@ -72,10 +72,18 @@ fn app(can_read_on: bool) -> App {
         };
         std::future::ready(Ok(reply))
     };
-    let device = Device::answered_by(folder, answer);
+    let device = Device::answered_by(answer);
     let me = Membership { account: ME, device: DeviceId::default(), name: "ada".into() };
     let (me, (index, warned, is_aside)) = (Arc::new(OnceCell::from(me)), Default::default());
-    App { device, home: folder.into(), me, index, warned, is_aside, syncs: true }
+    App {
+        device,
+        home: crate::native::Folder::at(folder),
+        me,
+        index,
+        warned,
+        is_aside,
+        syncs: true,
+    }
 }
 
 fn member(device: DeviceId, label: &str) -> DeviceInfo {

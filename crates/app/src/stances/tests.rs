@@ -8,6 +8,7 @@ use lanternpost_client::{
     ChatReply, Contact, Content, DeviceId, Membership, Message, MessageId, OwnChatRead, SendStatus,
     Sent,
 };
+use lanternpost_platform::timeout;
 use tokio::sync::{OnceCell, oneshot};
 
 use super::*;
@@ -176,10 +177,18 @@ impl Home {
     /// Another process of the home.
     fn process(&self) -> App {
         let (home, folder) = (self.clone(), Path::new("unused"));
-        let device = Device::answered_by(folder, move |command| home.clone().answer(command));
+        let device = Device::answered_by(move |command| home.clone().answer(command));
         let me = Membership { account: ME, device: DeviceId::default(), name: "ada".into() };
         let (me, (index, warned, is_aside)) = (Arc::new(OnceCell::from(me)), Default::default());
-        App { device, home: folder.into(), me, index, warned, is_aside, syncs: false }
+        App {
+            device,
+            home: crate::native::Folder::at(folder),
+            me,
+            index,
+            warned,
+            is_aside,
+            syncs: false,
+        }
     }
 
     async fn answer(self, command: Command) -> Result<Reply, Error> {
@@ -345,7 +354,8 @@ async fn watch_is_not_ready_while_a_message_waits_for_the_blocks_and_another_cha
     home.model().is_away = true;
     home.model().is_account_away = true;
     home.model().sync_error = Some(Error::Held);
-    let (app, (out, mut lines)) = (home.process().until(std::time::Instant::now()), Out::channel());
+    let (app, (out, mut lines)) =
+        (home.process().until(lanternpost_platform::Instant::now()), Out::channel());
     let first = async {
         loop {
             let line = serde_json::to_value(lines.recv().await).unwrap();
@@ -379,7 +389,7 @@ async fn a_running_watch_tells_of_an_unblock_that_was_cut_short_elsewhere() {
     };
     tokio::select! {
         biased;
-        told = tokio::time::timeout(Duration::from_secs(60), told) => told.expect("it is told"),
+        told = timeout(Duration::from_secs(60), told) => told.expect("it is told"),
         ended = app.watch(crate::Resume { after: Some("start".into()) }, &out) => panic!("{:?}", ended.err()),
     }
 }

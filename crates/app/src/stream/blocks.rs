@@ -3,9 +3,10 @@
 //! They are in the settings. But no command calls a block or its end done before the account's
 //! shard has been told too, so that shard can stand in while the settings are out of reach.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lanternpost_client::Error;
+use lanternpost_platform::Instant;
 
 use super::Reader;
 use crate::Event;

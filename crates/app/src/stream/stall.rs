@@ -1,7 +1,7 @@
 //! Noticing that a device which is catching up gets nowhere.
 
+use lanternpost_platform::{Instant, sleep};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
 
 use super::OFFLINE_AFTER;
 use crate::device::Pulse;

@@ -79,7 +79,7 @@ impl Dialler {
         let mut shaper = Shaper::new(&self.options);
         shaper.filter = Some(self.filter.clone());
         let (inbound, inputs) = mpsc::channel(INBOUND_FRAMES);
-        let (links, timer) = (BTreeMap::new(), Box::pin(tokio::time::sleep(IDLE)));
+        let (links, timer) = (BTreeMap::new(), Box::pin(lanternpost_platform::sleep(IDLE)));
         Connection {
             dialler: self,
             session,
@@ -173,7 +173,8 @@ impl<T> Connection<'_, T> {
         let (frames, outbound) = mpsc::unbounded_channel();
         let (retired, inbound) =
             (self.dialler.nodes.borrow().1.retired.clone(), self.inbound.clone());
-        let task = link::run(id, addr, Some(tls), retired, outbound, inbound, Default::default());
+        let task =
+            link::run(id, addr.into(), Some(tls), retired, outbound, inbound, Default::default());
         while self.tasks.try_join_next().is_some() {}
         self.links.insert(id, (frames, self.tasks.spawn(task)));
     }

@@ -4,19 +4,17 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
+use lanternpost_platform::{AbortHandle, Instant, sleep, spawn, unix_time};
 use lanternpost_wire::{Call, FromNode, Notice};
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::AbortHandle;
-use tokio::time::Instant;
 
 use super::link;
 use super::shaper::Shaper;
 use super::traffic::Traffic;
+use super::transport::{Route, Transport};
 use crate::{
     Command, CommandId, Device, Error, Event, HomeStorage, Input, LinkId, Options, Output, Reply,
     Storage, StorageOptions,
@@ -39,7 +37,7 @@ type OnEvent = Box<dyn FnMut(Event) + Send>;
 #[derive(Clone, Copy, Debug)]
 pub(super) enum TimeLimit {
     For(Duration),
-    Until(std::time::Instant),
+    Until(Instant),
 }
 
 pub(super) enum Control {
@@ -68,6 +66,7 @@ struct Driver {
     tls: Option<Arc<rustls::ClientConfig>>,
     /// The certificate that `tls` trusts.
     ca: Option<String>,
+    transport: Option<Arc<dyn Transport>>,
     obstacle: link::Obstacle,
     shaper: Shaper,
     /// While the network is cut off: the sockets that must not be seen to close.
@@ -116,6 +115,7 @@ pub(super) fn start(
         inbound,
         tls: None,
         ca: None,
+        transport: options.transport,
         obstacle: link::Obstacle::default(),
         shaper,
         stranded: None,
@@ -125,14 +125,28 @@ pub(super) fn start(
         // The queue outlives the device, so whoever waits for it to close finds the home unlocked.
         Box::new(driver).run(&mut control_queue, input_queue).await;
     };
-    let runtime = Handle::current();
     if blocks {
-        let thread = thread::Builder::new().name("device".to_owned());
-        thread.spawn(move || runtime.block_on(run)).map_err(Error::refused)?;
+        spawn_apart(run)?;
     } else {
-        runtime.spawn(run);
+        spawn(run);
     }
     Ok(controls)
+}
+
+/// Runs a task that can block, on a thread of its own.
+#[cfg(not(target_family = "wasm"))]
+#[expect(clippy::disallowed_methods, reason = "a browser has the other one")]
+fn spawn_apart(task: impl Future<Output = ()> + Send + 'static) -> Result<(), Error> {
+    let runtime = tokio::runtime::Handle::current();
+    let thread = std::thread::Builder::new().name("device".to_owned());
+    thread.spawn(move || runtime.block_on(task)).map(drop).map_err(Error::refused)
+}
+
+/// In a browser the device is in a worker, which may block.
+#[cfg(target_family = "wasm")]
+fn spawn_apart(task: impl Future<Output = ()> + 'static) -> Result<(), Error> {
+    spawn(task);
+    Ok(())
 }
 
 impl Driver {
@@ -141,7 +155,7 @@ impl Driver {
         controls: &mut mpsc::UnboundedReceiver<Control>,
         mut inputs: mpsc::Receiver<Box<Input>>,
     ) {
-        let mut timer = std::pin::pin!(tokio::time::sleep(IDLE));
+        let mut timer = std::pin::pin!(sleep(IDLE));
         let mut open = true;
         while open {
             self.carry_out();
@@ -200,7 +214,7 @@ impl Driver {
                 self.answers.insert(id, answer);
                 let timeout = match limit {
                     TimeLimit::For(timeout) => timeout,
-                    TimeLimit::Until(at) => at.saturating_duration_since(std::time::Instant::now()),
+                    TimeLimit::Until(at) => at.saturating_duration_since(Instant::now()),
                 };
                 let timeout_ms = timeout.as_millis().try_into().unwrap_or(u64::MAX);
                 self.device.command(now_ms, id, *command, timeout_ms);
@@ -282,7 +296,7 @@ impl Driver {
         }
     }
 
-    fn dial(&mut self, id: LinkId, node: String, is_standby: bool) {
+    fn dial(&mut self, id: LinkId, addr: String, is_standby: bool) {
         if self.stranded.is_some() {
             return;
         }
@@ -294,16 +308,17 @@ impl Driver {
             self.device.set_operator_key(key.unwrap_or_default());
         }
         let (frames, outbound) = mpsc::unbounded_channel();
-        let task = tokio::spawn(link::run(
+        let opening = self.transport.as_ref().map(|transport| transport.open(&addr));
+        let task = spawn(link::run(
             id,
-            node,
+            Route { addr, opening },
             self.tls.clone().map(|tls| if is_standby { link::for_standby(tls) } else { tls }),
             self.device.retired_nodes().clone(),
             outbound,
             self.inbound.clone(),
             self.obstacle.clone(),
         ));
-        self.links.insert(id, Link { frames, task: task.abort_handle() });
+        self.links.insert(id, Link { frames, task });
     }
 }
 
@@ -331,7 +346,7 @@ impl Clock {
     }
 
     fn now_ms(&mut self) -> u64 {
-        let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let wall_ms = unix_time().as_millis() as u64;
         let elapsed_ms = self.started.elapsed().as_millis() as u64;
         self.start_ms = self.start_ms.max(wall_ms.saturating_sub(elapsed_ms));
         self.start_ms + elapsed_ms

@@ -3,10 +3,11 @@
 use std::future::Future;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternpost_identity::{DeviceId, ProposalId};
+use lanternpost_platform::Instant;
 use lanternpost_wire::ClusterFile;
 use tokio::sync::{mpsc, oneshot};
 
@@ -95,8 +96,8 @@ impl Client {
     /// As [`with_timeout`](Self::with_timeout), but each command must end by `deadline`. Nothing is
     /// written in a conversation for one that the device comes to only after that.
     #[must_use]
-    pub fn with_deadline(&self, deadline: Instant) -> Self {
-        Self { controls: self.controls.clone(), limit: TimeLimit::Until(deadline) }
+    pub fn with_deadline(&self, deadline: impl Into<Instant>) -> Self {
+        Self { controls: self.controls.clone(), limit: TimeLimit::Until(deadline.into()) }
     }
 
     /// Submits any command.

@@ -1,4 +1,4 @@
-//! One connection to a node: WebSocket frames on TLS on TCP.
+//! One connection to a node: WebSocket frames on TLS.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use lanternpost_crypto::OperatorKey;
-use lanternpost_dial::{Proxies, connect};
+use lanternpost_platform::Instant;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
     BINDING_LABEL, Certified, ClusterFile, DEVICE_PROTOCOL, Denial, Retired, STANDBY_PROTOCOL,
@@ -19,9 +19,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{CertificateError, CipherSuite, ClientConfig, NamedGroup, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Sender, UnboundedReceiver};
-use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::WebSocketStream;
@@ -29,10 +27,12 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_util::io::InspectReader;
 
+use super::transport::{ByteStream, Route};
 use crate::{ChatReply, Error, Input, LinkId, Reply, Sent};
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
-type Socket = WebSocketStream<TlsStream<InspectReader<TcpStream, OnRead>>>;
+type Socket = WebSocketStream<Tls>;
+type Tls = TlsStream<InspectReader<Box<dyn ByteStream>, OnRead>>;
 type OnRead = Box<dyn FnMut(&[u8]) + Send + Sync>;
 
 /// Small, because a load generator holds tens of thousands of connections.
@@ -177,13 +177,14 @@ fn refuse_retired(connection: &rustls::CommonState, retired: &Retired) -> io::Re
 /// Connects, then carries frames both ways until either side fails.
 pub(super) async fn run(
     link: LinkId,
-    addr: String,
+    route: Route,
     tls: Option<Arc<ClientConfig>>,
     retired: Retired,
     outbound: UnboundedReceiver<Bytes>,
     inbound: Sender<Box<Input>>,
     obstacle: Obstacle,
 ) {
+    let addr = route.addr.clone();
     obstacle.dialling(&addr);
     let carry = async {
         let tls = tls.ok_or("no certificate to trust")?;
@@ -195,7 +196,7 @@ pub(super) async fn run(
             refuse_retired(stream.get_ref().1, &retired).map(|()| stream)
         };
         // Boxed, so that the handshake's state is freed once it is over.
-        let opening = async { frame(connect(Proxies::from_env(), &addr, greet).await?).await };
+        let opening = async { frame(route.connect(greet).await?).await };
         let socket = Box::pin(opening).await?;
         obstacle.passed(&addr);
         let binding =
@@ -223,7 +224,7 @@ fn report_progress(link: LinkId, inbound: Sender<Box<Input>>) -> OnRead {
     })
 }
 
-async fn frame(stream: TlsStream<InspectReader<TcpStream, OnRead>>) -> Result<Socket, Failure> {
+async fn frame(stream: Tls) -> Result<Socket, Failure> {
     if stream.get_ref().1.alpn_protocol() != Some(DEVICE_PROTOCOL) {
         return Err(Denial::Version(0).into());
     }

@@ -1,4 +1,4 @@
-//! Runs a [`Device`](crate::Device) on Tokio, with real sockets and a real clock.
+//! Runs a [`Device`](crate::Device) with real connections and a real clock.
 
 #[cfg(feature = "testing")]
 pub mod bare;
@@ -11,6 +11,7 @@ mod probe;
 #[cfg_attr(not(feature = "testing"), path = "unshaped.rs")]
 mod shaper;
 mod traffic;
+mod transport;
 
 pub use handle::{Client, Pending};
 pub use options::{Options, StorageOptions};
@@ -18,3 +19,4 @@ pub use options::{Options, StorageOptions};
 pub use probe::Probe;
 #[cfg(feature = "testing")]
 pub use shaper::{Filter, Shaping};
+pub use transport::{ByteStream, Opening, Transport};

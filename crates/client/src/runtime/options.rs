@@ -1,11 +1,12 @@
 //! What a [`Client`](crate::Client) is opened with.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use lanternpost_crypto::Secret;
 use lanternpost_wire::ClusterFile;
 
-use crate::{Config, MemoryStorage};
+use crate::{Config, MemoryStorage, Transport};
 
 /// Where a device lives and how it behaves.
 #[derive(Clone, Debug)]
@@ -17,6 +18,8 @@ pub struct Options {
     pub cluster: Option<ClusterFile>,
     /// Its settings.
     pub config: Config,
+    /// How it reaches the nodes, if not by TCP.
+    pub transport: Option<Arc<dyn Transport>>,
     // It lets a test slow or cut one device's link, which has no figure. It is off because it only
     // does harm. Set it only in tests. See journal/chaos.md.
     /// Faults to put on its network traffic.
@@ -62,6 +65,7 @@ impl Options {
             storage,
             cluster: None,
             config: Config::default(),
+            transport: None,
             #[cfg(feature = "testing")]
             shaping: Default::default(),
             online: true,

@@ -25,9 +25,9 @@ impl Probe {
     pub async fn connect(cluster: &ClusterFile, addr: &str) -> Result<Self, Error> {
         let ((outbound, frames), (inputs, mut inbound)) =
             (mpsc::unbounded_channel(), mpsc::channel(64));
-        tokio::spawn(link::run(
+        lanternpost_platform::spawn(link::run(
             LinkId(0),
-            addr.to_owned(),
+            addr.to_owned().into(),
             Some(link::trust(cluster)?),
             Default::default(),
             frames,

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanternpost_platform::Instant;
 use lanternpost_wire::{Answer, FromNode, Notice, Request};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tokio::time::Instant;
 
 use super::traffic::Traffic;
 use crate::{Input, Options};

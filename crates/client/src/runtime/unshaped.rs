@@ -1,6 +1,6 @@
 //! Stands in for the shaper without the `testing` feature: all traffic passes at once.
 
-use tokio::time::Instant;
+use lanternpost_platform::Instant;
 
 use super::traffic::Traffic;
 use crate::Options;

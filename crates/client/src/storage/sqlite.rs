@@ -6,12 +6,22 @@
 //! Damage to SQLite's index would hide rows, and nothing authenticates that. So each file has two
 //! indexes of its keys, and a row counts as absent only if both say so.
 
+#[cfg(not(target_family = "wasm"))]
+mod folder;
+#[cfg(not(target_family = "wasm"))]
 mod rekey;
 
-use std::fs::{DirBuilder, File, TryLockError};
-use std::io;
+/// In a browser, SQLite's default file system needs no folders, and admits one worker at a time.
+#[cfg(target_family = "wasm")]
+mod folder {
+    pub(super) struct Lock;
+
+    pub(super) fn claim(_: &std::path::Path) -> Result<Lock, crate::Error> {
+        Ok(Lock)
+    }
+}
+
 use std::ops::Bound;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use lanternpost_crypto::Secret;
@@ -55,7 +65,7 @@ const CACHE_CURE: &str =
 pub struct HomeStorage {
     dir: PathBuf,
     files: [Database; 2],
-    _lock: File,
+    _lock: folder::Lock,
 }
 
 struct Database {
@@ -68,17 +78,7 @@ struct Database {
 impl HomeStorage {
     /// Opens or creates the home in `dir`, encrypted under `key`.
     pub fn open(dir: &Path, key: &Secret) -> Result<Self, Error> {
-        let failed = |cause| Error::disk(dir.display(), cause);
-        DirBuilder::new().recursive(true).mode(0o700).create(dir.join("cache")).map_err(failed)?;
-        if !dir.join(VAULT).exists() {
-            sync_path(dir).map_err(failed)?;
-        }
-        let lock = File::create(dir.join("vault.lock")).map_err(failed)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::HomeInUse(dir.display().to_string()),
-            TryLockError::Error(cause) => failed(cause),
-        })?;
-
+        let lock = folder::claim(dir)?;
         let files = open_files(dir, [VAULT, CACHE].map(|name| dir.join(name)), key)?;
         Ok(Self { dir: dir.to_owned(), files, _lock: lock })
     }
@@ -101,16 +101,6 @@ fn open_files(
     vault.raise_format()?;
     cache.raise_format()?;
     Ok([vault, cache])
-}
-
-/// SQLite syncs the folder that holds its files, but not the names of the folders above, which may
-/// be just as new. One that can't be opened is not this user's, and so is not new.
-fn sync_path(dir: &Path) -> io::Result<()> {
-    let dir = dir.canonicalize()?;
-    let device = dir.metadata()?.dev();
-    let folders = dir.ancestors().map_while(|folder| File::open(folder).ok());
-    let mut own = folders.take_while(|folder| folder.metadata().is_ok_and(|it| it.dev() == device));
-    own.try_for_each(|folder| folder.sync_all())
 }
 
 impl Storage for HomeStorage {

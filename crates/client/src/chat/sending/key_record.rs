@@ -275,6 +275,10 @@ fn seal_all(
     };
     let mut shares =
         readers.chunks(SEALS_PER_THREAD).map(|share| (share, ChaCha20Rng::from_rng(rng)));
+    if cfg!(target_family = "wasm") {
+        return shares.flat_map(|(share, rng)| seal(share, rng)).collect();
+    }
+    #[expect(clippy::disallowed_methods, reason = "a browser has returned")]
     thread::scope(|scope| {
         let own = shares.next();
         let others: Vec<_> =

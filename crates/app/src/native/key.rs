@@ -13,40 +13,24 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::{env, fmt, thread};
+use std::{env, thread};
 
-use icu_normalizer::ComposingNormalizerBorrowed;
 use lanternpost_client::Error;
 use lanternpost_crypto::{Hash, Secret};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub(crate) use self::change::settle;
-use crate::device::Rendezvous;
+use super::rendezvous::Rendezvous;
 use crate::disk_error;
+use crate::protection::{Protection, composed, passphrase_key, stretch};
 
 const FILE: &str = "key.json";
 const VERSION: u32 = 1;
 const PURPOSE: &str = "lanternpost home key";
 const MIN_KEY_CHARS: usize = 32;
-/// Argon2id's memory, passes and lanes: the second choice of RFC 9106.
-const STRETCH: (u32, u32, u32) = (64 * 1024, 3, 4);
 /// Long enough for a person to answer the keyring's own prompt.
 const KEYRING_WAIT: Duration = Duration::from_secs(45);
-
-/// What protects a home's key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Protection {
-    /// The system's keyring
-    Keyring,
-    /// A passphrase, typed or in LANTERNPOST_PASSPHRASE
-    Passphrase,
-    /// A key in LANTERNPOST_KEY, or in the file that LANTERNPOST_KEY_FILE names
-    Key,
-    /// Nothing but the files' permissions
-    None,
-}
 
 /// Asks a person for the passphrase.
 pub type Prompt = Arc<dyn Fn() -> std::io::Result<String> + Send + Sync>;
@@ -191,7 +175,8 @@ impl Credentials {
                     ))),
                 }
             }
-            Protection::Passphrase => stretch(&composed(&self.ask_passphrase()?), salt),
+            Protection::Passphrase => passphrase_key(&self.ask_passphrase()?, salt),
+            Protection::Browser => Err(crate::invalid("only a browser can use this protection")),
         }
     }
 
@@ -299,24 +284,6 @@ fn var(name: &str) -> Result<Option<Zeroizing<String>>, Error> {
     }
 }
 
-/// Systems differ in whether they give an accented letter as one character or as two.
-fn composed(passphrase: &str) -> Zeroizing<String> {
-    ComposingNormalizerBorrowed::new_nfc().normalize(passphrase).into_owned().into()
-}
-
-fn stretch(passphrase: &str, salt: &[u8]) -> Result<Secret, Error> {
-    use argon2::{Algorithm, Argon2, Params, Version};
-    if passphrase.is_empty() {
-        return Err(Error::Invalid("the passphrase is empty; type one".into()));
-    }
-    let mut key = Zeroizing::new([0; 32]);
-    Params::new(STRETCH.0, STRETCH.1, STRETCH.2, None)
-        .map(|params| Argon2::new(Algorithm::Argon2id, Version::V0x13, params))
-        .and_then(|argon| argon.hash_password_into(passphrase.as_bytes(), salt, &mut *key))
-        .map_err(|cause| Error::Invalid(format!("cannot use the passphrase: {cause}")))?;
-    Ok(Secret::from_bytes(*key))
-}
-
 /// The keyring's answer, or an error if it gives none.
 fn ask_keyring<T: Send + 'static>(
     salt: &[u8],
@@ -344,15 +311,4 @@ fn within<T: Send + 'static>(
 
 fn keyring_error(cause: keyring::Error) -> Error {
     Error::Invalid(format!("the system's keyring is not usable ({cause}); log in and unlock it"))
-}
-
-impl fmt::Display for Protection {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Keyring => "system's keyring",
-            Self::Passphrase => "passphrase",
-            Self::Key => "key from the environment",
-            Self::None => "key in the home",
-        })
-    }
 }

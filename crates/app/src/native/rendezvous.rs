@@ -14,7 +14,7 @@ use lanternpost_client::Error;
 use tempfile::TempDir;
 use tokio::net::{UnixListener, UnixStream};
 
-use crate::try_lock;
+use super::folder::try_lock;
 
 const LOCK_FILE: &str = "owner";
 const SOCKET: &str = "socket";

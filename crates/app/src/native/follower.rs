@@ -8,8 +8,10 @@ use lanternpost_crypto::Secret;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::call::Call;
 use super::protocol::{self, Hello, Reader, Repeat, Request, Response, VERSION, Writer};
-use super::{Call, Link, overdue_check, rendezvous};
+use super::rendezvous;
+use super::shared::{Link, overdue_check};
 
 pub(super) struct Follower {
     reader: Reader,

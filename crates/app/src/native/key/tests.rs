@@ -5,7 +5,7 @@ use lanternpost_client::{Abandoned, Batch, ChatRef, HomeStorage, MessageId, Spac
 
 use super::*;
 use crate::App;
-use crate::device::Overdue;
+use crate::native::overdue::Overdue;
 
 const ROWS: u16 = 2500;
 

@@ -16,9 +16,12 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::protocol::{self, Hello, Pulse, Repeat, Request, Response, VERSION};
+use super::call::Call;
+use super::protocol::{self, Hello, Repeat, Request, Response, VERSION};
 use super::rendezvous::Rendezvous;
-use super::{Call, Link, Pause};
+use super::shared::{Link, Pause};
+use crate::device::start_client;
+use crate::pulse::Pulse;
 
 /// How long a leaving owner lets others' sends finish. Longer ones resume under the next owner.
 const GRACE: Duration = Duration::from_millis(300);
@@ -59,13 +62,7 @@ impl Owner {
     ) -> Result<Self, Error> {
         // With a full disk there may be no socket. Then others wait until there is.
         let listener = rendezvous.listen(home).ok();
-        let pulse = pulse.clone();
-        let mut options = Options::home(home, key.clone());
-        options.config.hold_shares = true;
-        options.config.keeps_stances = true;
-        let client = Client::open(options, move |event| {
-            pulse.send_modify(|pulse| pulse.record(&event));
-        })?;
+        let client = start_client(Options::home(home, key.clone()), pulse.clone())?;
         Ok(Self { home: home.to_owned(), client, key: key.clone(), listener, rendezvous })
     }
 
@@ -275,7 +272,8 @@ mod tests {
     use bytes::Bytes;
     use lanternpost_client::{Abandoned, ChatRef, Event, MessageId};
 
-    use super::super::{Overdue, rendezvous};
+    use super::super::overdue::Overdue;
+    use super::super::rendezvous;
     use super::*;
 
     #[tokio::test]

@@ -4,71 +4,64 @@
 //! that process ends, for any reason, another takes the lock and unanswered commands are submitted
 //! again. Everything above this module is written as if it had the device to itself.
 
-mod call;
-mod follower;
-mod overdue;
-mod owner;
-mod protocol;
-mod rendezvous;
-
 use std::collections::VecDeque;
 use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
-use lanternpost_client::{Command, Error, MessageId, Reply, WithBackup};
+use futures_util::future::BoxFuture;
+use lanternpost_client::{Command, Error, MessageId};
 use lanternpost_crypto::Secret;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use self::call::{Call, OVERDUE_CHECK, give_up};
-use self::follower::Follower;
-pub(crate) use self::overdue::Overdue;
-use self::owner::{FAREWELL, Owner};
-pub(crate) use self::protocol::Pulse;
-pub(crate) use self::rendezvous::Rendezvous;
+use super::call::{Call, OVERDUE_CHECK, give_up};
+use super::follower::Follower;
+use super::overdue::Overdue;
+use super::owner::{FAREWELL, Owner};
+use super::rendezvous::{self, Rendezvous};
+use crate::device::{Answer, Device, Handle};
+use crate::home::Guard;
+use crate::pulse::Pulse;
 
 const ATTACH_RETRY: Duration = Duration::from_millis(3);
 
-/// A handle on the device. Commands start in the order of the calls.
-#[derive(Clone)]
-pub(crate) struct Device {
+/// This process's way to the device, whichever process runs it.
+pub(super) struct Shared {
     calls: mpsc::UnboundedSender<Call>,
     pauses: mpsc::UnboundedSender<Pause>,
-    pulse: watch::Receiver<Pulse>,
     closing: CancellationToken,
     overdue: Overdue,
-    timeout: Duration,
 }
 
 /// A request to leave the device to other processes. It lasts until what is sent back is dropped.
-type Pause = oneshot::Sender<oneshot::Sender<()>>;
+pub(super) type Pause = oneshot::Sender<oneshot::Sender<()>>;
 
 enum Role {
     Owner(Owner),
     Follower(Follower),
 }
 
-/// The task behind every clone of a [`Device`].
-struct Link {
-    calls: mpsc::UnboundedReceiver<Call>,
+/// The task behind a [`Shared`].
+pub(super) struct Link {
+    pub calls: mpsc::UnboundedReceiver<Call>,
     /// Calls that wait for an owner, oldest first.
-    orphans: VecDeque<Call>,
-    pulse: watch::Sender<Pulse>,
-    closing: CancellationToken,
-    overdue: Overdue,
+    pub orphans: VecDeque<Call>,
+    pub pulse: watch::Sender<Pulse>,
+    pub closing: CancellationToken,
+    pub overdue: Overdue,
 }
 
-impl Device {
+impl Shared {
     /// Joins the home's owner, or becomes it. Only the latter needs `unlock`: an owner hands the
     /// key to its followers, since any of them may have to take over.
-    pub(crate) async fn open(
+    pub(super) async fn open(
         home: &Path,
         unlock: impl AsyncFnOnce() -> Result<Secret, Error>,
         timeout: Duration,
-    ) -> Result<Self, Error> {
+    ) -> Result<Device, Error> {
         let (beat, pulse) = watch::channel(Pulse::fresh());
         let (role, key) = match join(home, Instant::now() + timeout).await? {
             Some((follower, key)) => (Role::Follower(follower), key),
@@ -88,73 +81,31 @@ impl Device {
         };
         let (pauses, asked) = mpsc::unbounded_channel();
         tokio::spawn(link.run(role, asked, (home.to_owned(), key), timeout));
-        Ok(Self { calls, pauses, pulse, closing, overdue, timeout })
+        Ok(Device::new(Self { calls, pauses, closing, overdue }, pulse, timeout))
     }
+}
 
-    /// The same device, with another limit on how long a command may take.
-    pub(crate) fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
-    }
-
-    pub(crate) fn timeout(&self) -> Duration {
-        self.timeout
-    }
-
-    /// Submits `command` at once.
-    pub(crate) fn call(
-        &self,
-        command: Command,
-    ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
-        let reply = self.change(command);
-        async { Ok(reply.await?.value) }
-    }
-
-    /// As [`Device::call`], with whether the backup has the change that `command` made.
-    pub(crate) fn change(
-        &self,
-        command: Command,
-    ) -> impl Future<Output = Result<WithBackup<Reply>, Error>> + Send + use<> {
-        let reply = self.submit(command, None);
-        async { Ok(reply.await?.into()) }
-    }
-
-    /// As [`Device::call`], for a command that sends the message `id`. If it fails as unconfirmed,
-    /// the device will settle it.
-    pub(crate) fn send(
-        &self,
-        id: MessageId,
-        command: Command,
-    ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
-        self.submit(command, Some(id))
-    }
-
-    fn submit(
-        &self,
-        command: Command,
-        send: Option<MessageId>,
-    ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
-        let (call, reply) = Call::new(command, send, Instant::now() + self.timeout);
+impl Handle for Shared {
+    fn submit(&self, command: Command, send: Option<MessageId>, limit: Duration) -> Answer {
+        let (call, reply) = Call::new(command, send, Instant::now() + limit);
         // A stopped link drops the call, and with it the channel, which reads as closed.
         self.calls.send(call).ok();
-        async move { reply.await.unwrap_or(Err(Error::Closed)) }
+        Box::pin(async move { reply.await.unwrap_or(Err(Error::Closed)) })
     }
 
-    /// The sends that were called unconfirmed behind a stalled owner, and that it has yet to hear of.
-    pub(crate) fn overdue(&self) -> Vec<MessageId> {
+    fn overdue(&self) -> Vec<MessageId> {
         self.overdue.ids()
     }
 
-    /// Changes whenever the device has news.
-    pub(crate) fn pulse(&self) -> watch::Receiver<Pulse> {
-        let mut pulse = self.pulse.clone();
-        pulse.mark_unchanged();
-        pulse
+    fn pause(&self) -> BoxFuture<'static, Option<Guard>> {
+        let (pause, granted) = oneshot::channel();
+        self.pauses.send(pause).ok();
+        Box::pin(async { Some(Box::new(granted.await.ok()?) as Guard) })
     }
 
-    /// Hands the device to another process, if there is one, and waits until the home is free.
-    pub(crate) async fn close(&self) {
+    fn close(&self) -> BoxFuture<'_, ()> {
         self.closing.cancel();
-        self.calls.closed().await;
+        Box::pin(self.calls.closed())
     }
 }
 
@@ -164,10 +115,8 @@ impl crate::App {
     pub async fn step_aside<T>(&self, suspend: impl FnOnce() -> T) -> T {
         self.is_aside.send_replace(true);
         self.is_aside.closed().await;
-        let (pause, granted) = oneshot::channel();
-        self.device.pauses.send(pause).ok();
-        let _pause = granted.await;
-        let done = crate::shown::while_unlocked(suspend);
+        let _pause = self.device.pause().await;
+        let done = super::cursor::while_unlocked(suspend);
         self.is_aside.send_replace(false);
         done
     }
@@ -236,12 +185,12 @@ impl Link {
     }
 
     /// Ends calls that have waited too long for a stalled owner.
-    fn give_up(&self, calls: Vec<Call>) {
+    pub(super) fn give_up(&self, calls: Vec<Call>) {
         give_up(calls, &Error::HomeInUse("this device".into()), &self.overdue);
     }
 
     /// The next call to submit, or `None` once the device is to close.
-    async fn next(&mut self) -> Option<Call> {
+    pub(super) async fn next(&mut self) -> Option<Call> {
         if let Some(call) = self.orphans.pop_front() {
             return Some(call);
         }
@@ -256,7 +205,7 @@ async fn grant(pause: Pause) {
     over.await.ok();
 }
 
-fn overdue_check() -> Interval {
+pub(super) fn overdue_check() -> Interval {
     let mut check = interval(OVERDUE_CHECK);
     check.set_missed_tick_behavior(MissedTickBehavior::Delay);
     check
@@ -285,7 +234,7 @@ async fn attach(
     let (mut deadline, left_by) = (Instant::now() + timeout, Instant::now() + FAREWELL);
     while Instant::now() < deadline {
         if let Some(rendezvous) = Rendezvous::claim(home)? {
-            crate::key::settle(home)?;
+            super::key::settle(home)?;
             match Owner::start(home, key, rendezvous, pulse) {
                 // A killed owner's two locks are not released in one instant.
                 Err(Error::HomeInUse(_)) => {}
@@ -306,57 +255,4 @@ async fn attach(
 
 fn in_use(home: &Path) -> Error {
     Error::HomeInUse(home.display().to_string())
-}
-
-/// Submits a command and unwraps the one kind of reply that it can have.
-macro_rules! ask {
-    ($device:expr, $command:expr, $reply:pat => $value:expr) => {
-        futures_util::TryFutureExt::map_ok($device.call($command), |reply| match reply {
-            $reply => $value,
-            _ => unreachable!("each command has one kind of reply"),
-        })
-    };
-}
-
-/// As [`ask`], for conversations.
-macro_rules! ask_chat {
-    ($device:expr, $command:expr => $variant:ident) => {
-        $crate::device::ask!(
-            $device,
-            lanternpost_client::Command::Chat($command),
-            lanternpost_client::Reply::Chat(lanternpost_client::ChatReply::$variant(value)) => value
-        )
-    };
-}
-
-pub(crate) use {ask, ask_chat};
-
-#[cfg(test)]
-impl Device {
-    /// A device whose commands are answered by `answer`, each in a task of its own.
-    pub(crate) fn answered_by<F>(
-        home: &Path,
-        answer: impl Fn(Command) -> F + Send + 'static,
-    ) -> Self
-    where
-        F: Future<Output = Result<Reply, Error>> + Send + 'static,
-    {
-        let (calls, mut queue) = mpsc::unbounded_channel();
-        let (beat, pulse) = watch::channel(Pulse::fresh());
-        tokio::spawn(async move {
-            let _beat = beat;
-            while let Some(Call { command, caller, .. }) = queue.recv().await {
-                let reply = answer(command);
-                tokio::spawn(async move { caller.answer(reply.await) });
-            }
-        });
-        Self {
-            calls,
-            pauses: mpsc::unbounded_channel().0,
-            pulse,
-            closing: CancellationToken::new(),
-            overdue: Overdue::new(home, &Secret::from_bytes([1; 32])),
-            timeout: crate::App::TIMEOUT,
-        }
-    }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
-use lanternpost_client::{ChatCommand, ChatEvent, Command, Error, Event, Reply};
+use lanternpost_client::{ChatCommand, Command, Error, Reply};
 use lanternpost_crypto::Secret;
 use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+
+use crate::pulse::Pulse;
 
 /// Commands cross the socket in their in-memory shape, so both ends must be one release.
 pub(super) const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -60,70 +62,6 @@ pub(super) enum Response {
     /// The owner is leaving, and has read the requests up to this one. What it has not answered of
     /// those is safe to repeat.
     Bye(u64),
-}
-
-/// A summary of the device's events. A slow reader skips to the latest, and loses nothing by it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Pulse {
-    /// Differs whenever a conversation may have changed.
-    pub chats: u64,
-    /// Differs whenever the title of one may have.
-    pub titles: u64,
-    /// Differs whenever the account or its proposals may have changed.
-    pub account: u64,
-    /// Differs whenever drafts, unsent messages or unconfirmed shares may have changed.
-    pub vault: u64,
-    /// Differs whenever what is held back may have changed.
-    pub held: u64,
-    /// Whether the device is signed in at a node.
-    pub is_connected: bool,
-    /// Whether the device has caught up since it connected, but for what it holds back.
-    pub has_synced: bool,
-    /// Whether it still is.
-    pub caught_up: bool,
-    /// Whether it is, and holds nothing back.
-    pub current: bool,
-    /// The latest warning, with a number that tells it from a repetition.
-    pub warning: Option<(u64, String)>,
-}
-
-impl Pulse {
-    pub(super) fn fresh() -> Self {
-        let [chats, titles, account, vault, held] = rand::random();
-        Self { chats, titles, account, vault, held, ..Self::default() }
-    }
-
-    /// Events may have been missed while the device changed hands.
-    pub(super) fn renew(&mut self) {
-        *self = Self { warning: self.warning.take(), ..Self::fresh() };
-    }
-
-    pub(super) fn record(&mut self, event: &Event) {
-        match event {
-            Event::Chat(ChatEvent::Held { .. }) => self.held = self.held.wrapping_add(1),
-            Event::Chat(ChatEvent::Changed(_)) => {
-                (self.chats, self.titles) =
-                    (self.chats.wrapping_add(1), self.titles.wrapping_add(1));
-            }
-            Event::Chat(_) => self.chats = self.chats.wrapping_add(1),
-            Event::VaultWritten => self.vault = self.vault.wrapping_add(1),
-            Event::Current | Event::Holding => {
-                (self.has_synced, self.caught_up) = (true, true);
-                self.current = matches!(event, Event::Current);
-                self.chats = self.chats.wrapping_add(1);
-            }
-            Event::Behind => (self.caught_up, self.current) = (false, false),
-            Event::Online { .. } | Event::Offline => {
-                self.is_connected = matches!(event, Event::Online { .. });
-                (self.has_synced, self.caught_up, self.current) = (false, false, false)
-            }
-            Event::Warning(warning) => {
-                self.has_synced &= !warning.is_suspension();
-                self.warning = Some((rand::random(), warning.to_string()));
-            }
-            _ => self.account = self.account.wrapping_add(1),
-        }
-    }
 }
 
 /// Whether a command may be submitted again when no one knows how far it got.

@@ -13,8 +13,8 @@ use lanternpost_client::{Error, HomeStorage};
 use lanternpost_crypto::Secret;
 
 use super::{FILE, KeyFile};
-use crate::device::Overdue;
 use crate::disk_error;
+use crate::native::overdue::Overdue;
 
 /// Needs the home's lock.
 pub(super) fn run(home: &Path, old: &Secret, new: &Secret, file: &KeyFile) -> Result<(), Error> {

@@ -1,0 +1,95 @@
+//! A device that no other process shares, as in a browser's worker. Its locks and marks are in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
+
+use futures_util::TryFutureExt;
+use futures_util::future::BoxFuture;
+use lanternpost_client::{Client, Command, MessageId, Options, Reply};
+use tokio::sync::watch;
+
+use crate::device::{Answer, Device, Handle, Pulse, start_client};
+use crate::home::{Guard, Home};
+use crate::shown::{Cursor, Edition, Noted};
+use crate::{App, Error, Protection};
+
+impl App {
+    /// Runs a device for this app alone, and also gives its client. `protection` is what guards the
+    /// key in `options`.
+    pub fn alone(options: Options, protection: Protection) -> Result<(Self, Client), Error> {
+        let (beat, pulse) = watch::channel(Pulse::fresh());
+        let client = start_client(options, beat)?;
+        let (locks, trying, cursor) = Default::default();
+        let home = Memory { protection, locks, trying, cursor };
+        Ok((Self::new(Device::new(client.clone(), pulse, Self::TIMEOUT), Arc::new(home)), client))
+    }
+}
+
+impl Handle for Client {
+    fn submit(&self, command: Command, _: Option<MessageId>, limit: Duration) -> Answer {
+        Box::pin(self.with_timeout(limit).call(command).with_backup().map_ok(Reply::from))
+    }
+
+    fn close(&self) -> BoxFuture<'_, ()> {
+        Box::pin(Client::close(self))
+    }
+}
+
+/// A lock or a mark is held for as long as the other end of its pointer lives.
+struct Memory {
+    protection: Protection,
+    locks: Mutex<BTreeMap<String, Weak<()>>>,
+    trying: Mutex<Vec<Weak<MessageId>>>,
+    cursor: Arc<Mutex<Noted>>,
+}
+
+impl Home for Memory {
+    fn protection(&self) -> Result<Protection, Error> {
+        Ok(self.protection)
+    }
+
+    fn try_lock(&self, name: &str) -> Result<Option<Guard>, Error> {
+        let mut locks = lock(&self.locks);
+        let holder = locks.entry(name.to_owned()).or_default();
+        Ok((holder.strong_count() == 0).then(|| {
+            let guard = Arc::new(());
+            *holder = Arc::downgrade(&guard);
+            Box::new(guard) as Guard
+        }))
+    }
+
+    fn mark_trying(&self, id: MessageId) -> Result<Guard, Error> {
+        let (mut marks, guard) = (lock(&self.trying), Arc::new(id));
+        marks.retain(|mark| mark.strong_count() > 0);
+        marks.push(Arc::downgrade(&guard));
+        Ok(Box::new(guard))
+    }
+
+    fn trying(&self) -> BTreeSet<MessageId> {
+        lock(&self.trying).iter().filter_map(Weak::upgrade).map(|id| *id).collect()
+    }
+
+    fn cursor(&self) -> Result<Arc<dyn Cursor>, Error> {
+        Ok(self.cursor.clone())
+    }
+
+    fn printed(&self) -> Result<u64, Error> {
+        Ok(lock(&self.cursor).position.unwrap_or(0))
+    }
+}
+
+impl Cursor for Mutex<Noted> {
+    fn update_any(&self, change: &dyn Fn(Noted) -> Option<(u64, Edition)>) -> Result<Noted, Error> {
+        let mut noted = lock(self);
+        let before = *noted;
+        if let Some((position, edition)) = change(before) {
+            *noted = Noted { position: Some(position), of_any_boot: Some(position), edition };
+        }
+        Ok(before)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,144 @@
+//! The device as the app sees it, whether this process runs it or another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use lanternpost_client::{Client, Command, Error, MessageId, Options, Reply, WithBackup};
+use tokio::sync::watch;
+
+pub(crate) use crate::pulse::Pulse;
+
+/// The reply to a command that is under way.
+pub(crate) type Answer = BoxFuture<'static, Result<Reply, Error>>;
+
+/// A way to a running device.
+pub(crate) trait Handle: Send + Sync {
+    /// Submits `command` at once. `send` is the id of the message that it sends, if any.
+    fn submit(&self, command: Command, send: Option<MessageId>, limit: Duration) -> Answer;
+
+    /// The sends that were called unconfirmed behind a stalled owner, and that it has yet to hear of.
+    fn overdue(&self) -> Vec<MessageId> {
+        Vec::new()
+    }
+
+    /// Leaves the device to other processes, until the result is dropped.
+    #[cfg(not(target_family = "wasm"))]
+    fn pause(&self) -> BoxFuture<'static, Option<crate::home::Guard>> {
+        Box::pin(async { None })
+    }
+
+    /// Hands the device to another process, if there is one, and waits until the home is free.
+    fn close(&self) -> BoxFuture<'_, ()>;
+}
+
+/// A handle on the device. Commands start in the order of the calls.
+#[derive(Clone)]
+pub(crate) struct Device {
+    handle: Arc<dyn Handle>,
+    pulse: watch::Receiver<Pulse>,
+    timeout: Duration,
+}
+
+/// Starts a client as the app needs it, which reports its events to `pulse`.
+pub(crate) fn start_client(
+    mut options: Options,
+    pulse: watch::Sender<Pulse>,
+) -> Result<Client, Error> {
+    options.config.hold_shares = true;
+    options.config.keeps_stances = true;
+    Client::open(options, move |event| pulse.send_modify(|pulse| pulse.record(&event)))
+}
+
+impl Device {
+    pub(crate) fn new(
+        handle: impl Handle + 'static,
+        pulse: watch::Receiver<Pulse>,
+        timeout: Duration,
+    ) -> Self {
+        Self { handle: Arc::new(handle), pulse, timeout }
+    }
+
+    /// The same device, with another limit on how long a command may take.
+    pub(crate) fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Submits `command` at once.
+    pub(crate) fn call(
+        &self,
+        command: Command,
+    ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
+        let reply = self.change(command);
+        async { Ok(reply.await?.value) }
+    }
+
+    /// As [`Device::call`], with whether the backup has the change that `command` made.
+    pub(crate) fn change(
+        &self,
+        command: Command,
+    ) -> impl Future<Output = Result<WithBackup<Reply>, Error>> + Send + use<> {
+        let reply = self.handle.submit(command, None, self.timeout);
+        async { Ok(reply.await?.into()) }
+    }
+
+    /// As [`Device::call`], for a command that sends the message `id`. If it fails as unconfirmed,
+    /// the device will settle it.
+    pub(crate) fn send(
+        &self,
+        id: MessageId,
+        command: Command,
+    ) -> impl Future<Output = Result<Reply, Error>> + Send + use<> {
+        self.handle.submit(command, Some(id), self.timeout)
+    }
+
+    /// See [`Handle::overdue`].
+    pub(crate) fn overdue(&self) -> Vec<MessageId> {
+        self.handle.overdue()
+    }
+
+    /// Changes whenever the device has news.
+    pub(crate) fn pulse(&self) -> watch::Receiver<Pulse> {
+        let mut pulse = self.pulse.clone();
+        pulse.mark_unchanged();
+        pulse
+    }
+
+    /// See [`Handle::pause`].
+    #[cfg(not(target_family = "wasm"))]
+    pub(crate) async fn pause(&self) -> Option<crate::home::Guard> {
+        self.handle.pause().await
+    }
+
+    /// See [`Handle::close`].
+    pub(crate) async fn close(&self) {
+        self.handle.close().await;
+    }
+}
+
+/// Submits a command and unwraps the one kind of reply that it can have.
+macro_rules! ask {
+    ($device:expr, $command:expr, $reply:pat => $value:expr) => {
+        futures_util::TryFutureExt::map_ok($device.call($command), |reply| match reply {
+            $reply => $value,
+            _ => unreachable!("each command has one kind of reply"),
+        })
+    };
+}
+
+/// As [`ask`], for conversations.
+macro_rules! ask_chat {
+    ($device:expr, $command:expr => $variant:ident) => {
+        $crate::device::ask!(
+            $device,
+            lanternpost_client::Command::Chat($command),
+            lanternpost_client::Reply::Chat(lanternpost_client::ChatReply::$variant(value)) => value
+        )
+    };
+}
+
+pub(crate) use {ask, ask_chat};

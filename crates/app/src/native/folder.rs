@@ -1,0 +1,60 @@
+//! A home whose locks and marks are files, so that they end with the process that has them.
+
+use std::collections::BTreeSet;
+use std::fs::{File, TryLockError};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lanternpost_client::MessageId;
+
+use super::cursor::CursorFile;
+use super::trying::Trying;
+use crate::home::{Guard, Home};
+use crate::shown::Cursor;
+use crate::{Error, Protection, disk_error};
+
+pub(crate) struct Folder(PathBuf);
+
+impl Folder {
+    pub(crate) fn at(path: &Path) -> Arc<dyn Home> {
+        Arc::new(Self(path.to_owned()))
+    }
+}
+
+impl Home for Folder {
+    fn protection(&self) -> Result<Protection, Error> {
+        Ok(Protection::of(&self.0)?.unwrap_or(Protection::None))
+    }
+
+    fn try_lock(&self, name: &str) -> Result<Option<Guard>, Error> {
+        Ok(try_lock(&self.0.join(name))?.map(|file| Box::new(file) as Guard))
+    }
+
+    fn mark_trying(&self, id: MessageId) -> Result<Guard, Error> {
+        Ok(Box::new(Trying::begin(&self.0, id)?))
+    }
+
+    fn trying(&self) -> BTreeSet<MessageId> {
+        Trying::ids(&self.0)
+    }
+
+    fn cursor(&self) -> Result<Arc<dyn Cursor>, Error> {
+        Ok(Arc::new(CursorFile::open(&self.0)?))
+    }
+
+    fn printed(&self) -> Result<u64, Error> {
+        CursorFile::printed(&self.0)
+    }
+}
+
+/// Locks a file until the result is dropped, creating it if need be. `None` if another holds it.
+pub(super) fn try_lock(path: &Path) -> Result<Option<File>, Error> {
+    let file = File::options().append(true).create(true).mode(0o600).open(path);
+    let file = file.map_err(disk_error(path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(cause)) => Err(disk_error(path)(cause)),
+    }
+}

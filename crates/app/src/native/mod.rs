@@ -1,0 +1,43 @@
+//! What needs an operating system: a home in a folder, its key, and its sharing among processes.
+
+#![allow(clippy::disallowed_methods, reason = "none of this is compiled for a browser")]
+
+mod call;
+mod cursor;
+mod folder;
+mod follower;
+mod key;
+mod overdue;
+mod owner;
+mod protocol;
+mod rendezvous;
+mod shared;
+mod trying;
+
+use std::path::Path;
+use std::time::Duration;
+
+pub(crate) use self::folder::Folder;
+pub use self::key::{Credentials, Prompt};
+use self::shared::Shared;
+use crate::{App, Error};
+
+impl App {
+    /// Opens the device in `home`, creating the folder if need be. It does not wait for the network.
+    pub async fn open(home: &Path, keys: Credentials, timeout: Duration) -> Result<Self, Error> {
+        // A home that another process has open is joined without being unlocked.
+        keys.check_needed(home)?;
+        let folder = home.to_owned();
+        let unlock = async move || {
+            let unlocking = tokio::task::spawn_blocking(move || keys.unlock(&folder));
+            unlocking.await.unwrap_or(Err(Error::Closed))
+        };
+        Ok(Self::new(Shared::open(home, unlock, timeout).await?, Folder::at(home)))
+    }
+}
+
+pub(crate) fn host_name() -> Option<String> {
+    let system = rustix::system::uname();
+    let host = system.nodename().to_string_lossy();
+    host.split('.').next().filter(|name| !name.is_empty()).map(str::to_owned)
+}

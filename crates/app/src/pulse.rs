@@ -1,0 +1,69 @@
+//! The device's news.
+
+use lanternpost_client::{ChatEvent, Event};
+use serde::{Deserialize, Serialize};
+
+/// A summary of the device's events. A slow reader skips to the latest, and loses nothing by it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    /// Differs whenever a conversation may have changed.
+    pub chats: u64,
+    /// Differs whenever the title of one may have.
+    pub titles: u64,
+    /// Differs whenever the account or its proposals may have changed.
+    pub account: u64,
+    /// Differs whenever drafts, unsent messages or unconfirmed shares may have changed.
+    pub vault: u64,
+    /// Differs whenever what is held back may have changed.
+    pub held: u64,
+    /// Whether the device is signed in at a node.
+    pub is_connected: bool,
+    /// Whether the device has caught up since it connected, but for what it holds back.
+    pub has_synced: bool,
+    /// Whether it still is.
+    pub caught_up: bool,
+    /// Whether it is, and holds nothing back.
+    pub current: bool,
+    /// The latest warning, with a number that tells it from a repetition.
+    pub warning: Option<(u64, String)>,
+}
+
+impl Pulse {
+    pub(crate) fn fresh() -> Self {
+        let [chats, titles, account, vault, held] = rand::random();
+        Self { chats, titles, account, vault, held, ..Self::default() }
+    }
+
+    /// Events may have been missed while the device changed hands.
+    #[cfg(not(target_family = "wasm"))]
+    pub(crate) fn renew(&mut self) {
+        *self = Self { warning: self.warning.take(), ..Self::fresh() };
+    }
+
+    pub(crate) fn record(&mut self, event: &Event) {
+        match event {
+            Event::Chat(ChatEvent::Held { .. }) => self.held = self.held.wrapping_add(1),
+            Event::Chat(ChatEvent::Changed(_)) => {
+                (self.chats, self.titles) =
+                    (self.chats.wrapping_add(1), self.titles.wrapping_add(1));
+            }
+            Event::Chat(_) => self.chats = self.chats.wrapping_add(1),
+            Event::VaultWritten => self.vault = self.vault.wrapping_add(1),
+            Event::Current | Event::Holding => {
+                (self.has_synced, self.caught_up) = (true, true);
+                self.current = matches!(event, Event::Current);
+                self.chats = self.chats.wrapping_add(1);
+            }
+            Event::Behind => (self.caught_up, self.current) = (false, false),
+            Event::Online { .. } | Event::Offline => {
+                self.is_connected = matches!(event, Event::Online { .. });
+                (self.has_synced, self.caught_up, self.current) = (false, false, false)
+            }
+            Event::Warning(warning) => {
+                self.has_synced &= !warning.is_suspension();
+                self.warning = Some((rand::random(), warning.to_string()));
+            }
+            _ => self.account = self.account.wrapping_add(1),
+        }
+    }
+}
