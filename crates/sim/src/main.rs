@@ -28,6 +28,9 @@ struct Args {
     /// Stop after this many failures.
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
+    /// Print a digest of each seed's frames and their times, to compare two builds.
+    #[arg(long)]
+    digests: bool,
     /// Break a rule on purpose, to see the checks fail.
     #[cfg(feature = "sabotage")]
     #[arg(long = "break", value_parser = rule)]
@@ -88,6 +91,9 @@ fn play(args: &Args, next: &AtomicU64, tally: &Mutex<Tally>) {
         let mut tally = tally.lock().expect("no thread panics while counting");
         match outcome {
             Ok(passed) => {
+                if args.digests {
+                    println!("seed {seed} has digest {:016x}", passed.digest);
+                }
                 tally.passed += 1;
                 tally.slowest = tally.slowest.max((passed.agreed_ms, seed));
                 passed
