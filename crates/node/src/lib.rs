@@ -1,50 +1,44 @@
 //! A storage node with no sockets, threads or clock. A runtime or a simulator feeds a [`Node`]
 //! and carries out its [`Output`]s.
 //!
-//! A node plays two parts. As a device's *gateway* it checks calls (`gate`), keeps sessions
-//! (`sessions`, `calls`), turns each call into work for shards (`plan`), decides when it may start
-//! (`admission`), takes it to their leaders (`router`), and follows their changes (`follow`) to push
-//! them (`deliver`). As a *holder of replicas* it does the work that gateways bring (`serve`), feeds them its changes (`feed`),
-//! and carries accounts' standings to their conversations (`outbox`). It also takes part in
-//! [`backup`]s.
+//! A node is the gateway of some devices, and holds replicas of some shards. The two parts share no
+//! state, and neither names the other. Each module uses only those in the rows above its own.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `outage`, `invitation`, `summary`, `errand` | Values that the rest pass around |
+//! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
+//! | `message` | What gateways and shards say to each other |
+//! | `read` | Reads that run on other threads |
+//! | `api` | Settings and outputs |
+//! | `links` | One ordered link to each node |
+//! | `time` | The date and the running time, as nodes agree on them |
+//! | `view` | What is known of the cluster without asking |
+//! | `gateway`, `shard` | Sessions, calls and pushes; the work that they bring to replicas |
+//! | `node` | The turn, which passes each input to its part |
 
-mod addresses;
-mod admission;
-mod allowance;
 mod api;
 pub mod backup;
-mod calls;
-mod clocks;
-mod deliver;
-mod feed;
-mod follow;
-mod gate;
+mod errand;
+mod gateway;
 mod invitation;
 mod links;
+mod message;
 mod node;
-mod operate;
-mod outbox;
-mod plan;
-mod rate;
-mod receipt;
-mod reconcile;
-mod rounds;
-mod router;
-mod running_time;
-mod serve;
-mod sessions;
-mod shun;
+mod outage;
+mod read;
+mod shard;
 mod summary;
+mod time;
+mod view;
 
-pub use admission::{Door, Visit};
 pub use api::*;
-pub use gate::{Checked, Gate, Parsed};
+pub use gateway::{Checked, Door, Gate, Inquiry, Parsed, Visit};
 pub use invitation::{Invitation, InvitationKeys};
 pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;
 pub use node::Node;
-pub use operate::Inquiry;
-pub use serve::{ReadDone, ReadJob};
+pub use read::{ReadDone, ReadJob};
 
 /// The replication host that a node is built around.
 pub type Host = lanternpost_replica::Host<lanternpost_store::Shard>;

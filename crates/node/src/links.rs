@@ -1,235 +1,20 @@
-//! What gateways say to each other, batched for each link. A node talks to itself the same way.
+//! Carries messages in order, batched for each link. A node talks to itself the same way.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use lanternpost_cbor as cbor;
-use lanternpost_replica::{Fate, Priority, Refusal, ShardId, Terms};
-use lanternpost_store::{Commit, Query, Reply};
+use lanternpost_replica::Priority;
 use lanternpost_wire::NodeId;
-use minicbor::{Decode, Encode};
 
-use crate::{Channel, Output, feed::Delivery, summary::Update};
+use crate::{
+    Channel, Output,
+    message::{Asker, Ended, Haste, PeerMessage, Work},
+};
 
 /// A frame is closed once it is this long.
 const FRAME_BYTES: usize = 1 << 20;
 /// A page of history that is longer than this goes as bulk. A shorter one holds nothing up.
 const BULK_BYTES: usize = 16 << 10;
-
-/// Names one stretch of following a shard, so that what an earlier one left in flight is ignored.
-pub(crate) type FollowId = u32;
-
-#[derive(Debug, Encode, Decode)]
-pub(crate) enum PeerMessage {
-    #[n(0)]
-    Ask {
-        #[n(0)]
-        ticket: u64,
-        #[n(1)]
-        shard: ShardId,
-        #[n(2)]
-        work: Work,
-    },
-    #[n(1)]
-    Answer {
-        #[n(0)]
-        ticket: u64,
-        #[n(1)]
-        ended: Ended,
-    },
-    /// The sender has, or no longer has, an active session of an account with this prefix.
-    #[n(2)]
-    Presence {
-        #[cbor(n(0), with = "cbor::bytes")]
-        prefix: [u8; 8],
-        #[n(1)]
-        online: bool,
-    },
-    /// Asks for the shard's changes after `since`, or from now on.
-    #[n(3)]
-    Follow {
-        #[n(0)]
-        shard: ShardId,
-        #[n(1)]
-        id: FollowId,
-        #[n(2)]
-        since: Option<u64>,
-        /// How far the shard had leapt in the history that `since` is from.
-        #[n(3)]
-        leap: u64,
-        /// The last entry that the sender's summary covers.
-        #[cbor(n(4), with = "cbor::option")]
-        heard: Option<Commit>,
-    },
-    #[n(4)]
-    Unfollow {
-        #[n(0)]
-        shard: ShardId,
-    },
-    #[n(5)]
-    Feed {
-        #[n(0)]
-        shard: ShardId,
-        #[n(1)]
-        id: FollowId,
-        #[n(2)]
-        news: News,
-    },
-    #[n(6)]
-    Clock(#[n(0)] crate::clocks::Reading),
-    /// The receiver's last `Clock` was so many milliseconds ahead when it came.
-    #[n(50)]
-    ClockLead(#[n(0)] u64),
-    #[n(8)]
-    Backup(#[n(0)] crate::backup::Word),
-    /// Begins a round. Answering it answers all earlier ones.
-    #[n(9)]
-    AskTerms {
-        #[n(0)]
-        round: u64,
-        #[n(1)]
-        haste: Haste,
-    },
-    /// It follows all that the sender's feeds had to say by then.
-    #[n(10)]
-    Terms {
-        #[n(0)]
-        round: u64,
-        #[n(1)]
-        haste: Haste,
-        #[n(2)]
-        terms: Terms,
-    },
-    /// It is sent as a link opens, and now and then.
-    #[n(11)]
-    RunningTime(#[n(0)] crate::running_time::Count),
-}
-
-/// Whether a message is worth a packet of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-pub(crate) enum Haste {
-    #[n(0)]
-    Lazy,
-    #[n(1)]
-    Urgent,
-}
-
-impl PeerMessage {
-    fn haste(&self) -> Haste {
-        match self {
-            Self::AskTerms { haste, .. } | Self::Terms { haste, .. } => *haste,
-            Self::Ask { work, .. } => work.haste(),
-            // These matter only to what follows them on the link, or can wait.
-            Self::Presence { .. }
-            | Self::Clock(_)
-            | Self::ClockLead(_)
-            | Self::RunningTime(_)
-            | Self::Backup(_)
-            | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
-            _ => Haste::Urgent,
-        }
-    }
-}
-
-#[derive(Debug, Encode, Decode)]
-pub(crate) enum News {
-    /// What the follower's accounts should get of the command at `index`.
-    #[n(0)]
-    Change {
-        #[n(0)]
-        index: u64,
-        #[n(1)]
-        delivery: Delivery,
-    },
-    /// Nothing else up to this index concerns the follower.
-    #[n(1)]
-    Progress(#[n(0)] u64),
-    /// The feed starts after `index`, which is not where it was asked to.
-    #[n(2)]
-    Gap {
-        #[n(0)]
-        index: u64,
-        #[n(1)]
-        leap: u64,
-    },
-    /// The sender has no replica to feed from.
-    #[n(3)]
-    Ended,
-    #[n(4)]
-    Summary(#[n(0)] Update),
-}
-
-/// Something for a shard to do.
-#[derive(Clone, Debug, Encode, Decode)]
-pub(crate) enum Work {
-    #[n(0)]
-    Command(#[cbor(n(0), with = "cbor::bytes")] Bytes),
-    #[n(1)]
-    Query(#[n(0)] Query, #[n(1)] Barrier),
-    /// Answered with the finished frame for `call`.
-    #[n(2)]
-    Page {
-        #[n(0)]
-        query: Query,
-        #[n(1)]
-        call: u64,
-        #[n(2)]
-        barrier: Barrier,
-    },
-    /// A command that holds these times. Its leader refuses it if they are out of date.
-    #[n(50)]
-    Dated(#[cbor(n(0), with = "cbor::bytes")] Bytes, #[n(1)] lanternpost_store::Times),
-}
-
-impl Work {
-    /// For the question, and for its answer.
-    fn haste(&self) -> Haste {
-        match self {
-            Self::Query(_, Barrier::Passed(_, haste)) => *haste,
-            _ => Haste::Urgent,
-        }
-    }
-
-    /// Whether it reads history that no live message is waiting for.
-    pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Page { query: Query::Read { read, .. }, .. } if !read.is_short())
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) enum Barrier {
-    /// Only a leader answers, once it has heard from a majority.
-    #[n(0)]
-    With,
-    /// Any replica answers.
-    #[n(1)]
-    Without,
-    /// A round has stood in for it. A replica answers if it has applied this index.
-    #[n(2)]
-    Passed(#[n(0)] u64, #[n(1)] Haste),
-}
-
-#[derive(Debug, Encode, Decode)]
-pub(crate) enum Ended {
-    #[n(0)]
-    Reply(#[n(0)] Reply),
-    #[n(1)]
-    Frame(#[cbor(n(0), with = "cbor::bytes")] Bytes),
-    #[n(2)]
-    Refused(#[n(0)] Refusal),
-    #[n(3)]
-    Failed(#[n(0)] Fate),
-}
-
-/// Who waits for an outcome. A peer that restarts reuses tickets, but never a link.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Asker {
-    pub node: NodeId,
-    link: u64,
-    ticket: u64,
-    is_bulk: bool,
-    haste: Haste,
-}
 
 #[derive(Debug, Default)]
 struct Link {
@@ -361,6 +146,8 @@ pub(crate) fn parse(frame: &[u8]) -> Result<Vec<PeerMessage>, cbor::Error> {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+
     use super::*;
 
     #[test]

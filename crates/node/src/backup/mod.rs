@@ -7,14 +7,17 @@
 //! ahead of anything else. So nothing that a node did after its note can be a cause of something
 //! that another node noted. The follower then fetches each log up to its leader's note.
 
+mod answering;
 mod catalog;
+mod coverage;
 mod cut;
 mod follower;
-mod source;
-mod waiting;
 
+pub use answering::Answering;
 use bytes::Bytes;
 pub use catalog::{Catalog, Head, LogLimit};
+pub(crate) use coverage::{Coverage, Wait};
+pub use coverage::{Lag, STOPPED_MS};
 pub use cut::{Cut, Point, Stretch};
 pub use follower::{Action, Follower, Goal};
 use lanternpost_cbor as cbor;
@@ -23,23 +26,19 @@ use lanternpost_store::Moment;
 use lanternpost_wire::{LogHash, Version};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-pub use source::Answering;
-pub(crate) use source::{Source, Word};
-pub(crate) use waiting::Waiting;
-pub use waiting::{Lag, STOPPED_MS};
 
-type Commit = lanternpost_replica::Commit<LogHash>;
+pub(crate) type Commit = lanternpost_replica::Commit<LogHash>;
 
 /// The last entry that a copy of a shard reflects.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pin {
-    at: Position,
-    moment: Moment,
+    pub(crate) at: Position,
+    pub(crate) moment: Moment,
     /// Whether the shard has not been through the backup's last cut.
-    is_forked: bool,
+    pub(crate) is_forked: bool,
 }
 
-fn hash_commands(before: LogHash, commands: &[Bytes]) -> LogHash {
+pub(crate) fn hash_commands(before: LogHash, commands: &[Bytes]) -> LogHash {
     commands.iter().fold(before, |hash, command| lanternpost_store::hash_command(hash, command))
 }
 
@@ -57,80 +56,103 @@ pub enum Ask {
 pub struct Marker {
     /// Drawn when the follower started.
     #[n(0)]
-    run: u64,
+    pub(crate) run: u64,
     #[n(1)]
-    round: u64,
+    pub(crate) round: u64,
     /// Whether changes are to wait for this follower.
     #[n(2)]
-    follows: bool,
+    pub(crate) follows: bool,
     #[cbor(n(3), with = "cbor::option")]
-    saved: Option<Saved>,
+    pub(crate) saved: Option<Saved>,
     /// What the last round found.
     #[n(4)]
-    forks: Vec<Fork>,
+    pub(crate) forks: Vec<Fork>,
     /// The newest version that the follower speaks.
     #[n(5)]
-    version: Version,
+    pub(crate) version: Version,
     /// The era in which the backup's cluster was founded or restored.
     #[n(6)]
-    era: u64,
+    pub(crate) era: u64,
+}
+
+/// What nodes tell each other of backups. It is acted on ahead of whatever follows it on the link.
+#[derive(Debug, Encode, Decode)]
+pub(crate) enum Word {
+    #[n(0)]
+    Marker(#[n(0)] Marker),
+    /// A backup follows this cluster, or once did. Without a cut, it has stopped after so long.
+    #[n(1)]
+    Followed {
+        #[n(0)]
+        stops_in_ms: u64,
+    },
+    /// A run's last marker, repeated on a new link, and how long removals still wait for that run.
+    #[n(2)]
+    Repeat {
+        #[n(0)]
+        marker: Marker,
+        #[n(1)]
+        lasts_ms: u64,
+        #[n(2)]
+        folder: Option<u64>,
+    },
 }
 
 /// A leader that lacks entries which the backup has, although no operator has given them up.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Encode, Decode)]
-struct Fork {
+pub(crate) struct Fork {
     #[n(0)]
-    shard: ShardId,
+    pub(crate) shard: ShardId,
     #[n(1)]
-    leader: NodeId,
+    pub(crate) leader: NodeId,
     #[n(2)]
-    term: u64,
+    pub(crate) term: u64,
 }
 
 /// The latest round whose cut is on the follower's disk.
 #[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
-struct Saved {
+pub(crate) struct Saved {
     #[n(0)]
-    round: u64,
+    pub(crate) round: u64,
     /// The shards that were behind in it.
     #[n(1)]
-    behind: Vec<ShardId>,
+    pub(crate) behind: Vec<ShardId>,
     /// The nodes whose notes came in time. Any other may have read the marker long after it was
     /// sent, and so can't tell how old the cut is.
     #[n(2)]
-    punctual: Vec<NodeId>,
+    pub(crate) punctual: Vec<NodeId>,
 }
 
 /// Names a backup's folder to the nodes, which keep their logs for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reader {
-    folder: u64,
-    goal: Goal,
+    pub(crate) folder: u64,
+    pub(crate) goal: Goal,
 }
 
 /// Ends one round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
-    run: u64,
-    round: u64,
-    reader: Reader,
+    pub(crate) run: u64,
+    pub(crate) round: u64,
+    pub(crate) reader: Reader,
     /// For each shard, the last entry that the folder has on disk.
-    has: Vec<Option<u64>>,
+    pub(crate) has: Vec<Option<u64>>,
     /// Where its cut passes through each shard, if it has one.
-    cut: Vec<Position>,
-    wants: Vec<Want>,
+    pub(crate) cut: Vec<Position>,
+    pub(crate) wants: Vec<Want>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Encode, Decode)]
-struct Want {
+pub(crate) struct Want {
     #[n(0)]
-    shard: ShardId,
+    pub(crate) shard: ShardId,
     #[n(1)]
-    copy: u64,
+    pub(crate) copy: u64,
     #[n(2)]
-    after: Position,
+    pub(crate) after: Position,
     #[n(3)]
-    until: u64,
+    pub(crate) until: u64,
 }
 
 /// What a node answers a follower.
@@ -148,41 +170,41 @@ pub enum Answer {
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Note {
     #[n(0)]
-    node: NodeId,
+    pub(crate) node: NodeId,
     #[n(1)]
-    round: u64,
+    pub(crate) round: u64,
     #[n(2)]
-    commits: Vec<Commit>,
+    pub(crate) commits: Vec<Commit>,
     /// `None` until the node has joined.
     #[cbor(n(3), with = "cbor::option")]
-    cluster: Option<Cluster>,
+    pub(crate) cluster: Option<Cluster>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
-struct Cluster {
+pub(crate) struct Cluster {
     #[n(0)]
-    era: u64,
+    pub(crate) era: u64,
     #[n(1)]
-    version: u64,
+    pub(crate) version: u64,
     #[n(2)]
-    nodes: Vec<(NodeId, String)>,
+    pub(crate) nodes: Vec<(NodeId, String)>,
     #[n(3)]
-    active_version: Version,
+    pub(crate) active_version: Version,
     #[n(4)]
-    present_era: u64,
+    pub(crate) present_era: u64,
 }
 
 /// Entries, as many of those that were wanted as fit in an answer.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Fetched {
     #[n(0)]
-    round: u64,
+    pub(crate) round: u64,
     /// Whether the node has kept its note all this while. One that restarted has not.
     #[n(1)]
-    kept_note: bool,
+    pub(crate) kept_note: bool,
     #[n(2)]
-    stretches: Vec<Stretch>,
+    pub(crate) stretches: Vec<Stretch>,
     /// What its logs don't have.
     #[n(3)]
-    lacks: Vec<Want>,
+    pub(crate) lacks: Vec<Want>,
 }

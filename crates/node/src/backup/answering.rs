@@ -1,0 +1,36 @@
+//! Reads the logs that a follower has asked for.
+
+use lanternpost_replica::LogRead;
+
+use super::{Answer, Fetched, Stretch, Want};
+
+/// The most of one log in an answer, and of all together.
+const SHARD_BYTES: usize = 4 << 20;
+const ANSWER_BYTES: usize = 32 << 20;
+
+/// An answer for a follower, to be finished on a thread that may wait for the disk.
+pub struct Answering {
+    pub(crate) answer: Answer,
+    pub(crate) reads: Vec<(Want, Option<LogRead>)>,
+}
+
+impl Answering {
+    /// Does the reading.
+    pub fn run(mut self) -> Answer {
+        if let Answer::Fetched(Fetched { stretches, lacks, .. }) = &mut self.answer {
+            let mut bytes = 0;
+            for (want, read) in self.reads {
+                if bytes >= ANSWER_BYTES {
+                    break;
+                }
+                let Some(entries) = read.and_then(|read| read.run(SHARD_BYTES)) else {
+                    lacks.push(want);
+                    continue;
+                };
+                bytes += entries.commands.iter().map(|command| command.len()).sum::<usize>();
+                stretches.push(Stretch { shard: want.shard, copy: want.copy, entries });
+            }
+        }
+        self.answer
+    }
+}

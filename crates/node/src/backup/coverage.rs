@@ -1,0 +1,143 @@
+//! What a following backup holds, as far as this node has heard. Removals wait for that.
+//!
+//! A cut holds all that a node had heard of before that round's marker reached it. So a gateway that
+//! has seen a removal finished need only wait for a saved cut whose marker it saw later.
+
+use std::collections::BTreeMap;
+
+use lanternpost_replica::ShardId;
+use lanternpost_wire::BackedUp;
+use serde::{Deserialize, Serialize};
+
+/// A backup whose last cut is this old has stopped. It is within a command's default time limit.
+pub const STOPPED_MS: u64 = 8_000;
+
+/// How far a following backup is behind, as far as one node has heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    /// The age of the last cut of the shard that is furthest behind, among the cuts that this node
+    /// took part in. `None` if some shard has had none since the node started.
+    pub age_ms: Option<u64>,
+    /// For how many shards the backup has stopped.
+    pub stopped_shards: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Coverage {
+    pub is_followed: bool,
+    /// How many markers have been seen here.
+    pub markers: u64,
+    /// How many saved cuts have been heard of.
+    pub saves: u64,
+    /// For each shard: the count of markers, and the time, at which its last saved cut began here.
+    saved: BTreeMap<ShardId, (u64, u64)>,
+    /// For each shard: when the last saved cut began that this node answered in time for.
+    dated_ms: BTreeMap<ShardId, u64>,
+    /// By run.
+    followers: BTreeMap<u64, Heard>,
+    /// When the backup has stopped for the shards that have had no cut.
+    expected_ms: u64,
+}
+
+/// What is known of one run of a follower.
+#[derive(Default)]
+struct Heard {
+    folder: Option<u64>,
+    /// Until when it counts as running.
+    ends_ms: u64,
+    /// The count of markers at which its last saved cut began here.
+    saved: u64,
+}
+
+/// A wait for a cut of `shards` that begins after the node's first `markers`.
+pub(crate) struct Wait {
+    pub shards: Vec<ShardId>,
+    pub markers: u64,
+    pub since_ms: u64,
+}
+
+impl Coverage {
+    pub fn expect_from(&mut self, now_ms: u64) {
+        self.expected_ms = now_ms + STOPPED_MS;
+    }
+
+    /// A peer has waited for longer, so a restart here doesn't make the backup seem alive.
+    pub fn expect_by(&mut self, at_ms: u64) {
+        self.expected_ms = self.expected_ms.min(at_ms);
+    }
+
+    /// When the backup has stopped for all shards, unless a cut comes.
+    pub fn stops_at_ms(&self) -> u64 {
+        self.saved.values().map(|saved| saved.1 + STOPPED_MS).fold(self.expected_ms, u64::max)
+    }
+
+    /// A follower has begun a round, and counts as running for `lasts_ms` from now.
+    pub fn hear(&mut self, run: u64, folder: Option<u64>, now_ms: u64, lasts_ms: u64) {
+        self.followers.retain(|_, heard| now_ms < heard.ends_ms);
+        let heard = self.followers.entry(run).or_default();
+        heard.ends_ms = heard.ends_ms.max(now_ms + lasts_ms.min(STOPPED_MS));
+        heard.folder = heard.folder.or(folder);
+    }
+
+    /// For how much longer a run counts as running, and its folder.
+    pub fn known(&self, run: u64, now_ms: u64) -> (u64, Option<u64>) {
+        let Some(heard) = self.followers.get(&run) else { return (0, None) };
+        (heard.ends_ms.saturating_sub(now_ms), heard.folder)
+    }
+
+    /// A folder has one follower at a time, so any other run of it has ended.
+    pub fn hear_folder(&mut self, run: u64, folder: u64) {
+        self.followers.retain(|other, heard| *other == run || heard.folder != Some(folder));
+        self.followers.entry(run).and_modify(|heard| heard.folder = Some(folder));
+    }
+
+    pub fn saved(
+        &mut self,
+        run: u64,
+        shards: impl Iterator<Item = ShardId>,
+        markers: u64,
+        began_ms: u64,
+    ) {
+        self.followers.entry(run).and_modify(|heard| heard.saved = markers);
+        for shard in shards {
+            let saved = self.saved.entry(shard).or_default();
+            *saved = (markers, began_ms).max(*saved);
+        }
+        self.saves += 1;
+    }
+
+    pub fn date(&mut self, shards: impl Iterator<Item = ShardId>, began_ms: u64) {
+        for shard in shards {
+            let dated_ms = self.dated_ms.entry(shard).or_default();
+            *dated_ms = began_ms.max(*dated_ms);
+        }
+    }
+
+    pub fn lag(&self, shards: ShardId, now_ms: u64) -> Lag {
+        let began_ms = (0..shards).map(|shard| self.dated_ms.get(&shard)).min();
+        Lag {
+            age_ms: began_ms.flatten().map(|began_ms| now_ms - began_ms),
+            stopped_shards: (0..shards).filter(|shard| self.has_stopped(shard, now_ms)).count(),
+        }
+    }
+
+    /// How the wait has ended, if it has.
+    pub fn verdict(&self, wait: &Wait, now_ms: u64) -> Option<BackedUp> {
+        let is_held = |shard| self.saved.get(shard).is_some_and(|saved| saved.0 > wait.markers);
+        if wait.shards.iter().all(is_held) {
+            // Another follower's cut may have crossed this one, and have more entries but not these.
+            let is_settled = |heard: &Heard| {
+                heard.saved > wait.markers
+                    || now_ms >= heard.ends_ms.min(wait.since_ms + STOPPED_MS)
+            };
+            return self.followers.values().all(is_settled).then_some(BackedUp::Yes);
+        }
+        let is_over = now_ms >= wait.since_ms + STOPPED_MS
+            || wait.shards.iter().any(|shard| self.has_stopped(shard, now_ms));
+        is_over.then_some(BackedUp::No)
+    }
+
+    fn has_stopped(&self, shard: &ShardId, now_ms: u64) -> bool {
+        now_ms >= self.saved.get(shard).map_or(self.expected_ms, |saved| saved.1 + STOPPED_MS)
+    }
+}

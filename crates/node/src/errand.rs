@@ -1,0 +1,38 @@
+//! Work that a shard's leader has for other shards. The gateway takes it there, as it does a call.
+
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Command, Leap, Times};
+
+/// A shard, and one that it owes.
+pub(crate) type Debt = (ShardId, ShardId);
+
+pub(crate) enum Errand {
+    /// Has the shard that is owed do `tell`, and then gives the debtor its receipt, `told`.
+    Carry { debt: Debt, tell: Box<Command>, told: Box<Command> },
+    /// Checks a shard's standings and claims with the other shards, after a leap.
+    Check { shard: ShardId, shards: u16, leap: Leap },
+    /// Ends a shard's doubt, once all others have been checked.
+    Assure { shard: ShardId, shards: u16, leap: Leap },
+    /// Tells a shard the time.
+    Tick { shard: ShardId, times: Times },
+}
+
+/// Only one errand with each id is under way at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ErrandId {
+    Carry(Debt),
+    Check(ShardId),
+    Assure(ShardId),
+    Tick(ShardId),
+}
+
+impl Errand {
+    pub fn id(&self) -> ErrandId {
+        match *self {
+            Self::Carry { debt, .. } => ErrandId::Carry(debt),
+            Self::Check { shard, .. } => ErrandId::Check(shard),
+            Self::Assure { shard, .. } => ErrandId::Assure(shard),
+            Self::Tick { shard, .. } => ErrandId::Tick(shard),
+        }
+    }
+}

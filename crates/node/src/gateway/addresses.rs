@@ -1,0 +1,73 @@
+//! Keeps devices' lists of nodes current, so that none is stranded when the nodes it knew retire.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+use lanternpost_replica::{ClusterMap, NodeState};
+use lanternpost_wire::{FromNode, NodeAddress, NodeList, Notice, Retired, encode, to_bytes};
+
+use crate::{
+    ConnId, Output,
+    gateway::{Context, Gateway},
+};
+
+/// How many devices are told on one sweep.
+const TOLD_PER_SWEEP: usize = 2_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Addresses {
+    /// A digest of the list and never 0. Unlike a count, it means the same after a restore.
+    pub version: u64,
+    pub nodes: NodeList,
+    notice: Bytes,
+    untold: Vec<ConnId>,
+}
+
+impl Addresses {
+    pub fn of(map: Option<&ClusterMap>) -> Self {
+        let members = map.into_iter().flat_map(|map| map.nodes.values());
+        let (mut addresses, mut zones) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for node in members.filter(|node| node.state.is_in_cluster()) {
+            addresses.push(NodeAddress { id: node.info.id, addr: node.info.addr.clone() });
+            zones.entry(&node.info.zone).or_default().push(node.info.id);
+        }
+        let retired = map.map(retired).unwrap_or_default();
+        let nodes = NodeList { addresses, zones: zones.into_values().collect(), retired };
+        let digest = Hash::of("lanternpost 2 node list", &[&to_bytes(&nodes)]);
+        let version = u64::from_le_bytes(std::array::from_fn(|i| digest.0[i])) | 1;
+        let notice = encode(&FromNode::Notice(Notice::Nodes { version, nodes: nodes.clone() }));
+        Self { version, nodes, notice, untold: Vec::new() }
+    }
+}
+
+pub(crate) fn retired(map: &ClusterMap) -> Retired {
+    let removed = map.nodes.iter().filter(|(_, member)| member.state == NodeState::Removed);
+    Retired {
+        era: map.era,
+        below: map.nodes.keys().next().copied().unwrap_or(0),
+        nodes: removed.map(|(id, _)| *id).collect(),
+    }
+}
+
+impl Gateway {
+    pub(crate) fn update_addresses(&mut self, cx: &mut Context) {
+        let addresses = Addresses::of(cx.cluster.map());
+        if addresses.version != self.addresses.version {
+            let untold = self.sessions.matching(|session| session.user.is_some());
+            self.addresses = Addresses { untold, ..addresses };
+            self.tell_addresses(cx);
+            // A node that waited for its first map has been telling devices to shun it.
+            self.shun.is_due = true;
+        }
+    }
+
+    pub(crate) fn tell_addresses(&mut self, cx: &mut Context) {
+        let Addresses { notice, untold, .. } = &mut self.addresses;
+        for conn in untold.drain(untold.len().saturating_sub(TOLD_PER_SWEEP)..) {
+            if self.sessions.by_conn.contains_key(&conn) {
+                cx.outputs.push_back(Output::ToDevice { conn, frame: notice.clone() });
+            }
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Turns a call that its session is ready for into work, if its role allows it.
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_store::{self as store, Claim, Command, Consent, NewFacts, Origin, Placed, Query};
+use lanternpost_wire::{Answer, Body, Denial, Failure, Outage, Read, Request, Role};
+
+use super::{Caller, Owner, Waiter, not_allowed};
+use crate::{
+    gateway::{
+        Checked, Context, Gateway,
+        admission::Reader,
+        allowance::Change,
+        plan::{self, Adder, Plan, Planned, Step},
+        router::{Freshness, Task},
+    },
+    message::{Barrier, Work},
+    outage::unavailable,
+};
+
+enum Start {
+    Step(Step),
+    Page(AccountId, Read),
+    Plan(Planned),
+    Journal(AccountId),
+}
+
+impl Gateway {
+    pub(super) fn start(&mut self, cx: &mut Context, mut caller: Caller, call: Checked) {
+        let started = cx.cluster.shards().and_then(|shards| {
+            let request = call.request?;
+            self.meter(cx, &mut caller, &request, call.bytes)?;
+            let task = match request {
+                Request::SignIn(proof) => {
+                    self.sign_in(cx, caller, proof, shards);
+                    return Ok(());
+                }
+                request => match self.work_for(cx, caller, request, call.hash, shards)? {
+                    Start::Step(step) => step.task(shards),
+                    Start::Page(account, read) => {
+                        return self.queue_page(cx, caller, account, read, shards);
+                    }
+                    Start::Journal(account) => {
+                        self.share_journal(cx, caller, account, shards);
+                        return Ok(());
+                    }
+                    Start::Plan(planned) => {
+                        self.run_plan(cx, Owner::Call(caller), planned);
+                        return Ok(());
+                    }
+                },
+            };
+            self.route(cx, task, Waiter::Call(caller));
+            Ok(())
+        });
+        if let Err(failure) = started {
+            self.answer(cx, caller, Err(failure));
+        }
+    }
+
+    fn queue_page(
+        &mut self,
+        cx: &Context,
+        caller: Caller,
+        account: AccountId,
+        read: Read,
+        shards: u16,
+    ) -> Result<(), Failure> {
+        let reader = Reader { conn: caller.conn, is_short: read.is_short() };
+        let asker = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?.asker();
+        let query = Query::Read { account, asker, read };
+        let task = Task {
+            shard: query.shard(shards),
+            work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
+            // Nothing fetches the rungs that a replica which is behind would leave out.
+            freshness: match read.filter {
+                lanternpost_wire::Filter::Rungs => Freshness::Current,
+                _ => Freshness::Any,
+            },
+        };
+        let work = (task, Waiter::Call(caller));
+        let has_joined = self.router.scheduler.join_read(reader, cx.now_ms, work);
+        has_joined.then_some(()).ok_or(unavailable(Outage::Overloaded))
+    }
+
+    pub(super) fn route(&mut self, cx: &mut Context, task: Task, waiter: Waiter) {
+        self.router.start(task, waiter, cx.now_ms, cx.cluster, cx.links);
+    }
+
+    fn work_for(
+        &mut self,
+        cx: &Context,
+        caller: Caller,
+        request: Request,
+        hash: Hash,
+        shards: u16,
+    ) -> Result<Start, Failure> {
+        if let Some(change) = Change::of(&request)
+            && let Some(session) = self.sessions.by_conn.get_mut(&caller.conn)
+        {
+            let per_s = self.config.limits.account_signatures_per_s;
+            if !self.allowances.spend(session, change, cx.now_ms, per_s) {
+                return Err(unavailable(Outage::RateLimited));
+            }
+        }
+        let done = Start::Plan(Ok(Plan::Answer(Answer::Done)));
+        Ok(match request {
+            Request::Ping => done,
+            Request::Unknown(request) => {
+                let answer = lanternpost_wire::next::answer(&request).ok_or(Denial::Unsupported)?;
+                match (self.member(caller), answer) {
+                    (Some(store::Caller { account, .. }), Answer::Turn(number)) => {
+                        Start::Step(Step::Do(Command::Echo { account, number }))
+                    }
+                    (_, answer) => Start::Plan(Ok(Plan::Answer(answer))),
+                }
+            }
+            Request::SignUp(sign_up) => Start::Plan(plan::sign_up(
+                *sign_up,
+                &self.config,
+                cx.cluster.era(),
+                cx.cluster.date()?,
+            )),
+            Request::FindName(name) => {
+                Start::Step(Step::Ask(Query::Find(Claim::Name(name)), Freshness::Any))
+            }
+            Request::FindRecovery(key) => {
+                Start::Step(Step::Ask(Query::Find(Claim::Recovery(key)), Freshness::Any))
+            }
+            Request::PutOffer { id, ciphertext } => {
+                Start::Step(Step::Do(Command::PutOffer { id, ciphertext }))
+            }
+            Request::GiveUpLink(word) => {
+                let caller = store::Caller { account: word.account, device: word.device };
+                Start::Step(Step::Do(Command::GiveUpLink { caller }))
+            }
+            Request::GetOffer(id) => {
+                Start::Plan(plan::get_offer(id, self.member(caller).map(|it| it.account)))
+            }
+            Request::Submit(facts) if self.sessions.user(caller.conn).is_none() => {
+                Start::Plan(plan::submit_as_guest(facts, cx.cluster.times()?))
+            }
+            Request::GiveBack(lost) => {
+                let member = self.member(caller);
+                Start::Plan(plan::give_back(*lost, member, cx.cluster.times()?, &self.config))
+            }
+            request => return self.signed_in_work(cx, caller, request, hash, shards),
+        })
+    }
+
+    /// The caller, if it is a member of its account and not barred.
+    fn member(&mut self, caller: Caller) -> Option<store::Caller> {
+        let user = self.sessions.user(caller.conn)?;
+        let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
+        (user.role == Some(Role::Member)).then_some(who)
+    }
+
+    fn signed_in_work(
+        &mut self,
+        cx: &Context,
+        caller: Caller,
+        request: Request,
+        hash: Hash,
+        shards: u16,
+    ) -> Result<Start, Failure> {
+        let times = cx.cluster.times();
+        let at_ms = cx.cluster.date()?;
+        let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
+        let (account, key, voucher) = (user.account, user.key, user.voucher);
+        let who = store::Caller { account, device: DeviceId(key.0) };
+        let member = user.role == Some(Role::Member);
+        let (holder, asker) = (user.is_holder(), user.asker());
+
+        Ok(Start::Step(match request {
+            // Facts prove themselves, and a device that holds none of a contact's has nothing to
+            // compare their number with.
+            Request::Facts { account: whose, after: 0 } if member && whose != account => {
+                return Ok(Start::Journal(whose));
+            }
+            Request::Facts { account: whose, after } if member || whose == account => Step::Ask(
+                Query::Facts { account: whose, after, own: whose == account },
+                Freshness::BestEffort,
+            ),
+            Request::Secrets(epochs) if holder => {
+                Step::Ask(Query::Secrets { account, key, epochs }, Freshness::BestEffort)
+            }
+            Request::Submit(facts) if holder => {
+                return Ok(Start::Plan(plan::submit(account, facts, times?, Origin::New)));
+            }
+            Request::Resubmit(facts) if holder => {
+                let origin = Origin::Claimed(who.device);
+                return Ok(Start::Plan(plan::submit(account, facts, times?, origin)));
+            }
+            Request::Proposals if holder => Step::current(Query::Proposals { account }),
+            Request::Pending => Step::current(Query::Pending { caller: who, times: times? }),
+            Request::Cast(cast) => return Ok(Start::Plan(plan::cast(who, cast, times?))),
+            Request::ReturnBallots(ballots) => {
+                let key = &self.config.receipt_key;
+                return Ok(Start::Plan(plan::return_ballots(who, ballots, times?, key)));
+            }
+            Request::Fence { chat, .. } if user.role == Some(Role::Out) => {
+                return Ok(Start::Plan(plan::last_entries(chat, who)));
+            }
+            Request::EarlierEntries(before) if user.role == Some(Role::Out) => {
+                Step::current(Query::EarlierEntries { before, caller: who })
+            }
+            Request::HoldFacts if user.role == Some(Role::Recovery) => {
+                Step::Do(Command::HoldFacts { caller: who, times: times? })
+            }
+            Request::EarlierEntries(_) | Request::HoldFacts => return Err(not_allowed(user.role)),
+            // A device that is barred or out may have voted, or removed itself.
+            Request::BackedUp(chat) => return Ok(Start::Plan(plan::backed_up(chat.shard(shards)))),
+            _ if !member => return Err(not_allowed(user.role)),
+
+            Request::Append(append)
+                if (append.entry.account, append.entry.device) == (account, who.device) =>
+            {
+                let entry = append.entry.clone();
+                let step = Step::Do(Command::Append { append, hash, voucher, at_ms });
+                match &entry.body {
+                    Body::Key(record) if !record.added.is_empty() => {
+                        let adder = Adder { account, chat: entry.chat, at_ms };
+                        return Ok(Start::Plan(adder.add(&record.added, step)));
+                    }
+                    _ => step,
+                }
+            }
+            Request::ChangeGroup { append, facts }
+                if (append.entry.account, append.entry.device) == (account, who.device) =>
+            {
+                let adder = Adder { account, chat: append.entry.chat, at_ms };
+                let added = plan::group::added(&facts)?;
+                let new =
+                    NewFacts { facts, era: cx.cluster.era(), limit: self.byte_limit(cx, &account) };
+                let change = Command::ChangeGroup { append, hash, voucher, at_ms, new };
+                return Ok(Start::Plan(adder.add(&added, Step::Do(change))));
+            }
+            Request::GroupFacts { chat, after } => {
+                let query = Query::GroupFacts { account, asker, chat, after };
+                return Ok(Start::Plan(plan::group::list(query, self.config.receipt_key.clone())));
+            }
+            Request::ReturnFacts { chat, facts } => {
+                let (shard, era) = (chat.shard(shards), cx.cluster.era());
+                let call = plan::group::Return { chat, shard, era, at_ms };
+                return Ok(Start::Plan(call.plan(facts, &self.config)));
+            }
+            Request::Fence { chat, attempt } => {
+                let fence = Step::Do(Command::Fence { chat, caller: who, voucher, attempt });
+                match self.byte_limit(cx, &account) {
+                    Some(limit) => {
+                        return Ok(Start::Plan(plan::fence_if_joined(chat, who, fence, limit)));
+                    }
+                    None => fence,
+                }
+            }
+            Request::SetStance { account: other, stance, turn } => {
+                let taken = lanternpost_wire::Taken { other, stance, turn };
+                return Ok(Start::Plan(plan::set_stance(who, taken)));
+            }
+            Request::StanceTurn => Step::Do(Command::StanceTurn { account }),
+            Request::Acquaintances { after } => {
+                Step::current(Query::Acquaintances { account, after })
+            }
+            Request::SecretsFor { holder, epochs } => {
+                Step::current(Query::Secrets { account, key: holder.key(), epochs })
+            }
+            Request::Accept(chat) => Step::Do(Command::Consent {
+                chat,
+                is_direct: false,
+                account,
+                consent: Consent::Accept,
+            }),
+            Request::Open(chat) => Step::current(Query::Open { chat, caller: who, asker }),
+            Request::Proof { chat, device, after_n, until } => {
+                Step::current(Query::Proof { account, asker, chat, device, after_n, until })
+            }
+            Request::Check { chat, checkpoints } => {
+                Step::current(Query::Check { account, asker, chat, checkpoints })
+            }
+            Request::BeginRun { after, run } => {
+                Step::Do(Command::BeginRun { caller: who, after, run })
+            }
+            Request::EndRuns { before } => return Ok(Start::Plan(plan::end_runs(who, before))),
+            Request::Read(read) => return Ok(Start::Page(account, read)),
+            Request::Removal => return Ok(Start::Plan(plan::removal(who, shards))),
+            Request::Register { chat, accounts } => {
+                let adder = Adder { account, chat, at_ms };
+                return Ok(Start::Plan(plan::register(adder, chat.shard(shards), accounts)));
+            }
+            Request::Moved { cursor, backlog_after_ms } => {
+                user.expects_pushes = true;
+                return Ok(Start::Plan(plan::moved((account, asker), &cursor, backlog_after_ms)));
+            }
+            _ => {
+                return Err(Denial::Malformed(
+                    "the entry is by another device than the session's".into(),
+                )
+                .into());
+            }
+        }))
+    }
+}

@@ -1,0 +1,267 @@
+//! One gateway, whose peers' answers the test writes itself.
+
+use lanternpost_crypto::{Hash, Secret};
+use lanternpost_identity::{DeviceId, FactId};
+use lanternpost_replica::{Fate, MemoryDisk, NodeInfo};
+use lanternpost_store::{Claim, Query, SavedEntry};
+use lanternpost_wire::{Body, ChatId, Entry, Saved};
+
+use super::*;
+use crate::{
+    Config, Host, Node, Time,
+    gateway::{
+        plan::Step,
+        router::{Freshness, Got},
+        sessions::User,
+    },
+    message::{Barrier, Delivery, Ended, PeerMessage, Work},
+};
+
+const ACCOUNT: AccountId = AccountId([1; 32]);
+
+/// A cluster of one node, which leads its one shard.
+fn serving() -> Node {
+    let me = NodeInfo { id: 1, name: String::new(), addr: String::new(), zone: String::new() };
+    let (founders, tuning) = (vec![me.clone()], Default::default());
+    let config = lanternpost_replica::Config {
+        me,
+        founders,
+        shards: 1,
+        replicas: 1,
+        seed: 1,
+        version: lanternpost_wire::VERSION,
+        tuning,
+    };
+    let host = Host::open(config, Default::default(), MemoryDisk::new().disk(), 0).unwrap();
+    let receipt_key = Secret::from_bytes([7; 32]);
+    let config = Config {
+        me: 1,
+        invitation_key: None,
+        receipt_key,
+        operator_key: Default::default(),
+        limits: Default::default(),
+    };
+    let mut node = Node::new(config, host);
+    for steady_ms in 1..10_000 {
+        node.advance(Time { steady_ms, unix_ms: steady_ms });
+        while let Some(output) = node.next_output() {
+            if let Output::Job(job) = output {
+                node.job_done(job.run());
+            }
+        }
+    }
+    assert_eq!(node.host().leader(0), Some(1));
+    node
+}
+
+fn run_for_half_a_second(node: &mut Node) {
+    (1..=5).for_each(|sweep| node.advance(Time { steady_ms: 9_999 + 100 * sweep, unix_ms: 0 }));
+}
+
+fn connect(
+    gateway: &mut Gateway,
+    cx: &mut Context,
+    conn: ConnId,
+    role: Option<Role>,
+    trust: Trust,
+) {
+    let user = User {
+        account: ACCOUNT,
+        key: DeviceId::default().key(),
+        signing_in: role.is_none(),
+        role,
+        voucher: 0,
+        facts: 0,
+        trust,
+        is_overtaken: false,
+        has_missed: false,
+        epochs: Vec::new(),
+        checking_epoch: false,
+        expects_pushes: true,
+    };
+    gateway.connected(cx, conn);
+    gateway.sessions.set_user(conn, Some(user), cx.links);
+    cx.outputs.clear();
+}
+
+fn call(request: Request, bytes: u64) -> Checked {
+    Checked { id: 1, request: Ok(request), hash: Hash::default(), bytes }
+}
+
+fn entry() -> Entry {
+    Entry {
+        version: lanternpost_wire::ENTRY_VERSION,
+        original: None,
+        chat: ChatId::direct(&ACCOUNT, &ACCOUNT),
+        account: ACCOUNT,
+        device: DeviceId::default(),
+        epoch: FactId(ACCOUNT.0),
+        n: 1,
+        prev: Default::default(),
+        id: Default::default(),
+        body: Body::Leave,
+        signature: Default::default(),
+    }
+}
+
+/// The next question that the router sends.
+fn next_ask(gateway: &mut Gateway, cx: &mut Context) -> (u64, Barrier) {
+    cx.now_ms += 20;
+    gateway.router.advance(cx.now_ms, cx.cluster, cx.links);
+    match cx.links.next_own() {
+        Some(PeerMessage::Ask { ticket, work: Work::Query(_, barrier), .. }) => (ticket, barrier),
+        other => panic!("not a question: {other:?}"),
+    }
+}
+
+#[test]
+fn a_late_answer_without_a_barrier_is_not_taken_for_the_one_with() {
+    serving().gateway(|gateway, cx| {
+        let find = Step::Ask(Query::Find(Claim::Name("ada".into())), Freshness::Any);
+        gateway.route(cx, find.task(1), Waiter::Journal(ACCOUNT));
+        let (stale, barrier) = next_ask(gateway, cx);
+        assert_eq!(barrier, Barrier::Without);
+        // In a larger cluster another replica gives this denial, while the first is silent.
+        let denial = || Ended::Reply(Err(Denial::NoSuchAccount));
+        gateway.router.answered(1, stale, denial(), cx.now_ms);
+        let (current, barrier) = next_ask(gateway, cx);
+        assert_eq!(barrier, Barrier::With);
+
+        gateway.router.answered(1, stale, denial(), cx.now_ms);
+        assert!(gateway.router.next_done().is_none(), "the stale denial was believed");
+        gateway.router.answered(1, stale, Ended::Failed(Fate::Never), cx.now_ms);
+        let found = lanternpost_store::Outcome::Answer(Answer::Account(ACCOUNT));
+        gateway.router.answered(1, current, Ended::Reply(Ok(found)), cx.now_ms);
+        assert!(matches!(
+            gateway.router.next_done(),
+            Some((_, Ok(Got::Outcome { current: true, .. })))
+        ));
+    });
+}
+
+#[test]
+fn an_answer_stands_in_for_the_push_of_its_own_entry_only() {
+    serving().gateway(|gateway, cx| {
+        connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
+        let pushes_after_answer = |seq| {
+            let (at_ms, hash, tip, seals, hints, bars) = Default::default();
+            gateway.sessions.by_conn.get_mut(&1).unwrap().open_calls += 1;
+            let answer = Answer::Saved(Saved { seq: 5, at_ms, hash, tip });
+            gateway.answer(cx, Caller::of(1, &call(Request::Ping, 0)), Ok(answer));
+            cx.outputs.clear();
+            let entry = entry().into();
+            let saved = SavedEntry { seq, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
+            gateway.deliver(
+                cx,
+                (0, 0),
+                Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true },
+            );
+            cx.outputs.len()
+        };
+        assert_eq!([5, 6].map(pushes_after_answer), [0, 1]);
+    });
+}
+
+#[test]
+fn the_calls_that_wait_for_a_sign_in_are_bounded_in_bytes() {
+    serving().gateway(|gateway, cx| {
+        connect(gateway, cx, 1, None, Trust::Asking);
+        (0..100).for_each(|_| gateway.admit(cx, 1, call(Request::Pending, 4 << 20)));
+        assert_eq!(
+            (gateway.sessions.by_conn[&1].waiting.len(), gateway.stats.unavailable),
+            (4, 96)
+        );
+    });
+}
+
+#[test]
+fn a_role_that_got_no_current_answer_is_asked_again_without_a_call() {
+    let node = &mut serving();
+    node.gateway(|gateway, cx| {
+        connect(gateway, cx, 1, Some(Role::Member), Trust::Asking);
+        let whose = (ACCOUNT, DeviceId::default().key());
+        gateway.role_checked(cx, 1, whose, Err(unavailable(Outage::NoMajority)), false);
+        let session = gateway.sessions.by_conn.get_mut(&1).unwrap();
+        session.open_calls += 1;
+        session.waiting.push_back(call(Request::Pending, 0));
+    });
+    run_for_half_a_second(node);
+    // The shard knows no such account, so the check ends by failing the call that waited for it.
+    node.gateway(|gateway, _| {
+        assert_eq!(gateway.stats.denied, 1);
+    });
+}
+
+#[test]
+fn a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role() {
+    serving().gateway(|gateway, cx| {
+        // The shard would deny this session, but the node's question does not get through.
+        connect(gateway, cx, 1, Some(Role::Member), Trust::Asking);
+        let whose = (ACCOUNT, DeviceId::default().key());
+        gateway.role_checked(cx, 1, whose, Err(unavailable(Outage::NoMajority)), false);
+        cx.outputs.clear();
+        let (at_ms, hash, seals, hints, bars) = Default::default();
+        let entry = entry().into();
+        let saved = SavedEntry { seq: 1, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
+        gateway.deliver(
+            cx,
+            (0, 0),
+            Delivery::Entry { saved, readers: vec![ACCOUNT], answered: false },
+        );
+        assert!(cx.outputs.is_empty(), "a device that may be out was pushed an entry");
+    });
+}
+
+#[test]
+fn a_shared_page_of_facts_is_current_only_for_the_call_that_fetched_it() {
+    serving().gateway(|gateway, cx| {
+    connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
+    gateway.sessions.by_conn.get_mut(&1).unwrap().open_calls = 3;
+    let (caller, other) = (Caller::of(1, &call(Request::Ping, 0)), AccountId([2; 32]));
+    let facts = vec![(FactId(other.0), vec![0; 65].into())];
+    let page = lanternpost_wire::EncodedFacts { facts, next: 1, ..Default::default() };
+    gateway.share_journal(cx, caller, other, 1);
+    gateway.share_journal(cx, caller, other, 1);
+    gateway.journal_fetched(cx, other, Ok(lanternpost_store::Outcome::Facts(page.clone())), true);
+    gateway.share_journal(cx, caller, other, 1);
+    let current = page.frame(1, Vec::new(), true);
+    // The flag ends the frame.
+    let is_current = |it: &Output| matches!(it, Output::ToDevice { frame, .. } if frame.last() == current.last());
+    assert_eq!(Vec::from_iter(cx.outputs.iter().map(is_current)), [true, false, false]);
+});
+}
+
+#[test]
+fn no_call_waits_in_line_for_as_long_as_a_device_waits_for_an_answer() {
+    serving().gateway(|gateway, cx| {
+        connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
+        (0..100).for_each(|_| gateway.admit(cx, 1, call(Request::Proposals, 0)));
+        // The shard answers nothing, so each call that starts lasts until the router gives it up.
+        for _ in 0..25 {
+            cx.now_ms += 1_000;
+            gateway.router.advance(cx.now_ms, cx.cluster, cx.links);
+            gateway.finish_done(cx);
+        }
+        assert_eq!(gateway.sessions.by_conn[&1].open_calls, 0);
+    });
+}
+
+#[test]
+fn a_key_has_no_more_running_by_connecting_again() {
+    let node = &mut serving();
+    node.gateway(|gateway, cx| {
+        for conn in 1..=20 {
+            connect(gateway, cx, conn, Some(Role::Member), Trust::Watched);
+            (0..10).for_each(|_| gateway.admit(cx, conn, call(Request::Proposals, 0)));
+            gateway.disconnected(cx, conn);
+        }
+        assert_eq!(gateway.router.scheduler.open(), 4);
+
+        connect(gateway, cx, 21, Some(Role::Member), Trust::Watched);
+        gateway.admit(cx, 21, call(Request::Proposals, 0));
+    });
+    run_for_half_a_second(node);
+    node.gateway(|gateway, _| {
+        assert_eq!((gateway.sessions.by_conn[&21].open_calls, gateway.stats.unavailable), (0, 0));
+    });
+}

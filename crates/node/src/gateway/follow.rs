@@ -1,0 +1,157 @@
+//! Follows every shard's changes by cursor, so that a failover or a broken link loses no push.
+//!
+//! The source is the shard's leader. A question reaches it on the same link as the follow and the
+//! presence that came before, so whatever it saves after answering is pushed. While the leader is out
+//! of reach, no such question is answered, and another replica serves: it may still hear the leader.
+
+use lanternpost_replica::{Confirmed, Liveness, ShardId};
+use lanternpost_wire::NodeId;
+
+use crate::{
+    gateway::summary::Summary,
+    links::Links,
+    message::{Delivery, FollowId, News, PeerMessage},
+    view::ClusterView,
+};
+
+/// After this many sweeps without progress, a stand-in gives way to the next. It may have lost its
+/// leader too. That is well within what the next one keeps of the shard's changes.
+const STAND_IN_SWEEPS: u32 = 10;
+
+#[derive(Debug, Default)]
+struct Following {
+    source: Option<NodeId>,
+    id: FollowId,
+    /// Every change up to here has been passed on.
+    cursor: Option<u64>,
+    /// How far the shard had leapt by then.
+    leap: u64,
+    summary: Summary,
+    /// Sweeps since the source was chosen, or last brought something new.
+    quiet_sweeps: u32,
+    /// The source that was last found to be of no use. The next stand-in is the replica after it.
+    passed_over: Option<NodeId>,
+}
+
+impl Following {
+    /// A replica to go on from. This node's own is of no use, since it hears no leader either.
+    fn stand_in(&self, shard: ShardId, cluster: ClusterView, links: &Links) -> Option<NodeId> {
+        let replicas = self.cursor.and(cluster.map())?.placement.get(usize::from(shard))?;
+        let is_up = |node: &NodeId| links.reaches(*node) && cluster.liveness(*node) == Liveness::Up;
+        let kept = self.source.filter(|_| self.source != self.passed_over);
+        let next =
+            replicas.iter().position(|&it| Some(it) == self.passed_over).map_or(0, |at| at + 1);
+        let in_turn = replicas[next..].iter().chain(&replicas[..next]);
+        kept.iter().chain(in_turn).copied().filter(|&node| node != links.me).find(is_up)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Follower {
+    shards: Vec<Following>,
+    /// For all shards together.
+    summary_bytes: usize,
+}
+
+/// What news means for this node's devices.
+pub(crate) enum Heard {
+    /// With its index at the shard.
+    Delivery(u64, Delivery),
+    /// Pushes may have been missed.
+    Gap,
+    Nothing,
+}
+
+impl Follower {
+    pub fn new(summary_bytes: usize) -> Self {
+        Self { shards: Vec::new(), summary_bytes }
+    }
+
+    /// The shard's summary, if it comes from the leader that a round has confirmed, and is no older.
+    pub fn summary(&self, shard: ShardId, confirmed: Confirmed) -> Option<&Summary> {
+        let Following { source, summary, .. } = self.shards.get(usize::from(shard))?;
+        let is_current = summary.index() >= Some(confirmed.index);
+        (*source == Some(confirmed.leader) && is_current).then_some(summary)
+    }
+
+    /// Whether the cluster has been through a `trust-disk`.
+    pub fn has_leapt(&self) -> bool {
+        self.shards.iter().any(|following| following.leap > 0)
+    }
+
+    pub fn sweep(&mut self, cluster: ClusterView, links: &mut Links) {
+        for (shard, following) in (0..).zip(&mut self.shards) {
+            let is_led = following.source.is_some() && following.source == cluster.leader(shard);
+            following.quiet_sweeps =
+                if is_led { 0 } else { following.quiet_sweeps.saturating_add(1) };
+            if following.quiet_sweeps >= STAND_IN_SWEEPS {
+                following.passed_over = following.source.or(following.passed_over);
+            }
+        }
+        self.align_all(cluster, links);
+    }
+
+    /// Follows each shard's leader, where that is not yet so.
+    pub fn align_all(&mut self, cluster: ClusterView, links: &mut Links) {
+        for shard in 0..cluster.map().map_or(0, |map| map.placement.len()) {
+            self.align(shard as ShardId, cluster, links);
+        }
+    }
+
+    pub fn align(&mut self, shard: ShardId, cluster: ClusterView, links: &mut Links) {
+        if self.shards.len() <= usize::from(shard) {
+            self.shards.resize_with(usize::from(shard) + 1, Following::default);
+        }
+        let following = &mut self.shards[usize::from(shard)];
+        let leader = cluster.leader(shard).filter(|&leader| links.reaches(leader));
+        let Some(best) = leader.or_else(|| following.stand_in(shard, cluster, links)) else {
+            return;
+        };
+        match following.source.replace(best) {
+            Some(source) if source == best => return,
+            Some(source) => links.send(source, PeerMessage::Unfollow { shard }),
+            None => {}
+        }
+        (following.passed_over, following.quiet_sweeps) = (None, 0);
+        following.id = following.id.wrapping_add(1);
+        let (id, since, heard) = (following.id, following.cursor, following.summary.interrupt());
+        links.send(best, PeerMessage::Follow { shard, id, since, leap: following.leap, heard });
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        for following in &mut self.shards {
+            following.source.take_if(|source| *source == peer);
+        }
+    }
+
+    pub fn hear(&mut self, from: NodeId, shard: ShardId, id: FollowId, news: News) -> Heard {
+        let summary_bytes = self.summary_bytes / self.shards.len().max(1);
+        let following = self.shards.get_mut(usize::from(shard));
+        let Some(following) = following.filter(|f| f.source == Some(from) && f.id == id) else {
+            return Heard::Nothing;
+        };
+        let (index, heard) = match news {
+            News::Change { index, .. } if Some(index) <= following.cursor => return Heard::Nothing,
+            News::Change { index, delivery } => (index, Heard::Delivery(index, delivery)),
+            News::Progress(index) => (index, Heard::Nothing),
+            // The shard may have lost the end of its log, so the cursor can go back.
+            News::Gap { index, leap } => {
+                (following.cursor, following.leap) = (None, leap);
+                (index, Heard::Gap)
+            }
+            News::Summary(update) => {
+                following.summary.update(update, summary_bytes);
+                return Heard::Nothing;
+            }
+            News::Ended => {
+                following.passed_over = following.source.take();
+                return Heard::Nothing;
+            }
+        };
+        if Some(index) > following.cursor {
+            following.cursor = Some(index);
+            (following.passed_over, following.quiet_sweeps) = (None, 0);
+        }
+        heard
+    }
+}

@@ -1,0 +1,304 @@
+//! A node as the gateway of the devices that are connected to it.
+//!
+//! It checks calls (`gate`), keeps sessions (`sessions`, `calls`), turns each call into work for
+//! shards (`plan`), decides when that may start (`admission`), takes it to their leaders (`router`),
+//! and follows their changes (`follow`) to push them (`deliver`). It reaches shards only by
+//! messages, even those of its own node.
+
+mod addresses;
+mod admission;
+mod allowance;
+mod calls;
+mod deliver;
+mod follow;
+mod gate;
+mod operate;
+mod plan;
+mod rate;
+mod receipt;
+mod rounds;
+mod router;
+mod sessions;
+mod shun;
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use lanternpost_replica::{Liveness, ShardId, Terms};
+use lanternpost_wire::{Checkpoint, NodeId, Notice, Request, Version};
+
+pub(crate) use self::addresses::retired;
+use self::{
+    addresses::Addresses,
+    allowance::Allowances,
+    calls::{AfterRound, AwaitingBackup, Journals, Lanes, Meter, Owner, Running, Waiter, Withheld},
+    follow::{Follower, Heard},
+    rounds::Rounds,
+    router::Router,
+    sessions::{Session, Sessions},
+    shun::Shun,
+};
+pub use self::{
+    admission::{Door, Visit},
+    gate::{Checked, Gate, Parsed},
+    operate::Inquiry,
+};
+use crate::{
+    Config, ConnId, Output, Stats,
+    errand::{Errand, ErrandId},
+    links::Links,
+    message::{Ended, FollowId, News},
+    view::ClusterView,
+};
+
+/// A connection that is neither signed in nor a standby is closed after one to two such spells
+/// without a call.
+const GUEST_IDLE_MS: u64 = 300_000;
+
+/// All that a gateway has of the rest of its node.
+pub(crate) struct Context<'a> {
+    /// On the steady clock.
+    pub now_ms: u64,
+    pub cluster: ClusterView<'a>,
+    pub links: &'a mut Links,
+    pub outputs: &'a mut VecDeque<Output>,
+}
+
+pub(crate) struct Gateway {
+    config: Config,
+    addresses: Addresses,
+    router: Router<Waiter>,
+    follower: Follower,
+    rounds: Rounds<AfterRound>,
+    sessions: Sessions,
+    shun: Shun,
+    allowances: Allowances,
+    meter: Meter,
+    lanes: Lanes,
+    journals: Journals,
+    plans: BTreeMap<u64, Running>,
+    last_plan: u64,
+    awaiting_backup: AwaitingBackup,
+    /// With whether each succeeded.
+    ended_errands: VecDeque<(ErrandId, bool)>,
+    resyncs: BTreeSet<ConnId>,
+    /// The connection that a shard's latest answer told of a saved entry, and that entry's place.
+    just_saved: Option<(ConnId, Checkpoint)>,
+    /// Connections whose keys' roles are to be asked again, since no current answer has come.
+    doubted: BTreeSet<ConnId>,
+    withheld: Withheld,
+    /// Whether a gap has been heard that the sessions have yet to be doubted for.
+    lost_track: bool,
+    guests_checked_ms: u64,
+    stopping: bool,
+    /// The active version that signed-in devices have been told of.
+    announced_version: Version,
+    stats: Stats,
+}
+
+impl Gateway {
+    pub fn new(config: Config, cluster: ClusterView) -> Self {
+        Self {
+            addresses: Addresses::of(cluster.map()),
+            router: Router::new(config.limits.open_calls),
+            follower: Follower::new(config.limits.summary_bytes),
+            rounds: Rounds::new(config.limits.round_questions_per_s),
+            sessions: Sessions::default(),
+            shun: Shun::default(),
+            allowances: Allowances::default(),
+            meter: Meter::default(),
+            lanes: Lanes::default(),
+            journals: Journals::default(),
+            plans: BTreeMap::new(),
+            last_plan: 0,
+            awaiting_backup: AwaitingBackup::default(),
+            ended_errands: VecDeque::new(),
+            resyncs: BTreeSet::new(),
+            just_saved: None,
+            doubted: BTreeSet::new(),
+            withheld: Withheld::default(),
+            lost_track: false,
+            guests_checked_ms: 0,
+            stopping: false,
+            announced_version: cluster.active_version(),
+            stats: Stats::default(),
+            config,
+        }
+    }
+
+    pub fn connected(&mut self, cx: &mut Context, conn: ConnId) {
+        let session = Session { last_call_ms: cx.now_ms, ..Session::default() };
+        self.sessions.by_conn.insert(conn, session);
+        if self.stopping {
+            self.notify(cx, conn, Notice::GoAway);
+        }
+        self.advise(cx, conn);
+    }
+
+    pub fn disconnected(&mut self, cx: &mut Context, conn: ConnId) {
+        if let Some(user) = self.sessions.user(conn) {
+            self.lanes.forget(conn, user);
+        }
+        self.sessions.set_user(conn, None, cx.links);
+        self.sessions.by_conn.remove(&conn);
+        self.doubted.remove(&conn);
+        self.withheld.forget(conn);
+        self.router.scheduler.forget(conn);
+    }
+
+    pub fn call(&mut self, cx: &mut Context, conn: ConnId, call: Checked) {
+        match call.request {
+            // It is never refused for load, which would only cost another handshake.
+            Ok(Request::Standby(watched)) => self.stand_by(cx, conn, call.id, watched),
+            _ => self.admit(cx, conn, call),
+        }
+    }
+
+    pub fn link_up(&mut self, cx: &mut Context, peer: NodeId) {
+        self.sessions.announce_all(peer, cx.links);
+        self.follower.align_all(cx.cluster, cx.links);
+    }
+
+    pub fn link_down(&mut self, peer: NodeId, now_ms: u64) {
+        self.router.lost(peer, now_ms);
+        self.follower.link_down(peer);
+        self.rounds.link_down(peer);
+    }
+
+    /// Some frame has come from `peer`.
+    pub fn hear_from(&mut self, peer: NodeId, now_ms: u64) {
+        self.shun.hear(peer, now_ms);
+    }
+
+    pub fn hear_answer(&mut self, from: NodeId, ticket: u64, ended: Ended, now_ms: u64) {
+        self.just_saved = None;
+        self.router.answered(from, ticket, ended, now_ms);
+    }
+
+    pub fn hear_terms(&mut self, from: NodeId, round: u64, terms: Terms) {
+        self.rounds.hear_answer(from, round, terms);
+    }
+
+    pub fn hear_feed(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        (shard, id): (ShardId, FollowId),
+        news: News,
+    ) {
+        match self.follower.hear(from, shard, id, news) {
+            Heard::Delivery(index, delivery) => self.deliver(cx, (shard, index), delivery),
+            Heard::Gap => self.lost_track = true,
+            Heard::Nothing => {}
+        }
+    }
+
+    pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
+        self.follower.align(shard, cx.cluster, cx.links);
+        self.router.leader_changed(shard, leader, cx.now_ms);
+    }
+
+    pub fn liveness_changed(&mut self, node: NodeId, liveness: Liveness, now_ms: u64) {
+        if liveness != Liveness::Up {
+            self.router.lost(node, now_ms);
+        }
+        self.shun.is_due = true;
+    }
+
+    /// Has every device sign in again, to hear of a new era.
+    pub fn begin_era(&mut self, cx: &mut Context) {
+        self.close_where(cx, |session| session.user.is_some());
+    }
+
+    pub fn run_errand(&mut self, cx: &mut Context, errand: Errand) {
+        self.run_plan(cx, Owner::Errand(errand.id()), plan::errand(errand));
+    }
+
+    /// An errand that has ended, and whether it succeeded.
+    pub fn next_ended_errand(&mut self) -> Option<(ErrandId, bool)> {
+        self.ended_errands.pop_front()
+    }
+
+    /// Goes on with all that waited for a leader, a backup, a round or an answer.
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.router.advance(cx.now_ms, cx.cluster, cx.links);
+        self.resume_backed_up(cx);
+        self.resume_confirmed(cx);
+        self.finish_done(cx);
+    }
+
+    pub fn begin_round(&mut self, cx: &mut Context) {
+        self.rounds.begin(cx.now_ms, cx.links);
+    }
+
+    pub fn end_turn(&mut self, cx: &mut Context) {
+        if self.shun.is_due {
+            self.review_shunned(cx);
+        }
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.router.wake_at_ms().into_iter().chain(self.rounds.wake_at_ms()).min()
+    }
+
+    /// Sends devices elsewhere, before a stop.
+    pub fn step_aside(&mut self, cx: &mut Context) {
+        self.stopping = true;
+        self.report_usage(cx);
+        self.send_all_away(cx);
+    }
+
+    pub fn stats(&self) -> Stats {
+        let scheduler = &self.router.scheduler;
+        Stats {
+            connections: self.sessions.by_conn.len() as u64,
+            accounts_online: self.sessions.accounts_online() as u64,
+            open_calls: (scheduler.open() + scheduler.waiting() + self.rounds.waiting()) as u64,
+            ..self.stats
+        }
+    }
+
+    /// The housekeeping of what it follows at shards, and owes them.
+    pub fn sweep_shards(&mut self, cx: &mut Context) {
+        self.follower.sweep(cx.cluster, cx.links);
+        self.allowances.sweep(cx.now_ms);
+        self.sweep_meter(cx);
+        self.awaiting_backup.is_due = true;
+    }
+
+    /// The housekeeping of what it tells devices.
+    pub fn sweep_sessions(&mut self, cx: &mut Context) {
+        self.send_resyncs(cx);
+        self.check_doubted(cx);
+        self.tell_addresses(cx);
+        self.announce_version(cx);
+        self.close_idle_guests(cx);
+        self.sweep_shunned(cx);
+    }
+
+    fn announce_version(&mut self, cx: &mut Context) {
+        let active = cx.cluster.active_version();
+        if std::mem::replace(&mut self.announced_version, active) < active {
+            for conn in self.sessions.matching(|session| session.user.is_some()) {
+                self.notify(cx, conn, Notice::Active(active));
+            }
+        }
+    }
+
+    fn close_idle_guests(&mut self, cx: &mut Context) {
+        if cx.now_ms < self.guests_checked_ms + GUEST_IDLE_MS {
+            return;
+        }
+        let since_ms = std::mem::replace(&mut self.guests_checked_ms, cx.now_ms);
+        self.close_where(cx, |session| {
+            session.user.is_none() && session.watches.is_none() && session.last_call_ms < since_ms
+        });
+    }
+
+    fn close_where(&mut self, cx: &mut Context, is_picked: impl Fn(&Session) -> bool) {
+        for conn in self.sessions.matching(is_picked) {
+            cx.outputs.push_back(Output::Close(conn));
+            self.disconnected(cx, conn);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! What an operator asks of the shards about accounts and invitations.
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Claim, Closure, Command, Outcome, Query, Restriction};
+use lanternpost_wire::{Answer, Failure};
+use serde::{Deserialize, Serialize};
+
+use crate::gateway::{
+    Context, Gateway,
+    plan::{self, Plan, Planned, Step},
+};
+
+/// An operator's question about accounts, or change to one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// Answered `Account`.
+    Find(Claim),
+    /// A shard's next few accounts after the one given. Answered `Quotas`.
+    List(ShardId, Option<AccountId>),
+    /// Answered `Profile`.
+    Profile(AccountId),
+    /// With the quota's index in a `Profile`. Answered `Done` or `Overtaken`.
+    Restrict(AccountId, Restriction, u64),
+    /// Makes the invitation with this id useless. Denied if an account was made with it.
+    Revoke(Hash),
+    /// Closes and opens accounts. Answered `BackedUp`.
+    Close(Vec<Closure>),
+}
+
+impl Gateway {
+    /// Starts on an operator's inquiry. `reply` is dropped uncalled if the node knows no cluster.
+    pub fn inquire(
+        &mut self,
+        cx: &mut Context,
+        inquiry: Inquiry,
+        reply: impl FnOnce(Result<Outcome, Failure>) + Send + 'static,
+    ) {
+        let step = match inquiry {
+            Inquiry::Find(claim) => Step::current(Query::Find(claim)),
+            Inquiry::List(shard, after) => Step::current(Query::Quotas { shard, after }),
+            Inquiry::Profile(account) => Step::current(Query::Profile { account }),
+            Inquiry::Restrict(account, restriction, seen) => {
+                Step::Do(Command::Restrict { account, restriction, seen })
+            }
+            Inquiry::Close(all) => {
+                let Some(shards) = cx.cluster.map().map(|map| map.placement.len() as u16) else {
+                    return;
+                };
+                let commands = Closure::commands(&all, shards, cx.cluster.era());
+                let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
+                return self.run_unowned(cx, finally(close(commands, shards), Box::new(reply)));
+            }
+            Inquiry::Revoke(id) => {
+                let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
+                return self.run_unowned(cx, finally(plan::revoke(id), Box::new(reply)));
+            }
+        };
+        self.run_unowned(
+            cx,
+            step.with_result(|result| {
+                reply(result);
+                Ok(Plan::Answer(Answer::Done))
+            }),
+        );
+    }
+}
+
+fn close(commands: impl Iterator<Item = Command>, shards: u16) -> Planned {
+    plan::each(commands.map(Step::Do).collect(), move |results| {
+        // Only a name can be denied, if another account took it after a loss of data.
+        let mut failures = results.into_iter().filter_map(Result::err);
+        failures.find(|it| !matches!(it, Failure::Denied(_))).map_or(Ok(()), Err)?;
+        let then = |verdict| Ok(Plan::Answer(Answer::BackedUp(verdict)));
+        Ok(Plan::AwaitBackup((0..shards).collect(), Box::new(then)))
+    })
+}
+
+/// Passes the end of `planned` to `reply`.
+fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Send>) -> Planned {
+    match planned {
+        Ok(Plan::Steps(steps, then)) => {
+            return Ok(Plan::Steps(steps, Box::new(|results| finally(then(results), reply))));
+        }
+        Ok(Plan::AwaitBackup(shards, then)) => {
+            return Ok(Plan::AwaitBackup(shards, Box::new(|it| finally(then(it), reply))));
+        }
+        Ok(Plan::AwaitRound(_) | Plan::Consult(_) | Plan::Charge(..)) => {
+            unreachable!("only devices' calls need these")
+        }
+        Ok(Plan::Answer(answer)) => reply(Ok(answer)),
+        Err(failure) => reply(Err(failure)),
+    }
+    Ok(Plan::Answer(Answer::Done))
+}

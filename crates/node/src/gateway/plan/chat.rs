@@ -1,0 +1,95 @@
+//! Plans that span an account and its conversations.
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Asker, Caller, Command, Outcome, Query};
+use lanternpost_wire::{Answer, ChatId, ChatState, Denial, Failure, Limit};
+
+use super::{Adder, Plan, Planned, Step, all, answer, unexpected};
+use crate::gateway::router::Freshness;
+
+/// Makes sure that `shard` holds a standing of each account, and answers with their epochs (S3).
+/// Each further shard makes an account's connects dearer, so it takes that account's leave.
+pub(crate) fn register(adder: Adder, shard: ShardId, accounts: Vec<AccountId>) -> Planned {
+    let published = Query::Published { shard, accounts };
+    Step::Ask(published.clone(), Freshness::Any).then(move |outcome| {
+        let Outcome::Unregistered(missing) = outcome else { return answer(outcome) };
+        adder.ask(&missing.clone(), move |_| {
+            fetch_standings(shard, missing, Step::current(published))
+        })
+    })
+}
+
+/// Gives `shard` the present standings of `accounts`, and then takes the `last` step.
+pub(super) fn fetch_standings(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Planned {
+    let registrations =
+        accounts.iter().map(|&account| Step::Do(Command::Register { account, at: shard }));
+    all(registrations.collect(), move |outcomes| {
+        let (mut bars, mut runs) = (Vec::new(), Vec::new());
+        let standing = |(account, outcome)| match outcome {
+            Outcome::Standing(standing, its_bars, its_runs) => {
+                bars.extend(its_bars);
+                runs.extend(its_runs);
+                Ok((account, standing))
+            }
+            _ => unexpected(),
+        };
+        let standings =
+            accounts.into_iter().zip(outcomes).map(standing).collect::<Result<_, _>>()?;
+        Step::Do(Command::SetStandings { shard, standings, bars, runs }).then(|_| last.last())
+    })
+}
+
+/// Ends a device's earlier runs at each shard of its account (D9). A shard that registers later is
+/// told of the latest run then.
+pub(crate) fn end_runs(caller: Caller, before: u64) -> Planned {
+    Step::current(Query::Shards { account: caller.account }).then(move |outcome| {
+        let Outcome::Shards(shards) = outcome else { return unexpected() };
+        let end = |shard| Step::Do(Command::EndRuns { shard, caller, before });
+        all(shards.into_iter().map(end).collect(), |_| Ok(Plan::Answer(Answer::Done)))
+    })
+}
+
+/// A fence stores a row even in a conversation that doesn't exist. An account that is past a limit
+/// may still fence in its own, since its cuts wait for that.
+pub(crate) fn fence_if_joined(chat: ChatId, caller: Caller, fence: Step, limit: Limit) -> Planned {
+    Step::current(Query::Open { chat, caller, asker: Asker::default() }).with_result(
+        move |opened| match opened {
+            Err(Failure::Denied(_)) => Err(Denial::Limit(limit).into()),
+            opened => opened.and_then(|_| fence.last()),
+        },
+    )
+}
+
+/// Says whether a following backup holds all that `shard` has saved.
+pub(crate) fn backed_up(shard: ShardId) -> Planned {
+    // The device may have been told `Saved` by another gateway, so this one must see it first.
+    Step::current(Query::Published { shard, accounts: Vec::new() }).then(move |_| {
+        let then = |verdict| Ok(Plan::Answer(Answer::BackedUp(verdict)));
+        Ok(Plan::AwaitBackup(vec![shard], Box::new(then)))
+    })
+}
+
+/// Tells a device that is out which of its last entries were saved, and nothing else. That is final
+/// once its removal is confirmed, since every shard then refuses it. Until then no attempt has ended.
+pub(crate) fn last_entries(chat: ChatId, caller: Caller) -> Planned {
+    let tell = |attempt, tip, recent| {
+        let (head, head_hash, key, reseat) = Default::default();
+        let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
+        Ok(Plan::Answer(Answer::Chat(Box::new(state))))
+    };
+    Step::current(Query::Progress { account: caller.account }).then(move |outcome| {
+        let Outcome::Progress(progress) = outcome else { return unexpected() };
+        if progress.removing {
+            return tell(0, Default::default(), Vec::new());
+        }
+        let open = Step::current(Query::Open { chat, caller, asker: Asker::default() });
+        open.with_result(move |opened| match opened {
+            Ok(Outcome::Answer(Answer::Chat(state))) => tell(u32::MAX, state.tip, state.recent),
+            Err(Failure::Denied(Denial::NoSuchChat | Denial::NotInChat)) => {
+                tell(u32::MAX, Default::default(), Vec::new())
+            }
+            opened => opened.and_then(|_| unexpected()),
+        })
+    })
+}

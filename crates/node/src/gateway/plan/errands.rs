@@ -1,0 +1,114 @@
+//! The steps of each errand that a shard's leader has for other shards.
+
+use std::ops::Range;
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Claim, Command, Leap, Outcome, Placed, Query};
+use lanternpost_wire::{Answer, Failure};
+
+use super::{Plan, Planned, Step, StepResult, all, each, unexpected};
+use crate::{Invitation, errand::Errand};
+
+pub(crate) fn errand(errand: Errand) -> Planned {
+    match errand {
+        Errand::Carry { tell, told, .. } => Step::Do(*tell).then(|_| Step::Do(*told).last()),
+        Errand::Check { shard, shards, leap } => {
+            Check { shard, shards, by: leap.by, has_failed: false }.page(None)
+        }
+        Errand::Assure { shard, shards, leap } => assure(shard, leap, 0..shards),
+        Errand::Tick { shard, times } => Step::Do(Command::Tick { shard, times }).last(),
+    }
+}
+
+/// Ends the doubt of `shard` once all `others` have been checked since its `leap`. One that has not
+/// had the operator's word is given it, since the nodes that had it may have stopped.
+fn assure(shard: ShardId, leap: Leap, mut others: Range<ShardId>) -> Planned {
+    let Some(other) = others.next() else {
+        return Step::Do(Command::Assured { shard, by: leap.by }).last();
+    };
+    Step::current(Query::Leap { shard: other }).then(move |outcome| match outcome {
+        Outcome::Leap(its) if its.word < leap.word => {
+            Step::Do(Command::Leap { shard: other, word: leap.word })
+                .then(move |_| assure(shard, leap, other..others.end))
+        }
+        Outcome::Leap(its) if its.is_unreconciled => Err(Failure::Unknown),
+        Outcome::Leap(_) => assure(shard, leap, others),
+        _ => unexpected(),
+    })
+}
+
+/// One pass over a shard's standings and accounts. It goes on past a shard that is down, and is then repeated.
+#[derive(Clone, Copy)]
+struct Check {
+    shard: ShardId,
+    shards: u16,
+    by: u64,
+    has_failed: bool,
+}
+
+impl Check {
+    fn page(self, after: Option<AccountId>) -> Planned {
+        let at = self.shard;
+        Step::current(Query::Standings { shard: at, after }).then(move |outcome| {
+            let Outcome::Standings(held) = outcome else { return unexpected() };
+            let Some(&(last, _)) = held.last() else { return self.claims(None) };
+            let home = |(account, _): &(AccountId, _)| account.shard(self.shards);
+            let asks = held.chunk_by(|a, b| home(a) == home(b)).map(|held| {
+                Step::current(Query::Astray { shard: home(&held[0]), at, held: held.into() })
+            });
+            each(asks.collect(), move |results| {
+                let (check, mut steps) = (self.after(&results), Vec::new());
+                for outcome in results.into_iter().flatten() {
+                    let Outcome::Standings(astray) = outcome else { return unexpected() };
+                    let mend = |(account, held)| Step::Do(Command::Reconcile { account, at, held });
+                    steps.extend(astray.into_iter().map(mend));
+                }
+                each(steps, move |results| check.after(&results).page(Some(last)))
+            })
+        })
+    }
+
+    /// Another shard may have lost the claims of this one's accounts to their names, recovery keys
+    /// and invitations.
+    fn claims(self, after: Option<AccountId>) -> Planned {
+        Step::current(Query::Quotas { shard: self.shard, after }).then(move |outcome| {
+            let Outcome::Quotas(page) = outcome else { return unexpected() };
+            let Some(&(last, _)) = page.last() else { return self.end() };
+            let asks = page.iter().map(|&(account, _)| Step::current(Query::Profile { account }));
+            all(asks.collect(), move |profiles| {
+                let mut claims = Vec::new();
+                for ((account, _), profile) in page.into_iter().zip(profiles) {
+                    let Outcome::Profile { name, recovery, invitation, .. } = profile else {
+                        return unexpected();
+                    };
+                    let own = recovery.map(Claim::Recovery).into_iter().chain([Claim::Name(name)]);
+                    let used = Invitation::id_of(&invitation).map(Claim::Invitation);
+                    claims.extend(own.chain(used).map(|claim| (claim, account)));
+                }
+                let finds = claims.iter().map(|(it, _)| Step::current(Query::Find(it.clone())));
+                each(finds.collect(), move |owners| {
+                    let is_free = |(_, owner): &(_, StepResult)| owner.is_err();
+                    let free = claims.into_iter().zip(owners).filter(is_free);
+                    let steps = free
+                        .map(|((claim, account), _)| Step::Do(Command::Reclaim { claim, account }));
+                    each(steps.collect(), move |results| self.after(&results).claims(Some(last)))
+                })
+            })
+        })
+    }
+
+    /// Notes any step that got no answer.
+    fn after(self, results: &[StepResult]) -> Self {
+        let is_answer = |result: &_| matches!(result, Ok(_) | Err(Failure::Denied(_)));
+        Self { has_failed: self.has_failed || !results.iter().all(is_answer), ..self }
+    }
+
+    fn end(self) -> Planned {
+        let Self { shard, by, has_failed, .. } = self;
+        if has_failed {
+            return Err(Failure::Unknown);
+        }
+        Step::Do(Command::Reconciled { shard, by }).then(|_| Ok(Plan::Answer(Answer::Done)))
+    }
+}

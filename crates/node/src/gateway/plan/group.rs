@@ -1,0 +1,112 @@
+//! Plans for a group's facts.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use lanternpost_crypto::Secret;
+use lanternpost_group::{Change, Fact, FactId, Signer};
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Command, Outcome, Query};
+use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
+use lanternpost_wire::{Answer, ChatId, Denial, Failure, HeldFact};
+
+use super::chat::fetch_standings;
+use super::{Plan, Planned, Step, StepResult, all, each, unexpected};
+use crate::{Config, gateway::receipt};
+
+/// Parses facts that have been through the gate.
+pub(crate) fn parse(encoded: &[Bytes]) -> impl Iterator<Item = Fact> {
+    encoded.iter().filter_map(|bytes| Fact::from_trusted(bytes.clone()).ok())
+}
+
+/// Those whom new facts add, and who must give their leave.
+pub(crate) fn added(encoded: &[Bytes]) -> Result<Vec<AccountId>, Denial> {
+    let signed = parse(encoded).filter(|fact| fact.signer().is_some());
+    let all: BTreeSet<_> = signed.flat_map(|fact| fact.change().joiners().to_vec()).collect();
+    if all.len() > MAX_GROUP_ACCOUNTS { Err(Denial::GroupFull) } else { Ok(Vec::from_iter(all)) }
+}
+
+/// Answers `query` with a page of facts, and a receipt for each.
+pub(crate) fn list(query: Query, key: Secret) -> Planned {
+    Step::current(query).then(move |outcome| {
+        let Outcome::Answer(Answer::GroupFacts(mut page)) = outcome else { return unexpected() };
+        page.facts.iter_mut().for_each(|it| it.receipt = receipt::for_group(&key, &it.bytes));
+        Ok(Plan::Answer(Answer::GroupFacts(page)))
+    })
+}
+
+/// A call that gives lost facts back.
+pub(crate) struct Return {
+    pub chat: ChatId,
+    pub shard: ShardId,
+    pub era: u64,
+    pub at_ms: u64,
+}
+
+impl Return {
+    /// Members wait for a signer whom its account's journal does not show, so such a fact is left out.
+    /// They don't wait for a leaver on whom an admin has built, which only the store can tell.
+    /// The epoch that a fact names does not matter, since a rotation can be lost for good.
+    pub fn plan(self, held: Vec<HeldFact>, config: &Config) -> Planned {
+        held.iter().try_for_each(|it| receipt::check_for_group(&config.receipt_key, it))?;
+        let encoded: Vec<_> = held.into_iter().map(|it| it.bytes).collect();
+        let mut facts: Vec<_> = parse(&encoded).collect();
+        let is_forged = |fact: &Fact| matches!(fact.change(), Change::Close(it) if !it.is_signed(&config.operator_key));
+        if facts.iter().any(is_forged) {
+            return Err(Denial::BadSignature.into());
+        }
+        let ids = facts.iter().map(Fact::id).collect();
+        // Asked first, so that facts which are offered again cause no more work.
+        Step::current(Query::LacksFacts { chat: self.chat, ids }).then(move |outcome| {
+            let Outcome::GroupFactIds(lacking) = outcome else { return unexpected() };
+            facts.retain(|fact| fact.chat() == self.chat && lacking.contains(&fact.id()));
+            let signers: BTreeSet<_> = facts.iter().filter_map(Fact::signer).collect();
+            let asks = signers.iter().map(|&Signer { account, device, .. }| {
+                Step::current(Query::EverMember { account, device })
+            });
+            each(asks.collect(), move |results| {
+                let shown = granted(signers, results)?;
+                let is_proven = |fact: &Fact| fact.signer().is_none_or(|it| shown.contains(&it));
+                facts.truncate(facts.iter().rposition(is_proven).map_or(0, |last| last + 1));
+                facts.retain(|fact| is_proven(fact) || *fact.change() == Change::Leave);
+                let unproven = facts.iter().filter(|it| !is_proven(it)).map(Fact::id).collect();
+                self.register(facts, unproven)
+            })
+        })
+    }
+
+    /// Those whom the facts add gave their leave then. An account that is lost is registered for when
+    /// it is back.
+    fn register(self, facts: Vec<Fact>, unproven: Vec<FactId>) -> Planned {
+        if facts.is_empty() {
+            return Ok(Plan::Answer(Answer::Done));
+        }
+        let Self { chat, shard, era, at_ms } = self;
+        let joiners: BTreeSet<_> = facts.iter().flat_map(|it| it.change().joiners()).collect();
+        let published =
+            Query::Published { shard, accounts: joiners.into_iter().copied().collect() };
+        let facts = facts.iter().map(|fact| fact.bytes().clone()).collect();
+        let take = Step::Do(Command::ReturnFacts { chat, facts, era, at_ms, unproven });
+        Step::current(published).then(move |outcome| {
+            let Outcome::Unregistered(missing) = outcome else { return take.last() };
+            let register = |&account| Step::Do(Command::Reregister { account, at: shard });
+            all(missing.iter().map(register).collect(), move |_| {
+                let exists = |&account| Step::current(Query::Shards { account });
+                each(missing.iter().map(exists).collect(), move |results| {
+                    fetch_standings(shard, granted(missing, results)?, take)
+                })
+            })
+        })
+    }
+}
+
+/// Those of `subjects` whose questions were not denied.
+fn granted<T>(
+    subjects: impl IntoIterator<Item = T>,
+    results: Vec<StepResult>,
+) -> Result<Vec<T>, Failure> {
+    let all = subjects.into_iter().zip(results);
+    let open = all.filter(|(_, result)| !matches!(result, Err(Failure::Denied(_))));
+    open.map(|(subject, result)| result.map(|_| subject)).collect()
+}

@@ -1,0 +1,129 @@
+//! What the shards must do to answer each kind of call. Plans are pure: they name work, and say
+//! what follows from its results.
+
+mod account;
+mod ballots;
+mod chat;
+mod errands;
+pub(crate) mod group;
+mod moved;
+mod requests;
+
+pub(crate) use account::{get_offer, give_back, removal, revoke, sign_up, submit, submit_as_guest};
+pub(crate) use ballots::{cast, return_ballots};
+pub(crate) use chat::{backed_up, end_runs, fence_if_joined, last_entries, register};
+pub(crate) use errands::errand;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Command, Outcome, Placed, Query};
+use lanternpost_wire::{Answer, BackedUp, Failure};
+pub(crate) use moved::moved;
+pub(crate) use requests::{Adder, set_stance};
+
+use crate::{
+    Stats,
+    gateway::{
+        allowance::{Change, Payer},
+        follow::Follower,
+        rounds::Leaders,
+        router::{Freshness, Task},
+    },
+    message::{Barrier, Work},
+};
+
+/// One piece of work for a shard.
+pub(crate) enum Step {
+    Do(Command),
+    Ask(Query, Freshness),
+}
+
+pub(crate) type StepResult = Result<Outcome, Failure>;
+pub(crate) type Then = Box<dyn FnOnce(Vec<StepResult>) -> Planned + Send>;
+pub(crate) type ThenBackedUp = Box<dyn FnOnce(BackedUp) -> Planned + Send>;
+pub(crate) type ThenConfirmed = Box<dyn FnOnce(Leaders) -> Planned + Send>;
+pub(crate) type WithSummaries = Box<dyn FnOnce(&Follower, &mut Stats) -> Planned + Send>;
+pub(crate) type Planned = Result<Plan, Failure>;
+
+pub(crate) enum Plan {
+    Answer(Answer),
+    /// Steps to take side by side, and what follows from their results, in the same order.
+    Steps(Vec<Step>, Then),
+    /// Waits until a following backup holds all that earlier steps saw of these shards.
+    AwaitBackup(Vec<ShardId>, ThenBackedUp),
+    /// Waits for a round, which finds how far each shard had come by now.
+    AwaitRound(ThenConfirmed),
+    /// Looks at the summaries that this gateway follows, and counts what they save.
+    Consult(WithSummaries),
+    /// Goes on if the payer's rate allows the change.
+    Charge(Payer, Change, Box<dyn FnOnce() -> Planned + Send>),
+}
+
+impl Step {
+    pub fn current(query: Query) -> Self {
+        Self::Ask(query, Freshness::Current)
+    }
+
+    pub fn task(self, shards: u16) -> Task {
+        match self {
+            Self::Do(command) => Task {
+                shard: command.shard(shards),
+                work: match command {
+                    Command::Admit { times, .. }
+                    | Command::Cast { times, .. }
+                    | Command::ReturnBallots { times, .. }
+                    | Command::Tick { times, .. } => Work::Dated(command.encode(), times),
+                    _ => Work::Command(command.encode()),
+                },
+                freshness: Freshness::Current,
+            },
+            Self::Ask(query, freshness) => Task {
+                shard: query.shard(shards),
+                work: Work::Query(query, Barrier::With),
+                freshness,
+            },
+        }
+    }
+
+    /// Goes on with this step's result.
+    pub fn with_result(self, then: impl FnOnce(StepResult) -> Planned + Send + 'static) -> Planned {
+        each(vec![self], |mut results| then(results.pop().unwrap_or(Err(Failure::Unknown))))
+    }
+
+    /// Goes on if this step succeeds.
+    pub fn then(self, then: impl FnOnce(Outcome) -> Planned + Send + 'static) -> Planned {
+        self.with_result(|result| then(result?))
+    }
+
+    /// Ends with this step's answer.
+    pub fn last(self) -> Planned {
+        self.then(answer)
+    }
+}
+
+/// Takes the steps, and goes on however each ends.
+pub(crate) fn each(
+    steps: Vec<Step>,
+    then: impl FnOnce(Vec<StepResult>) -> Planned + Send + 'static,
+) -> Planned {
+    if steps.is_empty() { then(Vec::new()) } else { Ok(Plan::Steps(steps, Box::new(then))) }
+}
+
+/// Takes the steps, and goes on if all succeed.
+pub(crate) fn all(
+    steps: Vec<Step>,
+    then: impl FnOnce(Vec<Outcome>) -> Planned + Send + 'static,
+) -> Planned {
+    each(steps, |results| then(results.into_iter().collect::<Result<_, _>>()?))
+}
+
+pub(crate) fn answer(outcome: Outcome) -> Planned {
+    match outcome {
+        Outcome::Answer(answer) => Ok(Plan::Answer(answer)),
+        _ => unexpected(),
+    }
+}
+
+/// A shard answered with the wrong kind of outcome.
+pub(crate) fn unexpected<T>() -> Result<T, Failure> {
+    tracing::error!("a shard's outcome does not fit the question");
+    Err(Failure::Unknown)
+}

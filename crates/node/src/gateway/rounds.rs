@@ -1,0 +1,162 @@
+//! Rounds: one read barrier for all shards, shared by all the calls that wait for one.
+//!
+//! A gateway asks every node for its terms, and counts the majorities itself. That takes two messages
+//! for each pair of nodes, however many devices return. A quiet gateway sends them at once. A busy one
+//! lets them ride with other traffic, and so too the questions that follow a round, and their answers.
+//! Then a returning device costs no packets of its own between nodes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use lanternpost_replica::{Confirmed, Liveness, ShardId, Terms};
+use lanternpost_store::{Placed, Query};
+use lanternpost_wire::NodeId;
+
+use crate::{
+    gateway::{plan::Step, rate::Bucket, router::Freshness},
+    links::Links,
+    message::{Haste, PeerMessage},
+    view::ClusterView,
+};
+
+/// How far ahead of its rate of questions a burst may run, and how long the gateway then counts as busy.
+const BURST_MS: u64 = 2_000;
+const BUSY_MS: u64 = 500;
+/// The least time between a busy gateway's rounds, for each peer that they ask.
+const GAP_PER_PEER_MS: u64 = 1;
+/// How long a round waits for a node that seems well. Shards that it leaves out are asked one by one.
+const PATIENCE_MS: u64 = 400;
+
+/// What a round has found. A shard that is missing needs a barrier of its own.
+#[derive(Clone)]
+pub(crate) struct Leaders {
+    by_shard: Arc<[Option<Confirmed>]>,
+    haste: Haste,
+}
+
+impl Leaders {
+    pub fn at(&self, shard: ShardId) -> Option<Confirmed> {
+        *self.by_shard.get(usize::from(shard))?
+    }
+
+    pub fn shards(&self) -> ShardId {
+        self.by_shard.len() as ShardId
+    }
+
+    /// Asks a replica that has come as far as `index`, with no more haste than the round had.
+    pub fn ask_from(&self, index: u64, query: Query) -> Step {
+        Step::Ask(query, Freshness::AtLeast(index, self.haste))
+    }
+
+    /// Asks for a current answer, if the round has confirmed the shard's leader, or else as `otherwise`.
+    pub fn ask(&self, query: Query, otherwise: Freshness) -> Step {
+        match self.at(query.shard(self.shards())) {
+            Some(confirmed) => self.ask_from(confirmed.index, query),
+            None => Step::Ask(query, otherwise),
+        }
+    }
+}
+
+struct Round<W> {
+    number: u64,
+    began_ms: u64,
+    haste: Haste,
+    waiters: Vec<W>,
+}
+
+/// `W` says who waits.
+pub(crate) struct Rounds<W> {
+    /// Those who came after the last round began.
+    next: Vec<W>,
+    open: VecDeque<Round<W>>,
+    last_number: u64,
+    /// When a busy gateway's next round may begin.
+    next_at_ms: u64,
+    questions: Bucket,
+    questions_per_s: u32,
+    busy_until_ms: u64,
+    /// Each linked node's latest answer, and the round that it was for.
+    answers: BTreeMap<NodeId, (u64, Terms)>,
+}
+
+impl<W> Rounds<W> {
+    pub fn new(questions_per_s: u32) -> Self {
+        Self {
+            next: Vec::new(),
+            open: VecDeque::new(),
+            last_number: 0,
+            next_at_ms: 0,
+            questions: Bucket::default(),
+            questions_per_s,
+            busy_until_ms: 0,
+            answers: BTreeMap::new(),
+        }
+    }
+
+    pub fn join(&mut self, waiter: W, now_ms: u64, links: &Links) {
+        if !self.questions.charge(now_ms, links.peers(), self.questions_per_s, BURST_MS) {
+            self.busy_until_ms = now_ms + BUSY_MS;
+        }
+        self.next.push(waiter);
+    }
+
+    /// Whether calls come so fast that they share lazy rounds.
+    pub fn is_busy(&self, now_ms: u64) -> bool {
+        now_ms < self.busy_until_ms || self.questions_per_s == 0
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.next.len() + self.open.iter().map(|round| round.waiters.len()).sum::<usize>()
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        (!self.next.is_empty()).then_some(self.next_at_ms)
+    }
+
+    /// Begins a round, if someone waits for one and it is due.
+    pub fn begin(&mut self, now_ms: u64, links: &mut Links) {
+        if self.next.is_empty() {
+            return;
+        }
+        let haste = if self.is_busy(now_ms) { Haste::Lazy } else { Haste::Urgent };
+        if haste == Haste::Lazy && now_ms < self.next_at_ms {
+            return;
+        }
+        self.last_number += 1;
+        self.next_at_ms = now_ms + GAP_PER_PEER_MS * links.peers();
+        let (number, waiters) = (self.last_number, std::mem::take(&mut self.next));
+        self.open.push_back(Round { number, began_ms: now_ms, haste, waiters });
+        links.broadcast(PeerMessage::AskTerms { round: number, haste });
+    }
+
+    pub fn hear_answer(&mut self, from: NodeId, round: u64, terms: Terms) {
+        self.answers.insert(from, (round, terms));
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.answers.remove(&peer);
+    }
+
+    /// The oldest round, if it has ended.
+    pub fn next_ended(
+        &mut self,
+        now_ms: u64,
+        cluster: ClusterView,
+        links: &Links,
+    ) -> Option<(Vec<W>, Leaders)> {
+        let Round { number, began_ms, haste, .. } = *self.open.front()?;
+        let is_awaited = |node: NodeId| {
+            self.answers.get(&node).is_none_or(|(round, _)| *round < number)
+                && cluster.liveness(node) == Liveness::Up
+                && (node == links.me || cluster.slow_nodes().all(|slow| slow.node != node))
+        };
+        if now_ms < began_ms + PATIENCE_MS && links.nodes().any(is_awaited) {
+            return None;
+        }
+        let fresh = self.answers.iter().filter(|(_, (round, _))| *round >= number);
+        let leaders = Terms::confirm(&fresh.map(|(node, (_, terms))| (*node, terms)).collect());
+        let shards = cluster.map().map_or(1, |map| map.placement.len() as ShardId);
+        let by_shard = (0..shards).map(|shard| leaders.get(&shard).copied()).collect();
+        Some((self.open.pop_front()?.waiters, Leaders { by_shard, haste }))
+    }
+}

@@ -1,0 +1,175 @@
+//! The devices that are connected to this node.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use foldhash::HashMap;
+use lanternpost_crypto::PublicKey;
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_store::Asker;
+use lanternpost_wire::{NodeId, Role, account_prefix};
+
+use crate::{
+    ConnId,
+    gateway::{Checked, calls::Known, rate::Bucket},
+    links::Links,
+    message::PeerMessage,
+};
+
+/// One connection.
+#[derive(Debug, Default)]
+pub(crate) struct Session {
+    pub user: Option<User>,
+    /// Calls that wait for a check on the session.
+    pub waiting: VecDeque<Checked>,
+    pub open_calls: usize,
+    pub guest_rate: Bucket,
+    pub guest_changes: Bucket,
+    pub last_call_ms: u64,
+    /// The node that this standby connection watches.
+    pub watches: Option<NodeId>,
+    /// Which list of nodes to shun it was last sent, or 0.
+    pub shun_version: u64,
+}
+
+/// The key that a connection has proved.
+#[derive(Debug)]
+pub(crate) struct User {
+    pub account: AccountId,
+    pub key: PublicKey,
+    /// Whether the sign-in awaits its answer. No other may start, or it would take that answer.
+    pub signing_in: bool,
+    /// `None` until the store has answered the sign-in, or has pushed that the key is out.
+    pub role: Option<Role>,
+    /// The account's index at which `role` held.
+    pub voucher: u64,
+    /// The length of the account's journal, as last heard.
+    pub facts: u64,
+    pub trust: Trust,
+    /// Whether the account changed while the sign-in awaited its answer, which may be older.
+    pub is_overtaken: bool,
+    /// Whether the node lost track of changes while it was [asking](Trust::Asking) for the role.
+    pub has_missed: bool,
+    /// Epochs at which the device is known to be a member, newest last.
+    pub epochs: Vec<EpochId>,
+    /// An append waits for the store to say whether the device is a member at its epoch.
+    pub checking_epoch: bool,
+    /// Whether the device counts on pushes of entries since some answer.
+    pub expects_pushes: bool,
+}
+
+impl User {
+    /// What a shard needs to tell whether it is barred.
+    pub fn asker(&self) -> Asker {
+        Asker { device: DeviceId(self.key.0), voucher: self.voucher }
+    }
+
+    pub fn is_holder(&self) -> bool {
+        matches!(self.role, Some(Role::Member | Role::Recovery | Role::Barred { .. }))
+    }
+
+    /// Whether it is out or barred, and so is to spend nothing of its account's.
+    pub fn is_shut_out(&self) -> bool {
+        matches!(self.role, Some(Role::Out | Role::Barred { .. }))
+    }
+}
+
+/// Whether this node would have heard, had the key gone out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trust {
+    Watched,
+    /// Not surely. Reads wait for the role to be asked again. Appends need not: a conversation
+    /// refuses a device that is out or barred by itself.
+    Lapsed,
+    Asking,
+}
+
+/// An account's connections to this node.
+#[derive(Debug, Default)]
+pub(crate) struct Local {
+    /// Oldest first.
+    pub conns: Vec<ConnId>,
+    pub rate: Bucket,
+    /// Spent by each push to a second or later device.
+    pub copies: Bucket,
+    /// Known once a sign-in has been answered.
+    pub quota: Option<Known>,
+    present: bool,
+}
+
+/// Hash maps are only iterated through [`Sessions::matching`], which sorts.
+#[derive(Debug, Default)]
+pub(crate) struct Sessions {
+    pub by_conn: HashMap<ConnId, Session>,
+    pub by_account: HashMap<AccountId, Local>,
+    /// How many accounts with each prefix have an active session.
+    present: BTreeMap<[u8; 8], u32>,
+}
+
+impl Sessions {
+    pub fn user(&mut self, conn: ConnId) -> Option<&mut User> {
+        self.by_conn.get_mut(&conn)?.user.as_mut()
+    }
+
+    pub fn accounts_online(&self) -> usize {
+        self.present.len()
+    }
+
+    pub fn matching(&self, wanted: impl Fn(&Session) -> bool) -> Vec<ConnId> {
+        let mut conns: Vec<_> =
+            self.by_conn.iter().filter(|(_, s)| wanted(s)).map(|(&conn, _)| conn).collect();
+        conns.sort_unstable();
+        conns
+    }
+
+    /// The account's connections, oldest first.
+    pub fn of(&self, account: &AccountId) -> impl Iterator<Item = (ConnId, &User)> {
+        let conns = self.by_account.get(account).into_iter().flat_map(|local| &local.conns);
+        conns.filter_map(|&conn| Some((conn, self.by_conn.get(&conn)?.user.as_ref()?)))
+    }
+
+    /// Replaces the connection's user.
+    pub fn set_user(&mut self, conn: ConnId, user: Option<User>, links: &mut Links) {
+        let Some(session) = self.by_conn.get_mut(&conn) else { return };
+        let new = user.as_ref().map(|user| user.account);
+        let old = std::mem::replace(&mut session.user, user).map(|user| user.account);
+        if let Some(local) = old.and_then(|account| self.by_account.get_mut(&account)) {
+            local.conns.retain(|&other| other != conn);
+        }
+        if let Some(account) = new {
+            self.by_account.entry(account).or_default().conns.push(conn);
+        }
+        for account in [old, new].into_iter().flatten() {
+            self.announce(&account, links);
+        }
+    }
+
+    /// Tells every node if the account has gained its first active session here, or lost its last.
+    pub fn announce(&mut self, account: &AccountId, links: &mut Links) {
+        let active = |(_, user): (ConnId, &User)| user.role != Some(Role::Out);
+        let online = self.of(account).any(active);
+        let Some(local) = self.by_account.get_mut(account) else { return };
+        let was_online = std::mem::replace(&mut local.present, online);
+        if local.conns.is_empty() {
+            self.by_account.remove(account);
+        }
+        if online == was_online {
+            return;
+        }
+        let prefix = account_prefix(account);
+        let count = self.present.entry(prefix).or_default();
+        *count = if online { *count + 1 } else { *count - 1 };
+        if *count == u32::from(online) {
+            links.broadcast(PeerMessage::Presence { prefix, online });
+        }
+        if *count == 0 {
+            self.present.remove(&prefix);
+        }
+    }
+
+    /// Tells a peer, on a new link, everyone who is here.
+    pub fn announce_all(&self, peer: NodeId, links: &mut Links) {
+        for &prefix in self.present.keys() {
+            links.send(peer, PeerMessage::Presence { prefix, online: true });
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! What gateways and shards say to each other, on one node or between two.
+
+use bytes::Bytes;
+use lanternpost_cbor as cbor;
+use lanternpost_identity::AccountId;
+use lanternpost_replica::{Fate, Refusal, ShardId, Terms};
+use lanternpost_store::{AccountChange, Commit, Query, Quota, Reply, SavedEntry, Standing};
+use lanternpost_wire::NodeId;
+use minicbor::{Decode, Encode};
+
+use crate::{backup::Word, summary::Update};
+
+/// Names one stretch of following a shard, so that what an earlier one left in flight is ignored.
+pub(crate) type FollowId = u32;
+
+#[derive(Debug, Encode, Decode)]
+pub(crate) enum PeerMessage {
+    #[n(0)]
+    Ask {
+        #[n(0)]
+        ticket: u64,
+        #[n(1)]
+        shard: ShardId,
+        #[n(2)]
+        work: Work,
+    },
+    #[n(1)]
+    Answer {
+        #[n(0)]
+        ticket: u64,
+        #[n(1)]
+        ended: Ended,
+    },
+    /// The sender has, or no longer has, an active session of an account with this prefix.
+    #[n(2)]
+    Presence {
+        #[cbor(n(0), with = "cbor::bytes")]
+        prefix: [u8; 8],
+        #[n(1)]
+        online: bool,
+    },
+    /// Asks for the shard's changes after `since`, or from now on.
+    #[n(3)]
+    Follow {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        id: FollowId,
+        #[n(2)]
+        since: Option<u64>,
+        /// How far the shard had leapt in the history that `since` is from.
+        #[n(3)]
+        leap: u64,
+        /// The last entry that the sender's summary covers.
+        #[cbor(n(4), with = "cbor::option")]
+        heard: Option<Commit>,
+    },
+    #[n(4)]
+    Unfollow {
+        #[n(0)]
+        shard: ShardId,
+    },
+    #[n(5)]
+    Feed {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        id: FollowId,
+        #[n(2)]
+        news: News,
+    },
+    #[n(6)]
+    Clock(#[n(0)] Reading),
+    /// The receiver's last `Clock` was so many milliseconds ahead when it came.
+    #[n(50)]
+    ClockLead(#[n(0)] u64),
+    #[n(8)]
+    Backup(#[n(0)] Word),
+    /// Begins a round. Answering it answers all earlier ones.
+    #[n(9)]
+    AskTerms {
+        #[n(0)]
+        round: u64,
+        #[n(1)]
+        haste: Haste,
+    },
+    /// It follows all that the sender's feeds had to say by then.
+    #[n(10)]
+    Terms {
+        #[n(0)]
+        round: u64,
+        #[n(1)]
+        haste: Haste,
+        #[n(2)]
+        terms: Terms,
+    },
+    /// It is sent as a link opens, and now and then.
+    #[n(11)]
+    RunningTime(#[n(0)] Count),
+}
+
+/// Whether a message is worth a packet of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) enum Haste {
+    #[n(0)]
+    Lazy,
+    #[n(1)]
+    Urgent,
+}
+
+impl PeerMessage {
+    pub fn haste(&self) -> Haste {
+        match self {
+            Self::AskTerms { haste, .. } | Self::Terms { haste, .. } => *haste,
+            Self::Ask { work, .. } => work.haste(),
+            // These matter only to what follows them on the link, or can wait.
+            Self::Presence { .. }
+            | Self::Clock(_)
+            | Self::ClockLead(_)
+            | Self::RunningTime(_)
+            | Self::Backup(_)
+            | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
+            _ => Haste::Urgent,
+        }
+    }
+}
+
+#[derive(Debug, Encode, Decode)]
+pub(crate) enum News {
+    /// What the follower's accounts should get of the command at `index`.
+    #[n(0)]
+    Change {
+        #[n(0)]
+        index: u64,
+        #[n(1)]
+        delivery: Delivery,
+    },
+    /// Nothing else up to this index concerns the follower.
+    #[n(1)]
+    Progress(#[n(0)] u64),
+    /// The feed starts after `index`, which is not where it was asked to.
+    #[n(2)]
+    Gap {
+        #[n(0)]
+        index: u64,
+        #[n(1)]
+        leap: u64,
+    },
+    /// The sender has no replica to feed from.
+    #[n(3)]
+    Ended,
+    #[n(4)]
+    Summary(#[n(0)] Update),
+}
+
+/// Something for a shard to do.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) enum Work {
+    #[n(0)]
+    Command(#[cbor(n(0), with = "cbor::bytes")] Bytes),
+    #[n(1)]
+    Query(#[n(0)] Query, #[n(1)] Barrier),
+    /// Answered with the finished frame for `call`.
+    #[n(2)]
+    Page {
+        #[n(0)]
+        query: Query,
+        #[n(1)]
+        call: u64,
+        #[n(2)]
+        barrier: Barrier,
+    },
+    /// A command that holds these times. Its leader refuses it if they are out of date.
+    #[n(50)]
+    Dated(#[cbor(n(0), with = "cbor::bytes")] Bytes, #[n(1)] lanternpost_store::Times),
+}
+
+impl Work {
+    /// For the question, and for its answer.
+    pub fn haste(&self) -> Haste {
+        match self {
+            Self::Query(_, Barrier::Passed(_, haste)) => *haste,
+            _ => Haste::Urgent,
+        }
+    }
+
+    /// Whether it reads history that no live message is waiting for.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Page { query: Query::Read { read, .. }, .. } if !read.is_short())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) enum Barrier {
+    /// Only a leader answers, once it has heard from a majority.
+    #[n(0)]
+    With,
+    /// Any replica answers.
+    #[n(1)]
+    Without,
+    /// A round has stood in for it. A replica answers if it has applied this index.
+    #[n(2)]
+    Passed(#[n(0)] u64, #[n(1)] Haste),
+}
+
+#[derive(Debug, Encode, Decode)]
+pub(crate) enum Ended {
+    #[n(0)]
+    Reply(#[n(0)] Reply),
+    #[n(1)]
+    Frame(#[cbor(n(0), with = "cbor::bytes")] Bytes),
+    #[n(2)]
+    Refused(#[n(0)] Refusal),
+    #[n(3)]
+    Failed(#[n(0)] Fate),
+}
+
+/// One change, cut down to what one node's devices need.
+#[derive(Debug, Encode, Decode)]
+pub(crate) enum Delivery {
+    #[n(0)]
+    Entry {
+        #[n(0)]
+        saved: SavedEntry,
+        #[n(1)]
+        readers: Vec<AccountId>,
+        /// The author sent it through this node, which has just been answered.
+        #[n(2)]
+        answered: bool,
+    },
+    #[n(1)]
+    Account(#[n(0)] AccountChange),
+    /// The account has a conversation in a shard that is new to it.
+    #[n(2)]
+    Registered(#[n(0)] AccountId),
+    #[n(3)]
+    Restricted(#[n(0)] AccountId, #[n(1)] Box<Quota>),
+    #[n(4)]
+    Standings(#[n(0)] Vec<(AccountId, Standing)>),
+    #[n(80)]
+    Closed(#[n(0)] AccountId),
+    #[n(81)]
+    Several(#[n(0)] Vec<Delivery>),
+}
+
+/// What one node tells another of the time.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct Reading {
+    #[n(0)]
+    pub unix_ms: u64,
+    /// The sender's steady time, for the receiver to give back.
+    #[n(1)]
+    pub stamp_ms: u64,
+    /// The receiver's last stamp, and how long the sender has had it. That proves the reading's age.
+    #[n(2)]
+    pub echo_ms: Option<(u64, u64)>,
+    /// The time as most nodes have it.
+    #[n(3)]
+    pub voted_ms: Option<u64>,
+}
+
+impl Reading {
+    /// Whether its sender has yet to hear the receiver on this link.
+    pub fn is_first(&self) -> bool {
+        self.echo_ms.is_none()
+    }
+}
+
+/// One node's count of the running time.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub(crate) struct Count {
+    /// The word of the `trust-disk` since which it counts, or 0. A count of a later generation
+    /// replaces any other, so that those of nodes which return shorten no wait.
+    #[n(0)]
+    pub generation: u64,
+    #[n(1)]
+    pub ms: u64,
+    /// Whether it has caught up since the node's start or last outage. Only then does it run, or
+    /// get used: a wait that began at a count which is behind would end early.
+    #[n(2)]
+    pub is_current: bool,
+}
+
+/// Who waits for an outcome. A peer that restarts reuses tickets, but never a link.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Asker {
+    pub node: NodeId,
+    pub link: u64,
+    pub ticket: u64,
+    pub is_bulk: bool,
+    pub haste: Haste,
+}

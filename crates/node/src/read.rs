@@ -1,0 +1,94 @@
+//! Reads that may wait for the disk, and so run on another thread.
+
+use lanternpost_replica::{Fate, Load, Loaded, ShardId};
+use lanternpost_store::{self as store, Outcome, Query, Reply};
+use lanternpost_wire::{ChatId, FromNode, encode};
+
+use crate::message::{Asker, Ended};
+
+/// Reads the disk, away from the thread that drives the node.
+#[derive(Debug)]
+pub struct ReadJob {
+    pub(crate) read: Read,
+    pub(crate) recipient: Recipient,
+    pub(crate) is_bulk: bool,
+}
+
+/// A [`ReadJob`]'s result.
+#[derive(Debug)]
+pub struct ReadDone {
+    pub(crate) recipient: Recipient,
+    pub(crate) result: Done,
+}
+
+#[derive(Debug)]
+pub(crate) enum Read {
+    History(store::ReadJob),
+    /// What a query has missed.
+    State(Box<Waiting>, Load),
+    /// What tells whether a conversation's queued entries are under a stale key.
+    Keys((ShardId, ChatId), Load),
+}
+
+#[derive(Debug)]
+pub(crate) enum Done {
+    Ended(Ended),
+    Loaded(Box<Waiting>, Loaded),
+    Keys((ShardId, ChatId), Loaded),
+}
+
+/// A query that is to be tried again.
+#[derive(Debug)]
+pub(crate) struct Waiting {
+    pub shard: ShardId,
+    pub query: Query,
+    /// How far the replica had applied. That covered the query's barrier, if it had one.
+    pub applied: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Recipient {
+    pub asker: Asker,
+    /// For a page: the call whose answer is framed here, so that its gateway need only pass it on.
+    pub call: Option<u64>,
+    /// The work was a command, which has taken effect whatever becomes of its answer.
+    pub committed: bool,
+}
+
+impl ReadJob {
+    /// Whether it may be long, so that others should not queue behind it.
+    pub fn is_bulk(&self) -> bool {
+        self.is_bulk
+    }
+
+    /// Does the reading.
+    pub fn run(self) -> ReadDone {
+        let result = match self.read {
+            Read::State(waiting, load) => Done::Loaded(waiting, load.run()),
+            Read::Keys(queue, load) => Done::Keys(queue, load.run()),
+            Read::History(read) => Done::Ended(match read.run() {
+                Ok(reply) => self.recipient.ended(reply),
+                Err(error) => {
+                    tracing::warn!(%error, "history could not be read");
+                    self.recipient.failed()
+                }
+            }),
+        };
+        ReadDone { recipient: self.recipient, result }
+    }
+}
+
+impl Recipient {
+    pub fn ended(&self, reply: Reply) -> Ended {
+        match (self.call, reply) {
+            (Some(id), Ok(Outcome::Answer(answer))) => {
+                Ended::Frame(encode(&FromNode::Answer { id, result: Ok(answer) }))
+            }
+            (_, reply) => Ended::Reply(reply),
+        }
+    }
+
+    fn failed(&self) -> Ended {
+        Ended::Failed(if self.committed { Fate::Unknown } else { Fate::Never })
+    }
+}

@@ -1,0 +1,276 @@
+//! A node's part in backups: it passes markers on, hands out its logs, and keeps them until then.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternpost_replica::{Export, ShardId};
+use lanternpost_wire::{NodeId, Version};
+
+use super::Context;
+use crate::backup::{
+    Answer, Answering, Ask, Cluster, Commit, Coverage, Fetch, Fetched, Goal, Lag, Marker, Note,
+    Pin, Point, Reader, STOPPED_MS, Want, Word, hash_commands,
+};
+use crate::{Host, message::PeerMessage};
+
+/// How long a follower's last marker is remembered, and the logs are kept for a single backup.
+const FORGET_MS: u64 = 60_000;
+/// How long the logs are kept for a follower that has stopped.
+const KEEP_MS: u64 = 3_600_000;
+/// How long a disk that knows of no follower waits for one. It may be from before the first began.
+const UNFOLLOWED_MS: u64 = 1_000;
+/// How many of a follower's rounds are remembered until it says which it has saved.
+const ROUNDS: usize = 16;
+#[derive(Default)]
+pub(crate) struct Source {
+    pub coverage: Coverage,
+    runs: BTreeMap<u64, Run>,
+    /// By folder. After a start, `None` stands for a follower that has yet to speak.
+    holds: BTreeMap<Option<u64>, Hold>,
+}
+
+struct Run {
+    marker: Marker,
+    commits: Vec<Commit>,
+    /// Whether the follower was given `commits`.
+    is_reported: bool,
+    seen_ms: u64,
+    /// Its latest rounds, each with the count of markers and the time at which it began here.
+    rounds: VecDeque<(u64, u64, u64)>,
+}
+
+struct Hold {
+    after: BTreeMap<ShardId, u64>,
+    until_ms: u64,
+}
+
+impl Marker {
+    /// A backup that has outlived a restore has no say in the new cluster.
+    fn has_a_say(&self, host: &Host) -> bool {
+        host.map().is_some_and(|map| map.era == self.era)
+    }
+
+    fn follows(&self, host: &Host) -> bool {
+        self.follows && self.has_a_say(host)
+    }
+}
+
+impl Source {
+    pub fn open(host: &Host) -> Self {
+        let mut source = Self::default();
+        source.coverage.is_followed = host.was_followed();
+        source
+    }
+
+    fn hold(&mut self, reader: Reader, now_ms: u64) -> &mut BTreeMap<ShardId, u64> {
+        let new = || Hold { after: BTreeMap::new(), until_ms: 0 };
+        let hold = self.holds.entry(Some(reader.folder)).or_insert_with(new);
+        hold.until_ms = now_ms + if reader.goal == Goal::Follow { KEEP_MS } else { FORGET_MS };
+        &mut hold.after
+    }
+
+    fn keep_logs(&self, host: &mut Host) {
+        host.keep_logs(|shard| {
+            self.holds.values().filter_map(|it| it.after.get(&shard)).min().copied()
+        });
+    }
+
+    /// Takes a follower's question.
+    pub fn ask(&mut self, cx: &mut Context, ask: Ask) -> Answering {
+        match ask {
+            Ask::Mark(marker) => {
+                Answering { answer: Answer::Marked(self.mark(cx, marker)), reads: Vec::new() }
+            }
+            Ask::Fetch(fetch) => self.fetch(cx, fetch),
+        }
+    }
+
+    /// How far a following backup is behind. `None` if none has ever followed this cluster.
+    pub fn lag(&self, host: &Host, now_ms: u64) -> Option<Lag> {
+        let shards = host.map().filter(|_| self.coverage.is_followed)?.placement.len();
+        Some(self.coverage.lag(shards as ShardId, now_ms))
+    }
+
+    /// The newest version that every running backup speaks, if any runs.
+    pub fn version(&self, now_ms: u64) -> Option<Version> {
+        let running = self.runs.values().filter(|run| match run.marker.follows {
+            true => self.coverage.known(run.marker.run, now_ms).0 > 0,
+            false => now_ms < run.seen_ms + STOPPED_MS,
+        });
+        running.map(|run| run.marker.version).min()
+    }
+
+    /// Pins a shard for a backup, and keeps its log from there on. A replica that has yet to
+    /// reach the backup's last `cut` can't say whether the shard has been through it, and refuses.
+    pub fn export(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        reader: Reader,
+        cut: Option<Point>,
+    ) -> Option<(Pin, Export)> {
+        let (moment, is_forked) = cx.host.read(shard, |machine, kv| {
+            let then = cut.and_then(|cut| cut.moment);
+            (machine.moment(), then.is_some_and(|then| !machine.has_passed(then, kv)))
+        })?;
+        let export = cx.host.export(shard)?;
+        if cut.is_some_and(|cut| export.at.index < cut.until) {
+            return None;
+        }
+        let at = export.at;
+        // The folder's older copy may still need the log before that.
+        let after = self.hold(reader, cx.now_ms).entry(shard).or_insert(at.index);
+        *after = at.index.min(*after);
+        self.keep_logs(cx.host);
+        Some((Pin { at, moment, is_forked }, export))
+    }
+
+    fn mark(&mut self, cx: &mut Context, marker: Marker) -> Note {
+        let id = marker.run;
+        if marker.follows {
+            self.coverage.hear(id, None, cx.now_ms, STOPPED_MS);
+        }
+        self.hear(cx, Word::Marker(marker));
+        let run = self.runs.get_mut(&id).expect("it has just been heard of");
+        run.is_reported = true;
+        let cluster = cx.host.map().map(|map| {
+            let members = map.nodes.values().filter(|member| member.state.is_in_cluster());
+            let nodes = members.map(|member| (member.info.id, member.info.addr.clone())).collect();
+            Cluster {
+                era: map.era,
+                version: map.version,
+                nodes,
+                present_era: cx.host.era(),
+                active_version: cx.host.active_version(),
+            }
+        });
+        let (round, commits) = (run.marker.round, run.commits.clone());
+        Note { node: cx.links.me, round, commits, cluster }
+    }
+
+    fn fetch(
+        &mut self,
+        cx: &mut Context,
+        Fetch { run, round, reader, has, cut, wants }: Fetch,
+    ) -> Answering {
+        let has = (0..).zip(has).filter_map(|(shard, index)| Some((shard, index?)));
+        self.hold(reader, cx.now_ms).extend(has);
+        if reader.goal == Goal::Follow {
+            self.coverage.hear_folder(run, reader.folder);
+            self.holds.remove(&None);
+        }
+        self.keep_logs(cx.host);
+        let run = self.runs.get(&run);
+        if run.is_some_and(|run| run.marker.follows(cx.host)) {
+            cx.host.hear_backup(reader.folder, &cut);
+        }
+        let kept_note = run.is_some_and(|run| run.marker.round == round && run.is_reported);
+        let read = |want: Want| (want, cx.host.read_log(want.shard, want.after, want.until));
+        let fetched = Fetched { round, kept_note, stretches: Vec::new(), lacks: Vec::new() };
+        Answering { answer: Answer::Fetched(fetched), reads: wants.into_iter().map(read).collect() }
+    }
+
+    pub fn hear(&mut self, cx: &mut Context, word: Word) {
+        let now_ms = cx.now_ms;
+        let follows = match &word {
+            Word::Marker(marker) | Word::Repeat { marker, .. } => marker.follows(cx.host),
+            Word::Followed { .. } => true,
+        };
+        let is_news = follows && !self.coverage.is_followed;
+        if is_news {
+            self.coverage.is_followed = true;
+            cx.host.note_followed();
+            cx.host.expect_backup(STOPPED_MS);
+            self.coverage.expect_from(now_ms);
+        }
+        match &word {
+            Word::Followed { stops_in_ms } => {
+                self.coverage.expect_by(now_ms + stops_in_ms);
+                if !is_news {
+                    return;
+                }
+            }
+            Word::Marker(marker) | Word::Repeat { marker, .. } => {
+                let before = self.runs.get_mut(&marker.run);
+                if before.as_ref().is_some_and(|run| run.marker.round >= marker.round) {
+                    return;
+                }
+                self.coverage.markers += 1;
+                let has_a_say = marker.has_a_say(cx.host);
+                for fork in marker.forks.iter().filter(|_| has_a_say) {
+                    cx.host.hear_of_fork(fork.shard, fork.leader, fork.term);
+                }
+                match word {
+                    Word::Repeat { lasts_ms: lasts_ms @ 1.., folder, .. } => {
+                        self.coverage.hear(marker.run, folder, now_ms, lasts_ms);
+                    }
+                    Word::Marker(_) if follows => {
+                        self.coverage.hear(marker.run, None, now_ms, STOPPED_MS)
+                    }
+                    _ => {}
+                }
+                // The first round that is seen may be one that was seen before a restart.
+                let rounds = before.map_or(VecDeque::new(), |run| {
+                    run.rounds.drain(..run.rounds.len().saturating_sub(ROUNDS));
+                    run.rounds.push_back((marker.round, self.coverage.markers, now_ms));
+                    std::mem::take(&mut run.rounds)
+                });
+                if let Some(saved) = marker.saved.as_ref().filter(|_| marker.follows)
+                    && let Some(&(_, markers, began_ms)) =
+                        rounds.iter().rfind(|it| it.0 <= saved.round)
+                    && let Some(map) = cx.host.map()
+                {
+                    let shards =
+                        (0..map.placement.len() as ShardId).filter(|it| !saved.behind.contains(it));
+                    if saved.punctual.contains(&cx.links.me) {
+                        self.coverage.date(shards.clone(), began_ms);
+                    }
+                    self.coverage.saved(marker.run, shards, markers, began_ms);
+                }
+                let commits = cx.host.commits(|shard, rest| hash_commands(shard.log_hash(), rest));
+                let marker = marker.clone();
+                let run = Run { marker, commits, is_reported: false, seen_ms: now_ms, rounds };
+                self.runs.insert(run.marker.run, run);
+            }
+        }
+        cx.links.send_to_peers(&PeerMessage::Backup(word));
+        cx.links.flush(cx.outputs);
+    }
+
+    /// To be called before anything else is sent on a new link.
+    pub fn link_up(&mut self, cx: &mut Context, peer: NodeId) {
+        let markers = self.runs.values().map(|Run { marker, .. }| {
+            let (lasts_ms, folder) = self.coverage.known(marker.run, cx.now_ms);
+            Word::Repeat { marker: marker.clone(), lasts_ms, folder }
+        });
+        let stops_in_ms = self.coverage.stops_at_ms().saturating_sub(cx.now_ms);
+        for word in
+            markers.chain(self.coverage.is_followed.then_some(Word::Followed { stops_in_ms }))
+        {
+            cx.links.send(peer, PeerMessage::Backup(word));
+        }
+        cx.links.flush(cx.outputs);
+    }
+
+    /// To be called at the first turn. The logs stay whole until the follower says what it has.
+    pub fn resume(&mut self, cx: &mut Context) {
+        if self.coverage.is_followed {
+            let after = cx.host.map().map_or(0..0, |map| 0..map.placement.len() as ShardId);
+            let after = after.map(|shard| (shard, 0)).collect();
+            self.holds.insert(None, Hold { after, until_ms: cx.now_ms + KEEP_MS });
+            self.keep_logs(cx.host);
+            self.coverage.expect_from(cx.now_ms);
+            cx.host.expect_backup(STOPPED_MS);
+        } else if cx.host.map().is_some() {
+            cx.host.expect_backup(UNFOLLOWED_MS);
+        }
+    }
+
+    pub fn sweep(&mut self, cx: &mut Context) {
+        let now_ms = cx.now_ms;
+        self.runs.retain(|_, run| now_ms < run.seen_ms + FORGET_MS);
+        if !self.holds.is_empty() {
+            self.holds.retain(|_, hold| now_ms < hold.until_ms);
+            self.keep_logs(cx.host);
+        }
+    }
+}

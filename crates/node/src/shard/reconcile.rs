@@ -1,0 +1,73 @@
+//! What follows an operator's word that the disks will do. Every shard leaps into the new era. Its
+//! leader then has the standings that it holds, and its accounts' claims, checked, and waits for the
+//! other shards to do the same. See [`Leap`]. A leader also tells its shard the time, if that asks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Command, Leap};
+
+use super::Context;
+use crate::errand::{Errand, ErrandId};
+
+/// How long after an attempt at a shard the next may begin.
+const PAUSE_MS: u64 = 500;
+
+#[derive(Debug, Default)]
+pub(super) struct Reconciling {
+    /// The shards that this node may have yet to make leap, if it leads them.
+    to_leap: BTreeSet<ShardId>,
+    /// As in [`Command::Leap`], for the latest era that the node has acted on.
+    word: u64,
+    /// When the next attempt may begin, which is never while one is under way.
+    due_ms: BTreeMap<ErrandId, u64>,
+}
+
+impl Reconciling {
+    /// Acts on an era that an operator has begun, at this node or another. Returns its word, once.
+    pub fn follow_era(&mut self, cx: &Context) -> Option<u64> {
+        let (era, word) = (cx.host.era(), Leap::word_of(cx.host.era()));
+        if self.word == word || cx.host.map().is_none_or(|map| map.era == era) {
+            return None;
+        }
+        self.word = word;
+        self.to_leap.extend(0..cx.shards());
+        Some(word)
+    }
+
+    /// This node has just come to lead `shard`.
+    pub fn check_era_of(&mut self, cx: &mut Context, shard: ShardId) {
+        self.to_leap.insert(shard);
+        self.leap_first(cx, shard);
+    }
+
+    /// A shard that this node leads leaps before it takes any other command.
+    pub fn leap_first(&mut self, cx: &mut Context, shard: ShardId) {
+        if self.to_leap.remove(&shard) && self.must_leap(cx, shard) {
+            let leap = Command::Leap { shard, word: self.word };
+            // It can be lost only with the leadership, and the next leader looks again.
+            if cx.host.propose(shard, leap.encode()).is_err() {
+                self.to_leap.insert(shard);
+            }
+        }
+    }
+
+    pub fn must_leap(&self, cx: &mut Context, shard: ShardId) -> bool {
+        cx.leads(shard)
+            && cx.host.read(shard, |machine, _| machine.leap().word).unwrap_or(0) < self.word
+    }
+
+    /// Whether the errand may begin now. If so, it counts as under way.
+    pub fn begin(&mut self, errand: &Errand, now_ms: u64) -> bool {
+        let due_ms = self.due_ms.entry(errand.id()).or_default();
+        let is_due = now_ms >= *due_ms;
+        if is_due {
+            *due_ms = u64::MAX;
+        }
+        is_due
+    }
+
+    pub fn ended(&mut self, errand: ErrandId, now_ms: u64) {
+        self.due_ms.insert(errand, now_ms + PAUSE_MS);
+    }
+}

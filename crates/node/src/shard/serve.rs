@@ -1,0 +1,204 @@
+//! Does the work that gateways bring to this node's replicas.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
+use lanternpost_store::{self as store, Offered, Query};
+use lanternpost_wire::{ChatId, NodeId};
+
+use super::Context;
+use crate::{
+    Output,
+    links::Links,
+    message::{Asker, Barrier, Ended, Work},
+    read::{Done, Read, ReadDone, ReadJob, Recipient, Waiting},
+};
+
+/// How many entries may wait for the disk before they are proposed.
+const MAX_QUEUED: usize = 8_192;
+
+#[derive(Debug, Default)]
+pub(crate) struct Server {
+    proposed: BTreeMap<Token, Asker>,
+    /// Entries that wait for a read before they are proposed, in order.
+    queues: BTreeMap<(ShardId, ChatId), Vec<(Asker, Offered)>>,
+    queued: usize,
+    barriers: BTreeMap<Token, Vec<(Asker, Work)>>,
+    /// Barriers that have been asked for but not yet started, which later queries may share.
+    unstarted: BTreeMap<ShardId, Token>,
+    open_reads: usize,
+    most_reads: usize,
+}
+
+impl Server {
+    pub fn new(most_reads: usize) -> Self {
+        Self { most_reads, ..Self::default() }
+    }
+
+    pub fn ask(&mut self, asker: Asker, shard: ShardId, work: Work, cx: &mut Context) {
+        let refusal = match work {
+            Work::Command(command) | Work::Dated(command, _) => {
+                return match Offered::parse(&command) {
+                    Some(offered) => self.offer(asker, shard, offered, cx),
+                    None => self.propose(asker, shard, command, cx),
+                };
+            }
+            Work::Query(_, Barrier::With) | Work::Page { barrier: Barrier::With, .. } => {
+                let shared = self.unstarted.get(&shard).copied();
+                shared.map_or_else(|| cx.host.read_barrier(shard), Ok).map(|token| {
+                    self.unstarted.insert(shard, token);
+                    self.barriers.entry(token).or_default().push((asker, work));
+                })
+            }
+            Work::Query(_, Barrier::Passed(index, _)) if cx.host.applied(shard) < Some(index) => {
+                Err(Refusal::NotLeader(None))
+            }
+            work => return self.query(asker, shard, work, cx),
+        };
+        if let Err(refusal) = refusal {
+            cx.links.answer(asker, Ended::Refused(refusal));
+        }
+    }
+
+    fn offer(&mut self, asker: Asker, shard: ShardId, offered: Offered, cx: &mut Context) {
+        let at = (shard, offered.chat);
+        match self.queues.get_mut(&at) {
+            Some(_) if self.queued >= MAX_QUEUED => {
+                cx.links.answer(asker, Ended::Refused(Refusal::Busy))
+            }
+            Some(queue) => {
+                queue.push((asker, offered));
+                self.queued += 1;
+            }
+            None => self.propose_redacted(at, vec![(asker, offered)], Loaded::default(), cx),
+        }
+    }
+
+    fn propose_redacted(
+        &mut self,
+        at @ (shard, _): (ShardId, ChatId),
+        queue: Vec<(Asker, Offered)>,
+        loaded: Loaded,
+        cx: &mut Context,
+    ) {
+        let redacted = cx.host.try_read(shard, loaded, |machine, kv| {
+            Vec::from_iter(queue.iter().map(|(asker, it)| (*asker, machine.redact(it, kv))))
+        });
+        let refusal = match redacted {
+            Some(Ok(commands)) => {
+                for (asker, command) in commands {
+                    self.propose(asker, shard, command, cx);
+                }
+                return;
+            }
+            Some(Err(load)) if self.queued < MAX_QUEUED => {
+                let recipient = Recipient { asker: queue[0].0, call: None, committed: false };
+                self.queued += queue.len();
+                self.queues.insert(at, queue);
+                return self.start(Read::Keys(at, load), recipient, false, cx);
+            }
+            Some(Err(_)) => Refusal::Busy,
+            None => cx.host.why_not(shard),
+        };
+        for (asker, _) in queue {
+            cx.links.answer(asker, Ended::Refused(refusal));
+        }
+    }
+
+    fn propose(&mut self, asker: Asker, shard: ShardId, command: Bytes, cx: &mut Context) {
+        match cx.host.propose(shard, command) {
+            Ok(token) => drop(self.proposed.insert(token, asker)),
+            Err(refusal) => cx.links.answer(asker, Ended::Refused(refusal)),
+        }
+    }
+
+    /// To be called just before the host advances.
+    pub fn start_barriers(&mut self) {
+        self.unstarted.clear();
+    }
+
+    /// Answers a command, and says which node brought it.
+    pub fn applied(&mut self, token: Token, work: store::Work, cx: &mut Context) -> Option<NodeId> {
+        let asker = self.proposed.remove(&token)?;
+        self.answer(Recipient { asker, call: None, committed: true }, work, false, cx);
+        Some(asker.node)
+    }
+
+    pub fn readable(&mut self, shard: ShardId, token: Token, cx: &mut Context) {
+        for (asker, work) in self.barriers.remove(&token).unwrap_or_default() {
+            self.query(asker, shard, work, cx);
+        }
+    }
+
+    pub fn failed(&mut self, token: Token, fate: Fate, links: &mut Links) {
+        let queries = self.barriers.remove(&token).unwrap_or_default();
+        for asker in queries.into_iter().map(|(asker, _)| asker).chain(self.proposed.remove(&token))
+        {
+            links.answer(asker, Ended::Failed(fate));
+        }
+    }
+
+    pub fn read_done(&mut self, done: ReadDone, cx: &mut Context) {
+        self.open_reads = self.open_reads.saturating_sub(1);
+        match done.result {
+            Done::Ended(ended) => cx.links.answer(done.recipient.asker, ended),
+            Done::Keys(at, loaded) => {
+                let queue = self.queues.remove(&at).unwrap_or_default();
+                self.queued -= queue.len();
+                self.propose_redacted(at, queue, loaded, cx);
+            }
+            // A replica that has been opened anew may be further back.
+            Done::Loaded(waiting, _) if cx.host.applied(waiting.shard) < waiting.applied => {
+                cx.links.answer(done.recipient.asker, Ended::Refused(Refusal::NotLeader(None)))
+            }
+            Done::Loaded(waiting, loaded) => {
+                self.attempt(done.recipient, waiting.shard, waiting.query, loaded, cx)
+            }
+        }
+    }
+
+    fn query(&mut self, asker: Asker, shard: ShardId, work: Work, cx: &mut Context) {
+        let (query, call) = match work {
+            Work::Page { .. } if self.open_reads >= self.most_reads => {
+                return cx.links.answer(asker, Ended::Refused(Refusal::Busy));
+            }
+            Work::Page { query, call, .. } => (query, Some(call)),
+            Work::Query(query, _) => (query, None),
+            Work::Command(_) | Work::Dated(..) => unreachable!("commands are proposed"),
+        };
+        let recipient = Recipient { asker, call, committed: false };
+        self.attempt(recipient, shard, query, Loaded::default(), cx);
+    }
+
+    fn attempt(
+        &mut self,
+        recipient: Recipient,
+        shard: ShardId,
+        query: Query,
+        loaded: Loaded,
+        cx: &mut Context,
+    ) {
+        let is_bulk = matches!(query, Query::Read { read, .. } if !read.is_short());
+        match cx.host.try_read(shard, loaded, |machine, kv| machine.query(&query, kv)) {
+            Some(Ok(work)) => self.answer(recipient, work, is_bulk, cx),
+            Some(Err(load)) => {
+                let waiting = Waiting { shard, query, applied: cx.host.applied(shard) };
+                self.start(Read::State(Box::new(waiting), load), recipient, false, cx)
+            }
+            None => cx.links.answer(recipient.asker, Ended::Refused(Refusal::NotLeader(None))),
+        }
+    }
+
+    fn start(&mut self, read: Read, recipient: Recipient, is_bulk: bool, cx: &mut Context) {
+        self.open_reads += 1;
+        cx.outputs.push_back(Output::Read(ReadJob { read, recipient, is_bulk }));
+    }
+
+    fn answer(&mut self, recipient: Recipient, work: store::Work, is_bulk: bool, cx: &mut Context) {
+        match work {
+            store::Work::Ready(reply) => cx.links.answer(recipient.asker, recipient.ended(reply)),
+            store::Work::Job(read) => self.start(Read::History(read), recipient, is_bulk, cx),
+        }
+    }
+}
