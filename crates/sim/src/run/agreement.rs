@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use lanternpost_client::{
-    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Reply, Signer,
+    ChangeStatus, ChatCommand, ChatEvent, ChatRef, ChatReply, Command, Error, Event, Quorum, Reply,
+    Signer, Warning,
 };
 use lanternpost_identity::Journal;
 use lanternpost_wire::{Answer, Body, Request, Stored};
@@ -125,12 +126,20 @@ impl Run {
         self.mark("the shares were replaced");
         let seen = self.world.events(who).len();
         let person = &mut self.people[self.actors[&who].person];
-        let outcome = self.world.replace_shares(who, &person.shares);
+        let (replace, new) = self.world.replacement(&person.shares, Quorum::default());
+        let mut outcome = self.world.call(who, replace.clone());
+        // An operator's `trust-disk` may have lost the change, so the user is told to repeat it.
+        let is_new_era = |event: &Event| matches!(event, Event::Warning(Warning::StoreRestored));
+        if matches!(outcome, Err(Error::Unconfirmed))
+            && self.world.events(who)[seen..].iter().any(is_new_era)
+        {
+            outcome = self.world.call(who, replace);
+        }
         let by_shares =
             |event: &Event| matches!(event, Event::Removed { by } if by == &[Signer::Recovery]);
         let is_overtaken = self.world.events(who)[seen..].iter().any(by_shares);
         match outcome {
-            Ok(shares) => (person.recovery, person.shares) = (recovery_key(&shares), shares),
+            Ok(_) => (person.recovery, person.shares) = (recovery_key(&new), new),
             // The checks that follow sign in with the old shares, so those must still work.
             Err(Error::Refused(_) | Error::Removed { .. }) if is_overtaken => {
                 self.mark("an unconfirmed recovery landed before the shares were replaced");
