@@ -230,10 +230,13 @@ impl App {
         // Without a key, an id is used again only while it is in doubt, so that a refusal stands.
         let keyed_id = to.keys.as_ref().zip(key.as_ref()).map(|(keys, key)| keys.id(key));
         let trying = keyed_id.filter(|_| keep_trying).map(|id| self.home.mark_trying(id));
-        let start = move |in_doubt: Option<MessageId>| {
+        let start = move |in_doubt: Option<MessageId>, may_be_lost: bool| {
             let (chat, content) = (to.chat.clone(), Content::Text(text.clone()));
             let (id, command) = match (keyed_id, in_doubt) {
                 (Some(id), _) => (id, ChatCommand::Send { chat, content, key: key.clone() }),
+                (None, Some(id)) if may_be_lost => {
+                    (id, ChatCommand::SendKept { chat, id, content })
+                }
                 (None, Some(id)) => (id, ChatCommand::SendAgain { chat, id, content }),
                 (None, None) => {
                     let id = next_id();
@@ -242,7 +245,7 @@ impl App {
             };
             (id, self.start(id, command))
         };
-        let begun = trying.transpose().map(|trying| (trying, start(None)));
+        let begun = trying.transpose().map(|trying| (trying, start(None, false)));
         async move {
             let (_trying, (mut id, mut sending)) = begun?;
             loop {
@@ -252,8 +255,10 @@ impl App {
                     return sent;
                 }
                 sleep(RETRY_PAUSE).await;
-                let is_refused = sent.is_ok_and(|sent| sent.status == SendStatus::Refused);
-                (id, sending) = start((!is_refused).then_some(id));
+                let is_refused = sent.as_ref().is_ok_and(|sent| sent.status == SendStatus::Refused);
+                // An unconfirmed send has a code only if the cluster may have lost it.
+                let may_be_lost = sent.is_ok_and(|sent| sent.code.is_some());
+                (id, sending) = start((!is_refused).then_some(id), may_be_lost);
             }
         }
     }

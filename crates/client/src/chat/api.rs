@@ -105,7 +105,8 @@ pub enum ChatCommand {
     /// comes once none is on its way, so that the next process inherits no doubt.
     HoldSends,
     /// Repeats a `SendNew` that was left unanswered or unconfirmed. It is not refused if that
-    /// one may have saved it, and not sent if `TakeSettled` has already called it refused.
+    /// one may have saved it, and not sent if `TakeSettled` has already called it refused. Nor is it
+    /// sent if the cluster may have lost that one: it is then unconfirmed, with a cause.
     SendAgain {
         chat: ChatRef,
         id: MessageId,

@@ -171,7 +171,9 @@ impl Story {
             }
         }
         self.always_kept.insert(text.clone());
-        let ticket = self.world.start_send(who, CHATS[chat][usize::from(who == self.bob)], &text);
+        let key = text.ends_with(['0', '2', '4', '6', '8']).then_some(text.as_str());
+        let ticket =
+            self.world.start_send_under(who, CHATS[chat][usize::from(who == self.bob)], &text, key);
         if let Ok(Reply::Chat(lanternpost_client::ChatReply::Sent(sent))) =
             self.world.finish(ticket)
             && sent.status == SendStatus::Saved

@@ -148,8 +148,20 @@ impl World {
     /// Starts a send to `chat` (`@name`, a title or an id), and lets no time pass. The title of
     /// a group that the script made stands for its id, so that the sender need not accept it first.
     pub fn start_send(&mut self, who: Who, chat: &str, text: &str) -> Ticket {
+        self.start_send_under(who, chat, text, None)
+    }
+
+    /// As [`start_send`](Self::start_send). With a key, it is saved again if a restore loses it on its way.
+    pub fn start_send_under(
+        &mut self,
+        who: Who,
+        chat: &str,
+        text: &str,
+        key: Option<&str>,
+    ) -> Ticket {
         let chat = self.titles.get(chat).map_or_else(|| chat_ref(chat), |id| ChatRef::Id(*id));
-        self.start(who, Command::Chat(ChatCommand::Send { chat, content: text.into(), key: None }))
+        let (content, key) = (text.into(), key.map(str::to_owned));
+        self.start(who, Command::Chat(ChatCommand::Send { chat, content, key }))
     }
 
     /// Runs until a send ends.

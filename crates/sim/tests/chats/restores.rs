@@ -524,7 +524,7 @@ fn a_message_that_is_saved_again_after_a_restore_has_its_new_seq_on_every_device
         Frame::Down(..) if who == ada => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    let ticket = world.start_send(ada, "club", "in flight");
+    let ticket = world.start_send_under(ada, "club", "in flight", Some("key"));
     world.run_for(100);
     assert_eq!(world.shown(bob), ["before", "in flight"]);
     world.restore(&backup);
@@ -684,7 +684,7 @@ fn a_message_that_was_saved_again_moves_back_when_a_backup_with_its_first_save_i
         Frame::Down(..) if who == ada => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    let ticket = world.start_send(ada, "club", "in flight");
+    let ticket = world.start_send_under(ada, "club", "in flight", Some("key"));
     world.run_for(100);
     let newer = world.back_up();
     world.restore(&older);

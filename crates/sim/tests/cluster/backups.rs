@@ -463,7 +463,7 @@ fn a_message_that_was_sealed_before_a_restore_spoils_no_hint_after_it() {
     (0..5).for_each(|_| _ = world.say(ada, "two", "lost"));
     assert!(hinted(&mut world, bob, two).is_empty());
     world.node_ids().into_iter().for_each(|node| world.kill_node(node));
-    let sealed = world.start_send(ada, &three.to_string(), "sealed");
+    let sealed = world.start_send_under(ada, &three.to_string(), "sealed", Some("key"));
     world.run_for(1);
     world.restore(&backup);
     world.finish_send(sealed);
@@ -510,7 +510,7 @@ fn a_message_that_was_sealed_before_a_restore_keeps_its_senders_order_after_it()
         let backup = world.back_up();
         (0..5).for_each(|_| _ = world.say(ada, &two, "lost"));
         world.node_ids().into_iter().for_each(|node| world.kill_node(node));
-        let sealed = world.start_send(ada, &three, "sealed");
+        let sealed = world.start_send_under(ada, &three, "sealed", Some("key"));
         world.run_for(1);
         world.restore(&backup);
         world.finish_send(sealed);

@@ -79,7 +79,7 @@ fn a_send_that_was_shown_is_not_refused_after_a_restore() {
 
 #[test]
 #[should_panic(expected = "the send stays unconfirmed for good")]
-fn known_issue_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
+fn limit_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused() {
     let (mut world, [ada, bob, _], _) = club(1);
     let backup = world.back_up();
     leave_unconfirmed(&mut world, ada, bob);
@@ -420,8 +420,64 @@ fn a_message_that_is_saved_again_from_far_back_has_one_seq() {
 }
 
 #[test]
+fn a_message_in_flight_at_a_restore_is_given_no_second_seq() {
+    for (is_kept, is_resumed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, [ada, bob, _], chat) = club(12);
+        world.say(ada, "club", "before");
+        let older = world.back_up();
+        world.filter(move |who, frame| match frame {
+            Frame::Down(..) if who == ada => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        let (chat, id) = (ChatRef::Id(chat), lanternpost_wire::MessageId([0xff; 16]));
+        let first = ChatCommand::SendNew { chat: chat.clone(), id, content: "in flight".into() };
+        let mut ticket = world.start(ada, Command::Chat(first));
+        world.run_for(100);
+        let backup = if is_kept { world.back_up() } else { older };
+        world.restore(&backup);
+        world.release();
+        if is_resumed {
+            world.crash(ada);
+            world.restart(ada);
+            let again =
+                ChatCommand::SendAgain { chat: chat.clone(), id, content: "in flight".into() };
+            ticket = world.start(ada, Command::Chat(again));
+        }
+        let sent = world.finish_send(ticket);
+        world.run_for(5_000);
+        let end = settled(&world, ada).pop().unwrap_or(sent.status.clone());
+        assert_eq!(end, if is_kept { SendStatus::Saved } else { SendStatus::Unconfirmed });
+        assert!(is_kept || sent.cause.is_some() && sent.is_worth_repeating());
+        assert!(
+            matches!(world.chat(ada, ChatCommand::Unsettled), ChatReply::Unsettled(it) if it.is_empty())
+        );
+        world.say(ada, "club", "after");
+
+        let laptop = world.link(&[bob]);
+        let place = |event: &Event| match event {
+            Event::Chat(ChatEvent::Message(message)) => Some((message.id, message.seq)),
+            _ => None,
+        };
+        let shown = Vec::from_iter(world.events(bob).iter().filter_map(place));
+        assert_eq!(world.shown(bob), ["before", "in flight", "after"]);
+        for (who, count) in [(bob, 3), (laptop, 2 + usize::from(is_kept))] {
+            let held = world.history(who, "club");
+            assert_eq!(held.len(), count);
+            assert!(held.iter().all(|it| shown.contains(&(it.id, it.seq))), "it has two seqs");
+        }
+
+        // Whoever names it again has it saved, and no one is shown it twice.
+        let named = ChatCommand::SendKept { chat, id, content: "in flight".into() };
+        let ticket = world.start(ada, Command::Chat(named));
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+        assert_eq!(world.texts(laptop, "club").len(), 3);
+        assert_eq!(world.shown(bob), ["before", "in flight", "after"]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "it was shown under another seq")]
-fn limit_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown() {
+fn limit_a_message_that_is_saved_again_under_its_key_keeps_the_seq_under_which_it_was_shown() {
     let (mut world, [ada, bob, _], _) = club(12);
     world.say(ada, "club", "before");
     let backup = world.back_up();
@@ -429,7 +485,7 @@ fn limit_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown
         Frame::Down(..) if who == ada => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    let ticket = world.start_send(ada, "club", "in flight");
+    let ticket = world.start_send_under(ada, "club", "in flight", Some("key"));
     world.run_for(100);
     assert_eq!(world.shown(bob), ["before", "in flight"]);
     world.restore(&backup);

@@ -267,7 +267,9 @@ impl Runner<'_> {
         let keyed = id.is_some() && !matches!(open.command, ChatCommand::SendNew { .. });
         let outlives_home =
             former.is_some() || matches!(open.command, ChatCommand::SendWithId { .. });
-        let task = Task::Message { envelope: envelope.into(), keyed, outlives_home, former };
+        let is_named = outlives_home || matches!(open.command, ChatCommand::SendKept { .. });
+        let task =
+            Task::Message { envelope: envelope.into(), keyed, outlives_home, is_named, former };
         self.queue(cx, open, &target, id, task)
     }
 
@@ -279,7 +281,13 @@ impl Runner<'_> {
         let envelope = keyed.as_ref().and_then(|(_, content)| content.encode()).unwrap_or_default();
         let former = keyed.as_ref().map(|(key, _)| former_id(cx, key));
         let keyed = keyed.is_some();
-        let task = Task::Message { envelope: envelope.into(), keyed, outlives_home: keyed, former };
+        let task = Task::Message {
+            envelope: envelope.into(),
+            keyed,
+            outlives_home: keyed,
+            is_named: keyed,
+            former,
+        };
         self.names
             .scheduler
             .update(cx, chat, |cx, it, around| it.sender(around).doubt(cx, *id, &task));

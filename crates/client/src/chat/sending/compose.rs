@@ -163,6 +163,7 @@ impl Sender<'_> {
         let job = &self.outbox.jobs[index];
         if keyed || job.maybe {
             self.check_unsaved(cx, index)?;
+            self.check_not_lost(cx, index)?;
         }
         match self.outbox.ahead.clone() {
             Some(ahead) => Ok(ahead),

@@ -26,6 +26,8 @@ pub enum Task {
         keyed: bool,
         /// Whether the caller keeps its key or id elsewhere, so that an old copy of the home may not know of it.
         outlives_home: bool,
+        /// Whether the caller has named it, and so wants it saved even if the store may have lost it.
+        is_named: bool,
         /// If it is sent under a caller's key: the id that version 0.2.0 gave that key.
         former: Option<MessageId>,
     },
@@ -57,7 +59,13 @@ impl Task {
 
     /// Passes on what other devices may have missed: an edit, a deletion, or that groups share a title.
     pub fn disclosure(envelope: Bytes) -> Self {
-        Self::Message { envelope, keyed: false, outlives_home: false, former: None }
+        Self::Message {
+            envelope,
+            keyed: false,
+            outlives_home: false,
+            is_named: false,
+            former: None,
+        }
     }
 
     pub fn is_disclosure(&self) -> bool {

@@ -135,7 +135,7 @@ impl Sender<'_> {
     /// Tells the callers of a job that has left the outbox.
     pub fn finish(&mut self, cx: &mut Ctx, job: Job, mut outcome: Outcome) {
         let chat = self.chat;
-        let mut cause = None;
+        let mut cause = job.denied.clone().filter(|why| *why == settle::may_be_shown());
         if let Outcome::Refused(why) = &outcome
             && self.may_be_saved(cx, &job, why)
         {

@@ -4,7 +4,8 @@
 //! The note goes once the outcome of
 //! every copy is certain. To settle, the device fences, after which no copy can be admitted, and
 //! then looks for the id in its own chain. A store that has lost data since can't say that a
-//! message was never saved, so such a send ends as unconfirmed for good.
+//! message was never saved, so such a send ends as unconfirmed for good. It is saved again only if
+//! its caller has named it, since readers may have shown it under the `seq` that it had.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,7 @@ use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Request, Saved};
 use serde::{Deserialize, Serialize};
 
 use super::Sender;
+use super::compose::Stop;
 use super::job::{Job, Task};
 use crate::chat::api::{ChatEvent, SendStatus, Sent};
 use crate::chat::calls::{self, Purpose};
@@ -21,7 +23,7 @@ use crate::chat::common::timing::Retry;
 use crate::chat::history::own_texts::{OwnText, TextDigest};
 use crate::chat::log::Log;
 use crate::storage::{Db, Key};
-use crate::{Ctx, Event, Lost};
+use crate::{Ctx, Error, Event, Lost};
 
 const MAX_RETRY_MS: u64 = 2_000;
 
@@ -161,6 +163,12 @@ fn too_late() -> SendStatus {
     SendStatus::Refused("it was not saved before its deadline".to_owned())
 }
 
+/// Why a send is not repeated unasked.
+pub(super) fn may_be_shown() -> Error {
+    let why = "the cluster has lost data, and may have lost this message after others were shown it; ask a recipient, or send it again";
+    Error::Unavailable(why.to_owned())
+}
+
 fn keep(db: &mut Db, chat: ChatId, id: MessageId, status: &SendStatus) {
     db.put(Table::Settled.of(chat).bytes(&id.0), &(id, chat, status));
 }
@@ -224,6 +232,16 @@ pub fn forget(db: &mut Db, told: &[Sent]) {
 }
 
 impl Sender<'_> {
+    /// Stops the message at `index` if a copy of it may have had a place in a log that is lost.
+    pub(super) fn check_not_lost(&self, cx: &Ctx, index: usize) -> Result<(), Stop> {
+        let job = &self.outbox.jobs[index];
+        let has_crossed = |note: Note| note.losses < (cx.restores(), self.log.rollbacks);
+        let may_be_lost = matches!(job.task, Task::Message { is_named: false, .. })
+            && (job.maybe && cx.db.get(&key(self.chat, job.id)).is_some_and(has_crossed)
+                || is_unknowable(&cx.db, self.chat, job.id));
+        if may_be_lost { Err(Stop::Denied(may_be_shown())) } else { Ok(()) }
+    }
+
     /// A noted job has left the outbox.
     pub(super) fn close_note(&mut self, cx: &mut Ctx, id: MessageId, is_unconfirmed: bool) {
         if is_unconfirmed {
