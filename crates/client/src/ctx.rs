@@ -31,7 +31,7 @@ pub struct NotedHead {
     pub chat: ChatId,
     pub seq: u64,
     pub hash: Option<lanternpost_wire::LogHash>,
-    /// A time of the store's that is no earlier than that entry, or zero.
+    /// A time of the store's that is no earlier than that entry, or zero in a note of version 0.2.0.
     pub by_ms: u64,
     /// Whether it is among those that get rungs, and the note may lack some.
     pub lacks_rungs: bool,

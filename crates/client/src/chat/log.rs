@@ -63,6 +63,8 @@ pub struct Log {
     pub news_ms: Option<u64>,
     /// The cluster's count of restores when `boundary_ms` was heard.
     pub boundary_restores: u64,
+    /// Whether version 0.2.0 drew the boundary. It could not have seen an entry that 0.4.0 signed.
+    pub is_boundary_old: bool,
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
     overlap: u64,
@@ -122,6 +124,7 @@ impl Log {
             boundary_ms: self.boundary_ms,
             news_ms: self.news_ms,
             boundary_restores: self.boundary_restores,
+            is_boundary_old: self.is_boundary_old,
             has_lost_own: self.has_lost_own,
             rewinds: self.rewinds + 1,
             rollbacks: self.rollbacks + u64::from(is_rollback),
@@ -188,7 +191,8 @@ impl Log {
     /// been rewound, the entry's time has to agree.
     pub fn is_history(&self, stored: &Stored) -> bool {
         let is_later = self.rewinds > 0 && (1..stored.at_ms).contains(&self.boundary_ms);
-        let is_news = self.news_ms.is_some_and(|news_ms| stored.at_ms >= news_ms);
+        let is_news = self.news_ms.is_some_and(|news_ms| stored.at_ms >= news_ms)
+            || self.is_boundary_old && stored.entry.version > 1;
         self.boundary >= Some(stored.seq) && !is_later && !is_news
     }
 

@@ -714,8 +714,7 @@ fn known_issue_a_long_history_keeps_order_after_a_deep_rollback_and_a_restore() 
 
 /// The approver is told no times, so its note has none, as one from version 0.2.0.
 #[test]
-#[should_panic(expected = "news was taken for history")]
-fn known_issue_a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore() {
+fn a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore() {
     let (mut world, [ada, bob], _) = club(54);
     world.say(ada, "club", "kept");
     let disks = world.copy_disks();

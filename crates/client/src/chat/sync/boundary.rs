@@ -72,7 +72,10 @@ impl FirstHeads {
                 }
                 None => self.bound(cx, scheduler, chat, seq),
             }
-            scheduler.update(cx, chat, |cx, it, _| it.log.date_boundary(by_ms, cx.restores()));
+            scheduler.update(cx, chat, |cx, it, _| {
+                it.log.date_boundary(by_ms, cx.restores());
+                it.log.is_boundary_old = by_ms == 0;
+            });
             let is_unread = listed[0].seq == 0 || scheduler.get(&cx.db, chat).log.split > 0;
             if let Some(hash) = hash.filter(|_| lacks_rungs && is_unread) {
                 self.unread.push(Head { chat, seq, hash, at_ms: by_ms });
