@@ -240,10 +240,9 @@ impl Ctx {
                     self.load_journal(account);
                     Request::Facts { account: *account, after: self.fact_cursor(*account) }
                 }
-                Lookup::GiveBack(account, fact) => match self.lost_fact(*account, *fact) {
-                    Some(lost) => Request::GiveBack(Box::new(lost)),
-                    None => Request::Ping,
-                },
+                Lookup::GiveBack(account, fact) => {
+                    self.give_back(*account, *fact).unwrap_or(Request::Ping)
+                }
                 Lookup::Name(name) => Request::FindName(canonical_name(name).unwrap_or_default()),
             };
             self.session.call(self.now_ms, Tag::Contact(lookup), request);

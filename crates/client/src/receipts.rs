@@ -3,8 +3,10 @@
 //! A device that holds a lost removal sends nothing to that account, so it must not depend on the
 //! account's own devices to bring the removal back. A thief would never do so.
 
+use std::collections::BTreeSet;
+
 use lanternpost_identity::{AccountId, FactId, FactSecrets, FullFact};
-use lanternpost_wire::{LostFact, Receipt};
+use lanternpost_wire::{LostFact, Receipt, Request};
 
 use crate::Ctx;
 use crate::storage::{Key, Table};
@@ -49,7 +51,28 @@ impl Ctx {
         lost.filter(|fact| !self.contacts.was_refused(&account, fact)).last()
     }
 
-    pub(crate) fn lost_fact(&self, account: AccountId, id: FactId) -> Option<LostFact> {
+    /// The call that gives a contact's fact back. A removal takes along the facts before it that the
+    /// cluster has refused, since it may undo them.
+    pub(crate) fn give_back(&self, account: AccountId, id: FactId) -> Option<Request> {
+        let lost = self.lost_fact(account, id)?;
+        let removes = lost.fact.change().is_some_and(|change| !change.removed().is_empty());
+        let mut past = BTreeSet::from_iter(lost.fact.parents().iter().copied());
+        let mut all = vec![lost];
+        for id in self.journal(&account)?.ids().rev().take_while(|_| removes) {
+            if past.contains(&id) && self.contacts.was_refused(&account, &id) {
+                let earlier = self.lost_fact(account, id)?;
+                past.extend(earlier.fact.parents());
+                all.push(earlier);
+            }
+        }
+        all.reverse();
+        Some(match all.len() {
+            1 => Request::GiveBack(Box::new(all.pop()?)),
+            _ => Request::GiveBackTogether(all),
+        })
+    }
+
+    fn lost_fact(&self, account: AccountId, id: FactId) -> Option<LostFact> {
         let FullFact { fact, secrets } = self.bare_fact(account, id)?;
         Some(LostFact { fact, secrets, receipt: self.receipt(id)? })
     }

@@ -77,6 +77,9 @@ pub enum Refusal {
         "another change of policy crossed this one; check the policy, and set it again if need be"
     )]
     CrossesPolicy,
+    /// Lost facts that come back together must leave the holders and the policy as they are (S8).
+    #[error("together these lost facts would change the account; give them back one at a time")]
+    NotNeutral,
     /// It takes a second device, the shares or a wait (S7).
     #[error("the change waits for another device to sign")]
     Pending,

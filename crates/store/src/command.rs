@@ -391,10 +391,7 @@ pub enum Command {
     },
     /// Has the account refuse that key. Answered `Account` if it has been added already.
     #[n(42)]
-    GiveUpLink {
-        #[n(0)]
-        caller: Caller,
-    },
+    GiveUpLink(#[n(0)] lanternpost_wire::GiveUpLink),
     /// Stops the account's devices from adding facts, if `caller` is its recovery key.
     #[n(43)]
     HoldFacts {
@@ -542,8 +539,8 @@ impl Placed for Command {
             Self::Cast { cast, .. } => cast.signed.ballot.account.shard(shards),
             Self::BeginRun { caller, .. }
             | Self::ReturnBallots { caller, .. }
-            | Self::HoldFacts { caller, .. }
-            | Self::GiveUpLink { caller } => caller.account.shard(shards),
+            | Self::HoldFacts { caller, .. } => caller.account.shard(shards),
+            Self::GiveUpLink(word) => word.account.shard(shards),
             Self::EndRuns { shard, .. } | Self::Close { shard, .. } => *shard,
             Self::Consent { chat, .. } | Self::ReturnFacts { chat, .. } => chat.shard(shards),
             Self::Charge { shard, .. }

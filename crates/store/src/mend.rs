@@ -61,7 +61,7 @@ impl Mend {
             | Command::Cast { .. }
             | Command::ReturnBallots { .. }
             | Command::HoldFacts { .. }
-            | Command::GiveUpLink { .. }
+            | Command::GiveUpLink(_)
             | Command::Withdraw { .. }
             | Command::Decline { .. }
             | Command::PutOffer { .. }

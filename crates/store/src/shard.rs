@@ -286,7 +286,7 @@ impl Shard {
                 result
             }
             Command::HoldFacts { caller, times } => done(accounts.hold_facts(&caller, times, kv)?),
-            Command::GiveUpLink { caller } => accounts.give_up_link(caller, kv)?,
+            Command::GiveUpLink(word) => accounts.give_up_link(word, kv)?,
             Command::Tick { times, .. } => {
                 self.watch = Served::note(times, 0, kv);
                 (Answer::Done, None)

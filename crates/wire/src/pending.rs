@@ -24,6 +24,9 @@ pub struct Pending {
     /// The devices with a listed vote from before a loss of data, which they have not renewed.
     #[n(4)]
     pub in_doubt: Vec<DeviceId>,
+    /// The links that a ballot approves, and that have been given up.
+    #[n(5)]
+    pub given_up: Vec<crate::GiveUpLink>,
 }
 
 /// A member whose removal has been asked for. No key has changed.

@@ -282,6 +282,10 @@ pub enum Request {
     /// Answered `Chat`, with only `recent` set.
     #[n(54)]
     EarlierEntries(#[n(0)] crate::Position),
+    /// Returns lost facts of one account that together change no one, such as a link and its removal.
+    /// Parents come first. Answered `Done`.
+    #[n(57)]
+    GiveBackTogether(#[n(0)] Vec<LostFact>),
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),

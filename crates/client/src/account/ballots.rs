@@ -6,9 +6,9 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::MAX_BALLOTS;
 use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, Pending, Request};
 
-use super::flow::{Env, Flow, call, done, synced_facts, try_call, unexpected};
+use super::flow::{Env, Flow, call, done, sleep, synced_facts, try_call, unexpected};
 use super::give_back::after_resubmitting;
-use super::v3_votes;
+use super::{given_up, v3_votes};
 use crate::storage::Table;
 use crate::{Ctx, Error, Reply};
 
@@ -24,9 +24,12 @@ type Edit = Box<dyn Fn(&Env<'_>, &mut Ballot) -> Result<Act, Error> + Send>;
 /// and has this device's word for its open votes.
 pub(super) fn fetch(then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static) -> Flow {
     let then: Then<Pending> = Box::new(then);
-    call(Request::Pending, |env, answer| {
-        exchange(env, take(answer)?, |env, pending| renew(env, pending, then))
-    })
+    let ask = |_: &mut Env<'_>| {
+        call(Request::Pending, |env, answer| {
+            exchange(env, take(answer)?, |env, pending| renew(env, pending, then))
+        })
+    };
+    sleep(0, |env| given_up::after_returning(env, ask))
 }
 
 /// A device that is out stays connected while it has an open vote, since a restore may lose that.
@@ -54,6 +57,7 @@ pub(super) fn exchange(
         env.own.due.vote_ms = has_voted.then_some(env.own.due.vote_ms.unwrap_or(0));
         then(env, pending)
     };
+    given_up::keep(env.cx, &pending.given_up);
     match keep(env.cx, &pending) {
         lost if lost.is_empty() => then(env, pending),
         lost => give_back(lost, Box::new(then)),

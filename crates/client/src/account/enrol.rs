@@ -10,7 +10,7 @@ use super::code::{LinkCode, Note, Offer, checked_label};
 use super::flow::{Env, Flow, call, done, sleep, try_call, unexpected, when};
 use super::profile::Stage;
 use super::submit::whole_key;
-use super::{declined, give_back};
+use super::{declined, give_back, given_up};
 use crate::contacts::canonical_name;
 use crate::storage::{Key, Table};
 use crate::{CommandId, Error, Linking, Quorum, Reply, SignUp, SignedUp};
@@ -120,11 +120,12 @@ pub(super) fn after_link(
     let why = "this home has asked to join an account, and that cluster does not say whether it was approved; try again, or use another home folder";
     let before = std::mem::replace(env.at_deadline, Err(Error::Unavailable(why.into())));
     let word = GiveUpLink::new(account, env.own.profile.keys.signing());
-    let device = word.device;
+    let (device, kept) = (word.device, word.clone());
     env.cx.db.put(giving_up_key(), &device);
     let finish = move |env: &mut Env<'_>, answer| match answer {
         _ if env.cx.member().is_some() => Err(Error::HasAccount),
         Ok(Answer::Done) | Err(Denial::NoSuchAccount) => {
+            given_up::keep(env.cx, &[kept]);
             if env.own.profile.keys.id() == device {
                 start_afresh(env);
             }

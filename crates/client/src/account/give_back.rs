@@ -25,7 +25,7 @@ pub(super) fn restore(env: &mut Env<'_>) -> Flow {
 /// Syncs after a pass of giving back, and gives up what need not return.
 fn take_stock(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
     synced(|env| {
-        super::forget::needless_removals(env);
+        super::forget::needless_facts(env);
         then(env)
     })
 }

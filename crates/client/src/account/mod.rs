@@ -13,6 +13,7 @@ mod finishing;
 mod flow;
 mod forget;
 mod give_back;
+mod given_up;
 mod link_note;
 mod own;
 mod payload;

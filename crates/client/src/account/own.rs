@@ -495,6 +495,9 @@ impl Own {
         if behind || was.era != this.era {
             self.on_store_behind(cx);
         }
+        if super::given_up::next_lost(cx).is_some() {
+            (self.reviews_ballots, self.due.proposals) = (true, true);
+        }
         if welcome.role == Role::Member && welcome.current {
             cx.on_latest_run(welcome.run);
         }

@@ -158,6 +158,7 @@ impl Profile {
             _ => {
                 self.check_not_signing_up()?;
                 self.retired = Retired::default();
+                cx.db.delete(Table::GivenUp.key());
                 cx.session.hang_up();
             }
         }

@@ -102,6 +102,8 @@ pub(crate) enum Table {
     Votes = 29,
     /// One row: the latest ballot of each of the account's devices, with its receipt.
     Ballots = 170,
+    /// One row: the words with which links were lately given up.
+    GivenUp = 171,
 }
 
 impl Table {
@@ -119,6 +121,7 @@ impl Table {
                 | Self::Declines
                 | Self::Votes
                 | Self::Ballots
+                | Self::GivenUp
         );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }

@@ -84,6 +84,11 @@ pub trait Referee {
         false
     }
 
+    /// Whether the batch must leave the holders and the policy as they were.
+    fn allows_no_change(&self) -> bool {
+        false
+    }
+
     /// Whether [`MAX_TIPS`] applies.
     fn bounds_tips(&self) -> bool {
         !self.is_restoring()
@@ -238,7 +243,7 @@ impl Journal {
     ) -> Result<Vec<&'a FullFact>, Refusal> {
         let (holders, heads) = (self.holders(), self.summary.heads.len());
         let (tips, recovery) = (self.summary.today.tips.len(), self.recovery_key());
-        let mut new = Vec::new();
+        let (mut new, before) = (Vec::new(), self.holders_today());
         let mut crossings_left = FREE_CROSSINGS + MAX_REPLAYED_FACTS / self.len().max(1);
         for full in batch {
             if !self.contains(full.fact.id()) {
@@ -254,6 +259,9 @@ impl Journal {
                 }
                 new.push(full);
             }
+        }
+        if referee.allows_no_change() && self.holders_today() != before {
+            return Err(Refusal::NotNeutral);
         }
         let changes = || new.iter().filter_map(|full| full.fact.change());
         let brings_in =

@@ -25,7 +25,7 @@ pub(crate) const OWN_SLACK_MS: u64 = 1_500;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Change {
     pub signatures: u64,
-    facts: u64,
+    pub facts: u64,
 }
 
 impl Change {
@@ -39,6 +39,9 @@ impl Change {
                 _ => (1, 1),
             },
             Request::GiveBack(lost) => (lost.fact.signers().count(), 1),
+            Request::GiveBackTogether(all) => {
+                (all.iter().map(|lost| lost.fact.signers().count()).sum(), all.len() as u64)
+            }
             Request::ReturnBallots(ballots) => (ballots.len(), 1),
             _ => return None,
         };

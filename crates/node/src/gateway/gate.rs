@@ -136,9 +136,10 @@ impl Gate {
             Request::Check { checkpoints, .. } => {
                 Denial::check_limit("the number of checkpoints", checkpoints.len(), MAX_CHECKPOINTS)
             }
-            Request::Submit(facts) | Request::Resubmit(facts) => {
-                Denial::check_limit("the number of facts", facts.len(), MAX_SUBMITTED_FACTS)?;
-                let signatures = Change::of(request).map_or(0, |change| change.signatures as usize);
+            Request::Submit(_) | Request::Resubmit(_) | Request::GiveBackTogether(_) => {
+                let (facts, signatures) = Change::of(request)
+                    .map_or((0, 0), |it| (it.facts as usize, it.signatures as usize));
+                Denial::check_limit("the number of facts", facts, MAX_SUBMITTED_FACTS)?;
                 Denial::check_limit(
                     "the number of signatures",
                     signatures,

@@ -452,6 +452,41 @@ fn an_approval_that_began_before_its_code_was_given_up_adds_no_device() {
 }
 
 #[test]
+fn a_link_that_was_given_up_stays_so_after_a_restore() {
+    for is_home_back in [true, false] {
+        let (mut world, [phone, laptop, tablet], _) = ada_with(9);
+        let (new, code) = world.offer("ada");
+        let approval = Command::Approve { code };
+        let ChangeStatus::Pending(proposal) = world.change(&[phone], approval.clone()) else {
+            panic!("one of three devices has added a fourth")
+        };
+        let backup = world.back_up();
+        [phone, laptop].into_iter().for_each(|who| world.crash(who));
+        world.call(new, sign_up("cyd")).unwrap();
+        world.run_for(1_000);
+        [new, tablet].into_iter().for_each(|who| world.crash(who));
+        crate::restores::restore(&mut world, &backup);
+
+        // The home and the tablet have the word, and the laptop has never heard it.
+        let witness = if is_home_back { new } else { tablet };
+        world.restart(witness);
+        world.sync(witness);
+        world.crash(witness);
+        world.restart(laptop);
+        let listed = world.call(laptop, Command::Proposals);
+        assert!(
+            matches!(&listed, Ok(Reply::Proposals(all)) if all.is_empty()),
+            "it is listed again"
+        );
+        for command in [Command::Sign(proposal), approval] {
+            assert!(world.call(laptop, command).is_err());
+        }
+        [phone, tablet].into_iter().for_each(|who| world.restart(who));
+        assert_agree(&mut world, &[phone, laptop, tablet]);
+    }
+}
+
+#[test]
 fn a_fact_that_is_on_its_way_adds_no_device_that_has_given_up_its_link() {
     let (mut world, [ada], _) = ada_with(9);
     let new = world.add_device();

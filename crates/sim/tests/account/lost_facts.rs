@@ -712,8 +712,7 @@ fn a_lost_policy_with_no_receipt_comes_back_although_the_grant_has_been_raised()
 }
 
 #[test]
-#[should_panic(expected = "the sleeper is not current")]
-fn known_issue_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised() {
+fn a_lost_policy_with_one_signer_is_given_up_once_the_grant_has_been_raised() {
     let (mut world, devices) = lose_a_policy_under_a_grant_of(1, false);
     assert_carries_on(&mut world, devices, 3);
 }
@@ -854,8 +853,6 @@ fn a_contact_writes_again_once_the_owner_has_recovered_from_a_use_of_the_old_sha
     }
 }
 
-/// A restore loses the phone's link and removal of a laptop, which only a contact has seen. By the
-/// time that the contact writes, a link takes two signatures. The phone never connects again.
 /// A restore loses the phone's link and removal of a laptop, which bob has seen. After `away_ms` the
 /// tablet links a desktop. Returns those two and bob, and the command that removes the phone.
 fn lose_a_link_that_a_contact_holds(away_ms: u64) -> (World, [Who; 3], Command) {
@@ -880,6 +877,15 @@ fn lose_a_link_that_a_contact_holds(away_ms: u64) -> (World, [Who; 3], Command) 
 fn a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_author_is_removed() {
     for away_ms in [0, 2 * REMOVAL_WAIT_MS] {
         let (mut world, [tablet, desktop, bob], remove) = lose_a_link_that_a_contact_holds(away_ms);
+        // The cluster refuses the two together too, as it would if they changed the account.
+        world.filter(|_, frame| {
+            if let Frame::Up(call) = frame
+                && let Request::GiveBackTogether(all) = &mut call.request
+            {
+                all[0].receipt = Default::default();
+            }
+            Verdict::Pass
+        });
         let status = world.send(bob, "@ada", "this offers the facts").status;
         assert_eq!(status == SendStatus::Saved, away_ms == 0, "{status:?}");
 
@@ -891,9 +897,7 @@ fn a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_auth
 }
 
 #[test]
-#[should_panic(expected = "the contact can't write")]
-fn known_issue_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away()
-{
+fn a_contact_that_holds_a_lost_link_and_its_removal_writes_while_their_author_is_away() {
     let (mut world, [.., bob], _) = lose_a_link_that_a_contact_holds(2 * REMOVAL_WAIT_MS);
     world.send(bob, "@ada", "this offers the facts");
     world.run_for(60_000);
@@ -902,6 +906,31 @@ fn known_issue_a_contact_that_holds_a_lost_link_and_its_removal_writes_while_the
         SendStatus::Saved,
         "the contact can't write"
     );
+}
+
+#[test]
+fn lost_facts_that_come_late_and_together_change_no_one() {
+    let (mut world, [phone, tablet], _) = ada_with(33);
+    let (backup, (account, keys)) = (world.back_up(), world.keys(phone));
+    world.crash(tablet);
+    let laptop = world.link(&[phone]);
+    world.change(&[phone], Command::Rotate);
+    let facts = world.ask(1, account, &keys, Request::Facts { account, after: 2 });
+    let Ok(Answer::Facts(page)) = facts else { panic!("no facts") };
+    [phone, laptop].into_iter().for_each(|who| world.crash(who));
+    restore_and_wait_for(&mut world, &backup, 2 * REMOVAL_WAIT_MS);
+
+    let lost = |(fact, (_, receipt))| lanternpost_wire::LostFact {
+        fact,
+        secrets: Default::default(),
+        receipt,
+    };
+    let all = Vec::from_iter(page.facts.into_iter().zip(page.receipts).map(lost));
+    assert_eq!(all.len(), 2);
+    let answer = world.ask(1, account, &keys, Request::GiveBackTogether(all));
+    assert!(answer.is_err_and(|why| why.to_string().contains("would change the account")));
+    world.restart(tablet);
+    assert_eq!(world.status(tablet).members.len(), 2);
 }
 
 #[test]

@@ -320,6 +320,7 @@ impl Dispute {
             removals: removals.collect(),
             grants_wait_ms: self.guards_grants().then(|| self.until_ms.saturating_sub(now_ms)),
             voters: self.voters.clone(),
+            given_up: super::given_up::approved(&journal.account(), &ballots, kv),
             ballots: ballots.0.into_iter().map(|it| self.weigh(it, &holders)).collect(),
             in_doubt: self.voters_in_doubt(),
         }

@@ -19,7 +19,8 @@ use dispute::Dispute;
 use journals::{Journals, Writing};
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{
-    AccountId, Audience, DeviceId, Fact, FactSecrets, FullFact, Invalid, Journal, Referee, Refusal,
+    AccountId, Audience, Candidate, DeviceId, Fact, FactSecrets, FullFact, Invalid, Journal,
+    Referee, Refusal,
 };
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
@@ -49,6 +50,23 @@ struct Bare;
 
 impl Referee for Bare {
     fn is_restoring(&self) -> bool {
+        true
+    }
+}
+
+/// S8. Takes lost facts at any time if together they change no one, whatever each does alone.
+struct Together;
+
+impl Referee for Together {
+    fn rule(&mut self, _: Candidate<'_>) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn is_restoring(&self) -> bool {
+        true
+    }
+
+    fn allows_no_change(&self) -> bool {
         true
     }
 }
@@ -176,7 +194,9 @@ impl Accounts {
             let is_held = it.has_ballots && recovering::is_held(journal, it.times, kv);
             Ruling::new(Dispute::under(it, journal, kv), it, is_held)
         });
+        let is_together = batch.len() > 1 && terms.is_some_and(|it| it.origin == Origin::Lost);
         let admitted = match &mut ruling {
+            _ if is_together => journal.admit_under(&mut Together, &mut Writing(kv), batch),
             Some(ruling) => journal.admit_under(ruling, &mut Writing(kv), batch),
             None if is_bare => journal.admit_under(&mut Bare, &mut Writing(kv), batch),
             None => journal.admit(&mut Writing(kv), batch),

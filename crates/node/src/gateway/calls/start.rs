@@ -130,10 +130,7 @@ impl Gateway {
             Request::PutOffer { id, ciphertext } => {
                 Start::Step(Step::Do(Command::PutOffer { id, ciphertext }))
             }
-            Request::GiveUpLink(word) => {
-                let caller = store::Caller { account: word.account, device: word.device };
-                Start::Step(Step::Do(Command::GiveUpLink { caller }))
-            }
+            Request::GiveUpLink(word) => Start::Step(Step::Do(Command::GiveUpLink(word))),
             Request::GetOffer(id) => {
                 Start::Plan(plan::get_offer(id, self.member(caller).map(|it| it.account)))
             }
@@ -186,6 +183,9 @@ impl Gateway {
             }
             Request::Submit(facts) if holder => {
                 return Ok(Start::Plan(plan::submit(account, facts, times?, Origin::New)));
+            }
+            Request::GiveBackTogether(all) if holder => {
+                return Ok(Start::Plan(plan::give_back_together(all, times?, &self.config)));
             }
             Request::Resubmit(facts) if holder => {
                 let origin = Origin::Claimed(who.device);

@@ -193,6 +193,16 @@ pub(crate) fn get_offer(id: OfferId, member: Option<AccountId>) -> Planned {
     })
 }
 
+/// S8. The shard takes several lost facts at once only if together they change no one.
+pub(crate) fn give_back_together(all: Vec<LostFact>, times: Times, config: &Config) -> Planned {
+    all.iter().try_for_each(|it| receipt::check(&config.receipt_key, &it.fact, &it.receipt))?;
+    let Some(account) = all.first().map(|it| it.fact.account()) else {
+        return Ok(Plan::Answer(Answer::Done));
+    };
+    let facts = all.into_iter().map(|it| (it.fact, it.secrets)).collect();
+    submit(account, facts, times, Origin::Lost)
+}
+
 /// Adds facts, once any new recovery key in them leads to the account.
 pub(crate) fn submit(
     account: AccountId,

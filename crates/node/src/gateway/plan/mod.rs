@@ -9,7 +9,9 @@ pub(crate) mod group;
 mod moved;
 mod requests;
 
-pub(crate) use account::{get_offer, give_back, removal, revoke, sign_up, submit, submit_as_guest};
+pub(crate) use account::{
+    get_offer, give_back, give_back_together, removal, revoke, sign_up, submit, submit_as_guest,
+};
 pub(crate) use ballots::{cast, return_ballots};
 pub(crate) use chat::{backed_up, end_runs, fence_if_joined, last_entries, register};
 pub(crate) use errands::errand;

@@ -1,0 +1,45 @@
+//! Keeps the words with which links were given up, and repeats them to a cluster that has lost data.
+//!
+//! The home that gave a link up has its word, and so has every device that saw the proposal end.
+
+use lanternpost_wire::{GiveUpLink, Request};
+
+use super::flow::{Env, Flow, try_call};
+use crate::Ctx;
+use crate::storage::Table;
+
+/// Only the latest can be lost to any but a very old backup.
+const MOST: usize = 32;
+
+/// Oldest first, each with the era in which the cluster last had it.
+fn load(cx: &Ctx) -> Vec<(GiveUpLink, u64)> {
+    cx.db.get(&Table::GivenUp.key()).unwrap_or_default()
+}
+
+/// Notes that the cluster has these, or has no more use for them.
+pub(super) fn keep(cx: &mut Ctx, words: &[GiveUpLink]) {
+    let (mut all, era) = (load(cx), cx.era());
+    for word in words {
+        if !all.contains(&(word.clone(), era)) && word.is_signed() {
+            all.retain(|(it, _)| it != word);
+            all.push((word.clone(), era));
+            cx.db.put(Table::GivenUp.key(), &&all[all.len().saturating_sub(MOST)..]);
+        }
+    }
+}
+
+/// One that the cluster may have lost.
+pub(super) fn next_lost(cx: &Ctx) -> Option<GiveUpLink> {
+    load(cx).into_iter().find(|(_, era)| *era != cx.era()).map(|(word, _)| word)
+}
+
+pub(super) fn after_returning(
+    env: &mut Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let Some(word) = next_lost(env.cx) else { return then(env) };
+    try_call(Request::GiveUpLink(word.clone()), move |env, _| {
+        keep(env.cx, &[word]);
+        after_returning(env, then)
+    })
+}
