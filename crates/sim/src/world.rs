@@ -4,6 +4,7 @@
 mod backup;
 mod closures;
 mod connections;
+mod cpu;
 mod currency;
 mod devices;
 mod drag;

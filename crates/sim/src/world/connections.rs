@@ -10,6 +10,7 @@ use lanternpost_wire::{
 };
 use rand::RngExt;
 
+use super::cpu::Cost;
 use super::{Who, World};
 
 /// A frame on its way, which a filter may change.
@@ -320,6 +321,7 @@ impl World {
             answers: Vec::new(),
         };
         self.connections.all.insert(conn, connection);
+        self.slot(node).cpu.spend(Cost::Handshake);
         self.feed_node(node, run, move |node| node.connected(conn));
         Some((conn, binding))
     }
@@ -380,7 +382,9 @@ impl World {
             None => {}
             Some(new) if new != run => self.close_from_node(conn),
             Some(_) => match self.connection(conn).gate.parse(bytes) {
-                Ok(Some(call)) => self.let_in(conn, (id, run), call),
+                Ok(Some(call)) => {
+                    self.read_in_turn(id, move |world| world.let_in(conn, (id, run), call))
+                }
                 Ok(None) => {}
                 Err(denial) => {
                     self.send_down(
@@ -397,9 +401,13 @@ impl World {
 
     /// Takes a call past the node's door and the rest of its gate.
     fn let_in(&mut self, conn: ConnId, (id, run): (NodeId, u64), call: Parsed) {
-        let now_ms = self.now_ms;
-        let awake = self.slot(id).process.as_mut().filter(|process| process.frozen.is_none());
-        match awake.and_then(|it| it.door.visit(now_ms, 0, it.node.is_full()).refusal(&call)) {
+        let (now_ms, slot) = (self.now_ms, self.slot(id));
+        let awake = slot.process.as_mut().filter(|it| it.frozen.is_none() && it.run == run);
+        let visit = awake.map(|it| it.door.visit(now_ms, slot.cpu.waited_ms, it.node.is_full()));
+        let refusal = visit.and_then(|mut visit| visit.refusal(&call));
+        slot.cpu.spend(Cost::Call);
+        slot.cpu.spend(if refusal.is_some() { Cost::DeviceFrame(0) } else { Cost::Admission });
+        match refusal {
             Some(failure) => self.send_down(
                 conn,
                 &encode(&FromNode::Answer { id: call.id(), result: Err(failure) }),

@@ -73,6 +73,11 @@ impl World {
         self.devices.slots[who.0].process.is_some()
     }
 
+    /// Whether a device has a command that has not ended.
+    pub fn is_waiting(&self, who: Who) -> bool {
+        self.devices.slots[who.0].process.as_ref().is_some_and(|process| !process.open.is_empty())
+    }
+
     /// Kills a device. Its open commands end as [`Error::Closed`], and the frames that it already
     /// sent still arrive.
     pub fn crash(&mut self, who: Who) {

@@ -11,6 +11,7 @@ use lanternpost_wire::{NodeId, Version};
 use rand::RngExt;
 
 use super::World;
+use super::cpu::{Cost, Cpu};
 
 type Input = Box<dyn FnOnce(&mut Node)>;
 
@@ -29,6 +30,7 @@ pub(super) struct Slot {
     pub process: Option<Process>,
     clock_skew_ms: i64,
     pub dragging: super::drag::Dragging,
+    pub cpu: Cpu,
 }
 
 /// One run of a node.
@@ -41,6 +43,8 @@ pub(super) struct Process {
     /// While it is frozen: what has come meanwhile.
     pub frozen: Option<Vec<Input>>,
     wake_ms: u64,
+    /// The outputs of the turn that is under way.
+    unpaid: Vec<Output>,
     /// How much of the time that the world has skipped is behind it.
     skipped_ms: u64,
     /// How far its steady clock is ahead of the world's.
@@ -189,6 +193,7 @@ impl World {
             links: BTreeMap::new(),
             frozen: None,
             wake_ms: u64::MAX,
+            unpaid: Vec::new(),
             skipped_ms: self.skipped_ms,
             steady_skew_ms: 0,
         });
@@ -343,7 +348,8 @@ impl World {
         self.wake_node(id, self.now_ms);
     }
 
-    fn wake_node(&mut self, id: NodeId, at_ms: u64) {
+    pub(super) fn wake_node(&mut self, id: NodeId, at_ms: u64) {
+        let at_ms = at_ms.max(self.slot(id).cpu.free_at_ms());
         let Some(process) =
             self.slot(id).process.as_mut().filter(|process| at_ms < process.wake_ms)
         else {
@@ -355,9 +361,13 @@ impl World {
 
     fn advance_node(&mut self, id: NodeId) {
         let (steady_ms, unix_ms, skipped_ms) = (self.now_ms, self.unix_ms(), self.skipped_ms);
+        if !self.process(id).is_some_and(|it| it.wake_ms == steady_ms && it.frozen.is_none()) {
+            return;
+        }
+        self.carry_out(id);
+        self.read_calls(id);
         let slot = self.slot(id);
-        let due = |process: &&mut Process| process.wake_ms == steady_ms && process.frozen.is_none();
-        let Some(process) = slot.process.as_mut().filter(due) else { return };
+        let Some(process) = slot.process.as_mut() else { return };
         process.wake_ms = u64::MAX;
         if process.skipped_ms < skipped_ms {
             process.node.skip(skipped_ms - std::mem::replace(&mut process.skipped_ms, skipped_ms));
@@ -368,8 +378,29 @@ impl World {
         });
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.next_output()).collect();
         let wake_ms = process.node.wake_at_ms().saturating_add_signed(-process.steady_skew_ms);
-        let (run, wake_ms) = (process.run, wake_ms.max(steady_ms + 1));
-        self.wake_node(id, wake_ms);
+        let wake_ms = if slot.cpu.has_unread() { 0 } else { wake_ms };
+        outputs.iter().filter_map(Cost::of).for_each(|cost| slot.cpu.spend(cost));
+        process.unpaid = outputs;
+        match slot.cpu.end_turn(steady_ms) {
+            0 => {
+                self.wake_node(id, wake_ms.max(steady_ms + 1));
+                self.carry_out(id);
+            }
+            took_ms => {
+                self.after(took_ms, move |world| world.carry_out(id));
+                self.wake_node(id, wake_ms);
+            }
+        }
+    }
+
+    /// Lets the outputs of a node's last turn leave, if that has ended.
+    fn carry_out(&mut self, id: NodeId) {
+        let (now_ms, slot) = (self.now_ms, self.slot(id));
+        let Some(process) = slot.process.as_mut().filter(|_| slot.cpu.free_at_ms() <= now_ms)
+        else {
+            return;
+        };
+        let (run, outputs) = (process.run, std::mem::take(&mut process.unpaid));
         for output in outputs {
             match output {
                 Output::ToDevice { conn, frame } => {

@@ -9,6 +9,7 @@ use lanternpost_node::{Channel, Priority};
 use lanternpost_wire::NodeId;
 
 use super::World;
+use super::cpu::Cost;
 use super::nodes::TWIN;
 
 const REDIAL_MS: u64 = 100;
@@ -199,7 +200,10 @@ impl World {
         }
         match self.route(from, to) {
             route if route.blocked => route.held.push((link, channel, frame)),
-            _ => self.operate(to, move |node| node.peer_frame(from % TWIN, channel, frame)),
+            _ => {
+                self.slot(to).cpu.spend(Cost::PeerFrame(frame.len()));
+                self.operate(to, move |node| node.peer_frame(from % TWIN, channel, frame))
+            }
         }
     }
 

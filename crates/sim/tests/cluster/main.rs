@@ -14,6 +14,7 @@ mod guests;
 mod invitations;
 mod limits;
 mod overload;
+mod peak;
 mod requests;
 mod round_trips;
 mod slow_nodes;
