@@ -3,7 +3,7 @@
 use lanternpost_client::{ChangeStatus, Command as Ask, DeviceInfo, Error, Reply, SignUp};
 use lanternpost_identity::ProposalId;
 use lanternpost_platform::timeout;
-use lanternpost_wire::ClusterFile;
+use lanternpost_wire::{ClusterFile, JoinLink};
 
 use crate::device::ask;
 use crate::index::Row;
@@ -23,6 +23,10 @@ impl App {
     pub(crate) async fn sign_up(&self, signup: Signup, out: &Out) -> Result<Outcome, Error> {
         let Signup { name, joining, shares, invitation } = signup;
         self.check_kit(&shares).await?;
+        let invitation = match invitation.as_deref() {
+            Some(text) => JoinLink::invitation_in(text).map_err(invalid)?,
+            None => joining.link()?.and_then(|link| link.invitation),
+        };
         let label = self.use_cluster(joining).await?;
         let request = SignUp {
             name: bare(&name),
@@ -201,11 +205,10 @@ impl App {
 
     /// Points the device at the cluster, and returns the device's label.
     pub(crate) async fn use_cluster(&self, joining: Joining) -> Result<String, Error> {
-        let cluster = match &joining.cluster_json {
-            Some(json) => {
-                ClusterFile::parse(json).map_err(|cause| Error::Invalid(cause.to_string()))
-            }
-            None => read_cluster_file(&joining.cluster),
+        let cluster = match (joining.link()?, &joining.cluster_json) {
+            (Some(link), _) => Ok(link.cluster()),
+            (None, Some(json)) => ClusterFile::parse(json).map_err(invalid),
+            (None, None) => read_cluster_file(&joining.cluster),
         };
         self.device.call(Ask::UseCluster(cluster?)).await?;
         Ok(joining.device)
@@ -226,8 +229,25 @@ impl App {
     }
 }
 
-/// Reads a `cluster.json`.
+impl Joining {
+    fn link(&self) -> Result<Option<JoinLink>, Error> {
+        link_in(self.cluster_json.as_deref().or(self.cluster.to_str()))
+    }
+}
+
+fn link_in(text: Option<&str>) -> Result<Option<JoinLink>, Error> {
+    text.filter(|it| JoinLink::is_meant_by(it)).map(str::parse).transpose().map_err(invalid)
+}
+
+fn invalid(cause: impl ToString) -> Error {
+    Error::Invalid(cause.to_string())
+}
+
+/// Reads a `cluster.json`, or the link that is given in place of its path.
 pub fn read_cluster_file(path: &std::path::Path) -> Result<ClusterFile, Error> {
+    if let Some(link) = link_in(path.to_str())? {
+        return Ok(link.cluster());
+    }
     std::fs::File::open(path).map_err(Into::into).and_then(ClusterFile::read).map_err(|cause| {
         let path = path.display();
         Error::Invalid(format!("cannot use {path}: {cause}; get cluster.json from the operator"))

@@ -178,8 +178,8 @@ pub enum Command {
 
 #[derive(Clone, Args, Deserialize)]
 pub struct Joining {
-    /// The cluster's cluster.json
-    #[arg(long, value_name = "FILE")]
+    /// The link from the cluster's operator, or its cluster.json
+    #[arg(long, value_name = "LINK|FILE")]
     #[serde(skip)]
     pub cluster: PathBuf,
     #[arg(skip)]
@@ -420,10 +420,11 @@ pub enum DeviceCommand {
     /// Waits until the removals that are stored are confirmed.
     #[command(skip)]
     Confirm,
-    /// Give this device a current cluster.json, if all the nodes that it knows have gone
+    /// Give this device a current link or cluster.json, if all the addresses that it knows have gone
     #[serde(skip)]
     UseCluster {
-        /// The cluster's cluster.json
+        /// The cluster's link, or its cluster.json
+        #[arg(value_name = "LINK|FILE")]
         file: PathBuf,
     },
 }

@@ -9,7 +9,10 @@ use clap::error::ErrorKind;
 use clap::parser::ValueSource;
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use lanternpost_app::{Command, Protection};
+use lanternpost_front::FrontArgs;
 use lanternpost_server::{ClusterArgs, DevArgs, NodeArgs};
+
+use crate::web::Web;
 
 const MAX_TIMEOUT_SECS: f64 = 86_400.0;
 const AFTER_HELP: &str = "\
@@ -70,6 +73,11 @@ pub(crate) enum Action {
     Dev(DevArgs),
     /// Run a storage node
     Node(NodeArgs),
+    /// Give a cluster one public address, for browsers and other devices
+    Front(FrontArgs),
+    /// Publish the web app, which makes a browser a device
+    #[command(subcommand)]
+    Web(Web),
     /// Set up and operate a cluster
     Cluster(ClusterArgs),
     /// Print a shell's completion script
@@ -80,7 +88,7 @@ pub(crate) enum Action {
 #[derive(Args)]
 pub(crate) struct Ui {
     /// The cluster to offer when signing up, linking or recovering
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "LINK|FILE")]
     pub cluster: Option<PathBuf>,
     /// The loopback port [default: any free one]
     #[arg(long, default_value_t = 0, hide_default_value = true)]

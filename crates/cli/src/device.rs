@@ -1,7 +1,7 @@
 //! Runs a device's commands in this process.
 
 use std::io::{self, IsTerminal, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -10,6 +10,7 @@ use lanternpost_app::{
     SharesCommand,
 };
 use lanternpost_ui::Server;
+use lanternpost_wire::JoinLink;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -45,8 +46,9 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
 pub(crate) fn serve_page(options: &Options, ui: Ui) -> Result<Outcome> {
     let cluster = ui.cluster.as_deref().map(lanternpost_app::read_cluster_file).transpose()?;
     with_app(options, |runtime, app| {
+        let link = ui.cluster.as_deref().and_then(as_link).map(String::from);
         let (cluster_json, command) =
-            (cluster.map(|file| file.to_json()), command_again(options, &ui)?);
+            (link.or(cluster.map(|file| file.to_json())), command_again(options, &ui)?);
         let binding = Server::bind(
             app.clone(),
             ui.port,
@@ -87,6 +89,10 @@ fn command_again(options: &Options, ui: &Ui) -> Result<String> {
     Ok(if ui.port == 0 { again } else { format!("{again} --port {}", ui.port) })
 }
 
+fn as_link(path: &Path) -> Option<&str> {
+    path.to_str().filter(|text| JoinLink::is_meant_by(text))
+}
+
 fn protect_command(options: &Options) -> Result<String> {
     command_line(&["protect", "passphrase"], &[("--home", &options.home)])
 }
@@ -97,7 +103,9 @@ fn command_line(command: &[&str], paths: &[(&str, &Option<PathBuf>)]) -> Result<
         ["lanternpost"].iter().chain(command).map(|&it| it.to_owned()).collect();
     for &(option, path) in paths {
         if let Some(path) = path {
-            words.extend([option.to_owned(), std::path::absolute(path)?.display().to_string()]);
+            let path =
+                if as_link(path).is_some() { path.clone() } else { std::path::absolute(path)? };
+            words.extend([option.to_owned(), path.display().to_string()]);
         }
     }
     Ok(shlex::try_join(words.iter().map(String::as_str))?)

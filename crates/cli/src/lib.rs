@@ -8,6 +8,7 @@ mod output;
 mod paste;
 pub mod stage;
 mod suspend;
+mod web;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -25,7 +26,9 @@ pub fn main() -> ExitCode {
         Action::Ui(ui) => device::serve_page(&options, ui).map(exit_code),
         Action::Protect { with } => device::protect(&options, with).map(exit_code),
         Action::Demo => demo::run(options.json).map(|()| ExitCode::SUCCESS),
-        Action::Dev(dev) => dev.run(options.json),
+        Action::Dev(dev) => dev.run(options.json, Some(web::site)),
+        Action::Front(front) => front.run(options.json, web::site),
+        Action::Web(web) => web.run(options.json).map(|()| ExitCode::SUCCESS),
         Action::Node(node) => node.run(options.json),
         Action::Cluster(cluster) => cluster.run(options.json),
         Action::Completions { shell } => {

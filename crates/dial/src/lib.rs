@@ -8,6 +8,7 @@ mod lookup;
 mod proxy;
 #[cfg(test)]
 mod tests;
+pub mod tunnel;
 
 use std::io;
 use std::net::SocketAddr;

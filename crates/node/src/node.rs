@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use lanternpost_replica::{Done, Event, Export, ShardId};
 use lanternpost_store::{AccountLimits, Applied, Outcome};
-use lanternpost_wire::{Failure, NodeId, Retired, Version};
+use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 
 use crate::{
     Channel, Checked, Config, ConnId, Host, Inquiry, Output, ReadDone, Stats, Time,
@@ -186,6 +186,11 @@ impl Node {
     /// The nodes whose certificates no longer count, once it has the map.
     pub fn retired(&self) -> Option<Retired> {
         self.host.map().map(gateway::retired)
+    }
+
+    /// The cluster's nodes, as devices are told of them.
+    pub fn node_list(&self) -> NodeList {
+        gateway::Addresses::of(self.host.map()).nodes
     }
 
     /// Starts on an operator's inquiry. `reply` is dropped uncalled if the node knows no cluster.

@@ -31,7 +31,7 @@ fn main() -> ExitCode {
     let Args { json, command } = Args::parse();
     let result = match command {
         Command::Node(args) => args.run(json),
-        Command::Dev(args) => args.run(json),
+        Command::Dev(args) => args.run(json, None),
         Command::Cluster(args) => args.run(json),
     };
     result.unwrap_or_else(|error| {

@@ -5,11 +5,11 @@ use axum::response::{IntoResponse, Response};
 
 macro_rules! files {
     ($($name:literal),* $(,)?) => {
-        &[$((concat!("/", $name), include_str!(concat!("../page/", $name)))),*]
+        &[$(($name, include_bytes!(concat!("../page/", $name)))),*]
     };
 }
 
-const FILES: &[(&str, &str)] = files![
+pub(crate) const FILES: &[(&str, &[u8])] = files![
     "api.js",
     "base.css",
     "chat.css",
@@ -39,15 +39,10 @@ const FILES: &[(&str, &str)] = files![
 ];
 
 pub(crate) async fn serve(uri: Uri) -> Response {
-    let path = if uri.path() == "/" { "/index.html" } else { uri.path() };
-    let kind = match path.rsplit('.').next() {
-        Some("html") => "text/html; charset=utf-8",
-        Some("css") => "text/css; charset=utf-8",
-        Some("svg") => "image/svg+xml",
-        _ => "text/javascript; charset=utf-8",
-    };
+    let path = if uri.path() == "/" { "index.html" } else { uri.path().trim_start_matches('/') };
+    let kind = mime_guess::from_path(path).first_or_octet_stream();
     match FILES.iter().find(|(name, _)| *name == path) {
-        Some((_, text)) => ([(header::CONTENT_TYPE, kind)], *text).into_response(),
+        Some((_, bytes)) => ([(header::CONTENT_TYPE, kind.as_ref())], *bytes).into_response(),
         None => StatusCode::NOT_FOUND.into_response(),
     }
 }

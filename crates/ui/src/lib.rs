@@ -8,6 +8,7 @@
 mod assets;
 mod origin;
 mod strangers;
+mod web_app;
 
 use std::convert::Infallible;
 use std::future::ready;
@@ -29,6 +30,7 @@ use tokio::net::TcpListener;
 
 use crate::origin::Origin;
 use crate::strangers::{Connection, Door};
+pub use crate::web_app::{Offer, WebApp};
 
 const LINES_PER_CHUNK: usize = 256;
 const HEADERS: [(HeaderName, &str); 4] = [

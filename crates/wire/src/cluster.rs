@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::io::Read;
 
 use minicbor::{Decode, Encode};
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::NodeId;
+use crate::{NodeId, WebAddress};
 
 /// The name in every node's certificate. A device trusts the cluster's own authority, not DNS.
 pub const TLS_SERVER_NAME: &str = "node.lanternpost.invalid";
@@ -27,11 +29,15 @@ pub const CLUSTER_FILE_VERSION: u32 = 1;
 pub struct ClusterFile {
     /// See [`CLUSTER_FILE_VERSION`].
     pub version: u32,
-    /// The certificate of the cluster's authority, in PEM.
+    /// The certificate of the cluster's authority in PEM, or only its [`AuthorityKey`] as a link gives it.
     pub ca: String,
     /// Nodes to try first. Any of them names the rest.
     pub nodes: Vec<NodeAddress>,
 }
+
+/// The public key of a cluster's authority, as an uncompressed P-256 point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AuthorityKey(pub [u8; 65]);
 
 /// Where devices reach a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -39,7 +45,7 @@ pub struct NodeAddress {
     /// The node.
     #[n(0)]
     pub id: NodeId,
-    /// `host:port`.
+    /// `host:port`, or the `wss` or `ws` address of a front's tunnel to it.
     #[n(1)]
     pub addr: String,
 }
@@ -177,6 +183,25 @@ impl ClusterFile {
             return Err(ClusterFileError::NoNodes);
         }
         Ok(file)
+    }
+
+    /// The key of its authority, unless that is damaged. The point ends a certificate's description of it.
+    pub fn authority(&self) -> Option<AuthorityKey> {
+        self.ca.parse().ok().or_else(|| {
+            let cert = CertificateDer::from_pem_slice(self.ca.as_bytes()).ok()?;
+            let anchor = webpki::anchor_from_trusted_cert(&cert).ok()?;
+            anchor.subject_public_key_info.last_chunk().copied().map(AuthorityKey)
+        })
+    }
+
+    /// Whether both are of one cluster.
+    pub fn is_same_cluster(&self, other: &Self) -> bool {
+        self.ca == other.ca || self.authority().is_some_and(|key| Some(key) == other.authority())
+    }
+
+    /// The front through which it reaches its nodes, if any.
+    pub fn front(&self) -> Option<WebAddress> {
+        self.nodes.first()?.front()
     }
 
     /// The file's text.

@@ -146,7 +146,8 @@ impl Account {
                 cx.reply(id, result.map(|()| Reply::Done));
             }
             Command::UseCluster(cluster)
-                if joining && self.cluster().is_some_and(|held| held.ca != cluster.ca) =>
+                if joining
+                    && self.cluster().is_some_and(|held| !held.is_same_cluster(&cluster)) =>
             {
                 self.start(cx, Purpose::Command(id), deadline_ms, |env| {
                     enrol::after_link(env, None, |env| {

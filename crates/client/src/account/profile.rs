@@ -57,7 +57,7 @@ impl Account {
         cluster: ClusterFile,
     ) -> Result<(), Error> {
         let profile = &mut self.own.profile;
-        if profile.cluster.as_ref().ok_or(Error::NoAccount)?.ca != cluster.ca {
+        if !profile.cluster.as_ref().ok_or(Error::NoAccount)?.is_same_cluster(&cluster) {
             return Err(Error::invalid("that is the file of another cluster than this device's"));
         }
         profile.use_cluster(cx, cluster)?;
@@ -119,8 +119,11 @@ impl Profile {
 
     /// Takes the cluster's own list of its nodes. An empty one means that it has not changed.
     pub(super) fn learn_nodes(&mut self, cx: &mut Ctx, version: u64, list: NodeList) {
-        let NodeList { addresses: nodes, zones, retired } = list;
+        let NodeList { addresses: mut nodes, zones, retired } = list;
         if let Some(cluster) = self.cluster.as_mut().filter(|_| !nodes.is_empty()) {
+            if let Some(front) = cluster.front() {
+                nodes = nodes.iter().map(|node| front.tunnel_to(node.id)).collect();
+            }
             cx.session.set_nodes(nodes.clone());
             cx.session.set_zones(zones.clone());
             (cluster.nodes, self.nodes_version, self.zones) = (nodes, version, zones);
@@ -130,13 +133,18 @@ impl Profile {
     }
 
     /// Adopts `cluster`. A member can't change clusters, but adds any new addresses to those it has.
+    /// A device has one way in, so another front, or none, replaces them.
     pub(super) fn use_cluster(
         &mut self,
         cx: &mut Ctx,
         mut cluster: ClusterFile,
     ) -> Result<(), Error> {
         match &self.cluster {
-            Some(held) if held.ca == cluster.ca => {
+            Some(held) if held.is_same_cluster(&cluster) && held.front() != cluster.front() => {
+                cx.session.hang_up();
+            }
+            Some(held) if held.is_same_cluster(&cluster) && held.front().is_some() => return Ok(()),
+            Some(held) if held.is_same_cluster(&cluster) => {
                 let mut nodes = held.nodes.clone();
                 for mut node in cluster.nodes {
                     if nodes.iter().any(|known| known.addr == node.addr) {

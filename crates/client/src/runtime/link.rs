@@ -8,16 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use lanternpost_crypto::OperatorKey;
+use lanternpost_pin::refuse_retired;
 use lanternpost_platform::Instant;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
-    BINDING_LABEL, Certified, ClusterFile, DEVICE_PROTOCOL, Denial, Retired, STANDBY_PROTOCOL,
-    TLS_SERVER_NAME,
+    BINDING_LABEL, ClusterFile, DEVICE_PROTOCOL, Denial, Retired, STANDBY_PROTOCOL,
+    TLS_SERVER_NAME, UntrustedFront,
 };
-use rustls::client::Resumption;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{CertificateError, CipherSuite, ClientConfig, NamedGroup, RootCertStore};
+use rustls::pki_types::ServerName;
+use rustls::{CertificateError, ClientConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc::{Sender, UnboundedReceiver};
 use tokio_rustls::TlsConnector;
@@ -53,6 +52,8 @@ struct Findings {
     certificates: BTreeMap<String, Option<CertificateError>>,
     /// Whether a node has spoken another version since the last handshake.
     other_version: bool,
+    /// What was wrong with the certificate of the front, the last time.
+    front: Option<UntrustedFront>,
 }
 
 impl Obstacle {
@@ -82,18 +83,18 @@ impl Obstacle {
     fn passed(&self, addr: &str) {
         let mut findings = self.findings();
         findings.certificates.insert(addr.to_owned(), None);
-        findings.other_version = false;
+        (findings.other_version, findings.front) = (false, None);
     }
 
     fn note(&self, addr: &str, failure: &Failure) {
-        let tls =
-            failure.downcast_ref::<io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
-        let fault = match tls {
+        let inner = failure.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+        let fault = match inner.and_then(|it| it.downcast_ref()) {
             Some(rustls::Error::InvalidCertificate(why)) => Some(why.clone()),
             _ => None,
         };
         let mut findings = self.findings();
         findings.certificates.insert(addr.to_owned(), fault);
+        findings.front = inner.and_then(|it| it.downcast_ref()).cloned();
         findings.other_version |= matches!(failure.downcast_ref(), Some(Denial::Version(_)));
     }
 
@@ -108,6 +109,10 @@ impl Findings {
         if self.other_version {
             return Some(Error::Upgrade);
         }
+        // The network may be to blame, as behind a hotel's sign-in page, so it is worth repeating.
+        if let Some(why) = &self.front {
+            return Some(Error::Unavailable(why.to_string()));
+        }
         let faults: Option<Vec<_>> = self.certificates.values().map(Option::as_ref).collect();
         let why = faults?.pop()?;
         if *why == CertificateError::Revoked {
@@ -116,39 +121,18 @@ impl Findings {
             ));
         }
         Some(Error::refused(format!(
-            "no node's certificate fits the cluster file ({why}); check that the file is this cluster's, and this device's clock"
+            "no node's certificate fits the cluster file or link ({why}); check that it is this cluster's, and this device's clock"
         )))
     }
 }
 
 /// TLS settings that trust the cluster's own authority and no other.
 pub(super) fn trust(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
-    let build = || -> Result<_, Failure> {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(cluster.ca.as_bytes())?)?;
-        #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
-        let mut provider = rustls::crypto::ring::default_provider();
-        // Offered P-384, a node takes it. That costs more than all the rest of a handshake, and adds
-        // nothing to the strength of a P-256 certificate.
-        provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
-        // Nor does AES-256, whose handshake uses a hash that few processors have instructions for.
-        provider
-            .cipher_suites
-            .retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
-        let mut config = ClientConfig::builder_with_provider(provider.into())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        // With the second, a node of another version gets as far as showing that it is the cluster's.
-        config.alpn_protocols = vec![DEVICE_PROTOCOL.into(), b"http/1.1".into()];
-        config.resumption = Resumption::disabled();
-        Ok(Arc::new(config))
-    };
-    build().map_err(|cause| {
-        Error::invalid(format!(
-            "the cluster file's certificate is unusable ({cause}); get a fresh copy"
-        ))
-    })
+    let key = cluster.authority().ok_or_else(|| {
+        Error::invalid("the cluster file's certificate is unusable; get a fresh copy")
+    })?;
+    // With the second, a node of another version gets as far as showing that it is the cluster's.
+    Ok(Arc::new(lanternpost_pin::trust(key, &[DEVICE_PROTOCOL, b"http/1.1"])))
 }
 
 /// The same settings, for a connection that says that it is only a standby.
@@ -157,21 +141,8 @@ pub(super) fn for_standby(mut tls: Arc<ClientConfig>) -> Arc<ClientConfig> {
     tls
 }
 
-/// The key of the cluster's authority. Its point ends the certificate's description of it.
 pub(super) fn operator_key(cluster: &ClusterFile) -> Option<OperatorKey> {
-    let cert = CertificateDer::from_pem_slice(cluster.ca.as_bytes()).ok()?;
-    let anchor = webpki::anchor_from_trusted_cert(&cert).ok()?;
-    anchor.subject_public_key_info.last_chunk().copied().map(OperatorKey::P256)
-}
-
-/// The authority's signature never expires, so it does not show that a node is still in the cluster.
-fn refuse_retired(connection: &rustls::CommonState, retired: &Retired) -> io::Result<()> {
-    let cert = connection.peer_certificates().and_then(<[_]>::first);
-    let cert = cert.and_then(|cert| webpki::EndEntityCert::try_from(cert).ok());
-    match cert.and_then(|cert| Certified::from_names(cert.valid_dns_names())) {
-        Some(node) if !retired.contains(node) => Ok(()),
-        _ => Err(io::Error::other(rustls::Error::from(CertificateError::Revoked))),
-    }
+    cluster.authority().map(|key| OperatorKey::P256(key.0))
 }
 
 /// Connects, then carries frames both ways until either side fails.

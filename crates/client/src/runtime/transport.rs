@@ -44,6 +44,10 @@ impl Route {
             #[cfg(not(target_family = "wasm"))]
             None => {
                 let proxies = lanternpost_dial::Proxies::from_env();
+                if self.addr.contains(lanternpost_wire::TUNNEL_PATH) {
+                    let tunnel = lanternpost_dial::tunnel::open(proxies, &self.addr).await?;
+                    return handshake(Box::new(tunnel)).await;
+                }
                 lanternpost_dial::connect(proxies, &self.addr, |tcp| handshake(Box::new(tcp))).await
             }
             #[cfg(target_family = "wasm")]

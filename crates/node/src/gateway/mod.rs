@@ -27,9 +27,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lanternpost_replica::{Liveness, ShardId, Terms};
 use lanternpost_wire::{Checkpoint, NodeId, Notice, Request, Version};
 
-pub(crate) use self::addresses::retired;
+pub(crate) use self::addresses::{Addresses, retired};
+pub use self::{
+    admission::{Door, Visit},
+    gate::{Checked, Gate, Parsed},
+    operate::Inquiry,
+};
 use self::{
-    addresses::Addresses,
     allowance::Allowances,
     calls::{AfterRound, AwaitingBackup, Journals, Lanes, Meter, Owner, Running, Waiter, Withheld},
     follow::{Follower, Heard},
@@ -37,11 +41,6 @@ use self::{
     router::Router,
     sessions::{Session, Sessions},
     shun::Shun,
-};
-pub use self::{
-    admission::{Door, Visit},
-    gate::{Checked, Gate, Parsed},
-    operate::Inquiry,
 };
 use crate::{
     Config, ConnId, Output, Stats,

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, value_parser};
 use lanternpost_store::{OwnLimits, Restriction};
-use lanternpost_wire::BackedUp;
+use lanternpost_wire::{BackedUp, JoinLink};
 use serde::Serialize;
 use serde_json::{json, to_value};
 
@@ -28,6 +28,9 @@ pub(super) enum Command {
         /// How long they are good for, such as 12h or 7d [default: for ever]
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         expires: Option<Duration>,
+        /// Print each as a link that is all its holder needs, and at a terminal as a QR code too
+        #[arg(long)]
+        link: bool,
     },
     /// List and revoke invitations
     #[command(subcommand)]
@@ -137,9 +140,25 @@ impl NewLimits {
 impl Command {
     pub(super) fn run(&self, operator: &Operator, json: bool) -> Result<()> {
         match self {
-            Self::Invite { count, name, expires } => {
-                let issued = operator.invite(*count, name.as_deref(), *expires)?;
-                issued.iter().try_for_each(|it| say(json, to_value(it)?, &it.invitation))
+            Self::Invite { count, name, expires, link: as_link } => {
+                let link = operator.link()?;
+                ensure!(
+                    link.is_some() || !as_link,
+                    "a link needs the cluster's public address; name it with `cluster front URL`"
+                );
+                for issued in operator.invite(*count, name.as_deref(), *expires)? {
+                    let (mut row, mut text) = (to_value(&issued)?, issued.invitation.clone());
+                    if let Some(link) = link.clone() {
+                        let link =
+                            JoinLink { invitation: Some(issued.invitation), ..link }.to_string();
+                        row["link"] = json!(link);
+                        if *as_link {
+                            text = link;
+                        }
+                    }
+                    say(json, row, text)?;
+                }
+                Ok(())
             }
             Self::Invitation(InvitationCommand::List) => {
                 let all = operator.invitations()?;

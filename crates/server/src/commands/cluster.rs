@@ -56,6 +56,9 @@ enum Command {
         #[arg(value_name = "NAME=HOST[:PORT][/ZONE]")]
         node: Site,
     },
+    /// Name the cluster's public address, write the key for its fronts, and print the link for devices
+    #[command(after_help = "Example:\n  lanternpost cluster front https://chat.example.org")]
+    Front(super::front::Address),
     #[command(flatten)]
     People(super::accounts::Command),
     /// Show every node and the health of the shards. Exits 4 unless all shards have all their replicas
@@ -168,6 +171,7 @@ impl ClusterArgs {
                     );
                 }
             }
+            Command::Front(address) => address.run(&open()?, json)?,
             Command::People(command) => command.run(&open()?, json)?,
             Command::Status => {
                 let status = open()?.status()?;

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use lanternpost_front::{Front, MakeSite};
 
+use super::remark;
 use crate::runtime::StopSignals;
 use crate::{LocalCluster, LocalOptions};
 
+const FRONT_TIMEOUT: Duration = Duration::from_secs(30);
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 
 /// Run a cluster of node processes on this machine, until interrupted
@@ -35,8 +38,10 @@ pub struct DevArgs {
 
 impl DevArgs {
     /// Runs the command. Its `ready` line is the same with or without JSON.
-    pub fn run(self, _json: bool) -> Result<ExitCode> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    /// Its front serves the web app if there is a `site`.
+    pub fn run(self, _json: bool, site: Option<MakeSite>) -> Result<ExitCode> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let mut signals = runtime.block_on(async { StopSignals::listen() })?;
         let dir = self.dir.display();
         std::fs::create_dir_all(&self.dir).with_context(|| format!("can't create {dir}"))?;
@@ -59,13 +64,20 @@ impl DevArgs {
                 "node {name} already runs as process {pid}, and is left to whoever started it"
             )?;
         }
-        let file = cluster.cluster_file();
-        writeln!(
-            std::io::stdout(),
-            "ready: {} nodes; sign up with --cluster {}",
-            running.len() + cluster.outsiders().len(),
-            file.display()
-        )?;
+        let (file, (front, link)) = (cluster.cluster_file(), cluster.front(site)?);
+        let browser = match runtime.block_on(start_front(front)) {
+            Ok(()) if site.is_some() => format!("\nchat in a browser: {link}"),
+            Ok(()) => format!("\nor through its front, with --cluster '{link}'"),
+            // The nodes are of use without it.
+            Err(error) => {
+                remark(format!("there is no front: {error:#}"));
+                String::new()
+            }
+        };
+        let (count, file) = (running.len() + cluster.outsiders().len(), file.display());
+        // In one write, since a script may read the first line and close the pipe.
+        let ready = format!("ready: {count} nodes; sign up with --cluster {file}{browser}\n");
+        std::io::stdout().write_all(ready.as_bytes())?;
         while runtime
             .block_on(async { tokio::time::timeout(WATCH_EVERY, signals.next()).await.is_err() })
         {
@@ -83,7 +95,14 @@ impl DevArgs {
                 alive
             });
         }
+        runtime.shutdown_background();
         cluster.stop_all()?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+async fn start_front(options: lanternpost_front::Options) -> Result<()> {
+    let (ready, is_ready) = tokio::sync::oneshot::channel();
+    tokio::spawn(Front::bind(options)?.serve(|| _ = ready.send(())));
+    Ok(tokio::time::timeout(FRONT_TIMEOUT, is_ready).await.context("no node answers it")??)
 }

@@ -5,6 +5,7 @@ mod accounts;
 mod backup;
 mod cluster;
 mod dev;
+mod front;
 mod join;
 mod node;
 

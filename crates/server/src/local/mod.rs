@@ -5,6 +5,7 @@
 
 mod backup;
 mod faults;
+mod front;
 mod mistakes;
 mod ports;
 mod process;

@@ -21,6 +21,11 @@ impl Ports {
         Self(nodes.iter().flat_map(|node| [&node.addr, &node.http]).flat_map(|a| join(a)).collect())
     }
 
+    /// Claims an address that the cluster has had before.
+    pub(crate) fn hold(&mut self, addr: SocketAddr) {
+        self.0.extend(join(&addr.to_string()));
+    }
+
     /// Claims a free address.
     pub fn take(&mut self) -> Result<String> {
         self.take_row(1)

@@ -11,7 +11,7 @@ use lanternpost_crypto::Secret;
 use lanternpost_identity::is_valid_name;
 use lanternpost_node::{Inquiry, Invitation, InvitationKeys};
 use lanternpost_store::Claim;
-use lanternpost_wire::era_rank;
+use lanternpost_wire::{JoinLink, era_rank};
 use serde::{Deserialize, Serialize};
 
 use super::Operator;
@@ -173,7 +173,8 @@ impl Operator {
 }
 
 fn parse(keys: &InvitationKeys, code: &str) -> Result<Invitation> {
-    Invitation::parse(keys, code)
+    let code = JoinLink::invitation_in(code)?.unwrap_or_default();
+    Invitation::parse(keys, &code)
         .context("that is not an invitation to this cluster; copy it again")
 }
 

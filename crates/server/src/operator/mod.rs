@@ -5,6 +5,7 @@ mod backup;
 mod backup_status;
 mod closures;
 mod contact;
+mod front;
 mod invitations;
 mod line;
 mod roster;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -12,7 +13,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_node::Gate;
 use lanternpost_replica::NodeId;
-use lanternpost_wire::{BINDING_LABEL, Binding, SOCKET_PATH};
+use lanternpost_wire::{
+    BINDING_LABEL, Binding, FrontKey, NODE_LIST_PATH, OnBehalf, PREAMBLE_MARK, Preamble,
+    SOCKET_PATH,
+};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -24,7 +28,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::acceptor::Acceptor;
 use super::devices::{self, Device};
-use super::gates::{Gates, accept, first_bytes};
+use super::gates::{Arrival, Gates, accept, first_byte};
 use super::link::Link;
 use super::seats::Seat;
 use super::sources::{Share, Sources};
@@ -66,10 +70,18 @@ impl Halves {
     }
 }
 
+enum Greeted {
+    Done,
+    Operator(Box<TlsStream<TcpStream>>),
+    /// A front has named the caller, whose share of the handshakes it must wait for.
+    Vouched(Arrival, IpAddr),
+}
+
 /// Starts listening. Needs a runtime.
 pub(super) fn start(
     shared: &Arc<Shared>,
     credentials: &Credentials,
+    front_key: FrontKey,
     threads: usize,
 ) -> Result<Dialler> {
     let limits = &shared.settings.limits;
@@ -79,24 +91,40 @@ pub(super) fn start(
     let sources = Sources::new(limits.handshakes_per_address, threads);
     let gates = Gates::new(limits.handshakes, shared.sockets.clone(), sources);
     let admitted = gates.clone();
-    let serve = move |socket, file, share: Arc<Share>| {
+    let serve = move |mut arrival: Arrival, share: Arc<Share>| {
         let (shared, acceptor, gates) = (for_tls.clone(), acceptor.clone(), admitted.clone());
+        let front_key = front_key.clone();
         async move {
             let greeting = async {
-                match first_bytes(&socket, &gates, &share).await? {
-                    true => greet(&shared, &acceptor, (socket, &share), file).await,
-                    false => Ok(None),
+                match first_byte(&arrival.socket, &gates, &share).await? {
+                    None => return Ok(Greeted::Done),
+                    Some(byte) if byte == PREAMBLE_MARK[0] && arrival.vouched.is_none() => {
+                        let mut preamble: Preamble = [0; _];
+                        arrival.socket.read_exact(&mut preamble).await?;
+                        let who = front_key.check(&preamble).context("a front has a wrong key")?;
+                        arrival.vouched = Some(who);
+                        if let OnBehalf::Of(caller) = who {
+                            return Ok(Greeted::Vouched(arrival, caller));
+                        }
+                    }
+                    Some(_) => {}
                 }
+                let operator = greet(&shared, &acceptor, arrival, &share).await?;
+                Ok(operator.map_or(Greeted::Done, |tls| Greeted::Operator(Box::new(tls))))
             };
             let greeted = timeout(patience, greeting).await;
             match greeted.map_err(anyhow::Error::from).flatten() {
-                Ok(Some(operator)) => drop(tokio::spawn(orders::serve(shared, operator))),
-                Ok(None) => {}
+                Ok(Greeted::Operator(operator)) => {
+                    drop(tokio::spawn(orders::serve(shared, *operator)))
+                }
+                Ok(Greeted::Vouched(arrival, caller)) => return Some((arrival, caller)),
+                Ok(Greeted::Done) => {}
                 Err(error) => {
                     shared.counters.failed_handshakes.fetch_add(1, Relaxed);
                     tracing::debug!("a handshake failed: {error:#}");
                 }
             }
+            None
         }
     };
     listen::start(&shared.settings, move |listener| {
@@ -117,8 +145,8 @@ pub(super) fn start(
 async fn greet(
     shared: &Shared,
     acceptor: &Acceptor,
-    (socket, share): (TcpStream, &Share),
-    file: OwnedSemaphorePermit,
+    Arrival { socket, file, vouched }: Arrival,
+    share: &Share,
 ) -> Result<Option<TlsStream<TcpStream>>> {
     socket.set_nodelay(true)?;
     let admit = |is_standby| async move {
@@ -130,6 +158,9 @@ async fn greet(
         return adopt(shared, tls, Vec::new(), None, seat, file).map(|()| None);
     }
     match tls.get_ref().1.alpn_protocol() {
+        _ if vouched == Some(OnBehalf::OfItself) => list_nodes(shared, &mut tls).await?,
+        // A front is on the open internet, and must not put the rest of this port there.
+        _ if vouched.is_some() => bail!("only devices may come through a front"),
         Some(CONTROL_PROTOCOL) => {
             if Holder::Operator.is_behind(tls.get_ref().1) {
                 return Ok(Some(tls));
@@ -161,6 +192,17 @@ async fn greet(
         _ => greet_device(shared, acceptor, tls, file).await?,
     }
     Ok(None)
+}
+
+async fn list_nodes(shared: &Shared, tls: &mut TlsStream<TcpStream>) -> Result<()> {
+    let request = http::read_request(tls).await?;
+    ensure!(request.path == NODE_LIST_PATH, "a front asks for something unknown");
+    let list = orders::visit(shared, |node| node.node_list()).await?;
+    let response = match list.addresses.is_empty() {
+        true => (http::UNAVAILABLE, "this node has not joined".into()),
+        false => (http::OK, serde_json::to_string(&list)?),
+    };
+    Ok(request.answer(tls, response).await?)
 }
 
 async fn greet_device(

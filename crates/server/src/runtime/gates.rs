@@ -1,9 +1,11 @@
 //! Which connections may be in their handshakes, and which wait.
 
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use lanternpost_wire::OnBehalf;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -38,6 +40,10 @@ impl Gates {
         })
     }
 
+    fn line_up(&self, address: IpAddr) -> Option<Source> {
+        Some(self.sources.enter(address)).filter(|it| !it.is_surplus() || self.has_room_in_line(it))
+    }
+
     /// Whether `source` may wait for a place. All lines together leave as many descriptors as they hold,
     /// but may always hold one share, so that a node with few descriptors does not refuse a small crowd.
     fn has_room_in_line(&self, source: &Source) -> bool {
@@ -59,26 +65,44 @@ impl Gates {
     }
 }
 
+/// A connection that has yet to begin its handshake.
+pub(super) struct Arrival {
+    pub socket: TcpStream,
+    /// The permit for its descriptor.
+    pub file: OwnedSemaphorePermit,
+    /// What a front has said of it.
+    pub vouched: Option<OnBehalf>,
+}
+
 /// Accepts a connection once there is a permit from each gate; until then it waits in the kernel.
 /// The first permit lasts as long as `serve`, which is given the second.
+///
+/// If `serve` gives the connection back, a front has named its caller, and it lines up again as theirs.
 pub(super) async fn accept<F>(
     listener: TcpListener,
     gates: Arc<Gates>,
-    serve: impl Fn(TcpStream, OwnedSemaphorePermit, Arc<Share>) -> F,
+    serve: impl Fn(Arrival, Arc<Share>) -> F + Clone + Send + 'static,
 ) where
-    F: Future<Output = ()> + Send + 'static,
+    F: Future<Output = Option<(Arrival, IpAddr)>> + Send + 'static,
 {
     while let Ok(permit) = gates.handshakes.clone().acquire_owned().await
         && let Ok(file) = gates.sockets.clone().acquire_owned().await
     {
         match listener.accept().await {
             Ok((socket, from)) => {
-                let source = gates.sources.enter(from.ip());
-                let permit = (!source.is_surplus()).then_some(permit);
-                if permit.is_some() || gates.has_room_in_line(&source) {
-                    let served = serve(socket, file, source.share.clone());
-                    tokio::spawn(in_turn(gates.clone(), source, permit, served));
-                }
+                let Some(mut source) = gates.line_up(from.ip()) else { continue };
+                let mut permit = (!source.is_surplus()).then_some(permit);
+                let mut arrival = Arrival { socket, file, vouched: None };
+                let (gates, serve) = (gates.clone(), serve.clone());
+                tokio::spawn(async move {
+                    loop {
+                        let served = serve(arrival, source.share.clone());
+                        let again = in_turn(gates.clone(), source, permit.take(), served).await;
+                        let Some((vouched, caller)) = again else { return };
+                        let Some(callers) = gates.line_up(caller) else { return };
+                        (arrival, source) = (vouched, callers);
+                    }
+                });
             }
             Err(error) => {
                 tracing::warn!("can't accept a connection: {error}");
@@ -89,12 +113,12 @@ pub(super) async fn accept<F>(
 }
 
 /// Runs `served` once its address has a place free. Without a `permit`, it holds none meanwhile.
-async fn in_turn(
+async fn in_turn<T>(
     gates: Arc<Gates>,
     source: Source,
     permit: Option<OwnedSemaphorePermit>,
-    served: impl Future<Output = ()>,
-) {
+    served: impl Future<Output = T>,
+) -> T {
     let _place = source.share.places.acquire().await;
     let _part = tokio::select! {
         biased;
@@ -105,14 +129,19 @@ async fn in_turn(
         Some(permit) => Ok(permit),
         None => gates.handshakes.clone().acquire_owned().await,
     };
-    served.await;
+    served.await
 }
 
-/// Waits for a connection to speak, and says whether it did. A balancer's check just hangs up.
-pub(super) async fn first_bytes(socket: &TcpStream, gates: &Gates, share: &Share) -> Result<bool> {
+/// Waits for a connection to speak, and gives its first byte. A balancer's check just hangs up.
+pub(super) async fn first_byte(
+    socket: &TcpStream,
+    gates: &Gates,
+    share: &Share,
+) -> Result<Option<u8>> {
+    let mut first = [0];
     loop {
-        match timeout(SILENT_IN_A_CROWD, socket.peek(&mut [0])).await {
-            Ok(peeked) => return Ok(peeked.is_ok_and(|bytes| bytes > 0)),
+        match timeout(SILENT_IN_A_CROWD, socket.peek(&mut first)).await {
+            Ok(peeked) => return Ok(peeked.is_ok_and(|bytes| bytes > 0).then_some(first[0])),
             Err(_) => ensure!(!gates.is_crowded(share), "it is silent, and others wait"),
         }
     }
@@ -133,7 +162,7 @@ mod tests {
         let mut stalled = Vec::new();
         for host in 1..=64 {
             for _ in 0..2 * limits.handshakes_per_address {
-                let never = std::future::pending();
+                let never = std::future::pending::<()>();
                 let mut handshake = Box::pin(in_turn(gates.clone(), from(host), None, never));
                 assert!(handshake.as_mut().poll(&mut cx).is_pending());
                 stalled.push(handshake);

@@ -49,6 +49,7 @@ use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::time::Instant;
 
 use anyhow::Result;
+use lanternpost_wire::FrontKey;
 use tokio::sync::{Semaphore, watch};
 
 use self::driver::{Driver, Input};
@@ -62,6 +63,7 @@ pub(crate) use self::process::{STOP_WITH_STDIN, StopSignals};
 use crate::faults::Faults;
 use crate::pki::Credentials;
 use crate::settings::Settings;
+use crate::token::InvitationKey;
 
 /// Open files that devices can't take: the disk's, the peers' and the operators'.
 const RESERVED_FILES: usize = 2048;
@@ -175,7 +177,8 @@ fn serve(dir: &Path) -> Result<()> {
     crew::start(&shared, device_polls)?;
     let readers = (READERS_PER_CPU * cpus).min(most_threads).clamp(2, 16);
     let workers = workers::Workers::start(&shared, readers, cpus.clamp(2, 8))?;
-    let dialler = front::start(&shared, &credentials, front_threads)?;
+    let front_key = FrontKey::of_cluster(&InvitationKey::load(dir)?.0);
+    let dialler = front::start(&shared, &credentials, front_key, front_threads)?;
     process::watch_for_stop(&shared, signals)?;
     front.spawn(stranded::watch(shared.clone()));
     let me = &shared.settings.node;

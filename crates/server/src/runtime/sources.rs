@@ -4,10 +4,11 @@
 //! every place: past its share its connections wait in a line of their own, and others pass them.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use lanternpost_wire::network;
 use tokio::sync::Semaphore;
 
 /// How many handshakes an address may have whatever busier ones do. A peer's link takes two.
@@ -91,14 +92,6 @@ impl Drop for Source {
                 all.remove(&self.address);
             }
         }
-    }
-}
-
-/// One IPv6 host has a whole /64 to choose from.
-fn network(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
     }
 }
 

@@ -1,0 +1,116 @@
+//! A stream of bytes inside a WebSocket, as it runs between a device and a front.
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use lanternpost_wire::{MAX_TUNNEL_MESSAGE_BYTES, UntrustedFront};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, RootCertStore};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+use tokio_util::io::ReaderStream;
+
+use crate::{Proxies, connect};
+
+/// Small, because a front holds a buffer of this size in each direction of every tunnel.
+const BUFFER_BYTES: usize = 4096;
+/// An end that takes nothing for this long is gone.
+const STALL: Duration = Duration::from_secs(120);
+
+/// The system's authorities, or those that `SSL_CERT_FILE` names.
+static WEB: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+    let provider = rustls::crypto::ring::default_provider();
+    ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has the default versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth()
+        .into()
+});
+
+/// The settings of both ends.
+pub fn config() -> WebSocketConfig {
+    WebSocketConfig::default()
+        .read_buffer_size(BUFFER_BYTES)
+        .write_buffer_size(0)
+        .max_write_buffer_size(MAX_TUNNEL_MESSAGE_BYTES)
+        .max_frame_size(Some(MAX_TUNNEL_MESSAGE_BYTES))
+        .max_message_size(Some(MAX_TUNNEL_MESSAGE_BYTES))
+}
+
+/// Opens the tunnel at a `wss` or `ws` address. It closes when the stream is dropped.
+pub async fn open(proxies: &Proxies, url: &str) -> io::Result<DuplexStream> {
+    let uri: http::Uri = url.parse().map_err(io::Error::other)?;
+    let is_plain = uri.scheme_str() == Some("ws");
+    let host = uri.host().unwrap_or_default();
+    let addr = format!("{host}:{}", uri.port_u16().unwrap_or(if is_plain { 80 } else { 443 }));
+    if is_plain {
+        return connect(proxies, &addr, |tcp| upgrade(&uri, tcp)).await;
+    }
+    let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
+    let (name, tls) = (name.map_err(io::Error::other)?, TlsConnector::from(WEB.clone()));
+    connect(proxies, &addr, |tcp| async {
+        let secured = tls.connect(name.clone(), tcp).await.map_err(blame_front)?;
+        upgrade(&uri, secured).await
+    })
+    .await
+}
+
+/// Keeps a fault in the front's certificate from being taken for one in a node's.
+fn blame_front(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(why)) => {
+            io::Error::other(UntrustedFront(why.to_string()))
+        }
+        _ => error,
+    }
+}
+
+async fn upgrade(
+    uri: &http::Uri,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> io::Result<DuplexStream> {
+    let opened = client_async_with_config(uri, stream, Some(config())).await;
+    let (near, far) = tokio::io::duplex(MAX_TUNNEL_MESSAGE_BYTES);
+    tokio::spawn(carry(opened.map_err(io::Error::other)?.0, far));
+    Ok(near)
+}
+
+/// Copies both ways until either side ends. Neither is read faster than the other takes.
+pub async fn carry(
+    socket: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin>,
+    bytes: impl AsyncRead + AsyncWrite,
+) -> io::Result<()> {
+    let ((mut sink, mut messages), (reader, mut writer)) =
+        (socket.split(), tokio::io::split(bytes));
+    let wrap = async {
+        let mut chunks = ReaderStream::with_capacity(reader, BUFFER_BYTES);
+        while let Some(chunk) = chunks.next().await {
+            timeout(STALL, sink.send(Message::Binary(chunk?))).await?.map_err(io::Error::other)?;
+        }
+        timeout(STALL, sink.close()).await?.map_err(io::Error::other)
+    };
+    let unwrap = async {
+        while let Some(message) = messages.next().await {
+            match message.map_err(io::Error::other)? {
+                Message::Binary(chunk) => timeout(STALL, writer.write_all(&chunk)).await??,
+                Message::Text(_) => return Err(io::ErrorKind::InvalidData.into()),
+                _ => {}
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        ended = wrap => ended,
+        ended = unwrap => ended,
+    }
+}

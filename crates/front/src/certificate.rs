@@ -1,0 +1,70 @@
+//! The operator's certificate, which is taken up anew when its files are renewed.
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::TlsAcceptor;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+pub(crate) struct Certificate {
+    chain: PathBuf,
+    key: PathBuf,
+    /// The chain's file as it was, and what was made of it.
+    current: Mutex<(Vec<u8>, TlsAcceptor)>,
+}
+
+impl Certificate {
+    pub fn load(chain: PathBuf, key: PathBuf) -> Result<Self> {
+        let pem =
+            std::fs::read(&chain).with_context(|| format!("can't read {}", chain.display()))?;
+        let acceptor = acceptor(&pem, &chain, &key)?;
+        Ok(Self { chain, key, current: Mutex::new((pem, acceptor)) })
+    }
+
+    pub fn acceptor(&self) -> TlsAcceptor {
+        self.current.lock().unwrap_or_else(PoisonError::into_inner).1.clone()
+    }
+
+    /// Files that don't fit each other, as between the two writes of a renewal, change nothing.
+    pub async fn follow(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let Ok(pem) = tokio::fs::read(&self.chain).await else { continue };
+            let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
+            if pem != current.0 {
+                match acceptor(&pem, &self.chain, &self.key) {
+                    Ok(acceptor) => *current = (pem, acceptor),
+                    Err(error) => tracing::warn!("the old certificate stays in use: {error:#}"),
+                }
+            }
+        }
+    }
+}
+
+fn acceptor(pem: &[u8], chain: &Path, key: &Path) -> Result<TlsAcceptor> {
+    let build = || {
+        let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+        #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+        let provider = rustls::crypto::ring::default_provider();
+        let mut config = ServerConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, PrivateKeyDer::from_pem_file(key)?)?;
+        config.alpn_protocols = vec![b"http/1.1".into()];
+        anyhow::Ok(Arc::new(config).into())
+    };
+    build().with_context(|| {
+        format!(
+            "{} and {} are not a certificate and its key, in PEM",
+            chain.display(),
+            key.display()
+        )
+    })
+}

@@ -1,0 +1,178 @@
+//! A cluster's one public address.
+//!
+//! A front carries each device's own TLS connection to a node inside a WebSocket, so it can read and
+//! change nothing. It keeps no state, and any number may run side by side.
+
+mod callers;
+mod certificate;
+mod command;
+mod nodes;
+mod routes;
+mod site;
+
+use std::convert::Infallible;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::OptionFuture;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use ipnet::IpNet;
+use lanternpost_wire::{AuthorityKey, FrontKey};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use crate::callers::{Callers, Place};
+use crate::certificate::Certificate;
+pub use crate::command::FrontArgs;
+use crate::nodes::Nodes;
+pub use crate::site::Site;
+
+const BACKLOG: u32 = 16_384;
+/// How long a caller has for its TLS handshake, and for each request's head.
+const PATIENCE: Duration = Duration::from_secs(10);
+const MAX_HEAD_BYTES: usize = 16 * 1024;
+/// Finds callers that have vanished. An awake device speaks sooner, and so is never probed.
+const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(90))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(3);
+
+/// Makes the web app's files for a front of the cluster with this key.
+pub type MakeSite = fn(AuthorityKey) -> Site;
+
+/// How to run a [`Front`].
+pub struct Options {
+    /// The cluster file. It is read again whenever no known node answers.
+    pub cluster: PathBuf,
+    /// The file with the [`FrontKey`].
+    pub key: PathBuf,
+    /// Where to listen.
+    pub listen: SocketAddr,
+    /// The files with the certificate chain and its key. Without them, it speaks plain HTTP.
+    pub tls: Option<(PathBuf, PathBuf)>,
+    /// The load balancers, whose word on a caller's address counts.
+    pub balancers: Vec<IpNet>,
+    /// The web app, if it is to serve that too.
+    pub site: Option<MakeSite>,
+}
+
+/// A front that is listening, but not yet answering.
+pub struct Front {
+    listener: TcpListener,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    nodes: Nodes,
+    callers: Arc<Callers>,
+    certificate: Option<Certificate>,
+    site: Option<Site>,
+}
+
+impl Front {
+    /// Reads its files and listens. Needs a runtime.
+    pub fn bind(options: Options) -> Result<Self> {
+        let Options { cluster, key, listen, tls, mut balancers, site } = options;
+        if tls.is_none() && listen.ip().is_loopback() {
+            // Only a proxy on this machine can bring it callers from elsewhere.
+            balancers.push(listen.ip().into());
+        }
+        ensure!(
+            tls.is_some() || !balancers.is_empty(),
+            "browsers need HTTPS; give --tls-cert and --tls-key, or name with --balancer what ends TLS"
+        );
+        let nodes = Nodes::new(cluster, read_key(&key)?)?;
+        let shared = Shared {
+            site: site.map(|make| make(nodes.authority)),
+            nodes,
+            callers: Callers::new(callers::capacity(), balancers),
+            certificate: tls.map(|(chain, key)| Certificate::load(chain, key)).transpose()?,
+        };
+        let listener = open(listen).with_context(|| format!("can't listen on {listen}"))?;
+        Ok(Self { listener, shared: Arc::new(shared) })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> std::io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Serves for as long as it is awaited. Calls `ready` once a node has given it the list of nodes.
+    pub async fn serve(self, ready: impl FnOnce()) -> Infallible {
+        let Shared { nodes, certificate, .. } = &*self.shared;
+        let renew = OptionFuture::from(certificate.as_ref().map(Certificate::follow));
+        tokio::select! {
+            never = nodes.follow(ready) => never,
+            Some(never) = renew => never,
+            never = self.accept() => never,
+        }
+    }
+
+    async fn accept(&self) -> Infallible {
+        loop {
+            match self.listener.accept().await {
+                Ok((socket, from)) => {
+                    let from = from.ip().to_canonical();
+                    if let Some(place) = self.shared.callers.admit(from) {
+                        tokio::spawn(greet(self.shared.clone(), socket, from, place));
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!("can't accept a connection: {error}");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+}
+
+fn open(addr: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(addr)?;
+    socket.listen(BACKLOG)
+}
+
+fn read_key(path: &Path) -> Result<FrontKey> {
+    let read = || anyhow::Ok(hex::FromHex::from_hex(std::fs::read_to_string(path)?.trim())?);
+    read().map(FrontKey).with_context(|| {
+        format!("can't use {}; `lanternpost cluster front` writes the key", path.display())
+    })
+}
+
+async fn greet(shared: Arc<Shared>, socket: TcpStream, from: IpAddr, place: Place) -> Result<()> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEP_ALIVE)?;
+    match shared.certificate.as_ref().map(Certificate::acceptor) {
+        Some(tls) => {
+            // Boxed, so that the handshake's state is freed once it is over.
+            let secured = Box::pin(timeout(PATIENCE, tls.accept(socket))).await??;
+            converse(shared, secured, from, place).await
+        }
+        None => converse(shared, socket, from, place).await,
+    }
+}
+
+/// Answers one connection's requests. A tunnel that it becomes keeps its place.
+async fn converse(
+    shared: Arc<Shared>,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    from: IpAddr,
+    place: Place,
+) -> Result<()> {
+    let place = Arc::new(place);
+    let service = service_fn(|request| {
+        let answer = routes::answer(&shared, request, from, place.clone());
+        async { Ok::<_, Infallible>(answer.await) }
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+    Ok(http.serve_connection(TokioIo::new(stream), service).with_upgrades().await?)
+}

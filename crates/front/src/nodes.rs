@@ -1,0 +1,212 @@
+//! The cluster's current nodes, which are all that a front ever connects a caller to.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::Request;
+use hyper_util::rt::TokioIo;
+use lanternpost_dial::{direct, within};
+use lanternpost_wire::{
+    AuthorityKey, ClusterFile, FrontKey, NODE_LIST_PATH, NodeAddress, NodeId, NodeList, OnBehalf,
+    Retired, TLS_SERVER_NAME, era_rank,
+};
+use rand::seq::SliceRandom;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::{interval, timeout};
+use tokio_rustls::TlsConnector;
+
+/// Each node in turn is asked for the list, one in this time.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many nodes are tried for a caller who takes any.
+const TRIES: usize = 3;
+
+pub(crate) struct Nodes {
+    pub authority: AuthorityKey,
+    file: PathBuf,
+    key: FrontKey,
+    tls: TlsConnector,
+    known: Mutex<Known>,
+}
+
+/// Lists have no order in time, and a node that is cut off gives an old one. So they are added up,
+/// and only its retirement takes a node out.
+#[derive(Default)]
+struct Known {
+    nodes: BTreeMap<NodeId, Node>,
+    retired: Retired,
+}
+
+struct Node {
+    addr: String,
+    /// Whether it gave a list when it was last asked.
+    answers: bool,
+}
+
+impl Known {
+    fn add(&mut self, from: &str, list: NodeList) {
+        if era_rank(list.retired.era) < era_rank(self.retired.era) {
+            return;
+        }
+        if list.retired.era != self.retired.era {
+            self.nodes.clear();
+        }
+        self.retired.add(list.retired);
+        for NodeAddress { id, addr } in list.addresses {
+            let held = self.nodes.get(&id).filter(|it| it.answers);
+            if addr == from || held.is_none() {
+                self.nodes.insert(id, Node { answers: addr == from, addr });
+            }
+        }
+        self.nodes.retain(|id, _| *id >= self.retired.below && !self.retired.nodes.contains(id));
+    }
+
+    /// Where a tunnel to `id` may lead, best first. A device whose nodes have all gone still gets one.
+    fn addresses_for(&self, id: NodeId) -> Vec<String> {
+        if let Some(node) = self.nodes.get(&id) {
+            return vec![node.addr.clone()];
+        }
+        let mut all = Vec::from_iter(self.nodes.values());
+        all.shuffle(&mut rand::rng());
+        all.sort_by_key(|node| !node.answers);
+        all.into_iter().take(TRIES).map(|node| node.addr.clone()).collect()
+    }
+}
+
+impl Nodes {
+    pub fn new(file: PathBuf, key: FrontKey) -> Result<Self> {
+        let authority =
+            read(&file)?.authority().context("the cluster file's certificate is damaged")?;
+        let tls = Arc::new(lanternpost_pin::trust(authority, &[b"http/1.1"])).into();
+        Ok(Self { authority, file, key, tls, known: Mutex::default() })
+    }
+
+    pub fn any_answers(&self) -> bool {
+        self.known().nodes.values().any(|node| node.answers)
+    }
+
+    /// A socket to node `id`, which has been told who is calling.
+    pub async fn connect(&self, id: NodeId, caller: IpAddr) -> Option<TcpStream> {
+        let addresses = self.known().addresses_for(id);
+        for addr in addresses {
+            let dialling = direct(&addr, |socket| self.announce(socket, OnBehalf::Of(caller)));
+            if let Ok(socket) = within(NODE_TIMEOUT, dialling).await {
+                return Some(socket);
+            }
+        }
+        None
+    }
+
+    async fn announce(&self, mut socket: TcpStream, who: OnBehalf) -> io::Result<TcpStream> {
+        socket.write_all(&self.key.vouch(who)).await.map(|()| socket)
+    }
+
+    pub async fn follow(&self, ready: impl FnOnce()) -> Infallible {
+        let (mut ready, mut asking) = (Some(ready), FuturesUnordered::new());
+        let (mut beat, mut turn, mut has_warned) = (interval(ASK_EVERY), 0, false);
+        beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                _ = beat.tick() => {
+                    turn += 1;
+                    asking.extend(self.to_ask(turn).into_iter().map(|addr| self.hear(addr)));
+                }
+                Some(heard) = asking.next() => match heard {
+                    Ok(()) => {
+                        has_warned = false;
+                        ready.take().into_iter().for_each(|ready| ready());
+                    }
+                    Err(error) if asking.is_empty() && !has_warned && !self.any_answers() => {
+                        has_warned = true;
+                        tracing::warn!("no node gives the list of nodes: {error:#}");
+                    }
+                    Err(_) => {}
+                },
+            }
+        }
+    }
+
+    /// One node, or if none answers, all that are known and all that the file names by now.
+    fn to_ask(&self, turn: usize) -> Vec<String> {
+        let mut all: Vec<_> = self.known().nodes.values().map(|it| it.addr.clone()).collect();
+        if self.any_answers() {
+            return vec![all.swap_remove(turn % all.len())];
+        }
+        all.extend(read(&self.file).into_iter().flat_map(|it| it.nodes).map(|it| it.addr));
+        all.sort();
+        all.dedup();
+        all
+    }
+
+    async fn hear(&self, addr: String) -> Result<()> {
+        let list = timeout(NODE_TIMEOUT, self.ask(&addr)).await.map_err(Into::into).flatten();
+        let mut known = self.known();
+        known.nodes.values_mut().filter(|it| it.addr == addr).for_each(|it| it.answers = false);
+        known.add(&addr, list.with_context(|| addr.clone())?);
+        Ok(())
+    }
+
+    async fn ask(&self, addr: &str) -> Result<NodeList> {
+        let greet = |socket| async {
+            let socket = self.announce(socket, OnBehalf::OfItself).await?;
+            let name = TLS_SERVER_NAME.try_into().map_err(io::Error::other)?;
+            let tls = self.tls.connect(name, socket).await.map_err(|error| {
+                io::Error::other(format!(
+                    "{error}; are the cluster file and the key this cluster's?"
+                ))
+            })?;
+            lanternpost_pin::refuse_retired(tls.get_ref().1, &self.known().retired).map(|()| tls)
+        };
+        let stream = TokioIo::new(direct(addr, greet).await?);
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+        let exchange = async move {
+            let request = Request::get(NODE_LIST_PATH).body(Empty::<bytes::Bytes>::new())?;
+            let response = sender.send_request(request).await?;
+            ensure!(response.status().is_success(), "it answers {}", response.status());
+            let body = Limited::new(response.into_body(), ClusterFile::MAX_BYTES).collect().await;
+            Ok(serde_json::from_slice(&body.map_err(anyhow::Error::from_boxed)?.to_bytes())?)
+        };
+        tokio::join!(exchange, connection).0
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn read(path: &Path) -> Result<ClusterFile> {
+    let read = || anyhow::Ok(ClusterFile::read(std::fs::File::open(path)?)?);
+    read().with_context(|| format!("can't use {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list(ids: &[NodeId], retired: Retired) -> NodeList {
+        let addresses = ids.iter().map(|&id| NodeAddress { id, addr: format!("n{id}") }).collect();
+        NodeList { addresses, zones: Vec::new(), retired }
+    }
+
+    #[test]
+    fn an_old_list_brings_no_node_back_and_takes_none_away() {
+        let mut known = Known::default();
+        known.add("n1", list(&[1, 3], Retired { nodes: [2].into(), ..Retired::default() }));
+        known.add("n2", list(&[1, 2], Retired::default()));
+        assert_eq!(known.addresses_for(3), ["n3"]);
+        assert_eq!(known.addresses_for(2), ["n1", "n3"]);
+        known.add("n4", list(&[4], Retired { era: 1 << 32 | 9, below: 4, ..Retired::default() }));
+        known.add("n1", list(&[1, 5], Retired::default()));
+        assert_eq!(known.addresses_for(5), ["n4"]);
+    }
+}

@@ -1,0 +1,48 @@
+//! TLS that trusts one cluster's current nodes, and no one else. Devices and fronts use it.
+
+use std::io;
+
+use lanternpost_wire::{AuthorityKey, Certified, Retired};
+use rustls::client::Resumption;
+use rustls::pki_types::TrustAnchor;
+use rustls::{CertificateError, CipherSuite, ClientConfig, NamedGroup, RootCertStore};
+
+/// The subject of every cluster's authority, in DER.
+const SUBJECT: &[u8] = b"\x31\x1c\x30\x1a\x06\x03\x55\x04\x03\x0c\x13Lanternpost cluster";
+/// What comes before a P-256 point in a certificate, in DER.
+const KEY_PREFIX: &[u8] =
+    b"\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07\x03\x42\x00";
+
+/// Settings that trust the authority with this key, and offer these protocols.
+pub fn trust(key: AuthorityKey, protocols: &[&[u8]]) -> ClientConfig {
+    let anchor = TrustAnchor {
+        subject: SUBJECT.into(),
+        subject_public_key_info: [KEY_PREFIX, &key.0].concat().into(),
+        name_constraints: None,
+    };
+    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // Offered P-384, a node takes it. That costs more than all the rest of a handshake, and adds
+    // nothing to the strength of a P-256 certificate.
+    provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+    // Nor does AES-256, whose handshake uses a hash that few processors have instructions for.
+    provider.cipher_suites.retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
+    let mut config = ClientConfig::builder_with_provider(provider.into())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("what is left of the provider speaks TLS 1.3")
+        .with_root_certificates(RootCertStore { roots: vec![anchor] })
+        .with_no_client_auth();
+    config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
+    config.resumption = Resumption::disabled();
+    config
+}
+
+/// The authority's signature never expires, so it does not show that a node is still in the cluster.
+pub fn refuse_retired(connection: &rustls::CommonState, retired: &Retired) -> io::Result<()> {
+    let cert = connection.peer_certificates().and_then(<[_]>::first);
+    let cert = cert.and_then(|cert| webpki::EndEntityCert::try_from(cert).ok());
+    match cert.and_then(|cert| Certified::from_names(cert.valid_dns_names())) {
+        Some(node) if !retired.contains(node) => Ok(()),
+        _ => Err(io::Error::other(rustls::Error::from(CertificateError::Revoked))),
+    }
+}
