@@ -388,7 +388,8 @@ fn kit(name: &str, shares: &[String], need: u8) -> String {
         write!(
             kit,
             "\n{}\n\nLanternpost share {number} of {count}, for @{name}. Recovery takes {need}.\n\
-             With the cluster's file, run: lanternpost recover --cluster cluster.json\n\n{rows}\n",
+             Choose Recover in the cluster's web app. Or, with its link or file, run:\n\
+             lanternpost recover --cluster cluster.json\n\n{rows}\n",
             rule.trim_end()
         )
         .ok();

@@ -66,6 +66,10 @@ fn print_to(
                 note(format!("warning: {}", Safe(&message)))
             }
             Some(line) if json => writeln!(stdout.unwritten, "{}", line.to_json())?,
+            Some(ref line @ Line::Linking { ref code, .. }) if io::stdout().is_terminal() => {
+                let drawn = lanternpost_qr::for_terminal(code).unwrap_or_default();
+                writeln!(stdout.unwritten, "{line}\nOr scan this there, under Devices:\n\n{drawn}")?
+            }
             Some(line) => writeln!(stdout.unwritten, "{line}")?,
         }
         if lines.must_flush() || has_shares || stdout.unwritten.len() >= BUFFER_BYTES {

@@ -114,3 +114,34 @@ pub async fn carry(
         ended = unwrap => ended,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, duplex};
+    use tokio_tungstenite::tungstenite::protocol::Role;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_end_that_does_not_read_holds_up_the_other_and_is_given_up_in_the_end() {
+        let ((near, far), (mut device, inner), (mut node, outer)) =
+            (duplex(1024), duplex(1024), duplex(1024));
+        for (socket, role, bytes) in [(near, Role::Client, inner), (far, Role::Server, outer)] {
+            let socket = WebSocketStream::from_raw_socket(socket, role, Some(config())).await;
+            tokio::spawn(carry(socket, bytes));
+        }
+        let fill = async |end: &mut DuplexStream| {
+            let mut taken = 0;
+            while let Ok(bytes) = timeout(Duration::from_secs(1), end.write(&[7; 100])).await {
+                taken += bytes.unwrap();
+                assert!(taken < 8 * BUFFER_BYTES, "it takes more than it passes on");
+            }
+            taken
+        };
+        let (up, down) = (fill(&mut device).await, fill(&mut node).await);
+        node.read_exact(&mut vec![0; up]).await.unwrap();
+        device.read_exact(&mut vec![0; down]).await.unwrap();
+        fill(&mut node).await;
+        assert_eq!(timeout(2 * STALL, node.read(&mut [0])).await.unwrap().unwrap(), 0);
+    }
+}

@@ -6,6 +6,7 @@ mod conversation;
 mod crashes;
 mod everyday;
 mod fixtures;
+mod front;
 mod held;
 mod names;
 mod page;

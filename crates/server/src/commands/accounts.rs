@@ -1,5 +1,6 @@
 //! The operator's commands about people: `cluster invite`, `invitation` and `account`.
 
+use std::io::IsTerminal;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
@@ -155,6 +156,12 @@ impl Command {
                         if *as_link {
                             text = link;
                         }
+                    }
+                    if *as_link && !json && std::io::stdout().is_terminal() {
+                        text.insert_str(
+                            0,
+                            &lanternpost_qr::for_terminal(&text).unwrap_or_default(),
+                        );
                     }
                     say(json, row, text)?;
                 }

@@ -1,0 +1,201 @@
+//! Devices that come by a link, and reach the cluster only through a front.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use lanternpost::stage::{Home, Ran, Running, Stage};
+use lanternpost_server::{LocalOptions, Ports};
+
+use crate::PROGRAM;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A cluster with a public address, at which no front runs yet.
+struct Public {
+    stage: Stage,
+    addr: String,
+    link: String,
+    _ports: Ports,
+}
+
+impl Public {
+    fn new(scheme: &str, change: impl FnOnce(&mut LocalOptions)) -> Result<Self> {
+        let (mut ports, key) = (Ports::default(), hex::encode(rand::random::<[u8; 32]>()));
+        let stage = Stage::within(PROGRAM.as_ref(), tempfile::tempdir()?, key, |options| {
+            options.shards = 6;
+            change(options);
+        })?;
+        let addr = ports.take()?;
+        let named = operate(&stage, &["front", &format!("{scheme}://{addr}")])?;
+        Ok(Self { link: named.field("link")?.into(), stage, addr, _ports: ports })
+    }
+
+    /// It is given a copy of the cluster file, which nothing keeps up to date.
+    fn start_front(&self, args: &[&str]) -> Result<Running> {
+        let (file, mut command) = (self.stage.home("copy.json").dir, Command::new(PROGRAM));
+        fs::copy(self.stage.cluster.cluster_file(), &file)?;
+        command.args(["--json", "front", "--listen", &self.addr, "--cluster"]).arg(file);
+        command.arg("--key").arg(self.stage.cluster.operator().front_key_file()).args(args);
+        let front = Running::start(&mut command)?;
+        front.until(|line| line["event"] == "ready")?;
+        Ok(front)
+    }
+
+    fn sign_up(&self, name: &str) -> Result<Home> {
+        let home = self.stage.home(name);
+        home.run(&["signup", name, "--timeout", "60", "--cluster", &self.link])?.done()?;
+        Ok(home)
+    }
+
+    /// Asks for a WebSocket, as a balancer would for `caller`. Returns the status too.
+    fn upgrade(&self, path: &str, caller: &str) -> Result<(String, BufReader<TcpStream>)> {
+        let mut socket = TcpStream::connect(&self.addr)?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        write!(
+            socket,
+            "GET {path} HTTP/1.1\r\nHost: front\r\nConnection: upgrade\r\nUpgrade: websocket\r\n\
+             Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\
+             X-Forwarded-For: {caller}\r\n\r\n"
+        )?;
+        let mut socket = BufReader::new(socket);
+        let head = socket.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty());
+        let status = head.collect::<Vec<_>>().first().context("no answer")?[9..12].to_owned();
+        Ok((status, socket))
+    }
+}
+
+fn operate(stage: &Stage, args: &[&str]) -> Result<Ran> {
+    let mut command = Command::new(PROGRAM);
+    command.args(["--json", "cluster", "--operator"]).arg(stage.cluster.dir().join("operator"));
+    Running::start(command.args(args))?.finish()?.done()
+}
+
+#[test]
+fn a_link_is_all_that_a_device_needs_and_a_lost_front_or_node_costs_a_reconnect() -> Result<()> {
+    let mut public = Public::new("http", |options| options.invitations = true)?;
+    let front = public.start_front(&[])?;
+    let [alice, bob] = ["alice", "bob"].map(|name| public.stage.home(name));
+    let invite = || anyhow::Ok(operate(&public.stage, &["invite"])?.field("link")?.to_owned());
+    let (hers, his) = (invite()?, invite()?);
+    let cut = alice.run(&["signup", "alice", "--cluster", &hers[..60]])?;
+    assert!(cut.stderr.contains("cut short"), "{cut:?}");
+    alice.run(&["signup", "alice", "--cluster", &format!("<{hers}>\n")])?.done()?;
+    public.stage.join("bob", &["signup", "bob", "--invitation", &his], "")?.1.done()?;
+
+    let watch = crate::watch(&alice)?;
+    drop(front);
+    public.stage.cluster.kill(0)?;
+    bob.run(&["send", "@alice", "while it was gone", "--timeout", "60"])?.done()?;
+    // She knows the nodes by now, and still has no way to them but the front.
+    assert_ne!(alice.run(&["send", "@bob", "around it", "--timeout", "2"])?.code, 0);
+    let front = public.start_front(&[])?;
+    watch.until(|line| line["text"] == "while it was gone")?;
+    let long = "long ".repeat(10_000) + "enough";
+    alice.run(&["send", "@bob", &long, "--timeout", "60"])?.done()?;
+    assert!(bob.texts(&["sync"])?.contains(&long));
+
+    // The cluster's file names the same cluster as its link, and leads straight to the nodes.
+    drop((front, watch));
+    let file = public.stage.cluster.cluster_file();
+    alice.run(&["device", "use-cluster", &file.to_string_lossy()])?.done()?;
+    alice.run(&["send", "@bob", "directly", "--timeout", "60"])?.done().map(drop)
+}
+
+#[test]
+fn a_front_and_a_sleeping_device_outlast_every_node_that_they_knew() -> Result<()> {
+    let mut public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let _front = public.start_front(&[])?;
+    let alice = public.sign_up("alice")?;
+    alice.send("@alice", "before")?;
+    let new = public.stage.cluster.add_node()?;
+    public.stage.cluster.wait_ready(PATIENCE)?;
+    let (path, deadline) = (format!("/tunnel/{}", new + 1), Instant::now() + PATIENCE);
+    // Until the front has heard of the new node, its number leads to the old one, which is up.
+    public.stage.cluster.stop(new)?;
+    while public.upgrade(&path, "192.0.2.1")?.0 != "502" {
+        ensure!(Instant::now() < deadline, "the front never hears of the new node");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    public.stage.cluster.restart(new)?;
+    public.stage.cluster.wait_ready(PATIENCE)?;
+    public.stage.cluster.drain(&[0], PATIENCE)?;
+    alice.run(&["send", "@alice", "after", "--timeout", "60"])?.done().map(drop)
+}
+
+#[test]
+fn a_node_shares_its_handshakes_among_a_fronts_callers_and_not_among_fronts() -> Result<()> {
+    let public = Public::new("http", |options| {
+        (options.nodes, options.replicas) = (1, 1);
+        options.limits.handshakes_per_address = 4;
+        options.limits.handshake_timeout_ms = 600_000;
+    })?;
+    let _front = public.start_front(&[])?;
+    let stall = |_| {
+        let (status, mut socket) = public.upgrade("/tunnel/1", "192.0.2.1")?;
+        ensure!(status == "101", "{status}");
+        // A message with the first byte of a handshake.
+        socket.get_mut().write_all(&[0x82, 0x81, 0, 0, 0, 0, 0x16])?;
+        Ok(socket)
+    };
+    let _stalled = (0..16).map(stall).collect::<Result<Vec<_>>>()?;
+    public.sign_up("alice").map(drop)
+}
+
+#[test]
+fn a_caller_names_a_node_only_by_its_number() -> Result<()> {
+    let public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let _front = public.start_front(&[])?;
+    let node = format!("/tunnel/{}", public.stage.cluster.nodes()[0].http);
+    for path in [&*node, "/tunnel/", "/tunnel/65536", "/tunnel/1/../2", "/nodes", "/"] {
+        assert_eq!(public.upgrade(path, "192.0.2.1")?.0, "404", "{path}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_front_speaks_https_and_takes_up_a_renewed_certificate() -> Result<()> {
+    let public = Public::new("https", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let [cert, key] = ["chain.pem", "key.pem"].map(|name| public.stage.home(name).dir);
+    let issue = || {
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+        fs::write(&key, made.signing_key.serialize_pem())?;
+        anyhow::Ok(fs::write(&cert, made.cert.pem())?)
+    };
+    issue()?;
+    let tls = ["--tls-cert", &cert.to_string_lossy(), "--tls-key", &key.to_string_lossy()];
+    let _front = public.start_front(&tls)?;
+    let untrusted = public.stage.home("bob").run(&["signup", "bob", "--cluster", &public.link])?;
+    assert!(format!("{untrusted:?}").contains("the front's certificate"), "{untrusted:?}");
+    issue()?;
+    let mut command = public.stage.home("alice").command();
+    command.args(["--json", "signup", "alice", "--timeout", "50", "--cluster", &public.link]);
+    Running::start(command.env("SSL_CERT_FILE", &cert))?.finish()?.done().map(drop)
+}
+
+#[test]
+fn an_export_matches_its_hashes_and_holds_no_invitation() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let link =
+        format!("https://app.example/#front=https://chat.example/lp&key=B{}", "A".repeat(86));
+    let export = || {
+        let mut command = Command::new(PROGRAM);
+        command.args(["--json", "web", "export"]).arg(folder.path());
+        Running::start(command.args(["--cluster", &format!("{link}&invitation=secret")]))?.finish()
+    };
+    fs::write(folder.path().join("other.html"), "")?;
+    assert!(export()?.stderr.contains("other files"));
+    fs::remove_file(folder.path().join("other.html"))?;
+    export()?.done()?;
+    let files = export()?.done()?.last()?["files"].as_u64();
+    assert_eq!(files, Some(folder.path().read_dir()?.count() as u64 - 2));
+    crate::shell(
+        Command::new("sha256sum").args(["--quiet", "-c", "SHA256SUMS"]).current_dir(&folder),
+    )?;
+    let page = fs::read_to_string(folder.path().join("index.html"))?;
+    assert!(page.contains("connect-src 'self' wss://chat.example;") && !page.contains("secret"));
+    Ok(())
+}
