@@ -151,7 +151,7 @@ pub(crate) fn script() -> Vec<Append> {
             Body::GroupKeyRepair { group: chat(), generation: 2, account: c, epoch: EPOCH },
             vec![c],
         ),
-        (b, Body::Cut { device: DeviceId(a.0), tip: Tip::default() }, vec![]),
+        (b, Body::Cut { device: DeviceId(a.0), tip: Tip::default(), last_fact: None }, vec![]),
     ];
     let append =
         |(id, (account, body, sealed_to)): (u8, (AccountId, Body, Vec<AccountId>))| Append {

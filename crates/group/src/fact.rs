@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_crypto::{BatchVerifier, CryptoRng, Hash, OperatorKey, Signature, SigningKey};
-use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact as AccountFact, Journal, MemoryKv};
 use lanternpost_wire::limits::{MAX_GROUP_ACCOUNTS, MAX_GROUP_FACT_BYTES};
 use lanternpost_wire::{ChatId, Closing, Members, Origin, cbor};
 use minicbor::{Decode, Encode};
@@ -32,6 +32,18 @@ pub struct Signer {
     /// An epoch of the account at which the device is a member.
     #[n(2)]
     pub epoch: EpochId,
+}
+
+impl Signer {
+    /// Whether `credentials` are all facts of its account, and show that its device has joined that.
+    /// They can't show that the device is still in.
+    pub fn is_shown_by(&self, credentials: &[AccountFact]) -> bool {
+        let mut journal = Journal::new(self.account);
+        journal.insert(&mut MemoryKv::new(), credentials.iter().cloned());
+        !journal.is_empty()
+            && journal.len() == credentials.len()
+            && journal.device(self.device).is_some()
+    }
 }
 
 /// A fact that is yet to be signed.
@@ -200,7 +212,7 @@ impl Fact {
     }
 
     /// Its author, if it uses an admin's right over others. Leaving and stepping down don't.
-    pub(crate) fn acting_admin(&self) -> Option<AccountId> {
+    pub fn acting_admin(&self) -> Option<AccountId> {
         self.author().filter(|author| self.losers() != [*author])
     }
 

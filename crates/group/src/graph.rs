@@ -114,6 +114,23 @@ impl Graph {
         !self.includes(a.max(b), a.min(b))
     }
 
+    /// For each fact, whether any other crosses it.
+    pub fn crossed(&self) -> Vec<bool> {
+        let (mut crossed, mut heads) = (Vec::with_capacity(self.nodes.len()), Vec::new());
+        for (at, node) in self.nodes.iter().enumerate() {
+            heads.retain(|head| !node.parents.contains(head));
+            crossed.push(!heads.is_empty());
+            heads.push(at);
+        }
+        // All later facts build on one if each of them has a parent that is no earlier.
+        let mut lowest = Index::MAX;
+        for (at, node) in self.nodes.iter().enumerate().rev() {
+            crossed[at] |= lowest < at;
+            lowest = lowest.min(node.parents.iter().copied().max().unwrap_or(0));
+        }
+        crossed
+    }
+
     /// `heads` and all their past, in the order in which facts apply (G7).
     pub fn ordered(&self, heads: &[Index]) -> Vec<Index> {
         let seen = self.seen_from(heads);

@@ -79,6 +79,12 @@ impl Group {
         self.graph.index(id).is_some()
     }
 
+    /// Whether both facts are held, and `later` is `earlier` or builds on it.
+    pub fn includes(&self, later: &FactId, earlier: &FactId) -> bool {
+        let both = self.graph.index(later).zip(self.graph.index(earlier));
+        both.is_some_and(|(later, earlier)| self.graph.includes(later, earlier))
+    }
+
     /// How many facts are held.
     pub fn len(&self) -> usize {
         self.graph.nodes.len()

@@ -6,7 +6,7 @@ use lanternpost_identity::AccountId;
 
 use crate::graph::{Graph, Index, Node};
 use crate::state::Crossing;
-use crate::{Change, Effect, Event, State};
+use crate::{Change, Effect, Event, FactId, State};
 
 /// The state and the log of `heads` and all their past.
 pub(crate) fn reduce(graph: &Graph, heads: &[Index]) -> (State, Vec<Event>) {
@@ -23,6 +23,8 @@ pub(crate) fn reduce(graph: &Graph, heads: &[Index]) -> (State, Vec<Event>) {
 struct Reducer<'a> {
     graph: &'a Graph,
     order: Vec<Index>,
+    /// Whether each of the graph's facts is in that.
+    is_reduced: Vec<bool>,
     /// The facts that end each account's post.
     losses: HashMap<AccountId, Vec<Index>>,
     /// The authors of the facts that earlier passes found overtaken.
@@ -40,12 +42,21 @@ struct Pass {
 impl<'a> Reducer<'a> {
     fn new(graph: &'a Graph, order: Vec<Index>) -> Self {
         let mut losses = HashMap::<_, Vec<_>>::new();
+        let mut is_reduced = vec![false; graph.nodes.len()];
         for &at in &order {
+            is_reduced[at] = true;
             for account in graph.nodes[at].fact.losers() {
                 losses.entry(*account).or_default().push(at);
             }
         }
-        Self { graph, order, losses, skipped: BTreeSet::new(), forfeited: HashSet::new() }
+        Self {
+            graph,
+            order,
+            is_reduced,
+            losses,
+            skipped: BTreeSet::new(),
+            forfeited: HashSet::new(),
+        }
     }
 
     fn pass(&self) -> Pass {
@@ -58,7 +69,7 @@ impl<'a> Reducer<'a> {
                 let is_void = |it| overtaken.contains(&it) || void_grants.contains(&(it, author));
                 self.forfeited.contains(&at)
                     || basis.grants().any(is_void)
-                    || self.crossing_losses(at, &author).next().is_some()
+                    || self.crossing_losses(at, &author).any(|loss| !self.is_spared(at, loss))
             });
             if is_overtaken {
                 overtaken.insert(at);
@@ -99,6 +110,14 @@ impl<'a> Reducer<'a> {
         };
         let is_beaten = |account: &AccountId| self.crossing_losses(at, account).any(beats);
         change.targets().iter().copied().filter(is_beaten).collect()
+    }
+
+    /// Whether `loss` is a closing whose signature shows that the fact `at` came first. A restore
+    /// repeats a closing on older heads.
+    fn is_spared(&self, at: Index, loss: &Node) -> bool {
+        let Change::Close(closing) = loss.fact.change() else { return false };
+        let held = |id: &FactId| self.graph.index(id).filter(|&last| self.is_reduced[last]);
+        closing.last_facts.iter().filter_map(held).any(|last| self.graph.includes(last, at))
     }
 
     fn crossing_losses(&self, at: Index, account: &AccountId) -> impl Iterator<Item = &Node> {

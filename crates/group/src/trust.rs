@@ -1,31 +1,53 @@
 //! What a device must know of the facts' signers, since the store's word is not enough (G8).
 
+use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
 
 use lanternpost_identity::AccountId;
 
 use crate::graph::Index;
-use crate::{Change, Effect, Fact, FactId, Group, Kind};
+use crate::{Change, Effect, Fact, FactId, Group, Kind, State};
 
-/// An account that has built on the fact `on`, with a device that was not stolen.
+/// So many of the latest vouchers whose heads are crossed count, since each can cost a reduction.
+const MAX_CROSSED_VOUCHERS: usize = 32;
+
+/// An account that has built on `heads`, with a device that was not stolen.
 struct Voucher {
     account: AccountId,
     /// The fact that made it a member.
     seat: Index,
-    on: Index,
+    heads: Vec<FactId>,
+    /// The one head, if no fact crosses it.
+    uncrossed: Option<Index>,
+    support: OnceCell<BTreeSet<FactId>>,
+}
+
+impl Voucher {
+    /// A device is stopped only by the facts that seats rest on. Any other may seat someone once more
+    /// facts cross it, so having built on that says nothing.
+    fn has_judged(&self, group: &Group, at: Index) -> bool {
+        let support = || group.state_at(&self.heads).map(|it| group.support(&it));
+        match self.uncrossed {
+            Some(head) => at <= head,
+            None => self
+                .support
+                .get_or_init(|| support().unwrap_or_default())
+                .contains(&group.graph.nodes[at].fact.id()),
+        }
+    }
 }
 
 impl Group {
     /// One fact of each signer that must be shown to be a device of its account.
     ///
-    /// An ordinary member's leaving is left out once someone who was an admin by then has built on
-    /// it. That admin has checked it, and could have removed the member anyway.
+    /// An ordinary member's leaving is left out once someone who was an admin by then has acted as
+    /// one on it. That admin has checked it, and could have removed the member at the same price (G6).
     pub fn signers(&self) -> Vec<&Fact> {
         let graph = &self.graph;
         let (mut seen, mut facts, mut next_by_admin) = (BTreeSet::new(), Vec::new(), None);
         for (at, node) in graph.nodes.iter().enumerate().rev() {
             if let Some(post) = node.basis.post {
-                next_by_admin = Some((at, post));
+                next_by_admin = node.fact.acting_admin().map(|_| (at, post)).or(next_by_admin);
             } else if *node.fact.change() == Change::Leave
                 && next_by_admin.is_some_and(|(next, post)| {
                     graph.includes(next, at) && graph.includes(at, post)
@@ -38,6 +60,18 @@ impl Group {
             }
         }
         facts
+    }
+
+    /// The facts that the seats of `state` rest on.
+    pub fn support(&self, state: &State) -> BTreeSet<FactId> {
+        let (graph, mut found) = (&self.graph, BTreeSet::new());
+        let mut next = Vec::from_iter(state.seats.iter().filter_map(|it| graph.index(&it.fact)));
+        while let Some(at) = next.pop() {
+            if found.insert(graph.nodes[at].fact.id()) {
+                next.extend(graph.nodes[at].basis.grants());
+            }
+        }
+        found
     }
 
     /// The members whom a thief may have brought in, each with the fact that is in doubt.
@@ -94,15 +128,15 @@ impl Group {
         for (at, node) in graph.nodes.iter().enumerate() {
             let change = node.fact.change();
             let vouches = |it: &Voucher| {
-                graph.includes(it.on, at)
-                    && graph.includes(at, it.seat)
+                graph.includes(at, it.seat)
                     && !change.targets().contains(&it.account)
                     && doubts.get(it.seat) == Some(&None)
+                    && it.has_judged(self, at)
             };
             let is_trusted = sound[at]
                 || !matches!(change, Change::Add(_) | Change::Appoint(_))
                 || joinings.iter().all(|&joining| graph.includes(joining, at))
-                || vouchers.iter().rev().any(vouches);
+                || vouchers.iter().any(vouches);
             let inherited = node.basis.grants().find_map(|grant| doubts[grant]);
             doubts.push(if is_trusted { inherited } else { Some(at) });
         }
@@ -137,15 +171,22 @@ impl Group {
     ) -> Vec<Voucher> {
         let counting: BTreeSet<_> = seats.iter().map(|(_, seat)| *seat).collect();
         let seats: HashMap<_, _> = seats.iter().copied().collect();
-        let by_facts = self.graph.nodes.iter().enumerate().filter_map(|(on, node)| {
+        let crossed = self.graph.crossed();
+        let voucher = |account, seat, heads: &[FactId]| {
+            let only = if let [head] = heads { self.graph.index(head) } else { None };
+            let uncrossed = only.filter(|&head| !crossed[head]);
+            Voucher { account, seat, heads: heads.to_vec(), uncrossed, support: OnceCell::new() }
+        };
+        let by_facts = self.graph.nodes.iter().enumerate().rev().filter_map(|(on, node)| {
             let account = node.fact.author().filter(|_| sound[on])?;
             let then = node.basis.seat.filter(|_| counting.contains(&on));
-            Some(Voucher { account, seat: then.or(seats.get(&account).copied())?, on })
+            Some(voucher(account, then.or(seats.get(&account).copied())?, &[node.fact.id()]))
         });
-        let heads = witnesses.iter().flat_map(|(by, heads)| heads.iter().map(|head| (*by, head)));
-        let by_records = heads.filter_map(|(account, head)| {
-            Some(Voucher { account, seat: *seats.get(&account)?, on: self.graph.index(head)? })
-        });
-        by_facts.chain(by_records).collect()
+        let by_records =
+            witnesses.iter().filter_map(|&(by, heads)| Some(voucher(by, *seats.get(&by)?, heads)));
+        let (mut all, costly): (Vec<_>, Vec<_>) =
+            by_records.chain(by_facts).partition(|it| it.uncrossed.is_some());
+        all.extend(costly.into_iter().take(MAX_CROSSED_VOUCHERS));
+        all
     }
 }

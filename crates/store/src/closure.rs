@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::{self, Tagged};
-use lanternpost_wire::{Closing, Denial};
+use lanternpost_wire::{Closing, Denial, GroupFactId};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use crate::keys::{Key, Space};
 use crate::{Claim, Command};
 
 /// The most closures in one command.
-const BATCH: usize = 1024;
+const BATCH: usize = 128;
 
 /// The operator's decision to close an account, or to open it again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -26,9 +26,12 @@ pub struct Closure {
     /// The Unix time of the decision, and above that of every earlier one. The highest counts.
     #[n(2)]
     pub at_ms: u64,
-    /// The operator's signature on [`Closing::digest`] of the account and that time. `None` opens it.
+    /// The operator's signature on [`Closing::digest`] of these fields. `None` opens the account.
     #[cbor(n(3), with = "cbor::bytes")]
     pub signature: Option<Bytes>,
+    /// As [`Closing::last_facts`].
+    #[n(4)]
+    pub last_facts: Vec<GroupFactId>,
 }
 
 impl Closure {
@@ -63,6 +66,7 @@ impl Closure {
             account: self.account,
             number: self.at_ms,
             signature: self.signature.clone()?,
+            last_facts: self.last_facts.clone(),
         })
     }
 }

@@ -425,9 +425,12 @@ pub enum Command {
         era: u64,
         #[n(3)]
         at_ms: u64,
-        /// The leavings among them whose signers the cluster has lost.
+        /// The leavings among them whose signers the cluster has lost, and that have no credentials.
         #[n(4)]
         unproven: Vec<lanternpost_group::FactId>,
+        /// For the other signers that it has lost.
+        #[n(5)]
+        credentials: Vec<(lanternpost_group::Signer, Vec<Fact>)>,
     },
     /// Closes and opens accounts at `shard`, oldest decision first. Safe to repeat.
     #[n(82)]

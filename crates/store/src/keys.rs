@@ -103,6 +103,8 @@ pub(crate) enum Space {
     Closure = 83,
     /// Account: the recovery key that has stopped its devices' facts, and when.
     Recovering = 84,
+    /// Account, group, device: the last fact that it has signed there as an admin.
+    LastFact = 180,
 }
 
 /// A key, or a prefix of keys.

@@ -280,6 +280,15 @@ pub enum Query {
         #[n(1)]
         ids: Vec<GroupFactId>,
     },
+    /// The last facts that an account's devices have signed as admins of groups at `shard`. Answered
+    /// [`Outcome::GroupFactIds`](crate::Outcome::GroupFactIds).
+    #[n(180)]
+    LastFacts {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        account: AccountId,
+    },
 }
 
 impl Query {
@@ -304,6 +313,7 @@ impl Placed for Query {
             Self::Find(claim) => claim.shard(shards),
             Self::Quotas { shard, .. }
             | Self::Leap { shard }
+            | Self::LastFacts { shard, .. }
             | Self::Standings { shard, .. }
             | Self::Astray { shard, .. } => *shard,
             Self::Profile { account } => account.shard(shards),

@@ -219,9 +219,10 @@ impl Shard {
                 Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
                 kv,
             )?,
-            Command::ReturnFacts { chat, facts, era, at_ms, unproven } => {
+            Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials } => {
+                let lost = chat::LostSigners { credentials, unproven };
                 let occasion = Occasion { index, restores, era, at_ms };
-                (Answer::Done, chats.return_facts(chat, facts, &unproven, occasion, kv))
+                (Answer::Done, chats.return_facts(chat, facts, lost, occasion, kv))
             }
             Command::Close { closures, era, .. } => (Answer::Done, self.close(&closures, era, kv)),
             Command::Fence { chat, caller, voucher, attempt } => {
@@ -474,6 +475,9 @@ impl Shard {
             }
             Query::GroupFacts { account, chat, after, .. } => {
                 return chats.group_facts(account, chat, *after, kv).map(Work::Job);
+            }
+            Query::LastFacts { account, .. } => {
+                Outcome::GroupFactIds(chat::last_facts(account, kv))
             }
             Query::LacksFacts { chat, ids } => Outcome::GroupFactIds(chat::lacking(chat, ids, kv)),
             Query::Open { chat, caller, .. } => return chats.open(chat, caller, kv).map(Work::Job),

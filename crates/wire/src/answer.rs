@@ -316,6 +316,9 @@ pub struct MissingCut {
     /// The caller's attempt number there.
     #[n(4)]
     pub attempt: u32,
+    /// The last fact that the barred device signed as an admin there.
+    #[n(5)]
+    pub last_fact: Option<crate::GroupFactId>,
 }
 
 /// Where an entry is stored.

@@ -78,6 +78,10 @@ pub enum Body {
         /// The end of its chain.
         #[n(1)]
         tip: Tip,
+        /// The last fact that it signed as an admin of this group.
+        #[serde(skip)]
+        #[n(2)]
+        last_fact: Option<GroupFactId>,
     },
     /// The author's account can't open a generation.
     #[n(4)]

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, OperatorKey, id_type};
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, Fact};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,10 @@ pub struct HeldFact {
     /// The place of the entry that brought it into the log.
     #[n(2)]
     pub seq: u64,
+    /// The facts of its signer's account, up to the one that added that device. They stand in for an
+    /// account that the store has lost, and come with only one of the signer's facts in a call.
+    #[n(3)]
+    pub credentials: Vec<Fact>,
 }
 
 /// A place in the store's list of a group's facts. The default is the start.
@@ -94,16 +98,21 @@ pub struct Closing {
     /// The operator's signature on [`Closing::digest`].
     #[cbor(n(2), with = "cbor::bytes")]
     pub signature: Bytes,
+    /// The last facts that the account's devices had signed as admins, in any group.
+    #[n(3)]
+    pub last_facts: Vec<GroupFactId>,
 }
 
 impl Closing {
     /// What the operator signs.
-    pub fn digest(account: &AccountId, number: u64) -> Hash {
-        Hash::of("lanternpost 1 account closing", &[&account.0, &number.to_be_bytes()])
+    pub fn digest(account: &AccountId, number: u64, last_facts: &[GroupFactId]) -> Hash {
+        let facts = Vec::from_iter(last_facts.iter().flat_map(|it| it.0));
+        Hash::of("lanternpost 1 account closing", &[&account.0, &number.to_be_bytes(), &facts])
     }
 
     /// Whether `operator` has signed it.
     pub fn is_signed(&self, operator: &OperatorKey) -> bool {
-        operator.verify(&Self::digest(&self.account, self.number), &self.signature)
+        operator
+            .verify(&Self::digest(&self.account, self.number, &self.last_facts), &self.signature)
     }
 }

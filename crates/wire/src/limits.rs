@@ -14,6 +14,10 @@ pub const MAX_GROUP_FACT_BYTES: usize = 96 * 1024;
 pub const MAX_NEW_GROUP_FACTS: usize = 16;
 /// The most facts of a group that one call gives back.
 pub const MAX_RETURNED_FACTS: usize = 256;
+/// The most facts of accounts that may come with those, as their signers' credentials.
+pub const MAX_CREDENTIALS: usize = 64;
+/// The most facts of groups that an account's closing names.
+pub const MAX_CLOSING_FACTS: usize = 256;
 /// Once a group's facts take this much, only changes that take someone out are admitted.
 pub const MAX_GROUP_HISTORY_BYTES: usize = 16 << 20;
 /// The most hints beside one entry.

@@ -41,13 +41,15 @@ fn a_change_of_an_unknown_kind_asks_for_an_upgrade() {
 #[test]
 fn only_the_operator_closes_an_account() {
     let (_, key) = device(account(9), false);
-    let signed = key.sign(OperatorKey::CONTEXT, &Closing::digest(&account(1), 7).0);
-    let is_taken = |account, operator| {
-        let closing = Closing { account, number: 7, signature: signed.0.to_vec().into() };
+    let signed = key.sign(OperatorKey::CONTEXT, &Closing::digest(&account(1), 7, &[]).0);
+    let is_taken = |account, operator, last_facts| {
+        let closing =
+            Closing { account, number: 7, signature: signed.0.to_vec().into(), last_facts };
         let fact = Fact::close(root().chat(), vec![root().id()], 0, 5, closing);
         verify(fact.bytes().clone(), operator).is_ok()
     };
-    assert!(is_taken(account(1), OperatorKey::Ed25519(key.public())));
-    assert!(!is_taken(account(2), OperatorKey::Ed25519(key.public())));
-    assert!(!is_taken(account(1), OperatorKey::Unknown));
+    assert!(is_taken(account(1), OperatorKey::Ed25519(key.public()), vec![]));
+    assert!(!is_taken(account(2), OperatorKey::Ed25519(key.public()), vec![]));
+    assert!(!is_taken(account(1), OperatorKey::Unknown, vec![]));
+    assert!(!is_taken(account(1), OperatorKey::Ed25519(key.public()), vec![root().id()]));
 }

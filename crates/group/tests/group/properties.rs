@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cast::{account, device, members, root, sign};
+use crate::cast::{account, device, members, root, sign, union};
 use crate::reference::Reference;
 use crate::story::{ACCOUNTS, STRANGER, Story, draw_change, each};
 
@@ -156,6 +156,31 @@ fn no_member_seals_a_key_to_anyone_whom_a_removed_device_has_brought_in() {
 #[test]
 fn removed_devices_of_all_the_members_together_seat_no_reader() {
     attack_with_removed_devices(|group, _| members(group));
+}
+
+/// The store shows a member the thief's facts before the latest real ones, and has it write a key.
+#[test]
+fn a_member_who_builds_on_a_thiefs_facts_vouches_only_for_those_that_would_have_stopped_it() {
+    let mut built = 0;
+    each(|seed, Story { mut rng, all: real, .. }| {
+        let mut early = Group::new(root().chat());
+        early.extend(real.facts().take(rng.random_range(2..=real.len())).cloned()).unwrap();
+        let Some(&victim) = early.state().admins().choose(&mut rng) else { return };
+        let thief = device(victim, true);
+        let is_sound = |it: &Fact| it.signer() != Some(thief.0);
+        let mut shown = early.clone();
+        shown.extend([sign(&thief, early.state().heads(), 20, Change::Add(members(&early)))]).ok();
+        let all = union(&shown, &real);
+        for me in members(&early).into_iter().filter(|it| real.state().is_member(it)) {
+            assert_eq!(shown.doubtful(&me, is_sound, &[]), [], "seed {seed}");
+            let doubts = all.doubtful(&me, is_sound, &[(me, shown.state().heads())]);
+            for reader in members(&all).iter().filter(|it| !real.state().is_member(it)) {
+                built += 1;
+                assert!(doubts.iter().any(|it| it.0 == *reader), "seed {seed}{}", describe(&all));
+            }
+        }
+    });
+    assert!(built > 0, "the thief's addition never seated anyone");
 }
 
 /// `victims` says whose devices the thief has, given the group and one of its admins.

@@ -120,7 +120,12 @@ fn pass(all: &[&Known], marked: &[&Known]) -> Outcome {
                 it.fact.author() == Some(by) && !it.past.contains(&id) && it.fact != known.fact
             };
             let is_void = |on: &FactId| now.overtaken.contains(on) || now.void.contains(&(*on, by));
-            crossing().any(|it| it.ends_post_of(by))
+            let spares = |loss: &Known| {
+                let Change::Close(closing) = loss.fact.change() else { return false };
+                let mut last = all.iter().filter(|it| closing.last_facts.contains(&it.fact.id()));
+                last.any(|it| it.fact.id() == id || it.past.contains(&id))
+            };
+            crossing().any(|it| it.ends_post_of(by) && !spares(it))
                 || known.rests_on.iter().any(is_void)
                 || known.is_by_heir && marked.iter().any(taints)
         });

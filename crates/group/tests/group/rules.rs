@@ -1,10 +1,10 @@
 //! One short story for each rule.
 
 use lanternpost_group::Change::{Add, Appoint, Demote, Leave, Remove};
-use lanternpost_group::{Change, Effect, Group, Invalid, Kind};
+use lanternpost_group::{Change, Closing, Effect, Fact, Group, Invalid, Kind};
 use lanternpost_identity::AccountId;
 
-use crate::cast::{account, act, device, founded, members, sign, union};
+use crate::cast::{account, act, device, founded, members, root, sign, union};
 
 const ADA: AccountId = account(0);
 const BOB: AccountId = account(1);
@@ -181,4 +181,56 @@ fn a_return_after_a_real_departure_ends_only_the_doubts_before_it() {
         assert!(bob_trusts_dee(&other), "a joiner takes the word of whoever adds it");
         assert!(!bob_trusts_dee(&union(&real, &other)));
     }
+}
+
+#[test]
+fn building_on_an_addition_that_seats_no_one_does_not_vouch_for_it() {
+    let (mut real, thief) = (founded(4), device(ADA, true));
+    let mut forged = real.clone();
+    let dormant = sign(&thief, forged.state().heads(), 9, Add(vec![DEE]));
+    forged.extend([dormant]).unwrap();
+    let is_sound = |it: &Fact| it.signer() != Some(thief.0);
+    assert_eq!(forged.doubtful(&BOB, is_sound, &[]), [], "nothing stops bob's key record");
+    act(&mut real, 0, ADA, Remove(vec![DEE])).unwrap();
+    let all = union(&forged, &real);
+    let doubts = all.doubtful(&BOB, is_sound, &[(BOB, forged.state().heads())]);
+    assert_eq!(Vec::from_iter(doubts.iter().map(|it| it.0)), [DEE]);
+    assert_eq!(all.doubtful(&BOB, is_sound, &[(CYD, all.state().heads())]), []);
+}
+
+#[test]
+fn an_admin_who_only_steps_down_spares_no_leaving_its_check() {
+    let mut real = founded(3);
+    act(&mut real, 0, ADA, Appoint(CYD)).unwrap();
+    let mut forged = real.clone();
+    for (by, change) in [(ADA, Demote(ADA)), (CYD, Appoint(BOB)), (CYD, Leave)] {
+        act(&mut real, 0, by, change).unwrap();
+    }
+    forge(&mut forged, BOB, Leave);
+    let leaving = forged.facts().last().unwrap().clone();
+    act(&mut forged, 0, ADA, Demote(ADA)).unwrap();
+    let all = union(&real, &forged);
+    assert_eq!(all.state().check(&ADA, &Add(vec![DEE])), Ok(()), "she would have the post again");
+    assert!(all.signers().contains(&&leaving));
+    act(&mut forged, 0, CYD, Add(vec![DEE])).unwrap();
+    assert!(!forged.signers().contains(&&leaving));
+}
+
+#[test]
+fn a_closing_on_older_heads_spares_the_facts_that_it_names_and_no_later_one() {
+    let (mut lost, mut restored, eve) = (founded(2), founded(2), account(4));
+    act(&mut lost, 0, ADA, Add(vec![CYD])).unwrap();
+    let last = act(&mut lost, 0, ADA, Add(vec![DEE])).unwrap();
+    act(&mut lost, 0, ADA, Add(vec![eve])).unwrap();
+    let closing = Closing {
+        account: ADA,
+        number: 1,
+        signature: Default::default(),
+        last_facts: vec![last.id()],
+    };
+    let heads = restored.state().heads().to_vec();
+    restored.extend([Fact::close(root().chat(), heads, 1, 5, closing)]).unwrap();
+    let all = union(&restored, &lost);
+    assert_eq!((members(&all), all.state().admins()), (vec![BOB, CYD, DEE], vec![BOB]));
+    assert_eq!(upsets(&all), [(eve, Kind::Added, Effect::Void)]);
 }

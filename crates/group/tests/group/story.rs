@@ -48,7 +48,7 @@ fn play(seed: u64) -> Story {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (mut store, mut era, mut latest) = (founded(4), 0, BTreeMap::new());
     let (mut held, mut backups) = (DEVICES.map(|_| store.clone()), vec![store.clone()]);
-    let mut is_awake = DEVICES.map(|_| true);
+    let (mut is_awake, mut last_acts) = (DEVICES.map(|_| true), BTreeMap::new());
     let everyone: Vec<_> = (0..ACCOUNTS).map(account).collect();
     for _ in 0..rng.random_range(30..90) {
         let mut device = rng.random_range(0..DEVICES.len());
@@ -67,10 +67,11 @@ fn play(seed: u64) -> Story {
                 exchange(&mut store, &mut held, device);
                 let (by, is_leaving) = (account(DEVICES[device]), change == Change::Leave);
                 let made = match is_leaving && rng.random_ratio(1, 4) {
-                    true => close(&mut store, era, by),
+                    true => close(&mut store, era, by, last_acts.get(&by)),
                     false => act(&mut store, era, by, change).ok(),
                 };
                 let Some(fact) = made else { continue };
+                last_acts.extend(fact.acting_admin().map(|it| (it, fact.clone())));
                 if is_leaving {
                     latest.insert(by, fact);
                 } else if let Change::Add(all) | Change::Remove(all) = fact.change() {
@@ -85,8 +86,10 @@ fn play(seed: u64) -> Story {
     Story { rng, all: held.iter().fold(store, |all, it| union(&all, it)), latest }
 }
 
-fn close(store: &mut Group, era: u64, account: AccountId) -> Option<Fact> {
-    let closing = Closing { account, number: 1, signature: Default::default() };
+/// The closing names the `last` fact of `account`, which the store may have lost.
+fn close(store: &mut Group, era: u64, account: AccountId, last: Option<&Fact>) -> Option<Fact> {
+    let last_facts = Vec::from_iter(last.map(Fact::id));
+    let closing = Closing { account, number: 1, signature: Default::default(), last_facts };
     let chat = store.facts().next()?.chat();
     let fact = Fact::close(chat, store.state().heads().into(), era, 5, closing);
     store.extend([fact.clone()]).ok().map(|()| fact)

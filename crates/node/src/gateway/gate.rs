@@ -150,6 +150,14 @@ impl Gate {
                 Err(Denial::GroupFull)
             }
             Request::ReturnFacts { facts, .. } => {
+                let credentials = facts.iter().flat_map(|it| &it.credentials);
+                let bytes = credentials.clone().map(|it| it.bytes().len()).sum();
+                Denial::check_limit(
+                    "the number of credentials",
+                    credentials.count(),
+                    MAX_CREDENTIALS,
+                )?;
+                Denial::check_limit("the size of the credentials", bytes, PAGE_BYTES)?;
                 Denial::check_limit("the number of facts", facts.len(), MAX_RETURNED_FACTS)
             }
             Request::ChangeGroup { append, .. } if append.entry.body.heads().is_empty() => {

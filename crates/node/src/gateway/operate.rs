@@ -4,6 +4,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Claim, Closure, Command, Outcome, Query, Restriction};
+use lanternpost_wire::limits::MAX_CLOSING_FACTS;
 use lanternpost_wire::{Answer, Failure};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,8 @@ pub enum Inquiry {
     Revoke(Hash),
     /// Closes and opens accounts. Answered `BackedUp`.
     Close(Vec<Closure>),
+    /// The facts of groups that an account's closing is to name. Answered `GroupFactIds`.
+    LastFacts(AccountId),
 }
 
 impl Gateway {
@@ -52,6 +55,19 @@ impl Gateway {
                 let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
                 return self.run_unowned(cx, finally(close(commands, shards), Box::new(reply)));
             }
+            Inquiry::LastFacts(account) => {
+                let Some(shards) = cx.cluster.map().map(|map| map.placement.len() as u16) else {
+                    return;
+                };
+                let ask = |shard| Step::current(Query::LastFacts { shard, account });
+                return self.run_unowned(
+                    cx,
+                    plan::each((0..shards).map(ask).collect(), |results| {
+                        reply(results.into_iter().collect::<Result<_, _>>().map(join_facts));
+                        Ok(Plan::Answer(Answer::Done))
+                    }),
+                );
+            }
             Inquiry::Revoke(id) => {
                 let reply = |result: Result<Answer, Failure>| reply(result.map(Outcome::Answer));
                 return self.run_unowned(cx, finally(plan::revoke(id), Box::new(reply)));
@@ -65,6 +81,11 @@ impl Gateway {
             }),
         );
     }
+}
+
+fn join_facts(outcomes: Vec<Outcome>) -> Outcome {
+    let ids = |it| if let Outcome::GroupFactIds(ids) = it { ids } else { Vec::new() };
+    Outcome::GroupFactIds(outcomes.into_iter().flat_map(ids).take(MAX_CLOSING_FACTS).collect())
 }
 
 fn close(commands: impl Iterator<Item = Command>, shards: u16) -> Planned {

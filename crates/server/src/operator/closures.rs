@@ -3,9 +3,10 @@
 //! The operator's folder keeps each decision, so that it holds after any loss of the cluster's data.
 
 use anyhow::{Context, Result, bail};
+use lanternpost_identity::AccountId;
 use lanternpost_node::Inquiry;
 use lanternpost_store::{Closure, Outcome};
-use lanternpost_wire::{Answer, BackedUp, Closing};
+use lanternpost_wire::{Answer, BackedUp, Closing, GroupFactId};
 
 use super::accounts::{AccountInfo, Desk};
 use super::{Operator, lock};
@@ -45,19 +46,30 @@ impl Operator {
         let Outcome::Profile { closure: held, .. } = desk.ask(Inquiry::Profile(account))?? else {
             bail!("the node's answer does not fit the question");
         };
+        let last_facts = if closes { last_facts(&mut desk, account)? } else { Vec::new() };
         let lock = lock(&self.dir)?;
         let mut all = self.closures()?;
         let earlier = all.iter().chain(held.as_deref()).filter(|it| it.account == account);
         let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let at_ms = earlier.map(|it| it.at_ms.saturating_add(1)).fold(now_ms, u64::max);
-        let sign = || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms));
+        let sign =
+            || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms, &last_facts));
         let signature = closes.then(sign).transpose()?.map(Into::into);
-        let closure = Closure { account, name: name.clone(), at_ms, signature };
+        let closure = Closure { account, name: name.clone(), at_ms, signature, last_facts };
         all.push(closure.clone());
         files::write_json(&self.dir.join(CLOSURES), &all)?;
         drop(lock);
         let backed_up = tell(&mut desk, vec![closure])?;
         Ok((desk.named(&name)?, backed_up))
+    }
+}
+
+/// A closing names these, so that they still count if a restore repeats it on older heads.
+fn last_facts(desk: &mut Desk, account: AccountId) -> Result<Vec<GroupFactId>> {
+    let told = desk.ask(Inquiry::LastFacts(account));
+    match told.context("not every shard answers, so the account has not been closed")?? {
+        Outcome::GroupFactIds(facts) => Ok(facts),
+        _ => bail!("the node's answer does not fit the question"),
     }
 }
 

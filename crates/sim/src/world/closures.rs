@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use lanternpost_crypto::OperatorKey;
 use lanternpost_identity::AccountId;
 use lanternpost_node::Inquiry;
-use lanternpost_store::Closure;
+use lanternpost_store::{Closure, Outcome};
 use lanternpost_wire::Closing;
 
 use super::World;
@@ -15,19 +15,28 @@ impl World {
     /// Closes an account, or opens it again. Says whether every shard has been told.
     pub fn set_closed(&mut self, account: AccountId, name: &str, is_closed: bool) -> bool {
         let at_ms = self.closures.iter().map(|it| it.at_ms + 1).fold(self.unix_ms(), u64::max);
-        let signed = operator().sign(OperatorKey::CONTEXT, &Closing::digest(&account, at_ms).0);
+        let last_facts = match is_closed.then(|| self.ask_as_operator(Inquiry::LastFacts(account)))
+        {
+            None => Vec::new(),
+            Some(Some(Outcome::GroupFactIds(facts))) => facts,
+            Some(_) => return false,
+        };
+        let digest = Closing::digest(&account, at_ms, &last_facts);
+        let signed = operator().sign(OperatorKey::CONTEXT, &digest.0);
         let signature = is_closed.then(|| signed.0.to_vec().into());
-        let closure = Closure { account, name: name.into(), at_ms, signature };
+        let closure = Closure { account, name: name.into(), at_ms, signature, last_facts };
         self.closures.push(closure.clone());
+        self.ask_as_operator(Inquiry::Close(vec![closure])).is_some()
+    }
+
+    fn ask_as_operator(&mut self, inquiry: Inquiry) -> Option<Outcome> {
         let (reply, replies) = mpsc::channel();
-        self.operate(1, |node| {
-            node.inquire(Inquiry::Close(vec![closure]), move |it| _ = reply.send(it.is_ok()))
-        });
-        let mut is_done = None;
+        self.operate(1, |node| node.inquire(inquiry, move |it| _ = reply.send(it.ok())));
+        let mut answer = None;
         self.run_until(self.timeout_ms, |_| {
-            is_done = is_done.or(replies.try_recv().ok());
-            is_done.is_some()
+            answer = answer.take().or_else(|| replies.try_recv().ok());
+            answer.is_some()
         });
-        is_done == Some(true)
+        answer.flatten()
     }
 }

@@ -366,7 +366,109 @@ fn someone_who_is_back_twice_has_its_first_removal_proved() {
 }
 
 #[test]
-#[should_panic(expected = "a removed device changed this group")]
-fn known_issue_someone_who_is_back_twice_takes_a_new_admin_from_each_absence() {
+fn someone_who_is_back_twice_takes_a_new_admin_from_each_absence() {
     send_without_a_cache_after_two_returns(true);
+}
+
+/// Bob, who is out, is added by eve, and sends without a cache.
+fn return_and_send(world: &mut World, [eve, bob]: [Who; 2], chat: ChatId) {
+    world.chat(eve, add(chat, "bob"));
+    world.run_for(60_000);
+    world.rebuild(bob);
+    world.sync(bob);
+    world.say(bob, &chat.to_string(), "back");
+    assert!(reads(world, eve, "back"));
+}
+
+#[test]
+fn someone_whose_account_was_closed_and_who_is_back_takes_the_changes_in_between() {
+    let mut world = World::new(34, 3);
+    let [(ada, shares), (eve, _), (bob, _)] = ["ada", "eve", "bob"].map(|name| world.sign_up(name));
+    let (chat, account) = (world.create_group(ada, "club", &["bob"]), world.keys(bob).0);
+    assert!(world.set_closed(account, "bob", true) && world.set_closed(account, "bob", false));
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, leave(chat));
+    world.recover(&shares);
+    return_and_send(&mut world, [eve, bob], chat);
+}
+
+#[test]
+fn someone_who_is_back_takes_the_changes_in_between_although_a_restore_has_lost_their_entries() {
+    for (is_group_lost, is_replaced_first) in [(false, false), (true, false), (false, true)] {
+        let mut world = World::new(34, 3);
+        let [(ada, shares), (eve, _), (bob, _)] = ["ada", "eve", "bob"].map(|it| world.sign_up(it));
+        let early = world.back_up();
+        let chat = world.create_group(ada, "club", &["bob"]);
+        let backup = if is_group_lost { early } else { world.back_up() };
+        for change in [remove(chat, "bob"), add(chat, "eve"), leave(chat)] {
+            world.chat(ada, change);
+        }
+        if is_replaced_first {
+            world.recover(&shares);
+            restore(&mut world, &backup, &[eve, bob]);
+            [eve, bob].into_iter().for_each(|who| wake(&mut world, who));
+        } else {
+            restore(&mut world, &backup, &[]);
+            world.recover(&shares);
+        }
+        return_and_send(&mut world, [eve, bob], chat);
+    }
+}
+
+#[test]
+fn a_restore_from_before_an_admins_closing_keeps_what_that_admin_had_granted() {
+    let (mut world, [ada, bob], chat) = club(35);
+    let (eve, _) = world.sign_up("eve");
+    let (account, backup) = (world.keys(ada).0, world.back_up());
+    for change in [add(chat, "eve"), appoint(chat, "eve"), rename(chat, "guild")] {
+        world.chat(ada, change);
+    }
+    assert!(world.set_closed(account, "ada", true));
+    restore(&mut world, &backup, &[ada]);
+    assert_eq!(members(&mut world, bob, chat), "bob eve");
+    world.chat(eve, remove(chat, "bob"));
+    assert_eq!(info(&mut world, eve, chat).title, "guild");
+    assert_eq!(warnings(&world, bob), [""; 0]);
+}
+
+/// Removes a device that is switched off, and so does not hear of it.
+pub(super) fn remove_in_absence(world: &mut World, by: Who, target: Who) {
+    let removal = Command::Remove(vec![world.keys(target).1.id()]);
+    world.crash(target);
+    assert_eq!(world.change(&[by], removal), lanternpost_client::ChangeStatus::Confirmed);
+}
+
+/// Whether ada is the admin again once her phone has handed the group over and is out.
+fn takes_the_group_back(is_removal_lost: bool) -> bool {
+    let (mut world, [ada, bob], chat) = club(36);
+    let phone = world.link(&[ada]);
+    world.sync(phone);
+    if is_removal_lost {
+        let backup = world.back_up();
+        world.crash(bob);
+        remove_in_absence(&mut world, ada, phone);
+        restore(&mut world, &backup, &[ada]);
+        wake(&mut world, phone);
+    }
+    world.chat(phone, appoint(chat, "bob"));
+    world.chat(phone, demote(chat, "ada"));
+    match is_removal_lost {
+        true => wake(&mut world, ada),
+        false => world.remove(&[ada], phone),
+    }
+    info(&mut world, ada, chat).members.iter().any(|it| it.name == "ada" && it.admin)
+}
+
+/// These are also the steps of an admin who hands over, and then wants the post back.
+#[test]
+#[should_panic(expected = "the group is gone")]
+fn limit_removing_a_stolen_device_takes_back_the_group_that_it_gave_away() {
+    assert!(takes_the_group_back(false), "the group is gone");
+}
+
+/// These are also the steps of an admin who goes on using a device that she has removed.
+#[test]
+#[should_panic(expected = "the group is gone")]
+fn limit_a_lost_removal_takes_back_the_group_that_its_device_gave_away_meanwhile() {
+    assert!(takes_the_group_back(true), "the group is gone");
 }

@@ -106,7 +106,12 @@ impl Tale {
         let entry = pen.entry(self.chat, tip, Body::Group { heads }).into();
         let (at_ms, hash, hints, seal) = Default::default();
         self.log.push(Stored { seq, prev_seq, at_ms, hash, entry, hints, seal });
-        self.facts.push(HeldFact { bytes: fact.bytes().clone(), receipt: Default::default(), seq });
+        self.facts.push(HeldFact {
+            bytes: fact.bytes().clone(),
+            receipt: Default::default(),
+            seq,
+            credentials: Vec::new(),
+        });
         self
     }
 

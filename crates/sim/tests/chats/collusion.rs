@@ -244,7 +244,11 @@ fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
         let change = forge(&mut world, phone, &told, |_| Body::Key(record));
         told.push(change.clone());
         let tip = Tip { n: change.entry.n, hash: change.entry.hash() };
-        let cut = forge(&mut world, phone, &told, |it| Body::Cut { device: it.device, tip });
+        let cut = forge(&mut world, phone, &told, |it| Body::Cut {
+            device: it.device,
+            tip,
+            last_fact: None,
+        });
         world.crash(bob);
         world.remove(&[ada], phone);
         world.run_for(1_000);

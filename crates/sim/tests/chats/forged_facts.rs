@@ -2,8 +2,9 @@
 
 use lanternpost_group::{Change, Fact};
 
+use super::admins::{appoint, remove_in_absence};
 use super::by_hand::{Pen, Tale};
-use super::restores::{leave, restore};
+use super::restores::{leave, restore, wake};
 use super::*;
 
 /// Ada has left her club, so bob is its admin. He has removed his stolen phone. Eve is a stranger.
@@ -146,4 +147,38 @@ fn a_group_that_began_with_facts_cannot_be_passed_off_as_an_import() {
         it.tale.add(&it.ada, Fact::import(&members.expect("ada made it")).expect("a group"));
     };
     assert_eq!(fools(lie), (false, false));
+}
+
+/// A restore loses the removal of ada's phone, and eve's from the group. The phone adds eve, who is in,
+/// and no cut is written for it.
+#[test]
+fn a_member_who_built_on_an_addition_that_seated_no_one_doubts_it_once_it_does() {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    let (eve, phone) = (world.sign_up("eve").0, world.link(&[ada]));
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, appoint(chat, "cyd"));
+    world.sync(phone);
+    let backup = world.back_up();
+    remove_in_absence(&mut world, ada, phone);
+    world.say(ada, "club", "that phone is stolen");
+    world.sync(bob);
+    [ada, bob].into_iter().for_each(|who| world.crash(who));
+    world.chat(cyd, remove(chat, "eve"));
+    restore(&mut world, &backup, &[cyd, eve]);
+    wake(&mut world, phone);
+    world.chat(phone, add(chat, "eve"));
+    world.crash(phone);
+    let start = |world: &mut World, all: [Who; 2]| {
+        for who in all {
+            world.restart(who);
+            world.run_for(5_000);
+        }
+    };
+    on_appends(&mut world, ada, Verdict::Drop, |it| matches!(it.entry.body, Body::Cut { .. }));
+    start(&mut world, [ada, bob]);
+    world.crash(ada);
+    world.say(bob, "club", "one");
+    start(&mut world, [cyd, eve]);
+    let status = world.send(bob, "club", "secret").status;
+    assert!(matches!(&status, SendStatus::Refused(why) if why.contains("@eve")), "{status:?}");
 }

@@ -371,24 +371,73 @@ fn those_who_saw_a_lost_account_leave_go_on_sending() {
     assert_eq!(world.texts(ada, "club"), ["one", "two"]);
 }
 
-/// Whether bob, who slept, has cyd out after a restore has lost her leaving and eve's before it.
-fn is_second_leaving_back() -> bool {
+#[test]
+fn a_leaving_comes_back_although_it_follows_that_of_a_lost_account() {
     let (mut world, [ada, bob, cyd], chat, backup) = newcomer_leaves(42);
     world.chat(cyd, leave(chat));
     restore(&mut world, &backup, &[]);
     wake(&mut world, bob);
     world.say(bob, &chat.to_string(), "hello");
     assert!(reads(&mut world, ada, "hello"));
-    !members(&mut world, bob, chat).contains("cyd")
+    assert_eq!(members(&mut world, bob, chat), "ada bob");
+}
+
+/// Eve signs up after a backup, and as an admin adds dee and removes cyd. She never connects again.
+fn newcomer_rules(seed: u64) -> (World, [Who; 4], ChatId, Backup) {
+    let (mut world, [ada, bob, cyd], chat) = club(seed);
+    let (dee, _) = world.sign_up("dee");
+    let backup = world.back_up();
+    let (eve, _) = world.sign_up("eve");
+    world.crash(bob);
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, super::admins::appoint(chat, "eve"));
+    world.sync(eve);
+    world.chat(eve, add(chat, "dee"));
+    world.chat(eve, remove(chat, "cyd"));
+    world.sync(ada);
+    world.crash(eve);
+    (world, [ada, bob, cyd, dee], chat, backup)
 }
 
 #[test]
-fn no_device_is_given_a_leaving_whose_lost_signer_it_would_wait_for() {
-    is_second_leaving_back();
+fn a_lost_admins_changes_come_back_and_outlast_a_second_restore_without_those_who_saw_them() {
+    let (mut world, [ada, bob, cyd, dee], chat, backup) = newcomer_rules(43);
+    restore(&mut world, &backup, &[cyd, dee]);
+    world.crash(ada);
+    wake(&mut world, bob);
+    world.say(bob, &chat.to_string(), "secret");
+    wake(&mut world, cyd);
+    assert!(!reads(&mut world, cyd, "secret"));
+    restore(&mut world, &backup, &[cyd]);
+    let laptop = world.link(&[bob]);
+    world.sync(laptop);
+    world.say(laptop, &chat.to_string(), "again");
+    [cyd, dee].into_iter().for_each(|who| wake(&mut world, who));
+    assert!(reads(&mut world, dee, "again") && !reads(&mut world, cyd, "again"));
 }
 
 #[test]
-#[should_panic(expected = "cyd is still in")]
-fn known_issue_a_leaving_comes_back_although_it_follows_that_of_a_lost_account() {
-    assert!(is_second_leaving_back(), "cyd is still in");
+fn no_device_is_given_a_fact_whose_lost_signer_it_would_wait_for() {
+    for is_left_out in [true, false] {
+        let (mut world, [ada, bob, cyd], chat, backup) = newcomer_leaves(42);
+        world.chat(cyd, leave(chat));
+        let (account, keys) = world.keys(cyd);
+        let others = Request::Facts { account, after: 0 };
+        let Ok(Answer::Facts(others)) = world.ask(1, account, &keys, others) else { panic!() };
+        world.filter(move |_, frame| {
+            if let Frame::Up(lanternpost_wire::Call {
+                request: Request::ReturnFacts { facts, .. },
+                ..
+            }) = frame
+            {
+                let wrong = if is_left_out { Vec::new() } else { others.facts.clone() };
+                facts.iter_mut().for_each(|it| it.credentials.clone_from(&wrong));
+            }
+            Verdict::Pass
+        });
+        restore(&mut world, &backup, &[]);
+        wake(&mut world, bob);
+        world.say(bob, &chat.to_string(), "hello");
+        assert!(reads(&mut world, ada, "hello"));
+    }
 }

@@ -106,11 +106,11 @@ impl Scene<'_> {
             Body::Leave | Body::LeaveAt { .. } | Body::GivenBack { .. } => {
                 members = Some(self.admit_old_leaving(entry, &circle.members)?)
             }
-            Body::Cut { tip, .. } => {
+            Body::Cut { tip, last_fact, .. } => {
                 let due = self.target.is_some_and(|out| {
                     (out.account, out.status, out.tip) == (entry.account, Status::Barred, *tip)
                 });
-                require(due && tip.n > 0, StaleReason::Cut)?;
+                require(due && (tip.n > 0 || last_fact.is_some()), StaleReason::Cut)?;
             }
             Body::KeyRequest { generation, .. } | Body::KeyRepair { generation, .. }
                 if !(1..=log.generation).contains(generation) =>

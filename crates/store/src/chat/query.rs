@@ -166,7 +166,8 @@ impl Chats {
             let (device, chat) = (DeviceId(rest.take()), ChatId(rest.take()));
             let tip = self.own_writer(&chat, &Caller { device, ..*who }, kv).tip;
             let own = self.own_writer(&chat, who, kv);
-            MissingCut { chat, device, tip, own_tip: own.tip, attempt: own.attempt }
+            let last_fact = super::group::last_fact(&who.account, &chat, &device, kv);
+            MissingCut { chat, device, tip, own_tip: own.tip, attempt: own.attempt, last_fact }
         });
         cuts.collect()
     }

@@ -5,6 +5,7 @@ use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
 use lanternpost_wire::{Answer, ChatId, Denial, Member, Members, Origin, Seat};
 
 use super::Chats;
+use super::group::last_fact;
 use super::state::{Access, KeyState, Listing, Status, Writer};
 use crate::cache::{Cache, Slot};
 use crate::keys::{Key, Space, decode};
@@ -67,11 +68,22 @@ impl Chats {
         }
     }
 
+    /// A restore can lose all the entries of an admin's device, whose facts then come back. It is
+    /// listed among the writers again, so that a cut will name those.
+    pub(super) fn enrol_signer(&mut self, who: &Caller, chat: ChatId, kv: &mut Kv) {
+        if let Some(standing) = held(&who.account, kv).filter(|it| it.devices.contains(&who.device))
+            && self.writers.load(&(chat, who.device), kv).is_none()
+        {
+            let writer = Writer::new(who.account, Status::Unbarred);
+            enrol(&mut self.writers, (chat, who.device), writer, standing.index, kv);
+        }
+    }
+
     fn bar(&mut self, who: &Caller, chat: &ChatId, kv: &mut Kv) {
         writer_key(Space::Unbarred, who, chat).delete(kv);
         if let Some(writer) = self.writers.load(&(*chat, who.device), kv) {
             writer.edit().status = Status::Barred;
-            if writer.tip.n > 0 {
+            if writer.tip.n > 0 || last_fact(&who.account, chat, &who.device, kv).is_some() {
                 writer_key(Space::Uncut, who, chat).put(kv, &());
             }
         }

@@ -113,14 +113,22 @@ fn give_back(w: &mut World, lost: &Group, skipped: usize) {
     let chat = lost.facts().next().unwrap().chat();
     let facts = lost.facts().skip(skipped).map(|it| it.bytes().clone()).collect();
     assert_eq!(
-        w.run(Command::ReturnFacts { chat, facts, era: 0, at_ms: 1, unproven: Vec::new() }),
+        w.run(Command::ReturnFacts {
+            chat,
+            facts,
+            era: 0,
+            at_ms: 1,
+            unproven: Vec::new(),
+            credentials: Vec::new()
+        }),
         Ok(Answer::Done)
     );
 }
 
 fn set_closed(w: &mut World, account: AccountId, at_ms: u64, is_closed: bool) {
     let signature = is_closed.then(|| vec![1].into());
-    let all = [Closure { account, name: "someone".into(), at_ms, signature }];
+    let all =
+        [Closure { account, name: "someone".into(), at_ms, signature, last_facts: Vec::new() }];
     Closure::commands(&all, SHARDS, 0).for_each(|it| assert_eq!(w.run(it), Ok(Answer::Done)));
 }
 

@@ -174,7 +174,10 @@ fn told_after_leaving(is_recorded: bool) -> lanternpost_wire::Stale {
         w.forget_generation_left(bob.id);
     }
     (0..2).for_each(|_| _ = a.rekey(w, &[], &[]));
-    match b.write(w, Body::Cut { device: Default::default(), tip: Default::default() }) {
+    match b.write(
+        w,
+        Body::Cut { device: Default::default(), tip: Default::default(), last_fact: None },
+    ) {
         Ok(lanternpost_wire::Answer::Stale(stale)) => stale,
         other => panic!("not stale: {other:?}"),
     }

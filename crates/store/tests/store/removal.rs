@@ -12,7 +12,7 @@ fn cut_all(world: &mut World, pen: &Pen) -> usize {
     let cuts = pen.missing_cuts(world);
     for cut in &cuts {
         let mut pen = Pen { chat: cut.chat, tip: cut.own_tip, attempt: cut.attempt, ..pen.clone() };
-        saved(pen.write(world, Body::Cut { device: cut.device, tip: cut.tip }));
+        saved(pen.write(world, Body::Cut { device: cut.device, tip: cut.tip, last_fact: None }));
     }
     assert_eq!(pen.missing_cuts(world), []);
     cuts.len()
@@ -28,7 +28,10 @@ fn a_removal_is_barred_then_cut_at_the_tip_then_confirmed() {
     let early = saved(stolen.say(w)).tip;
     ann.remove(w, 1);
     assert_eq!((ann.progress(w).untold, ann.progress(w).removing), (1, true));
-    assert_eq!(stale(a.write(w, Body::Cut { device, tip: early })), StaleReason::Cut);
+    assert_eq!(
+        stale(a.write(w, Body::Cut { device, tip: early, last_fact: None })),
+        StaleReason::Cut
+    );
     let in_flight = stolen.draft(w, stolen.message(1));
     let last = saved(stolen.post(w, &in_flight));
 
@@ -36,11 +39,20 @@ fn a_removal_is_barred_then_cut_at_the_tip_then_confirmed() {
     assert_eq!(stolen.say(w), Err(Denial::Removed));
     assert_eq!(saved(stolen.post(w, &in_flight)), last);
     assert!(matches!(stale(b.say(w)), StaleReason::Roster(_)));
-    assert_eq!(stale(a.write(w, Body::Cut { device, tip: early })), StaleReason::Cut);
-    assert_eq!(stale(b.write(w, Body::Cut { device, tip: last.tip })), StaleReason::Cut);
+    assert_eq!(
+        stale(a.write(w, Body::Cut { device, tip: early, last_fact: None })),
+        StaleReason::Cut
+    );
+    assert_eq!(
+        stale(b.write(w, Body::Cut { device, tip: last.tip, last_fact: None })),
+        StaleReason::Cut
+    );
     assert_eq!(cut_all(w, &a), 1);
     a.tip = a.open(w).unwrap().tip;
-    assert_eq!(stale(a.write(w, Body::Cut { device, tip: last.tip })), StaleReason::Cut);
+    assert_eq!(
+        stale(a.write(w, Body::Cut { device, tip: last.tip, last_fact: None })),
+        StaleReason::Cut
+    );
 
     let progress = ann.progress(w);
     assert_eq!(progress.untold, 0);
@@ -161,7 +173,7 @@ fn a_proof_leads_from_what_a_leaver_holds_to_the_cut() {
         proof.digests.iter().fold(held.hash, |prev, next| chain_hash(&prev, next)),
         last.hash
     );
-    assert_eq!(proof.cut.unwrap().entry.body, Body::Cut { device, tip: last });
+    assert_eq!(proof.cut.unwrap().entry.body, Body::Cut { device, tip: last, last_fact: None });
     assert_eq!(prove(w, eve.id), Err(Denial::NoSuchChat));
 }
 

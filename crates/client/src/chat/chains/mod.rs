@@ -157,7 +157,7 @@ impl Chains {
     /// Keeps the cut that `signed` states, unless a better one is known. Says whether it was kept.
     pub fn note_cut(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) -> bool {
         let entry = &signed.stored.entry;
-        let Body::Cut { device, tip } = entry.body else { return false };
+        let Body::Cut { device, tip, .. } = entry.body else { return false };
         let known = self.cut(&cx.db, entry.account, device);
         let stays = known.is_some_and(|known| known.chained || !chained && known.counts(cx));
         if device == entry.device || stays {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{Body, ChainPlace, ChatId, Proof, Request, Tip, chain_hash};
+use lanternpost_wire::{Body, ChainPlace, ChatId, GroupFactId, Proof, Request, Tip, chain_hash};
 
 use super::signed::vouched;
 use crate::Ctx;
@@ -27,6 +27,8 @@ const MAX_CACHED_STEPS: usize = 16_384;
 const MAX_AHEAD: usize = 128;
 /// The start of a step that asks for a cut alone.
 const PAST_THE_END: u64 = u64::MAX;
+/// In place of an entry that is held, has the device's cut itself proved.
+pub const THE_CUT: Tip = Tip { n: PAST_THE_END, hash: Hash([0; 32]) };
 
 /// One question of a proof.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +63,7 @@ pub enum ProofOutcome {
 struct CutEntry {
     by: Author,
     at: Tip,
+    last_fact: Option<GroupFactId>,
 }
 
 /// The steps that have been checked in one conversation. The proofs of an account's past devices
@@ -86,6 +89,21 @@ impl ProofStep {
         Request::Proof { chat: self.chat, device: self.device, after_n: self.from.n, until }
     }
 
+    /// If it asked for [`THE_CUT`], the step from the very tip that the cut in `proof` names.
+    pub fn settle(self, proof: &Proof) -> Self {
+        match proof
+            .cut
+            .as_ref()
+            .filter(|_| self.held == THE_CUT)
+            .map(|it| (&it.entry, &it.entry.body))
+        {
+            Some((cut, &Body::Cut { tip, .. })) => {
+                Self { held: Tip { n: cut.n, hash: cut.hash() }, from: tip, ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// Whether it only fetches a cut ahead of need.
     pub fn is_ahead(&self) -> bool {
         self.depth > 0 && self.held.n == 0
@@ -101,12 +119,13 @@ impl ProofStep {
         let gets_nearer = proof.rest.is_none() || (self.from.n < start.n && start.n < tip.n);
         let cut = vouched(cx, self.chat, vec![proof.cut?]).pop()?;
         let entry = &cut.stored.entry;
+        let Body::Cut { device, tip: named, last_fact } = entry.body else { return None };
         let fits = tip == expected
             && gets_nearer
             && entry.account == self.account
             && entry.device != self.device
-            && entry.body == Body::Cut { device: self.device, tip: end };
-        fits.then(|| (CutEntry { by: Author::of(entry), at: cut.tip() }, end))
+            && (device, named) == (self.device, end);
+        fits.then(|| (CutEntry { by: Author::of(entry), at: cut.tip(), last_fact }, end))
     }
 
     fn cache_key(&self) -> (AccountId, DeviceId, Hash) {
@@ -182,6 +201,8 @@ impl ProofCache {
         // A first step starts from a waiting entry, which no other proof passes through.
         if step.depth > 0 {
             self.remember(&step, cut);
+        } else if step.held == cut.at {
+            cx.db.put(cut_key(step.chat, step.device), &(cut.at.hash, cut.last_fact));
         }
         self.go_on(cx, step, cut)
     }
@@ -235,6 +256,16 @@ pub fn note_proved(db: &mut Db, chat: ChatId, change: &Hash) {
 
 pub fn is_proved(db: &Db, chat: ChatId, change: &Hash) -> bool {
     db.get::<()>(&proved_key(chat, change)).is_some()
+}
+
+/// The fact that the cut of `device` names, if any. `None` until that cut has been proved.
+pub fn last_fact(db: &Db, chat: ChatId, device: DeviceId) -> Option<Option<GroupFactId>> {
+    let (cut, fact) = db.get::<(Hash, Option<GroupFactId>)>(&cut_key(chat, device))?;
+    is_proved(db, chat, &cut).then_some(fact)
+}
+
+fn cut_key(chat: ChatId, device: DeviceId) -> Key {
+    Table::Proved.of(chat).bytes(&device.0).u64(0)
 }
 
 fn proved_key(chat: ChatId, change: &Hash) -> Key {

@@ -73,6 +73,7 @@ pub enum Table {
     /// By chat: groups that differed from their ledgers when this home was upgraded.
     Replays = 63,
     /// By chat and entry hash: out devices' changes of members that a proof has led to a cut.
+    /// By chat, device and 0: that device's cut, and the fact that it names.
     Proved = 66,
     /// By chat and id: what this device's own messages said.
     OwnTexts = 70,
@@ -114,6 +115,8 @@ pub enum Table {
     Acquaintances = 185,
     /// By chat: who has had the keys whose records were left to the backfill.
     OlderRosters = 186,
+    /// By chat and device: the fact that this device's first cut of that one named.
+    CutFacts = 187,
 }
 
 impl Table {

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use lanternpost_group::{Change, Effect, Event, Fact, Group, Invalid, Kind};
+use lanternpost_group::{Change, Effect, Event, Fact, Group, Invalid, Kind, Signer, State};
 use lanternpost_identity::AccountId;
+use lanternpost_wire::HeldFact;
 
 use super::exchange::Incoming;
 use super::held::{HeldFacts, Turnover, is_line};
 use super::view::{GroupView, Listing};
-use super::{Evidence, MemberState};
+use super::{Evidence, MemberState, credentials};
 use crate::Ctx;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::log::Log;
@@ -61,7 +62,7 @@ impl MemberState {
         evidence: &Evidence<'_>,
         incoming: &Incoming,
     ) -> Result<Option<Group>, Objection> {
-        let Some((first, _, seq)) = incoming.facts.first() else { return Ok(None) };
+        let Some((first, HeldFact { seq, .. })) = incoming.facts.first() else { return Ok(None) };
         let is_other_root =
             incoming.from_start && self.roster.facts().is_none_or(|it| it.root != Some(first.id()));
         let (other, unlisted) = (self.chat, Listing::default());
@@ -77,7 +78,7 @@ impl MemberState {
         let mut state = held.group.state().clone();
         let mut is_known =
             |it| matches!(Author::from(it).status(cx), AuthorStatus::Member | AuthorStatus::Out);
-        let continues = |(fact, ..): &(Fact, _, _)| {
+        let continues = |(fact, _): &(Fact, _)| {
             fact.signer().is_some_and(&mut is_known) && state.push(fact).is_ok()
         };
         if incoming.facts.iter().all(continues) {
@@ -85,7 +86,7 @@ impl MemberState {
         }
         let mut group = held.group.clone();
         group.extend(incoming.facts.iter().map(|(fact, ..)| fact.clone()))?;
-        check_signers(cx, &group, &held.group)?;
+        check_signers(cx, &group, &held.group, &credentials::shown(&incoming.facts))?;
         if is_other_root {
             self.check_root(cx, evidence.log, first, *seq)?;
         }
@@ -113,10 +114,17 @@ impl MemberState {
         held.group
             .extend(incoming.facts.iter().map(|(fact, ..)| fact.clone()))
             .expect("they have been checked");
-        for listed in incoming.facts {
-            let signer = listed.0.signer().map(Author::from);
-            let is_in = signer
-                .is_some_and(|it| is_grant(&listed.0) && it.status(cx) == AuthorStatus::Member);
+        let shown = credentials::shown(&incoming.facts);
+        for mut listed in incoming.facts {
+            let signer = listed.0.signer();
+            if signer.is_none_or(|it| !shown.contains(&it)) {
+                listed.1.credentials.clear();
+            }
+            // Credentials are all that there is to know of a lost account.
+            let is_in = signer.filter(|_| is_grant(&listed.0)).is_some_and(|it| {
+                Author::from(it).status(cx) == AuthorStatus::Member
+                    || shown.contains(&it) && facts::journal(cx, it.account).is_none()
+            });
             held.list(&mut cx.db, listed, &view.listing, is_in);
         }
         let mut changes = Vec::new();
@@ -134,6 +142,7 @@ impl MemberState {
             self.news.has_changed = true;
         }
         if let Some(before) = crossed {
+            view.recall_granters(&held.group, before.state());
             self.news.upsets.extend(upsets(&before, &held.group));
         }
         self.defer_older(log, &changes);
@@ -151,6 +160,13 @@ impl MemberState {
 }
 
 impl GroupView {
+    /// Facts that cross can seat someone by an earlier one that seated no one `before`.
+    fn recall_granters(&mut self, group: &Group, before: &State) {
+        let revived = &group.support(group.state()) - &group.support(before);
+        let signers = revived.iter().filter_map(|id| group.get(id)?.signer());
+        self.granters = Vec::from_iter(BTreeSet::from_iter(signers.chain(self.granters.drain(..))));
+    }
+
     /// Moves on to `group`, all but the first `known` of whose facts are new.
     fn follow(&mut self, group: &Group, known: usize, me: &AccountId) {
         self.state = group.state().clone();
@@ -213,7 +229,7 @@ fn check_order(
 ) -> Result<(), Invalid> {
     let (mut ids, mut last_seq) = (BTreeSet::new(), so_far.map_or(0, |it| it.last_seq));
     last_seq = last_seq.saturating_add(1);
-    for (fact, _, seq) in &incoming.facts {
+    for (fact, HeldFact { seq, .. }) in &incoming.facts {
         let is_listed =
             |id: &_| ids.contains(id) || so_far.is_some_and(|it| held.seq_of(id, it).is_some());
         if *seq < last_seq || is_listed(&fact.id()) || !fact.parents().iter().all(is_listed) {
@@ -225,8 +241,14 @@ fn check_order(
     Ok(())
 }
 
-/// Each signer that is new since `known` must be, or have been, a device of its account.
-fn check_signers(cx: &mut Ctx, group: &Group, known: &Group) -> Result<(), Objection> {
+/// Each signer that is new since `known` must be, or have been, a device of its account. Those
+/// who are `shown` to be by credentials are not waited for.
+fn check_signers(
+    cx: &mut Ctx,
+    group: &Group,
+    known: &Group,
+    shown: &BTreeSet<Signer>,
+) -> Result<(), Objection> {
     let mut unknown = None;
     let new = group.signers().into_iter().filter(|fact| !known.contains(&fact.id()));
     for signer in new.filter_map(Fact::signer) {
@@ -235,6 +257,7 @@ fn check_signers(cx: &mut Ctx, group: &Group, known: &Group) -> Result<(), Objec
         }
         match facts::signer_status(cx, signer) {
             AuthorStatus::Stranger => return Err(Invalid::BadSignature.into()),
+            AuthorStatus::Unknown if shown.contains(&signer) => {}
             AuthorStatus::Unknown => unknown = Some(signer.account),
             AuthorStatus::Member | AuthorStatus::Out => {}
         }

@@ -5,11 +5,10 @@ use std::collections::BTreeSet;
 use lanternpost_crypto::Hash;
 use lanternpost_group::{Fact, FactId, Invalid};
 use lanternpost_identity::AccountId;
-use lanternpost_wire::limits::{MAX_RETURNED_FACTS, PAGE_BYTES};
 use lanternpost_wire::{Answer, FactCursor, GroupFacts, HeldFact, Origin, Request, Stored};
 
-use super::MemberState;
 use super::view::GroupView;
+use super::{MemberState, credentials};
 use crate::chat::calls::{self, Purpose};
 
 use crate::chat::common::tables::Table;
@@ -58,14 +57,13 @@ pub struct Exchange {
 #[derive(Default)]
 pub(super) struct Incoming {
     pub from_start: bool,
-    /// Each with its receipt and its `seq`.
-    pub facts: Vec<(Fact, Hash, u64)>,
+    pub facts: Vec<(Fact, HeldFact)>,
     pub next: FactCursor,
     pub is_complete: bool,
 }
 
 impl Exchange {
-    /// The store turns down a fact whose signer it has lost, so that account's facts go back first.
+    /// A signer's own facts go back first where they can, since credentials don't show that it is still in.
     fn awaits_signers(&mut self, cx: &Ctx) -> bool {
         let (accounts, until_ms) = &mut self.signers;
         accounts.retain(|&it| {
@@ -160,13 +158,8 @@ impl MemberState {
             let after = it.incoming.as_ref().map_or(view.listing.cursor, |incoming| incoming.next);
             return calls::call(cx, log, Purpose::GroupFacts, Request::GroupFacts { chat, after });
         }
-        let mut bytes = 0;
-        let fits = |fact: &&HeldFact| {
-            bytes += fact.bytes.len();
-            bytes <= PAGE_BYTES
-        };
-        let facts: Vec<_> =
-            it.lost.iter().take(MAX_RETURNED_FACTS).take_while(fits).cloned().collect();
+        let kept = self.held.as_ref().map(|held| held.credentials()).unwrap_or_default();
+        let facts = credentials::next_offer(cx, &it.lost, kept);
         calls::call(
             cx,
             log,
@@ -199,10 +192,10 @@ impl MemberState {
             ..Incoming::default()
         });
         incoming.is_complete = !page.more || facts.is_empty();
-        for (fact, HeldFact { receipt, seq, .. }) in facts.into_iter().zip(page.facts) {
+        for (fact, held) in facts.into_iter().zip(page.facts) {
             // The store's own cursor could cover facts that it has left out.
-            incoming.next = incoming.next.after(fact.id(), seq);
-            incoming.facts.push((fact, receipt, seq));
+            incoming.next = incoming.next.after(fact.id(), held.seq);
+            incoming.facts.push((fact, held));
         }
         self.exchange.incoming = Some(incoming);
     }

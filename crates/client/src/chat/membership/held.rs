@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternpost_crypto::Hash;
-use lanternpost_group::{Fact, FactId, Group, State};
-use lanternpost_identity::AccountId;
+use lanternpost_group::{Fact, FactId, Group, Signer, State};
+use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{ChatId, HeldFact};
 use minicbor::{Decode, Encode};
@@ -89,14 +88,17 @@ impl HeldFacts {
     pub fn list(
         &mut self,
         db: &mut Db,
-        (fact, receipt, seq): (Fact, Hash, u64),
+        (fact, mut held): (Fact, HeldFact),
         listing: &Listing,
         is_signer_in: bool,
     ) {
         let new = (self.rows.len() as u64, is_signer_in);
         let (index, is_witnessed) =
             self.rows.get(&fact.id()).map_or(new, |row| (row.index, row.is_witnessed));
-        let held = HeldFact { bytes: fact.bytes().clone(), receipt, seq };
+        if let Some(row) = self.rows.get_mut(&fact.id()).filter(|_| held.credentials.is_empty()) {
+            held.credentials = std::mem::take(&mut row.fact.credentials);
+        }
+        let seq = held.seq;
         let row = Row { index, fact: held, listing: listing.number, is_witnessed };
         db.put(self.prefix.clone().u64(index), &Tagged(&row));
         self.rows.insert(fact.id(), row);
@@ -136,6 +138,15 @@ impl HeldFacts {
     pub fn unlisted(&self, listing: &Listing) -> Vec<HeldFact> {
         let rows = self.group.facts().map(|fact| &self.rows[&fact.id()]);
         rows.filter(|row| row.listing != listing.number).map(|row| row.fact.clone()).collect()
+    }
+
+    /// Those that have come with facts, by their signers.
+    pub fn credentials(&self) -> BTreeMap<Signer, Vec<AccountFact>> {
+        let rows = self.rows.iter().filter(|(_, row)| !row.fact.credentials.is_empty());
+        rows.filter_map(|(id, row)| {
+            Some((self.group.get(id)?.signer()?, row.fact.credentials.clone()))
+        })
+        .collect()
     }
 
     pub fn is_witnessed(&self, fact: &FactId) -> bool {

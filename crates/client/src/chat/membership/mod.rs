@@ -1,12 +1,13 @@
 //! Who is in a conversation, as far as signatures show it (D1, D2, D7).
 //!
-//! A group's members follow from its facts. `exchange` fetches those and gives lost ones back,
-//! `admit` checks them, `held` keeps them, and `view` is what follows from them. Key records say who
+//! A group's members follow from its facts. `exchange` fetches those and gives lost ones back
+//! with their signers' `credentials`, `admit` checks them, `held` keeps them, and `view` is what follows from them. Key records say who
 //! has been given each key: `verify` checks those against the facts and moves the `roster` on.
 //! `older` defers those of a long history, `ratify` deals with the changes of stolen devices, and
 //! `migrate` with groups that are older than facts.
 
 mod admit;
+mod credentials;
 mod events;
 mod exchange;
 mod held;

@@ -1,7 +1,8 @@
 //! Additions and appointments that rest on the word of a device that is out (D2).
 //!
 //! A thief may have seated an accomplice. So nothing is sealed to such a member until the change
-//! leads to the device's cut, or an earlier member has built on it. A device that took the fact
+//! leads to the device's cut, by its entry or by the fact that the cut names, or an earlier member has
+//! built on it. A device that took the fact
 //! before it heard of the removal need not wait for the cut. A store that lies could have had it
 //! build on the change then, so waiting would protect nothing.
 
@@ -106,6 +107,7 @@ impl MemberState {
             let adds_me = |it: &&Fact| matches!(it.change(), Change::Add(all) if all.contains(&me));
             let joining = held.group.facts().find(adds_me).filter(|_| witnesses.is_empty())?;
             let entry = judge.carrier(&cx.db, joining).map(|it| (it.by.into(), it.tip));
+            let entry = entry.or_else(|| judge.unproved_cut(&cx.db, joining));
             return (!judge.is_sound(cx, chains, joining, warrant))
                 .then_some(Doubt { accounts: None, entry });
         }
@@ -114,6 +116,8 @@ impl MemberState {
         let carrier = carriers.max_by_key(|it| it.tip.n);
         let carrier = carrier.or_else(|| judge.unproved_departure(cx, chains, warrant));
         let entry = carrier.map(|it| (it.by.into(), it.tip));
+        let entry =
+            entry.or_else(|| doubtful.iter().find_map(|it| judge.unproved_cut(&cx.db, it.1)));
         Some(Doubt { accounts: Some(doubtful.iter().map(|(it, _)| *it).collect()), entry })
     }
 
@@ -165,11 +169,22 @@ impl Judge<'_> {
         let Some(author) = fact.signer().filter(|it| !is_in(cx, *it)).map(Author::from) else {
             return true;
         };
+        let last = proof::last_fact(&cx.db, self.chat, author.device).flatten();
+        if last.is_some_and(|last| self.held.group.includes(&last, &fact.id())) {
+            return true;
+        }
         let is_seen = warrant == Warrant::OwnSight && self.held.is_witnessed(&fact.id());
         let Some(carrier) = self.carrier(&cx.db, fact) else { return is_seen };
         carrier.is_chained && chains.has_reached_cut(cx, &author)
             || proof::is_proved(&cx.db, self.chat, &carrier.tip.hash)
             || is_seen && chains.counting_cut(cx, &author).is_none()
+    }
+
+    /// The cut of a fact's signer, unless it is known what that says. It serves where the fact's own
+    /// entry is lost, or is from a time when this account was out.
+    fn unproved_cut(&self, db: &Db, fact: &Fact) -> Option<(Author, Tip)> {
+        let by = fact.signer().filter(|it| proof::last_fact(db, self.chat, it.device).is_none())?;
+        Some((by.into(), proof::THE_CUT))
     }
 
     /// The latest entry that took this account out and is not known to be sound. Someone who is back

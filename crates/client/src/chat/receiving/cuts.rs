@@ -114,6 +114,7 @@ impl Receiver<'_> {
             waiter.into_iter().for_each(|waiter| self.holds.end_probe(cx, waiter, answered));
             return true;
         };
+        let step = step.settle(&proof);
         let outcome = self.holds.proofs.follow(cx, step, proof);
         self.go_on_proving(cx, waiter, step.held, outcome)
     }

@@ -98,7 +98,9 @@ impl Sender<'_> {
                 hints = self.shared.last_sent.hints(cx, &self.members.roster, chat);
                 (Body::Message { generation, ciphertext }, Vec::new())
             }
-            Task::Cut { device, tip } => (Body::Cut { device, tip }, Vec::new()),
+            Task::Cut { device, tip, last_fact } => {
+                (Body::Cut { device, tip, last_fact }, Vec::new())
+            }
             Task::Rekey { over } | Task::Renew { over }
                 if self.members.roster.generation > over =>
             {

@@ -43,6 +43,7 @@ pub enum Task {
     Cut {
         device: DeviceId,
         tip: Tip,
+        last_fact: Option<FactId>,
     },
     /// The key is of this conversation, or of a group that one of its two accounts has left.
     KeyRepair(KeyChore),

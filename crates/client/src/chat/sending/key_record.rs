@@ -13,6 +13,7 @@ use rand_chacha::ChaCha20Rng;
 use super::Sender;
 use super::compose::{Parts, Question, Stop, bid};
 use super::outbox::RekeyTurn;
+use crate::chat::chains::proof::THE_CUT;
 use crate::chat::common::facts::{self, Safety};
 use crate::chat::group_event::Named;
 use crate::chat::keys::cipher::{self, Channel};
@@ -135,6 +136,10 @@ impl Sender<'_> {
             None => String::new(),
         };
         let (cause, question) = match doubt.entry {
+            Some((author, THE_CUT)) => (
+                "nothing shows when; that ends once its removal has finished, or a member who saw the change writes here",
+                Question::Proof(author, THE_CUT),
+            ),
             Some((author, tip)) => (
                 "its removal has not finished; that ends once another device of that account connects",
                 Question::Proof(author, tip),

@@ -9,6 +9,7 @@ use super::settle;
 use super::{Sender, Wish};
 use crate::chat::api::{ChatReply, SendStatus, Sent};
 use crate::chat::calls::{self, Purpose, SentCopy};
+use crate::chat::common::tables::Table as ChatTable;
 use crate::chat::common::timing::Retry;
 
 use crate::storage::Table;
@@ -67,7 +68,11 @@ impl Sender<'_> {
     pub fn add_cut(&mut self, cx: &mut Ctx, cut: MissingCut) {
         self.log.learn_tip(cut.own_tip);
         self.log.attempt = self.log.attempt.max(cut.attempt);
-        let task = Task::Cut { device: cut.device, tip: cut.tip };
+        // After a restore the cut may be due again before the group's facts are back.
+        let key = ChatTable::CutFacts.of(self.chat).bytes(&cut.device.0);
+        let last_fact = cx.db.get(&key).or(cut.last_fact);
+        last_fact.into_iter().for_each(|fact| cx.db.put(key.clone(), &fact));
+        let task = Task::Cut { device: cut.device, tip: cut.tip, last_fact };
         if !self.is_queued(&task) {
             (self.outbox.retry, self.outbox.store.wait_until_ms) = (Retry::default(), 0);
             self.outbox.crowded = false;

@@ -68,7 +68,10 @@ impl Cost {
             | Request::Check { .. }
             | Request::Fence { .. } => (Kind::Open, 1),
             Request::Register { accounts, .. } => (Kind::Register, accounts.len().max(1) as u16),
-            Request::ReturnFacts { facts, .. } => (Kind::Register, facts.len().max(1) as u16),
+            Request::ReturnFacts { facts, .. } => {
+                let credentials = facts.iter().map(|it| it.credentials.len()).sum();
+                (Kind::Register, facts.len().max(credentials).max(1) as u16)
+            }
             _ => return None,
         };
         Some(Self((owner(user), kind), size))

@@ -1,11 +1,11 @@
 //! Plans for a group's facts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lanternpost_crypto::Secret;
 use lanternpost_group::{Change, Fact, FactId, Signer};
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Query};
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
@@ -45,13 +45,17 @@ pub(crate) struct Return {
 }
 
 impl Return {
-    /// Members wait for a signer whom its account's journal does not show, so such a fact is left out.
-    /// They don't wait for a leaver on whom an admin has built, which only the store can tell.
+    /// Members wait for a signer whom neither its account's journal nor credentials show, so such a
+    /// fact is left out. They don't wait for a leaver on whom an admin has built, which only the store can tell.
     /// The epoch that a fact names does not matter, since a rotation can be lost for good.
     pub fn plan(self, held: Vec<HeldFact>, config: &Config) -> Planned {
         held.iter().try_for_each(|it| receipt::check_for_group(&config.receipt_key, it))?;
-        let encoded: Vec<_> = held.into_iter().map(|it| it.bytes).collect();
-        let mut facts: Vec<_> = parse(&encoded).collect();
+        let (mut facts, mut credentials) = (Vec::new(), BTreeMap::new());
+        for it in held {
+            let fact = Fact::from_trusted(it.bytes).map_err(Denial::from)?;
+            credentials.extend(fact.signer().zip(Some(it.credentials).filter(|it| !it.is_empty())));
+            facts.push(fact);
+        }
         let is_forged = |fact: &Fact| matches!(fact.change(), Change::Close(it) if !it.is_signed(&config.operator_key));
         if facts.iter().any(is_forged) {
             return Err(Denial::BadSignature.into());
@@ -66,19 +70,28 @@ impl Return {
                 Step::current(Query::EverMember { account, device })
             });
             each(asks.collect(), move |results| {
-                let shown = granted(signers, results)?;
-                let is_proven = |fact: &Fact| fact.signer().is_none_or(|it| shown.contains(&it));
+                let shown = granted(signers.iter().copied(), results)?;
+                credentials.retain(|by, it| {
+                    signers.contains(by) && !shown.contains(by) && by.is_shown_by(it)
+                });
+                let is_shown = |it| shown.contains(&it) || credentials.contains_key(&it);
+                let is_proven = |fact: &Fact| fact.signer().is_none_or(is_shown);
                 facts.truncate(facts.iter().rposition(is_proven).map_or(0, |last| last + 1));
                 facts.retain(|fact| is_proven(fact) || *fact.change() == Change::Leave);
                 let unproven = facts.iter().filter(|it| !is_proven(it)).map(Fact::id).collect();
-                self.register(facts, unproven)
+                self.register(facts, unproven, Vec::from_iter(credentials))
             })
         })
     }
 
     /// Those whom the facts add gave their leave then. An account that is lost is registered for when
     /// it is back.
-    fn register(self, facts: Vec<Fact>, unproven: Vec<FactId>) -> Planned {
+    fn register(
+        self,
+        facts: Vec<Fact>,
+        unproven: Vec<FactId>,
+        credentials: Vec<(Signer, Vec<AccountFact>)>,
+    ) -> Planned {
         if facts.is_empty() {
             return Ok(Plan::Answer(Answer::Done));
         }
@@ -87,7 +100,8 @@ impl Return {
         let published =
             Query::Published { shard, accounts: joiners.into_iter().copied().collect() };
         let facts = facts.iter().map(|fact| fact.bytes().clone()).collect();
-        let take = Step::Do(Command::ReturnFacts { chat, facts, era, at_ms, unproven });
+        let take =
+            Step::Do(Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials });
         Step::current(published).then(move |outcome| {
             let Outcome::Unregistered(missing) = outcome else { return take.last() };
             let register = |&account| Step::Do(Command::Reregister { account, at: shard });

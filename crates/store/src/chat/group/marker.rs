@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternpost_group::{Fact, FactId, Group};
+use lanternpost_group::{Fact, FactId, Group, Signer};
+use lanternpost_identity::Fact as AccountFact;
 use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, Closing, Entry, Origin};
 
@@ -15,7 +16,7 @@ use crate::chat::moved::Commit;
 use crate::chat::record;
 use crate::chat::requests::Screen;
 use crate::chat::state::{Access, Circle, KeyState, Listing, Log, StoredCircle, Writer, sorted};
-use crate::{Change, SavedEntry, closure};
+use crate::{Caller, Change, SavedEntry, closure};
 
 /// The command that a marker is written in.
 #[derive(Clone, Copy)]
@@ -27,14 +28,21 @@ pub(crate) struct Occasion {
     pub at_ms: u64,
 }
 
+/// What the gateway has found of returned facts whose signers the cluster has lost.
+pub(crate) struct LostSigners {
+    /// Those that come with sound credentials.
+    pub credentials: Vec<(Signer, Vec<AccountFact>)>,
+    /// The leavings that come with none. Each is taken only if no device would wait for its signer.
+    pub unproven: Vec<FactId>,
+}
+
 impl Chats {
     /// Takes those of `facts` that are new and valid. The gateway has checked their receipts.
-    /// One that is `unproven` is taken only if no device would wait for its signer.
     pub(crate) fn return_facts(
         &mut self,
         chat: ChatId,
         facts: Vec<Bytes>,
-        unproven: &[FactId],
+        LostSigners { credentials, unproven }: LostSigners,
         occasion: Occasion,
         kv: &mut Kv,
     ) -> Option<Change> {
@@ -44,6 +52,7 @@ impl Chats {
         let mut new = connected(chat, facts, circle.as_ref(), kv);
         new.first()?;
         let mut step = Step::new(chat, kv);
+        step.credentials.extend(credentials);
         if unproven.is_empty()
             && new.iter().try_for_each(|fact| step.after.state.push(fact)).is_ok()
         {
@@ -81,6 +90,10 @@ impl Chats {
         };
         let closed = newcomers.filter_map(closing).collect();
         step.unseat(closed, occasion);
+        let admins = step.facts.iter().filter_map(|it| it.acting_admin().and(it.signer()));
+        for Signer { account, device, .. } in BTreeSet::from_iter(admins) {
+            self.enrol_signer(&Caller { account, device }, chat, kv);
+        }
         let (commit, change) = self.mark(step, circle, occasion, kv)?;
         self.growth.push(commit, chat);
         Some(change)

@@ -7,21 +7,24 @@ mod change;
 mod marker;
 mod turns;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use lanternpost_group::{Fact, FactId, Group, State};
+use lanternpost_group::{Fact, FactId, Group, Signer, State};
+use lanternpost_identity::{AccountId, DeviceId, Fact as AccountFact};
 use lanternpost_replica::{History, HistoryError, Kv};
 use lanternpost_wire::cbor::{self, Tagged};
-use lanternpost_wire::limits::PAGE_BYTES;
+use lanternpost_wire::limits::{MAX_CLOSING_FACTS, PAGE_BYTES};
 use lanternpost_wire::{ChatId, FactCursor, GroupFacts, HeldFact, Member, Members};
 use minicbor::{Decode, Encode};
 
 pub use change::NewFacts;
-pub(crate) use marker::Occasion;
+pub(crate) use marker::{LostSigners, Occasion};
 pub(super) use turns::take_turn;
 
 use super::record::Shelf;
 use super::state::{Circle, Log, sorted};
-use crate::keys::{Key, Space};
+use crate::keys::{Key, Space, decode};
 
 /// What a group's facts come to. The default is that of no facts.
 #[derive(Default, Encode, Decode)]
@@ -43,12 +46,16 @@ struct Record {
     seq: u64,
     #[n(2)]
     end: FactCursor,
+    #[n(3)]
+    credentials: Vec<AccountFact>,
 }
 
 /// Facts that one entry is about to bring, and the group as it will then be.
 pub(super) struct Step {
     chat: ChatId,
     facts: Vec<Fact>,
+    /// For those of their signers whom the cluster has lost.
+    credentials: BTreeMap<Signer, Vec<AccountFact>>,
     after: Summary,
     title_before: Option<lanternpost_crypto::Hash>,
 }
@@ -63,7 +70,8 @@ impl Step {
     /// One that brings no facts yet.
     fn new(chat: ChatId, kv: &Kv) -> Self {
         let after = Summary::load(&chat, kv);
-        Self { chat, facts: Vec::new(), title_before: after.state.title(), after }
+        let (facts, credentials) = Default::default();
+        Self { chat, facts, credentials, title_before: after.state.title(), after }
     }
 
     /// The members after it. The facts say who is an admin, so none is marked.
@@ -88,9 +96,14 @@ impl Step {
     pub fn save(mut self, log: &Log, kv: &mut Kv) {
         for fact in &self.facts {
             let end = self.after.end.after(fact.id(), log.seq);
-            let record = Record { fact: fact.bytes().clone(), seq: log.seq, end };
+            let credentials = fact.signer().and_then(|it| self.credentials.remove(&it));
+            let credentials = credentials.unwrap_or_default();
+            let record = Record { fact: fact.bytes().clone(), seq: log.seq, end, credentials };
             kv.append(log.shelf.facts(), end.count, cbor::to_vec(&record).into());
             fact_key(&self.chat, &fact.id()).put(kv, &true);
+            if let Some(by) = fact.acting_admin().and(fact.signer()) {
+                last_fact_key(&by.account, &self.chat, &by.device).put(kv, &fact.id());
+            }
             self.after.end = end;
             self.after.bytes += fact.bytes().len() as u64;
         }
@@ -108,6 +121,26 @@ pub(super) fn has_facts(chat: &ChatId, kv: &Kv) -> bool {
 /// Those of `facts` that the group does not hold.
 pub(crate) fn lacking(chat: &ChatId, facts: &[FactId], kv: &Kv) -> Vec<FactId> {
     facts.iter().copied().filter(|fact| fact_key(chat, fact).get(kv) != Some(true)).collect()
+}
+
+/// The last fact that a device has signed as an admin of `chat`, which its cut is to name.
+pub(super) fn last_fact(
+    account: &AccountId,
+    chat: &ChatId,
+    device: &DeviceId,
+    kv: &Kv,
+) -> Option<FactId> {
+    last_fact_key(account, chat, device).get(kv)
+}
+
+/// The same for all of an account's devices and groups here, which its closing is to name.
+pub(crate) fn last_facts(account: &AccountId, kv: &Kv) -> Vec<FactId> {
+    let rows = Space::LastFact.of(account).page(kv, None, MAX_CLOSING_FACTS);
+    rows.iter().map(|(_, fact)| decode(fact)).collect()
+}
+
+fn last_fact_key(account: &AccountId, chat: &ChatId, device: &DeviceId) -> Key {
+    Space::LastFact.of(account).and(chat).and(device)
 }
 
 /// Whether `root` may be the first fact of a conversation that has these members so far.
@@ -147,11 +180,13 @@ pub(super) fn page(
     let records = history.records(shelf.facts(), next.count + 1..u64::MAX, PAGE_BYTES)?;
     let more = records.iter().map(|(_, record)| record.len()).sum::<usize>() >= PAGE_BYTES;
     let mut page = GroupFacts { from_start, facts: Vec::new(), next, more };
-    for Record { fact: bytes, seq, end } in records.iter().map(|(_, record)| parse(record)) {
+    for Record { fact: bytes, seq, end, credentials } in
+        records.iter().map(|(_, record)| parse(record))
+    {
         if seq > last_seq {
             return Ok(GroupFacts { more: false, ..page });
         }
-        page.facts.push(HeldFact { bytes, receipt: Default::default(), seq });
+        page.facts.push(HeldFact { bytes, receipt: Default::default(), seq, credentials });
         page.next = end;
     }
     Ok(page)
