@@ -30,7 +30,7 @@ def triggers(nodes: int) -> dict[str, Table]:
         "death": {"kind": "kill", "target": "busiest", "for_s": 10},
         "slow": {"kind": "bad_link", "target": "busiest", "ms": 150, "for_s": 10},
         "zone": {"kind": "partition", "target": "zone", "for_s": 20},
-        "return": {"kind": "storm", "share": 1.0, "for_s": 2, "over_s": 0},
+        "return": {"kind": "storm", "share": 1.0, "for_s": 1, "over_s": 1},
         "half-cpu": {"kind": "stutter", "count": nodes, "ms": 10, "every_ms": 20, "for_s": 10},
     }
 
