@@ -4,16 +4,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{AdminError, DiskError, Job, Kv};
-
-/// A node's number: from 1, and never reused within a cluster.
-pub type NodeId = u16;
-
-/// A shard's number: from 0, below [`Config::shards`](crate::Config::shards).
-pub type ShardId = u16;
-
-/// A version of the protocol, which covers frames and commands alike.
-pub type Version = u16;
+use crate::{AdminError, DiskError, Job, Kv, NodeId, ShardId, Version};
 
 /// Names one request to a host until the event that ends it. Tokens grow within a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

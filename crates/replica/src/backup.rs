@@ -18,7 +18,7 @@ use crate::stored::{
     self, ACTIVE_VERSION_KEY, CLUSTER_KEY, Checkpoint, Members, NODE_SLOT, ORIGIN, RESTORED_KEY,
     RESTORING_KEY,
 };
-pub use crate::transfer::Inventory;
+pub use crate::transfer::{Chunks, Inventory};
 use crate::transfer::{answer, unpack};
 use crate::{ClusterMap, Config, Disk, DiskError, Kv, Machine, NodeId, Position, ShardId, Version};
 
@@ -33,9 +33,6 @@ pub struct Export {
     commands: u64,
     state: Pinned,
 }
-
-/// A file's worth of chunks.
-pub type Chunks = Box<dyn Iterator<Item = Result<Bytes, DiskError>>>;
 
 impl Export {
     pub(crate) fn new(checkpoint: &Checkpoint, state: Pinned) -> Self {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Tiers;
-use crate::{NodeInfo, Version};
+use crate::{DiskError, NodeInfo, Version};
 
 /// Who a node is, and the cluster that it belongs to.
 #[derive(Clone, Debug)]
@@ -83,5 +83,12 @@ impl Default for Tuning {
             reserve_bytes: 16 << 20,
             max_command_bytes: 4 << 20,
         }
+    }
+}
+
+impl Config {
+    pub(crate) fn check_version(&self, needed: Version) -> Result<(), DiskError> {
+        let own = self.version;
+        if needed <= own { Ok(()) } else { Err(DiskError::Newer { needed, own }) }
     }
 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use crate::disk::{
     LogOp, RUN_BYTES, Regrouped, Slot, Snapshot, Space, StateStore, StateWrite, Steps, Tiers,
 };
-use crate::group::OldEntries;
 use crate::kv::{Damage, Load, Loaded, Pinned};
+use crate::old_entries::OldEntries;
 use crate::outside::Count;
 use crate::stored::{self, Checkpoint, NO_CHECKPOINT};
 use crate::transfer::{Cursor, Part, Summary};

@@ -3,25 +3,53 @@
 //! [`Host`] does no writing, opens no socket and reads no clock. Its driver feeds it frames, finished
 //! [`Job`]s and the time, calls [`Host::advance`], and carries out the [`Event`]s that result. What
 //! the shards hold is up to a [`Machine`].
+//!
+//! Each module uses only those in the rows above its own.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `ids`, `era`, `patience` | Numbers |
+//! | `error`, `placement`, `speed`, `migrate::v1_runs`, `migrate::v2_map` | What needs only those |
+//! | `map` | The nodes, and where each shard lives |
+//! | `stored` | The records that are kept |
+//! | `disk`, `incarnation` | The log and the state, and which life of a node they are from |
+//! | `config`, `kv`, `transfer`, `old_entries`, `outside`, `migrate::v1_disks` | What reads them |
+//! | `frame`, `job`, `log_writer` | What goes to peers, and to the disk |
+//! | `api` | Events, and the trait [`Machine`] |
+//! | `links`, `status`, `backup`, `preload` | Peers, reports, and whole shards in and out |
+//! | `shared` | What every part may change |
+//! | `control` | What a node knows and decides once: its identity, the map and liveness |
+//! | `context` | What a group has of those two |
+//! | `group` | One replica |
+//! | `rafts` | A set of replicas, with their flushes, copies and repairs |
+//! | `host` | The round of work that drives them |
 
 mod api;
 mod backup;
 mod config;
 mod context;
+mod control;
 mod disk;
+mod era;
+mod error;
 mod frame;
 mod group;
 mod host;
+mod ids;
 mod incarnation;
 mod job;
 mod kv;
 mod links;
+mod log_writer;
 mod map;
 mod migrate;
+mod old_entries;
 mod outside;
 mod patience;
 mod placement;
 mod preload;
+mod rafts;
+mod shared;
 mod speed;
 mod status;
 mod stored;
@@ -34,16 +62,19 @@ pub mod fuzzing {
     pub use crate::host::fuzzing::{check_peers, peers_seeds};
 }
 
-pub use api::{Event, Fate, Liveness, Machine, NodeId, Priority, Refusal, ShardId, Token, Version};
+pub use api::{Event, Fate, Liveness, Machine, Priority, Refusal, Token};
 pub use backup::{Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Restore};
 pub use config::{Config, Tuning};
-pub use disk::{Disk, DiskError, MemoryDisk, sync_path};
-pub use host::{Confirmed, DiskProbe, Host, Terms};
+pub use disk::{Disk, MemoryDisk, sync_path};
+pub use error::DiskError;
+pub use host::{DiskProbe, Host};
+pub use ids::{NodeId, ShardId, Version};
 pub use job::{Done, Job, Lane};
 pub use kv::{History, HistoryError, Kv, Load, Loaded};
 pub use map::{Admin, AdminError, ClusterMap, Member, NodeInfo, NodeState};
 pub use outside::{Counter, OpenError, Outside};
 pub use preload::{Preload, Preloading};
+pub use rafts::{Confirmed, Terms};
 pub use speed::{Cause, Slow};
 pub use status::{ReadCounts, Role, ShardStatus, Status};
 pub use stored::Position;

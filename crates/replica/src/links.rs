@@ -42,8 +42,6 @@ pub(crate) struct Peer {
     pub beat: Beat,
     /// A heartbeat has news for it, and should go at once.
     pub beat_due: bool,
-    /// Something in the outbox is waited for.
-    pub urgent: bool,
     /// It has been sent a frame since the last round of heartbeats, which is as good as one.
     pub spoken_to: bool,
     /// Its latest run, and how many writes its earlier runs reached in its last few incarnations.
@@ -51,9 +49,6 @@ pub(crate) struct Peer {
     pub earlier: Vec<(Incarnation, u64)>,
     /// It has been sent all that this node knows of incarnations.
     pub has_fences: bool,
-    /// The bodies of the frames to send.
-    pub outbox: Vec<Vec<u8>>,
-    pub bulk_outbox: Vec<Vec<u8>>,
 }
 
 impl Links {
@@ -73,27 +68,16 @@ impl Links {
             missed_at_ms: now_ms,
             beat: Beat::default(),
             beat_due: false,
-            urgent: false,
             spoken_to: false,
             latest: None,
             earlier: Vec::new(),
             has_fences: false,
-            outbox: Vec::new(),
-            bulk_outbox: Vec::new(),
         })
     }
 
     /// The peer, if it is up.
     pub(crate) fn up(&self, node: NodeId) -> Option<&Peer> {
         self.peers.get(&node).filter(|peer| peer.liveness == Liveness::Up)
-    }
-
-    /// Queues an item, unless the peer has gone quiet: nothing piles up behind a dead link.
-    pub(crate) fn send(&mut self, to: NodeId, item: &Item) {
-        if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.heard_ms.is_some()) {
-            peer.urgent |= !matches!(item, Item::Raft(_, message) if message.is_routine());
-            peer.push(item);
-        }
     }
 
     /// Sends the next heartbeats at once.
@@ -103,20 +87,6 @@ impl Links {
 }
 
 impl Peer {
-    pub(crate) fn push(&mut self, item: &Item) {
-        let outbox = if item.is_bulk() { &mut self.bulk_outbox } else { &mut self.outbox };
-        let mut body = outbox
-            .pop_if(|body| body.len() < FRAME_BYTES)
-            .unwrap_or_else(|| Vec::with_capacity(2048));
-        lanternpost_cbor::append(&mut body, item);
-        outbox.push(body);
-    }
-
-    pub(crate) fn forget_unsent(&mut self) {
-        self.outbox.clear();
-        self.bulk_outbox.clear();
-    }
-
     /// Notes a frame, and says whether it is the first of a new run.
     pub(crate) fn hear(&mut self, incarnation: Incarnation, mark: Mark, now_ms: u64) -> bool {
         self.beat_due |= self.heard_ms.replace(now_ms).is_none();
@@ -166,7 +136,6 @@ impl Peer {
         self.given_up = None;
         self.heard_ms = None;
         self.beat.hears = None;
-        self.forget_unsent();
     }
 
     /// Works out its liveness, as seen by this node's `run`, which itself allows `own_ms` of silence.
@@ -184,5 +153,55 @@ impl Peer {
             true if self.beat.hears == Some(run) => Liveness::Up,
             true => Liveness::Silent,
         }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Outboxes(BTreeMap<NodeId, Outbox>);
+
+/// The bodies of the frames to send to one peer.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub live: Vec<Vec<u8>>,
+    pub bulk: Vec<Vec<u8>>,
+    /// Something in it is waited for.
+    pub urgent: bool,
+}
+
+impl Outboxes {
+    pub(crate) fn of(&mut self, peer: NodeId) -> &mut Outbox {
+        self.0.entry(peer).or_default()
+    }
+
+    /// Queues an item, unless the peer has gone quiet: nothing piles up behind a dead link.
+    pub(crate) fn send(&mut self, links: &Links, to: NodeId, item: &Item) {
+        if links.peers.get(&to).is_some_and(|peer| peer.heard_ms.is_some()) {
+            let outbox = self.of(to);
+            outbox.urgent |= !matches!(item, Item::Raft(_, message) if message.is_routine());
+            outbox.push(item);
+        }
+    }
+
+    pub(crate) fn forget(&mut self, peer: NodeId) {
+        self.0.get_mut(&peer).into_iter().for_each(Outbox::forget);
+    }
+
+    pub(crate) fn forget_all(&mut self) {
+        self.0.values_mut().for_each(Outbox::forget);
+    }
+}
+
+impl Outbox {
+    pub(crate) fn push(&mut self, item: &Item) {
+        let bodies = if item.is_bulk() { &mut self.bulk } else { &mut self.live };
+        let open = bodies.pop_if(|body| body.len() < FRAME_BYTES);
+        let mut body = open.unwrap_or_else(|| Vec::with_capacity(2048));
+        lanternpost_cbor::append(&mut body, item);
+        bodies.push(body);
+    }
+
+    fn forget(&mut self) {
+        self.live.clear();
+        self.bulk.clear();
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::stored::MAP_GROUP;
+use crate::ids::MAP_GROUP;
 use crate::{NodeId, ShardId, placement};
 
 /// How to reach a node.

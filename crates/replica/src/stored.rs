@@ -8,8 +8,10 @@ use raft::eraftpb::ConfState;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::Slot;
-use crate::{ClusterMap, DiskError, NodeId, ShardId, migrate};
+pub(crate) use crate::ids::MAP_GROUP;
+use crate::ids::Slot;
+use crate::migrate::v2_map;
+use crate::{ClusterMap, DiskError, NodeId, ShardId};
 
 /// The first byte of every record, after which it is in the postcard format. A program reads a disk's
 /// [`Mark`] first, and stops at a later format than its own. So a release that a node can go back from
@@ -50,9 +52,6 @@ pub(crate) const FORKED_KEY: u8 = b'f';
 /// Stands in a partial copy for its checkpoint, and decodes as damage.
 pub(crate) const NO_CHECKPOINT: &[u8] = &[FORMAT];
 
-/// The group that keeps the map.
-pub(crate) const MAP_GROUP: ShardId = ShardId::MAX;
-
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("the host's types always serialise")
 }
@@ -77,7 +76,11 @@ pub(crate) fn decode_tagged<T>(bytes: &[u8]) -> Result<T, DiskError>
 where
     T: DeserializeOwned + for<'b> Decode<'b, ()>,
 {
-    migrate::v2_map::decode(bytes).unwrap_or_else(|| decode(bytes).map(|Tagged(value)| value))
+    if v2_map::is_untagged(bytes) {
+        decode(bytes)
+    } else {
+        decode(bytes).map(|Tagged(value)| value)
+    }
 }
 
 /// A Raft id: the node, and the date of the list that added the replica. So none is ever reused.

@@ -17,8 +17,8 @@ use lanternpost_cbor as cbor;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-pub use self::inventory::Inventory;
 pub(crate) use self::inventory::answer;
+pub use self::inventory::{Chunks, Inventory};
 use crate::DiskError;
 use crate::disk::{Keys, Records, Slot, Snapshot, StateWrite};
 

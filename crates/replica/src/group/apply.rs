@@ -91,7 +91,7 @@ impl<M: Machine> Group<M> {
         self.backlog.bytes -= bytes;
         // Dry runs spend the core's time to save waiting, so a saturated node makes none.
         let is_cold = self.applied.commands < self.backlog.cold_until;
-        if is_cold && !cx.speeds.is_busy() && !self.kv.is_lost() {
+        if is_cold && !cx.control.speeds.is_busy() && !self.kv.is_lost() {
             self.look_ahead(cx);
         }
     }
@@ -126,7 +126,7 @@ impl<M: Machine> Group<M> {
         let Some(outputs) = outputs else { return false };
         let at = Position { term: entry.term, index: entry.index };
         let mut tokens = self.take_proposers(cx, at).into_iter();
-        cx.unflushed_bytes += entry.data.len() as u64;
+        cx.shared.unflushed_bytes += entry.data.len() as u64;
         if self.kv.is_lost() {
             self.fail(cx, tokens, Fate::Unknown);
             return true;
@@ -145,7 +145,12 @@ impl<M: Machine> Group<M> {
         for output in outputs {
             self.applied.commands += 1;
             let (shard, index) = (self.shard(), self.applied.commands);
-            cx.events.push_back(Event::Applied { shard, index, output, token: tokens.next() });
+            cx.shared.events.push_back(Event::Applied {
+                shard,
+                index,
+                output,
+                token: tokens.next(),
+            });
         }
         self.applied.at = at;
         true
@@ -156,17 +161,17 @@ impl<M: Machine> Group<M> {
         let Some(machine) = &mut self.machine else {
             for command in commands(batch) {
                 self.applied.commands += 1;
-                cx.applied_map = stored::decode_tagged(&command).ok();
+                cx.shared.applied_map = stored::decode_tagged(&command).ok();
                 self.kv.put(MAP_KEY, command);
             }
             return Some(Vec::new());
         };
         // Skipping one would leave this replica different from those that understand it.
         if let Err(error) =
-            commands(batch).try_for_each(|it| cx.config.check_version(M::version_of(&it)))
+            commands(batch).try_for_each(|it| cx.control.config.check_version(M::version_of(&it)))
         {
             self.backlog.is_paused = true;
-            cx.events.push_back(Event::Fatal(error));
+            cx.shared.events.push_back(Event::Fatal(error));
             return None;
         }
         let (mut rest, mut outputs) = (commands(batch), Vec::new());
@@ -187,7 +192,7 @@ impl<M: Machine> Group<M> {
         missed.append(&mut self.dry_run(rest));
         self.backlog.awaited.extend(missed.iter().cloned());
         self.load(cx, missed);
-        cx.reads.waits += 1;
+        cx.shared.reads.waits += 1;
         None
     }
 
@@ -224,10 +229,10 @@ impl<M: Machine> Group<M> {
             self.backlog.cold_until = self.applied.commands + COLD_COMMANDS;
         }
         reads.retain(|read| self.backlog.loading.insert(read.clone()));
-        cx.reads.misses += reads.len() as u64;
+        cx.shared.reads.misses += reads.len() as u64;
         for reads in reads.chunks(JOB_READS) {
             let work = Work::Load(self.shard(), self.kv.load(reads.into(), Loaded::default()));
-            cx.events.push_back(Event::Job(Job { disk: cx.disk.clone(), work }));
+            cx.shared.events.push_back(Event::Job(Job { disk: cx.shared.disk.clone(), work }));
         }
     }
 }

@@ -10,6 +10,7 @@ use raft::StateRole;
 
 use super::Group;
 use crate::context::Context;
+use crate::control::NodeControl;
 use crate::disk::LogOp;
 use crate::frame::{Answer, Item, Standing};
 use crate::incarnation::Incarnation;
@@ -72,8 +73,8 @@ impl<M: Machine> Group<M> {
     }
 
     /// Whether it is known to have forgotten something, and has yet to catch up.
-    pub(crate) fn is_old(&self, cx: &Context<M>) -> bool {
-        self.doubt.is_forked || self.doubt.whole_in.number < cx.incarnations.old_before
+    pub(crate) fn is_old(&self, control: &NodeControl) -> bool {
+        self.doubt.is_forked || self.doubt.whole_in.number < control.incarnations.old_before
     }
 
     /// Where it stands, for a node that has applied up to `applied`. `None` until it knows.
@@ -95,32 +96,33 @@ impl<M: Machine> Group<M> {
             members: self.applied.members.clone(),
             proposed: self.proposed_members(),
             trusted: self.doubt.is_cleared(),
-            is_old: self.is_old(cx),
+            is_old: self.is_old(cx.control),
         })
     }
 
     /// Asks every node that may hold the shard, if the replica is in doubt, may have been removed, or
     /// may have to go on without a majority.
     pub(crate) fn ask(&mut self, cx: &mut Context<M>) {
-        let is_home = cx.homes(self.shard()).contains(&cx.me());
+        let is_home = cx.control.homes(self.shard()).contains(&cx.control.me());
         // The question also tells its fellows that a damaged replica is back.
         let is_learner = self.applied.members.learners.contains(&self.record.id);
-        let may_go_on = !self.lost_voters(cx).is_empty() || is_learner && cx.trust.is_some();
+        let may_go_on =
+            !self.lost_voters(cx).is_empty() || is_learner && cx.control.trust.is_some();
         let may_be_out = !is_home || self.has_missed_leap(cx);
         if self.doubt.is_cleared() && !may_be_out && !self.limping && !may_go_on {
             return self.doubt.forget_answers();
         }
         let mut nodes = self.everyone(cx);
-        nodes.extend(cx.directory.get(&self.shard()).map(|(leader, _)| *leader));
-        let question = Item::Ask(self.shard(), cx.round, self.applied.at);
+        nodes.extend(cx.control.directory.get(&self.shard()).map(|(leader, _)| *leader));
+        let question = Item::Ask(self.shard(), cx.control.round, self.applied.at);
         for node in nodes {
             // Whoever answers has then heard which voters an operator has given up.
             for id in &self.overruled {
-                if cx.is_given_up(node_of(*id)) {
-                    cx.links.send(node, &Item::Missing(self.shard(), *id));
+                if cx.control.is_given_up(node_of(*id)) {
+                    cx.send(node, &Item::Missing(self.shard(), *id));
                 }
             }
-            cx.links.send(node, &question);
+            cx.send(node, &question);
         }
     }
 
@@ -139,15 +141,21 @@ impl<M: Machine> Group<M> {
     pub(super) fn everyone(&self, cx: &Context<M>) -> BTreeSet<NodeId> {
         let lists = self.possible_members();
         let members = lists.iter().flat_map(Members::all).map(node_of);
-        let all = cx.map().filter(|_| cx.trust.is_some()).into_iter().flat_map(|map| &map.nodes);
+        let all = cx
+            .control
+            .map()
+            .filter(|_| cx.control.trust.is_some())
+            .into_iter()
+            .flat_map(|map| &map.nodes);
         let all = all.filter(|(_, it)| it.state.is_in_cluster()).map(|(node, _)| *node);
-        let nodes = members.chain(cx.homes(self.shard()).to_vec()).chain(all);
-        nodes.filter(|node| *node != cx.me()).collect()
+        let nodes = members.chain(cx.control.homes(self.shard()).to_vec()).chain(all);
+        nodes.filter(|node| *node != cx.control.me()).collect()
     }
 
     /// Whether all of them have answered, but for those that an operator has given up.
     pub(super) fn has_heard_everyone(&self, cx: &Context<M>) -> bool {
-        let is_heard = |node| self.doubt.answers.contains_key(&node) || cx.is_given_up(node);
+        let is_heard =
+            |node| self.doubt.answers.contains_key(&node) || cx.control.is_given_up(node);
         self.everyone(cx).into_iter().all(is_heard)
     }
 
@@ -192,8 +200,9 @@ impl<M: Machine> Group<M> {
         let unvouched = Vec::from_iter(lists.iter().filter(|it| !self.is_vouched_for(it)));
         let has_enough = unvouched.is_empty()
             || unvouched.iter().all(|members| self.seems_whole(cx, members))
-                && (cx.trust.is_some() || self.satisfies_witness(cx, best.max(self.last())));
-        if has_enough || cx.trust.is_some() && self.has_heard_everyone(cx) {
+                && (cx.control.trust.is_some()
+                    || self.satisfies_witness(cx, best.max(self.last())));
+        if has_enough || cx.control.trust.is_some() && self.has_heard_everyone(cx) {
             // Where no majority is left, the best learner makes itself a voter.
             let outsider = self.best_outsider(cx).filter(|_| !has_enough).map(|(_, last)| last);
             let floor = best.max(outsider.unwrap_or_default());
@@ -206,7 +215,7 @@ impl<M: Machine> Group<M> {
         let log = &self.raft.raft.raft_log;
         let saved = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
         if self.doubt.admits(saved) {
-            (self.doubt.whole_in, self.doubt.is_forked) = (cx.incarnations.own, false);
+            (self.doubt.whole_in, self.doubt.is_forked) = (cx.control.incarnations.own, false);
             self.set_doubt(cx, State::Cleared);
             self.save_doubt(cx);
         }
@@ -240,7 +249,9 @@ impl<M: Machine> Group<M> {
         let answers = self.answers_of_fellows(members);
         let all_seem_whole = answers.iter().all(|answer| answer.is_some_and(|it| !it.is_old));
         // A sole voter may have forgotten that it has had fellows since.
-        all_seem_whole && !self.is_old(cx) && (!answers.is_empty() || self.has_heard_everyone(cx))
+        all_seem_whole
+            && !self.is_old(cx.control)
+            && (!answers.is_empty() || self.has_heard_everyone(cx))
     }
 
     /// Its term and vote.
@@ -257,14 +268,22 @@ impl<M: Machine> Group<M> {
     /// Goes on into an incarnation that follows the last with nothing forgotten.
     pub(crate) fn carry_over(&mut self, cx: &mut Context<M>) {
         if self.doubt.is_cleared() {
-            self.doubt.whole_in = cx.incarnations.own;
+            self.doubt.whole_in = cx.control.incarnations.own;
             self.save_doubt(cx);
         }
     }
 
     pub(super) fn save_doubt(&mut self, cx: &mut Context<M>) {
-        cx.ops.push(LogOp::Put(self.kv.slot(), WHOLE_IN_KEY, stored::encode(&self.doubt.whole_in)));
-        cx.ops.push(LogOp::Put(self.kv.slot(), FORKED_KEY, stored::encode(&self.doubt.is_forked)));
+        cx.shared.log.ops.push(LogOp::Put(
+            self.kv.slot(),
+            WHOLE_IN_KEY,
+            stored::encode(&self.doubt.whole_in),
+        ));
+        cx.shared.log.ops.push(LogOp::Put(
+            self.kv.slot(),
+            FORKED_KEY,
+            stored::encode(&self.doubt.is_forked),
+        ));
         self.save_without_promises(cx);
     }
 
@@ -299,10 +318,10 @@ impl<M: Machine> Group<M> {
         let was_cleared = self.doubt.is_cleared();
         self.doubt.state = state;
         if was_cleared != self.doubt.is_cleared() {
-            cx.report(self.shard(), Event::Reset { shard: self.shard() });
+            cx.shared.report(self.shard(), Event::Reset { shard: self.shard() });
         }
         self.election.note_term(self.term());
-        cx.news = true;
+        cx.shared.news = true;
     }
 }
 

@@ -6,6 +6,7 @@ use rand::RngExt;
 
 use super::Group;
 use crate::context::Context;
+use crate::control::NodeControl;
 use crate::frame::Claim;
 use crate::links::Peer;
 use crate::stored::{MAP_GROUP, Position, ReplicaId, node_of};
@@ -83,21 +84,22 @@ impl<M: Machine> Group<M> {
             && self.applied.at.term < self.term()
             && self.shard() != MAP_GROUP
             && fellows.peek().is_some()
-            && fellows.all(|id| self.fellow(cx, *id).is_some() || !cx.is_up(node_of(*id)))
+            && fellows
+                .all(|id| self.fellow(cx.control, *id).is_some() || !cx.control.is_up(node_of(*id)))
     }
 
     /// Why a serving leader can't take a write now, if it can't.
     pub(crate) fn write_refusal(&self, cx: &Context<M>) -> Option<Refusal> {
         // The map is how full disks get more nodes.
         let is_full = match self.shard() {
-            MAP_GROUP => cx.reserve_spent,
-            _ => cx.disk_full || self.are_disks_full(),
+            MAP_GROUP => cx.shared.reserve_spent,
+            _ => cx.control.disk_full || self.are_disks_full(),
         };
         if is_full {
             return Some(Refusal::DiskFull);
         }
         let is_overloaded =
-            cx.is_backed_up(4) || cx.proposed_bytes > 32 << 20 || self.backlog.is_full();
+            cx.is_backed_up(4) || cx.shared.proposed_bytes > 32 << 20 || self.backlog.is_full();
         (is_overloaded || self.must_pause() || self.holds_still(cx)).then_some(Refusal::Busy)
     }
 
@@ -106,8 +108,8 @@ impl<M: Machine> Group<M> {
     }
 
     /// Another member's node, if that member can be expected to answer.
-    pub(super) fn fellow<'a>(&self, cx: &'a Context<M>, id: ReplicaId) -> Option<&'a Peer> {
-        let peer = cx.links.up(node_of(id)).filter(|_| !self.missing.contains(&id))?;
+    pub(super) fn fellow<'a>(&self, control: &'a NodeControl, id: ReplicaId) -> Option<&'a Peer> {
+        let peer = control.links.up(node_of(id)).filter(|_| !self.missing.contains(&id))?;
         (peer.beat.map_version > 0 && peer.beat.waiting.binary_search(&self.shard()).is_err())
             .then_some(peer)
     }
@@ -116,7 +118,7 @@ impl<M: Machine> Group<M> {
     pub(crate) fn voters_heard(&self, cx: &Context<M>, test: impl Fn(&Peer) -> bool) -> usize {
         let voters = self.applied.members.voters.iter();
         voters
-            .filter(|id| **id == self.record.id || self.fellow(cx, **id).is_some_and(&test))
+            .filter(|id| **id == self.record.id || self.fellow(cx.control, **id).is_some_and(&test))
             .count()
     }
 
@@ -124,24 +126,25 @@ impl<M: Machine> Group<M> {
     fn is_deposed(&self, cx: &Context<M>, leader: NodeId) -> bool {
         let is_quick = |id: &&ReplicaId| {
             let is_fit = match **id == self.record.id {
-                true => !cx.unfit && self.doubt.is_cleared(),
-                false => self.fellow(cx, **id).is_some_and(|peer| !peer.beat.unfit),
+                true => !cx.control.unfit && self.doubt.is_cleared(),
+                false => self.fellow(cx.control, **id).is_some_and(|peer| !peer.beat.unfit),
             };
-            is_fit && !cx.speeds.is_slow(node_of(**id))
+            is_fit && !cx.control.speeds.is_slow(node_of(**id))
         };
         let members = &self.applied.members;
-        cx.speeds.slow_for_ms(leader).is_some_and(|ms| ms >= DEPOSE_MS)
+        cx.control.speeds.slow_for_ms(leader).is_some_and(|ms| ms >= DEPOSE_MS)
             && members.voters.iter().filter(is_quick).count() >= members.majority()
     }
 
     /// The node that claims to lead in this replica's term or a later one.
     fn claimant(&self, cx: &Context<M>) -> Option<NodeId> {
         let other = cx
+            .control
             .directory
             .get(&self.shard())
-            .filter(|(node, claim)| *node != cx.me() && claim.term >= self.term())
+            .filter(|(node, claim)| *node != cx.control.me() && claim.term >= self.term())
             .filter(|(node, _)| !self.is_deposed(cx, *node));
-        self.election.claim.map(|_| cx.me()).or(other.map(|(node, _)| *node))
+        self.election.claim.map(|_| cx.control.me()).or(other.map(|(node, _)| *node))
     }
 
     /// Brings its claim up to date, and stands for election if that is due.
@@ -151,24 +154,24 @@ impl<M: Machine> Group<M> {
         let (has_majority, term, awaits_fellow) =
             (heard >= majority, self.term(), self.awaits_fellow());
         if std::mem::replace(&mut self.election.awaited_fellow, awaits_fellow) != awaits_fellow {
-            cx.report(self.shard(), Event::Reset { shard: self.shard() });
+            cx.shared.report(self.shard(), Event::Reset { shard: self.shard() });
         }
         let claim = (self.is_leader() && has_majority).then(|| {
             let disks_full = self.voters_heard(cx, |peer| !peer.beat.disk_full)
-                < majority + usize::from(cx.disk_full);
+                < majority + usize::from(cx.control.disk_full);
             // Full disks may never take its first entry. It takes no commands then anyway.
             let is_current = self.is_in_charge() || disks_full && self.has_applied_its_past(cx);
             Claim {
                 shard: self.shard(),
                 term,
                 serving: is_current && !awaits_fellow,
-                whole: heard >= cx.homes(self.shard()).len(),
+                whole: heard >= cx.control.homes(self.shard()).len(),
                 disks_full,
             }
         });
-        cx.news |= std::mem::replace(&mut self.election.claim, claim) != claim;
+        cx.shared.news |= std::mem::replace(&mut self.election.claim, claim) != claim;
         if self.is_leader() {
-            cx.elections_won +=
+            cx.shared.elections_won +=
                 u64::from(std::mem::replace(&mut self.election.won_term, term) != term);
             if !has_majority {
                 self.abandon(cx);
@@ -202,34 +205,35 @@ impl<M: Machine> Group<M> {
         } else if term_is_new {
             // Someone is standing. Votes wait for disks, so give each new term longer than the last.
             let wait_ms =
-                (2 * cx.config.tuning.heartbeat_ms) << self.election.fruitless_terms.min(4);
+                (2 * cx.control.config.tuning.heartbeat_ms) << self.election.fruitless_terms.min(4);
             self.election.fruitless_terms += 1;
             self.election.campaign_at_ms =
-                Some(cx.now_ms + cx.rng.random_range(wait_ms..=2 * wait_ms));
+                Some(cx.now_ms + cx.shared.rng.random_range(wait_ms..=2 * wait_ms));
         } else {
             self.campaign_if_due(cx);
         }
     }
 
     fn campaign_if_due(&mut self, cx: &mut Context<M>) {
-        let turn_ms = cx.config.tuning.heartbeat_ms;
+        let turn_ms = cx.control.config.tuning.heartbeat_ms;
         let due_ms = self.election.campaign_at_ms.unwrap_or_else(|| {
             // Voters stand in the map's order, so that they don't split the vote.
             let is_ahead = |node: &&NodeId| {
                 let mut voters = self.applied.members.voters.iter();
                 voters.any(|id| {
                     node_of(*id) == **node
-                        && self.fellow(cx, *id).is_some_and(|peer| !peer.beat.unfit)
-                        && !cx.speeds.is_slow(**node)
+                        && self.fellow(cx.control, *id).is_some_and(|peer| !peer.beat.unfit)
+                        && !cx.control.speeds.is_slow(**node)
                 })
             };
             let ahead = cx
+                .control
                 .homes(self.shard())
                 .iter()
-                .take_while(|node| **node != cx.me())
+                .take_while(|node| **node != cx.control.me())
                 .filter(is_ahead)
                 .count();
-            cx.now_ms + turn_ms * (ahead as u64 + if cx.should_not_lead() { 3 } else { 0 })
+            cx.now_ms + turn_ms * (ahead as u64 + if cx.control.should_not_lead() { 3 } else { 0 })
         });
         self.election.campaign_at_ms = Some(due_ms);
         if due_ms.max(self.election.stands_from_ms) <= cx.now_ms
@@ -237,7 +241,7 @@ impl<M: Machine> Group<M> {
             && self.raft.raft.raft_log.persisted == self.last().index
         {
             self.election.campaign_at_ms =
-                Some(cx.now_ms + cx.rng.random_range(1..=turn_ms.max(1)));
+                Some(cx.now_ms + cx.shared.rng.random_range(1..=turn_ms.max(1)));
             self.election.stood_ms.get_or_insert(cx.now_ms);
             self.raft.campaign().ok();
         }
@@ -246,11 +250,15 @@ impl<M: Machine> Group<M> {
     /// Whether an equal rival's pre-vote has crossed this replica's own, and should give way. If
     /// both were granted, the vote would split. It holds only briefly, in case this one can't win.
     fn goes_before(&self, cx: &Context<M>, rival: NodeId) -> bool {
-        let first = cx.homes(self.shard()).iter().find(|node| [cx.me(), rival].contains(node));
-        let lately = |stood_ms| cx.now_ms < stood_ms + cx.config.tuning.silence_ms;
+        let first = cx
+            .control
+            .homes(self.shard())
+            .iter()
+            .find(|node| [cx.control.me(), rival].contains(node));
+        let lately = |stood_ms| cx.now_ms < stood_ms + cx.control.config.tuning.silence_ms;
         self.raft.raft.state == StateRole::PreCandidate
-            && first == Some(&cx.me())
-            && !cx.should_not_lead()
+            && first == Some(&cx.control.me())
+            && !cx.control.should_not_lead()
             && self.election.stood_ms.is_some_and(lately)
     }
 
@@ -260,8 +268,10 @@ impl<M: Machine> Group<M> {
         match message.msg_type {
             MessageType::MsgRequestPreVote => {
                 if self.claimant(cx).is_some_and(|leader| leader != node_of(message.from)) {
-                    self.election.early =
-                        Some((Box::new(message.clone()), cx.now_ms + cx.config.tuning.silence_ms));
+                    self.election.early = Some((
+                        Box::new(message.clone()),
+                        cx.now_ms + cx.control.config.tuning.silence_ms,
+                    ));
                     return false;
                 }
                 if candidate == self.last()
@@ -311,7 +321,7 @@ impl<M: Machine> Group<M> {
                 || progress.next_idx <= last;
             let behind = progress.matched < last || progress.committed_index < committed;
             (stuck || was_idle && behind)
-                && self.fellow(cx, *id).is_some_and(|peer| {
+                && self.fellow(cx.control, *id).is_some_and(|peer| {
                     !peer.beat.disk_full
                         || self.are_disks_full() && !peer.beat.reserve_spent
                         || progress.committed_index < progress.matched.min(committed)
@@ -324,30 +334,30 @@ impl<M: Machine> Group<M> {
 
     /// Starts passing leadership to a better node, if there is one.
     pub(crate) fn hand_over(&mut self, cx: &mut Context<M>) -> bool {
-        let homes = cx.homes(self.shard());
+        let homes = cx.control.homes(self.shard());
         if !self.is_serving()
             || !self.is_in_charge()
             || self.has_struck_out()
             || cx.now_ms < self.election.hand_over_ms
-            || homes.first() == Some(&cx.me()) && !cx.should_not_lead()
+            || homes.first() == Some(&cx.control.me()) && !cx.control.should_not_lead()
         {
             return false;
         }
         // An election needs a majority that can write down its votes. Only a move is worth relying
         // on a full disk's reserve for that.
-        let is_leaving = !homes.contains(&cx.me());
+        let is_leaving = !homes.contains(&cx.control.me());
         let is_stuck = |is_full, is_spent| if is_leaving { is_spent } else { is_full };
         let writers =
             self.voters_heard(cx, |peer| !is_stuck(peer.beat.disk_full, peer.beat.reserve_spent));
-        if writers - usize::from(is_stuck(cx.disk_full, cx.reserve_spent))
+        if writers - usize::from(is_stuck(cx.control.disk_full, cx.shared.reserve_spent))
             < self.applied.members.majority()
         {
             return false;
         }
         let rank = |node| homes.iter().position(|home| *home == node).unwrap_or(homes.len());
         let is_due = |node| {
-            cx.links.up(node).is_some_and(|peer| peer.has_caught_up)
-                && !cx.speeds.is_too_soon(node, self.shard())
+            cx.control.links.up(node).is_some_and(|peer| peer.has_caught_up)
+                && !cx.control.speeds.is_too_soon(node, self.shard())
         };
         let is_better = |id: &ReplicaId| {
             let keeps_up = self.raft.raft.prs().get(*id).is_some_and(|progress| {
@@ -356,34 +366,43 @@ impl<M: Machine> Group<M> {
                     && !progress.is_paused()
             });
             let is_fitter = |peer: &Peer| {
-                !peer.beat.unfit || peer.beat.is_only_cut && cx.unfit && !cx.is_only_cut
+                !peer.beat.unfit
+                    || peer.beat.is_only_cut && cx.control.unfit && !cx.control.is_only_cut
             };
-            let Some(peer) = self.fellow(cx, *id).filter(|peer| keeps_up && is_fitter(peer)) else {
+            let Some(peer) =
+                self.fellow(cx.control, *id).filter(|peer| keeps_up && is_fitter(peer))
+            else {
                 return false;
             };
-            let is_calm = peer.is_steady(cx.config.tuning.silence_ms, cx.silence_ms())
+            let is_calm = peer
+                .is_steady(cx.control.config.tuning.silence_ms, cx.control.silence_ms())
                 && cx.now_ms >= peer.since_ms + SETTLE_MS;
             let node = node_of(*id);
-            let is_wanted = if cx.speeds.is_slow(node) {
-                !homes.contains(&cx.me()) && homes.contains(&node) && is_calm
-            } else if cx.speeds.is_slow(cx.me()) {
+            let is_wanted = if cx.control.speeds.is_slow(node) {
+                !homes.contains(&cx.control.me()) && homes.contains(&node) && is_calm
+            } else if cx.control.speeds.is_slow(cx.control.me()) {
                 homes.contains(&node)
             } else {
-                rank(node) < rank(cx.me()) && is_calm && (is_due(node) || is_leaving)
+                rank(node) < rank(cx.control.me()) && is_calm && (is_due(node) || is_leaving)
             };
-            cx.unfit || is_wanted
+            cx.control.unfit || is_wanted
         };
         let voters = self.applied.members.voters.iter().copied();
         let order = |id: &ReplicaId| {
-            let is_cut = self.fellow(cx, *id).is_some_and(|peer| peer.beat.unfit);
-            (is_cut, cx.speeds.is_slow(node_of(*id)), !is_due(node_of(*id)), rank(node_of(*id)))
+            let is_cut = self.fellow(cx.control, *id).is_some_and(|peer| peer.beat.unfit);
+            (
+                is_cut,
+                cx.control.speeds.is_slow(node_of(*id)),
+                !is_due(node_of(*id)),
+                rank(node_of(*id)),
+            )
         };
         let Some(heir) = voters.filter(is_better).min_by_key(order) else {
             return false;
         };
         self.submit_batch(cx);
         self.raft.transfer_leader(heir);
-        self.election.hand_over_ms = cx.now_ms + cx.silence_ms();
+        self.election.hand_over_ms = cx.now_ms + cx.control.silence_ms();
         self.review(cx);
         true
     }

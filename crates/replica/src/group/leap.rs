@@ -10,25 +10,18 @@ use raft::eraftpb::{Message, MessageType};
 use super::Group;
 use crate::Machine;
 use crate::context::Context;
+use crate::era::CHANGE_BITS;
+use crate::era::date_of_word;
 use crate::stored::{Members, Position};
 
 /// The low bits of a term count elections, and the others are the date of the last leap.
 const ELECTION_BITS: u32 = 16;
 /// The dates of leaps are past every index. Version 0.3.0 took them from a clock, from here on.
 const EARLIEST: u64 = 1 << 40;
-/// Those of eras are past these, and still fit into a replica's id.
-const FIRST_OF_ERAS: u64 = 1 << 47;
-/// The low bits of a date count the changes of members since its era began.
-const CHANGE_BITS: u32 = 14;
 
 /// The date of the leap that a term follows, or 0.
 pub(super) fn leap_of(term: u64) -> u64 {
     term >> ELECTION_BITS
-}
-
-/// An era's first date. The low half of an era is its time, which differs between any two words.
-pub(crate) fn date_of_word(era: u64) -> u64 {
-    FIRST_OF_ERAS | u64::from(era as u32) << CHANGE_BITS
 }
 
 impl Position {
@@ -59,12 +52,12 @@ impl<M: Machine> Group<M> {
 
     /// Moves on to the era's first term, if an operator has just given the word. Raft allows any later term.
     pub(super) fn leap(&mut self, cx: &mut Context<M>) {
-        let term = date_of_word(cx.era) << ELECTION_BITS;
-        if cx.trust.is_some() && term > self.term() {
+        let term = date_of_word(cx.control.era) << ELECTION_BITS;
+        if cx.control.trust.is_some() && term > self.term() {
             self.raft.raft.become_follower(term, raft::INVALID_ID);
             self.election.note_term(term);
             self.abandon(cx);
-            cx.news = true;
+            cx.shared.news = true;
         }
     }
 
@@ -82,7 +75,7 @@ impl<M: Machine> Group<M> {
 
     /// Whether it has heard of a leap that its log lacks, so that its own history may be given up.
     pub(super) fn has_missed_leap(&self, cx: &Context<M>) -> bool {
-        let claimed = cx.directory.get(&self.shard()).map_or(0, |(_, claim)| claim.term);
+        let claimed = cx.control.directory.get(&self.shard()).map_or(0, |(_, claim)| claim.term);
         leap_of(claimed.max(self.term())) > leap_of(self.last().term)
     }
 

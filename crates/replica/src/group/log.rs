@@ -2,19 +2,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::disk::{LogStore, Slot};
+use crate::old_entries::OldEntries;
 use crate::stored::{Position, ReplicaId};
 
 /// Applied entries stay in memory for slow followers up to this size.
 const CACHE_BYTES: usize = 256 << 10;
-/// About the most that one message carries, and so the most that is read back at once.
-pub(super) const MESSAGE_BYTES: usize = 128 << 10;
 /// Reading one entry back means reading the whole write that it was part of.
 const READ_ENTRIES: u64 = 256;
 
@@ -37,13 +35,6 @@ pub(super) struct Log {
     pub old: Option<OldEntries>,
     /// Followers that need entries which are gone.
     pub stranded: RefCell<BTreeSet<ReplicaId>>,
-}
-
-/// Entries that are no longer cached. None are there until they are read, or if that fails.
-pub(crate) struct OldEntries {
-    pub slot: Slot,
-    indexes: Range<u64>,
-    entries: Vec<Entry>,
 }
 
 impl Log {
@@ -107,14 +98,6 @@ impl Log {
         let from = self.wanted.take()?;
         let until = (self.before.index + 1).min(from + READ_ENTRIES);
         Some(OldEntries { slot: self.slot, indexes: from..until, entries: Vec::new() })
-    }
-}
-
-impl OldEntries {
-    /// Waits for the disk.
-    pub(crate) fn read(self, store: &dyn LogStore) -> Self {
-        let entries = store.entries(self.slot, self.indexes.clone(), MESSAGE_BYTES);
-        Self { entries: entries.unwrap_or_default(), ..self }
     }
 }
 

@@ -8,6 +8,7 @@ use raft::{Progress, ProgressState};
 
 use super::Group;
 use crate::context::Context;
+use crate::control::NodeControl;
 use crate::links::Peer;
 use crate::stored::{Members, ORIGIN, Position, ReplicaId, node_of, replica_id};
 use crate::{Machine, NodeId};
@@ -28,10 +29,16 @@ impl<M: Machine> Group<M> {
     /// both that node and the leader.
     pub(super) fn note_returns(&mut self, cx: &Context<M>) {
         let shard = self.shard();
-        if cx.directory.get(&shard).is_some_and(|(_, it)| it.whole && it.term == self.term()) {
+        if cx
+            .control
+            .directory
+            .get(&shard)
+            .is_some_and(|(_, it)| it.whole && it.term == self.term())
+        {
             let is_back = |node| {
                 let has_one = |peer: &Peer| peer.beat.lacking.binary_search(&shard).is_err();
-                cx.homes(shard).contains(&node) && cx.links.up(node).is_some_and(has_one)
+                cx.control.homes(shard).contains(&node)
+                    && cx.control.links.up(node).is_some_and(has_one)
             };
             self.missing.retain(|id| self.overruled.contains(id) || !is_back(node_of(*id)));
         }
@@ -40,7 +47,7 @@ impl<M: Machine> Group<M> {
     /// Gives up a damaged replica, once all the others are there to rebuild it from.
     pub(crate) fn stop_limping(&self, cx: &Context<M>) {
         let voters = self.applied.members.voters.len();
-        let leader = cx.directory.get(&self.shard()).filter(|(_, claim)| claim.serving);
+        let leader = cx.control.directory.get(&self.shard()).filter(|(_, claim)| claim.serving);
         let Some(&(leader, _)) = leader.filter(|_| self.limping) else { return };
         // One that has just come back replays its log, and may still count on a voter that is gone.
         if !self.proposed_members().is_empty() {
@@ -51,16 +58,21 @@ impl<M: Machine> Group<M> {
         let turn = |node| (node == leader, node);
         let is_ahead = |id: &ReplicaId| {
             let limps = |peer: &Peer| peer.beat.limping.binary_search(&self.shard()).is_ok();
-            turn(node_of(*id)) < turn(cx.me()) && self.fellow(cx, *id).is_some_and(limps)
+            turn(node_of(*id)) < turn(cx.control.me())
+                && self.fellow(cx.control, *id).is_some_and(limps)
         };
         let is_next = !self.applied.members.voters.iter().any(is_ahead)
-            && (leader != cx.me() || self.voters_heard(cx, |peer| !peer.beat.unfit) == 1);
+            && (leader != cx.control.me() || self.voters_heard(cx, |peer| !peer.beat.unfit) == 1);
         // Only the leader can tell that a voter lacks much.
         let is_behind = |id: &ReplicaId| {
-            cx.links.up(leader).is_some_and(|peer| peer.beat.behind.contains(&node_of(*id)))
+            cx.control.links.up(leader).is_some_and(|peer| peer.beat.behind.contains(&node_of(*id)))
         };
         let mut others = self.applied.members.voters.iter().filter(|id| **id != self.record.id);
-        if is_next && !others.any(is_behind) && voters > 2 && self.healthy_voters(cx) == voters {
+        if is_next
+            && !others.any(is_behind)
+            && voters > 2
+            && self.healthy_voters(cx.control) == voters
+        {
             self.kv.mark_lost();
         }
     }
@@ -71,9 +83,9 @@ impl<M: Machine> Group<M> {
     ///
     /// Two voters that don't reach each other count as one, since they can't go on together without
     /// this node. They do still help it to a majority.
-    pub(crate) fn healthy_voters(&self, cx: &Context<M>) -> usize {
+    pub(crate) fn healthy_voters(&self, control: &NodeControl) -> usize {
         let is_known = |id| {
-            cx.homes(self.shard()).contains(&node_of(id))
+            control.homes(self.shard()).contains(&node_of(id))
                 || self.raft.raft.prs().get(id).is_some_and(|progress| progress.matched > 0)
         };
         let can_store = |Peer { beat, .. }: &Peer| {
@@ -83,16 +95,22 @@ impl<M: Machine> Group<M> {
                 && beat.lacking.binary_search(&self.shard()).is_err()
         };
         let is_healthy = |id| match id == self.record.id {
-            true => !cx.stopping && !cx.disk_full && !cx.disk_hung && !self.awaits_fellow(),
+            true => {
+                !control.stopping
+                    && !control.disk_full
+                    && !control.disk_hung
+                    && !self.awaits_fellow()
+            }
             false => {
                 is_known(id)
                     && !self.is_far_behind(id)
-                    && self.fellow(cx, id).is_some_and(can_store)
+                    && self.fellow(control, id).is_some_and(can_store)
             }
         };
         let voters = self.applied.members.voters.iter().filter(|id| is_healthy(**id));
         let nodes = Vec::from_iter(voters.map(|id| node_of(*id)));
-        let misses = |a, b| cx.links.up(a).is_some_and(|peer| peer.beat.unreached.contains(&b));
+        let misses =
+            |a, b| control.links.up(a).is_some_and(|peer| peer.beat.unreached.contains(&b));
         let is_cut =
             |a: &&NodeId| nodes.iter().any(|b| b < *a && (misses(**a, *b) || misses(*b, **a)));
         let linked = nodes.len() - nodes.iter().filter(is_cut).count();
@@ -154,7 +172,8 @@ impl<M: Machine> Group<M> {
     pub(crate) fn needs_copy(&self, cx: &Context<M>) -> Option<ReplicaId> {
         let new = self.applied.members.learners.iter().filter(|id| self.missing.contains(id));
         let mut needy = new.copied().chain(self.raft.store().stranded.take());
-        let to = needy.find(|id| self.election.claim.is_some() && cx.takes_copies(node_of(*id)))?;
+        let to = needy
+            .find(|id| self.election.claim.is_some() && cx.control.takes_copies(node_of(*id)))?;
         // The next sender may be unable to commit anything, so it must learn of this state first.
         // A voter that needs a copy itself never will, and what this leader has added since taking
         // charge may need that voter to be committed.
@@ -167,7 +186,7 @@ impl<M: Machine> Group<M> {
             })
         };
         let voters = self.applied.members.voters.iter();
-        let mut others = voters.filter(|id| **id != to && self.fellow(cx, **id).is_some());
+        let mut others = voters.filter(|id| **id != to && self.fellow(cx.control, **id).is_some());
         (!self.holds_still(cx) || others.all(has_it)).then_some(to)
     }
 
@@ -175,7 +194,7 @@ impl<M: Machine> Group<M> {
     /// of the next, so the state must stay as it is until a fellow has sent the rest.
     pub(crate) fn holds_still(&self, cx: &Context<M>) -> bool {
         let needs_copy = |(id, progress): (&ReplicaId, &Progress)| {
-            progress.matched < self.record.trimmed.index && cx.takes_copies(node_of(*id))
+            progress.matched < self.record.trimmed.index && cx.control.takes_copies(node_of(*id))
         };
         self.limping
             && self.has_failed_a_copy
@@ -191,8 +210,8 @@ impl<M: Machine> Group<M> {
     }
 
     /// Whether the voters are just the nodes that the map names.
-    pub(crate) fn is_in_place(&self, cx: &Context<M>) -> bool {
-        let (homes, members) = (cx.homes(self.shard()), &self.applied.members);
+    pub(crate) fn is_in_place(&self, control: &NodeControl) -> bool {
+        let (homes, members) = (control.homes(self.shard()), &self.applied.members);
         self.missing.is_empty()
             && self.struck_out.is_empty()
             && members.learners.is_empty()
@@ -203,9 +222,9 @@ impl<M: Machine> Group<M> {
     pub(crate) fn reconcile(&mut self, cx: &mut Context<M>) {
         if self.election.claim.is_none()
             || !self.is_in_charge()
-            || self.is_in_place(cx)
+            || self.is_in_place(cx.control)
             || self.raft.raft.has_pending_conf()
-            || cx.reserve_spent
+            || cx.shared.reserve_spent
         {
             return;
         }
@@ -228,7 +247,7 @@ impl<M: Machine> Group<M> {
     fn can_do_without(&self, cx: &Context<M>, lost: ReplicaId) -> bool {
         let members = &self.applied.members;
         // Of five replicas, three voters would save a command on two disks.
-        let least = cx.homes(self.shard()).len().div_ceil(2).min(members.majority());
+        let least = cx.control.homes(self.shard()).len().div_ceil(2).min(members.majority());
         let majority_after = (members.voters.len() - 1) / 2 + 1;
         self.has_stand_ins(cx) && (majority_after >= least || self.overruled.contains(&lost))
     }
@@ -240,14 +259,14 @@ impl<M: Machine> Group<M> {
         let stands_in = |id: &&ReplicaId| {
             let can_store = |peer: &Peer| !peer.beat.reserve_spent && !peer.beat.disk_hung;
             **id == self.record.id
-                || self.fellow(cx, **id).is_some_and(can_store)
+                || self.fellow(cx.control, **id).is_some_and(can_store)
                     && self.raft.raft.prs().get(**id).is_some_and(|it| it.matched >= committed)
         };
         members.voters.iter().filter(stands_in).count() >= members.majority()
     }
 
     fn next_change(&self, cx: &Context<M>) -> Option<(ConfChangeType, ReplicaId)> {
-        let (homes, members) = (cx.homes(self.shard()), &self.applied.members);
+        let (homes, members) = (cx.control.homes(self.shard()), &self.applied.members);
         let is_home = |id: &ReplicaId| homes.contains(&node_of(*id));
         // A voter that has lost its replica has lost its votes. It comes back under a new id.
         let is_lost = |id: &&ReplicaId| self.missing.contains(id) && self.can_do_without(cx, **id);
@@ -256,7 +275,8 @@ impl<M: Machine> Group<M> {
             return Some((self.salvaging_change(*id), *id));
         }
         let keeps_up = |id: &ReplicaId| {
-            let progress = self.raft.raft.prs().get(*id).filter(|_| self.fellow(cx, *id).is_some());
+            let progress =
+                self.raft.raft.prs().get(*id).filter(|_| self.fellow(cx.control, *id).is_some());
             *id == self.record.id
                 || progress.is_some_and(|progress| {
                     progress.state == ProgressState::Replicate
@@ -274,7 +294,7 @@ impl<M: Machine> Group<M> {
                 members.voters.iter().filter(|id| !is_home(id) && **id != self.record.id);
             let is_down = |id| {
                 let is_stuck = |peer: &Peer| peer.beat.disk_full && !keeps_up(&id);
-                self.fellow(cx, id).is_none_or(|peer| peer.beat.disk_hung || is_stuck(peer))
+                self.fellow(cx.control, id).is_none_or(|peer| peer.beat.disk_hung || is_stuck(peer))
             };
             if let Some(id) = extra.find(|id| rest_keep_up(**id) || is_down(**id)) {
                 return Some((ConfChangeType::RemoveNode, *id));
@@ -283,19 +303,21 @@ impl<M: Machine> Group<M> {
         let mut new = homes.iter().filter(|node| !members.all().any(|id| node_of(id) == **node));
         let date = members.next_date(Position { term: self.term(), index: self.last().index + 1 });
         let add = |node: &NodeId| (ConfChangeType::AddLearnerNode, replica_id(*node, date));
-        if let Some(node) = new.clone().find(|node| cx.takes_copies(**node)) {
+        if let Some(node) = new.clone().find(|node| cx.control.takes_copies(**node)) {
             return Some(add(node));
         }
         // A lost voter that could be rebuilt stays only to keep the majority as large as it is. A
         // replica that can't be built for now does that just as well, so it takes its place.
         let is_held_up = |id: &ReplicaId| {
-            self.missing.contains(id) && is_home(id) && cx.takes_copies(node_of(*id))
+            self.missing.contains(id) && is_home(id) && cx.control.takes_copies(node_of(*id))
         };
         if !members.voters.iter().any(is_held_up) || !self.has_stand_ins(cx) {
             return None;
         }
         match members.learners.first() {
-            Some(id) => (!cx.takes_copies(node_of(*id))).then_some((ConfChangeType::AddNode, *id)),
+            Some(id) => {
+                (!cx.control.takes_copies(node_of(*id))).then_some((ConfChangeType::AddNode, *id))
+            }
             None => new.next().map(add),
         }
     }

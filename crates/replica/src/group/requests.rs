@@ -63,7 +63,7 @@ impl<M: Machine> Group<M> {
         batch.reserve(command.len() + 4);
         postcard::to_io(&command.len(), &mut *batch).expect("a length always serialises");
         batch.extend_from_slice(command);
-        cx.proposed_bytes += (batch.len() - before) as u64;
+        cx.shared.proposed_bytes += (batch.len() - before) as u64;
         self.requests.batch_tokens.push(token);
     }
 
@@ -79,7 +79,7 @@ impl<M: Machine> Group<M> {
             && self.requests.batch_term == self.term()
             && self.raft.propose(Vec::new(), batch).is_ok()
         {
-            let deadline_ms = cx.now_ms + cx.config.tuning.request_timeout_ms;
+            let deadline_ms = cx.now_ms + cx.control.config.tuning.request_timeout_ms;
             self.requests.proposals.push_back(Proposal {
                 at: self.last(),
                 bytes,
@@ -87,7 +87,7 @@ impl<M: Machine> Group<M> {
                 deadline_ms,
             });
         } else {
-            cx.proposed_bytes -= bytes;
+            cx.shared.proposed_bytes -= bytes;
             self.fail(cx, tokens, Fate::Never);
         }
     }
@@ -103,7 +103,7 @@ impl<M: Machine> Group<M> {
             proposal.at.term < committed.term || proposal.at.index <= committed.index
         };
         while let Some(proposal) = self.requests.proposals.pop_front_if(decided) {
-            cx.proposed_bytes -= proposal.bytes;
+            cx.shared.proposed_bytes -= proposal.bytes;
             if proposal.at == committed {
                 return proposal.tokens;
             }
@@ -127,7 +127,7 @@ impl<M: Machine> Group<M> {
             return self.fail(cx, tokens, Fate::Never);
         }
         self.confirm_leader(first.0.to_be_bytes().into());
-        let deadline_ms = cx.now_ms + cx.config.tuning.request_timeout_ms;
+        let deadline_ms = cx.now_ms + cx.control.config.tuning.request_timeout_ms;
         self.requests.barriers.push_back(Barrier {
             tokens,
             term: self.term(),
@@ -165,7 +165,7 @@ impl<M: Machine> Group<M> {
             self.requests.barriers.pop_front_if(|barrier| is_met(barrier) || barrier.term != term)
         {
             if is_met(&barrier) {
-                cx.events.extend(
+                cx.shared.events.extend(
                     barrier.tokens.into_iter().map(|token| Event::Readable { shard, token }),
                 );
             } else {
@@ -179,7 +179,7 @@ impl<M: Machine> Group<M> {
         while let Some(proposal) =
             self.requests.proposals.pop_front_if(|proposal| proposal.deadline_ms <= now_ms)
         {
-            cx.proposed_bytes -= proposal.bytes;
+            cx.shared.proposed_bytes -= proposal.bytes;
             self.fail(cx, proposal.tokens, Fate::Unknown);
         }
         while let Some(barrier) =
@@ -211,6 +211,8 @@ impl<M: Machine> Group<M> {
         fate: Fate,
     ) {
         let shard = self.shard();
-        tokens.into_iter().for_each(|token| cx.report(shard, Event::Failed { shard, token, fate }));
+        tokens
+            .into_iter()
+            .for_each(|token| cx.shared.report(shard, Event::Failed { shard, token, fate }));
     }
 }

@@ -57,11 +57,15 @@ impl<M: Machine> Group<M> {
 
     pub(super) fn set_went_alone(&mut self, cx: &mut Context<M>, went_alone: bool) {
         self.went_alone = went_alone;
-        cx.ops.push(LogOp::Put(self.kv.slot(), WENT_ALONE_KEY, stored::encode(&went_alone)));
+        cx.shared.log.ops.push(LogOp::Put(
+            self.kv.slot(),
+            WENT_ALONE_KEY,
+            stored::encode(&went_alone),
+        ));
     }
 
     pub(super) fn lost_voters(&self, cx: &Context<M>) -> Vec<ReplicaId> {
-        self.lost_if(|node| cx.is_given_up(node))
+        self.lost_if(|node| cx.control.is_given_up(node))
     }
 
     /// The voters that are missing or gone, if the others are no majority.
@@ -75,14 +79,18 @@ impl<M: Machine> Group<M> {
     /// Strikes out the lost voters without a majority's consent, if nothing can be lost by that or
     /// an operator takes the risk. On that word, a learner with the best log makes itself a voter.
     pub(super) fn salvage(&mut self, cx: &mut Context<M>) {
-        let mut others = cx.homes(self.shard()).iter().filter(|node| **node != cx.me());
-        if self.went_alone && cx.trust.is_some() && others.all(|node| cx.is_given_up(*node)) {
+        let mut others =
+            cx.control.homes(self.shard()).iter().filter(|node| **node != cx.control.me());
+        if self.went_alone
+            && cx.control.trust.is_some()
+            && others.all(|node| cx.control.is_given_up(*node))
+        {
             self.set_went_alone(cx, false);
         }
         let (lost, members) = (self.lost_voters(cx), &self.applied.members);
         let (id, best) = (self.record.id, self.best_outsider(cx));
         let goes_on = match best {
-            Some((best, _)) => best == id && !cx.directory.contains_key(&self.shard()),
+            Some((best, _)) => best == id && !cx.control.directory.contains_key(&self.shard()),
             None => !lost.is_empty() && members.voters.contains(&id),
         };
         if !goes_on
@@ -91,12 +99,19 @@ impl<M: Machine> Group<M> {
             || self.answers().any(|it| {
                 it.members.date > members.date && it.members.voters.contains(&it.id)
             })
-            || cx.trust.is_none() && !self.was_in_every_majority(cx, &lost)
+            || cx.control.trust.is_none() && !self.was_in_every_majority(cx, &lost)
         {
             return;
         }
-        tracing::warn!(shard = self.shard(), node = cx.me(), "going on without a lost majority");
-        self.set_went_alone(cx, cx.trust.is_none() && cx.homes(self.shard()).len() > 1);
+        tracing::warn!(
+            shard = self.shard(),
+            node = cx.control.me(),
+            "going on without a lost majority"
+        );
+        self.set_went_alone(
+            cx,
+            cx.control.trust.is_none() && cx.control.homes(self.shard()).len() > 1,
+        );
         for node_id in best.map(|_| id).into_iter().chain(lost) {
             let change_type = self.salvaging_change(node_id);
             let change = ConfChange { change_type, node_id, ..ConfChange::default() };
@@ -113,7 +128,7 @@ impl<M: Machine> Group<M> {
     /// On an operator's word: the member that has a better log than any voter that is left, such as
     /// a learner, and where that log ends. It may be this replica.
     pub(super) fn best_outsider(&self, cx: &Context<M>) -> Option<(ReplicaId, Position)> {
-        cx.trust.as_ref()?;
+        cx.control.trust.as_ref()?;
         let members = &self.applied.members;
         let others = self.answers().filter(|it| !it.members.have_removed(it.id));
         let logs = others.map(|it| (it.id, it.last)).chain([(self.record.id, self.last())]);

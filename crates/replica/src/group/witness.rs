@@ -4,31 +4,17 @@
 //! after some snapshot. Only someone who was not put back can tell the two apart. A shard that lacks
 //! what the witness has is *forked*. Its replicas then count as old ones, and wait for an operator.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use super::Group;
 use crate::context::Context;
 use crate::stored::node_of;
-use crate::{Machine, NodeId, Position, ShardId};
-
-/// What backups have said since this process began.
-#[derive(Default)]
-pub(crate) struct Witness {
-    /// How long replicas wait for the first word, and since when one has.
-    pub patience_ms: u64,
-    needed_since_ms: Option<u64>,
-    /// The folders that have spoken. A first word covers all that this node can have forgotten.
-    pub folders: BTreeSet<u64>,
-    /// The last entry of each shard that any of them has.
-    pub saved: BTreeMap<ShardId, Position>,
-}
+use crate::{Machine, NodeId, Position};
 
 impl<M: Machine> Group<M> {
     /// Whether the shard may go on from `best`, the best log that its voters have.
     ///
     /// They have answered since the witness spoke, so sound disks have all that it has.
     pub(super) fn satisfies_witness(&mut self, cx: &mut Context<M>, best: Position) -> bool {
-        let witness = &mut cx.witness;
+        let witness = &mut cx.shared.witness;
         if witness.folders.is_empty() {
             let since_ms = *witness.needed_since_ms.get_or_insert(cx.now_ms);
             return cx.now_ms >= since_ms + witness.patience_ms;

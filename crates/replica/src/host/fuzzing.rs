@@ -45,7 +45,7 @@ pub fn check_peers(input: &[u8]) -> bool {
             Item::Cluster(_) => {}
             Item::ChunkAnswer(_, answer) => {
                 if let ChunkAnswer::Wants(summary) = *answer {
-                    let state = hosts[0].groups[&0].kv.pin();
+                    let state = hosts[0].rafts.group(0).kv.pin();
                     summary.answer(&state).expect("the disk is sound");
                 }
             }
@@ -59,13 +59,13 @@ pub fn check_peers(input: &[u8]) -> bool {
 /// A whole copy, a repair, and the other items that have parts.
 pub fn peers_seeds() -> Vec<Vec<u8>> {
     let mut hosts = serving();
-    let (checkpoint, state) = hosts[0].groups.get_mut(&0).expect("a replica").pin();
+    let (checkpoint, state) = hosts[0].rafts.group(0).pin();
     let part = Part::whole(&state, Cursor::START).expect("the disk is sound");
     let summary = Summary::of(&state, Cursor::START).expect("the disk is sound");
     let chunk =
         |body| Item::Chunk(Box::new(Chunk { shard: 0, to: replica_id(2, 9), copy: 1, body }));
     let damage = Damage { log: 1, positions: 0..2 };
-    let beat = Beat { lacking: vec![0], ..hosts[0].beat.clone() };
+    let beat = Beat { lacking: vec![0], ..hosts[0].control.beat.clone() };
     let offers = [ChunkBody::Offer, ChunkBody::Offer, ChunkBody::Part(part, checkpoint.clone())];
     let empty = Checkpoint { members: Default::default(), ..checkpoint };
     let unsound = ChunkBody::Part(Part::whole(&state, Cursor::START).expect("as above"), empty);
@@ -107,7 +107,7 @@ fn serving() -> [Host<Keeper>; 2] {
 
 fn run(hosts: &mut [Host<Keeper>; 2], steps: usize) {
     for _ in 0..steps {
-        let now_ms = hosts[0].clock_ms + STEP_MS;
+        let now_ms = hosts[0].control.clock_ms + STEP_MS;
         for at in [0, 1, 0, 1] {
             hosts[at].advance(now_ms);
             while let Some(event) = hosts[at].next_event() {

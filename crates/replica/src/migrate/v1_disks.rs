@@ -9,8 +9,3 @@ pub(crate) fn owner(log: &dyn LogStore) -> Result<Option<NodeId>, DiskError> {
     let record = log.slots().into_iter().find_map(|slot| log.get(slot, REPLICA_KEY));
     record.map(|bytes| Ok(node_of(stored::decode::<ReplicaRecord>(&bytes)?.id))).transpose()
 }
-
-/// The last field of an entry in history's index, which says how far back its run reaches.
-pub(crate) fn span(rest: &[u8]) -> postcard::Result<Option<u64>> {
-    if rest.is_empty() { Ok(None) } else { postcard::from_bytes(rest) }
-}

@@ -11,7 +11,10 @@ use lanternpost_cbor as cbor;
 
 use super::{Cursor, Held, Part, Piece, SUMMARY_KEYS, SUMMARY_LOGS, Summary, digest, unpack};
 use crate::disk::Snapshot;
-use crate::{Chunks, DiskError, stored};
+use crate::{DiskError, stored};
+
+/// A file's worth of chunks.
+pub type Chunks = Box<dyn Iterator<Item = Result<Bytes, DiskError>>>;
 
 /// Turns the last copy's inventory into the next one's, a part at a time.
 pub struct Inventory {

@@ -4,32 +4,32 @@
 
 use std::collections::BTreeSet;
 
-use super::Host;
+use super::{Context, NodeControl};
 use crate::{Machine, NodeId};
 
 /// How long a cut must last. Links open and peers notice a death at slightly different moments.
 const CUT_MS: u64 = 3_000;
 
-impl<M: Machine> Host<M> {
+impl NodeControl {
     /// The cluster's nodes that this one has no working link to.
     pub(super) fn unreached(&self) -> BTreeSet<NodeId> {
-        self.others().filter(|node| !self.cx.is_up(*node)).collect()
+        self.others().filter(|node| !self.is_up(*node)).collect()
     }
 
     fn others(&self) -> impl Iterator<Item = NodeId> {
-        let members = self.cx.map().into_iter().flat_map(|map| map.nodes.values());
+        let members = self.map().into_iter().flat_map(|map| map.nodes.values());
         let nodes = members.filter(|it| it.state.is_in_cluster()).map(|it| it.info.id);
-        nodes.filter(|node| *node != self.cx.me())
+        nodes.filter(|node| *node != self.me())
     }
 
     /// Whether this node has long lacked a link that half or more of its peers have.
     ///
     /// A node that has lost most of its links thus finds the fault to be its own, and no other does.
-    pub(super) fn weigh_reach(&mut self) -> bool {
-        let (unreached, now_ms) = (self.unreached(), self.cx.now_ms);
-        self.cx.news |= self.beat.unreached != unreached;
-        let version = self.cx.map().map(|map| map.version);
-        let beats: Vec<_> = self.others().filter_map(|node| self.cx.links.up(node)).collect();
+    pub fn weigh_reach(&mut self, cx: &mut Context<impl Machine>) -> bool {
+        let (unreached, now_ms) = (self.unreached(), self.now_ms);
+        cx.shared.news |= self.beat.unreached != unreached;
+        let version = self.map().map(|map| map.version);
+        let beats: Vec<_> = self.others().filter_map(|node| self.links.up(node)).collect();
         let is_cut = unreached.iter().any(|node| {
             let beats_with = beats.iter().filter(|peer| {
                 // A peer with another map may not know that node, which is no news either way.

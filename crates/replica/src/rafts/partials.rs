@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Host;
+use super::RaftHost;
+use crate::context::Context;
 use crate::disk::{LogOp, Slot, StateWrite, Steps};
 use crate::frame::{Chunk, ChunkAnswer, ChunkBody, Item};
 use crate::job::{Received, Work};
@@ -57,85 +58,90 @@ struct Receiving {
     part: Option<Box<(Part, Checkpoint)>>,
 }
 
-impl<M: Machine> Host<M> {
+impl<M: Machine> RaftHost<M> {
     /// Takes up a partial slot that the log names.
-    pub(super) fn load_partial(&mut self, shard: ShardId, slot: Slot) {
+    pub(super) fn load_partial(&mut self, cx: &mut Context<M>, shard: ShardId, slot: Slot) {
         let partial = Partial::new(slot, Some(0), 0);
         if let Some(older) = self.partials.held.insert(shard, partial) {
-            self.discard(older.slot);
+            self.discard(cx, older.slot);
         }
     }
 
     /// Keeps the data of a replica that has been removed, in case the shard comes back.
-    pub(super) fn keep_as_partial(&mut self, shard: ShardId, slot: Slot) {
+    pub(super) fn keep_as_partial(&mut self, cx: &mut Context<M>, shard: ShardId, slot: Slot) {
         if self.partials.held.contains_key(&shard) {
-            return self.discard(slot);
+            return self.discard(cx, slot);
         }
-        self.cx.ops.push(LogOp::Remove(slot));
-        self.name_partial(shard, slot, self.cx.next_write);
+        cx.shared.log.ops.push(LogOp::Remove(slot));
+        self.name_partial(cx, shard, slot, cx.shared.log.next_write);
     }
 
-    fn name_partial(&mut self, shard: ShardId, slot: Slot, ready_after: u64) {
-        self.cx.ops.push(LogOp::Put(slot, PARTIAL_KEY, stored::encode(&shard)));
-        self.partials.held.insert(shard, Partial::new(slot, Some(ready_after), self.cx.now_ms));
+    fn name_partial(&mut self, cx: &mut Context<M>, shard: ShardId, slot: Slot, ready_after: u64) {
+        cx.shared.log.ops.push(LogOp::Put(slot, PARTIAL_KEY, stored::encode(&shard)));
+        self.partials.held.insert(shard, Partial::new(slot, Some(ready_after), cx.now_ms));
     }
 
-    fn drop_partial(&mut self, shard: ShardId) {
-        self.partials.held.remove(&shard).into_iter().for_each(|it| self.discard(it.slot));
+    fn drop_partial(&mut self, cx: &mut Context<M>, shard: ShardId) {
+        self.partials.held.remove(&shard).into_iter().for_each(|it| self.discard(cx, it.slot));
     }
 
-    pub(super) fn tick_partials(&mut self) {
-        let (now_ms, patience_ms) = (self.cx.now_ms, self.cx.config.tuning.replace_after_ms);
-        let me = self.cx.map().and_then(|map| map.nodes.get(&self.cx.me()));
+    pub fn tick_partials(&mut self, cx: &mut Context<M>) {
+        let (now_ms, patience_ms) = (cx.now_ms, cx.control.config.tuning.replace_after_ms);
+        let me = cx.control.map().and_then(|map| map.nodes.get(&cx.control.me()));
         if me.is_some_and(|me| me.state == NodeState::Dead) {
             // Its shards may come back only once other nodes have returned too.
             self.partials.keep_until_ms = now_ms + patience_ms;
         }
         for (shard, mut partial) in std::mem::take(&mut self.partials.held) {
-            partial.copy.take_if(|copy| !self.is_copy_alive(copy.from, partial.active_ms));
+            partial
+                .copy
+                .take_if(|copy| !self.is_copy_alive(cx.control, copy.from, partial.active_ms));
             let is_wanted = match self.groups.contains_key(&shard) {
                 // The replica may have caught up from another leader's log.
                 true => now_ms < partial.active_ms + patience_ms,
                 false => {
                     now_ms < self.partials.keep_until_ms
-                        || self.cx.homes(shard).contains(&self.cx.me())
+                        || cx.control.homes(shard).contains(&cx.control.me())
                 }
             };
             if is_wanted || partial.copy.is_some() || partial.ready_after.is_none() {
                 self.partials.held.insert(shard, partial);
             } else {
-                self.discard(partial.slot);
+                self.discard(cx, partial.slot);
             }
         }
     }
 
-    pub(super) fn take_chunk(&mut self, from: NodeId, Chunk { shard, to, copy, body }: Chunk) {
+    pub(super) fn take_chunk(
+        &mut self,
+        cx: &mut Context<M>,
+        from: NodeId,
+        Chunk { shard, to, copy, body }: Chunk,
+    ) {
         if matches!(body, ChunkBody::Offer | ChunkBody::OfferOf(_)) {
             let (checkpoint, front, part) = Default::default();
-            self.take_offer(shard, Receiving { from, id: to, copy, checkpoint, front, part });
+            self.take_offer(cx, shard, Receiving { from, id: to, copy, checkpoint, front, part });
         }
         let refuse = Item::ChunkAnswer(copy, Box::new(ChunkAnswer::Refused));
         let Some(Partial { slot, copy: Some(current), reached, active_ms, .. }) =
             self.partials.held.get_mut(&shard).filter(|it| it.is_receiving(copy))
         else {
-            return self.cx.links.send(from, &refuse);
+            return cx.send(from, &refuse);
         };
-        *active_ms = self.cx.now_ms;
+        *active_ms = cx.now_ms;
         match body {
             ChunkBody::Offer | ChunkBody::OfferOf(_) => {
                 reached.take_if(|it| {
-                    it.round != self.cx.round
+                    it.round != cx.control.round
                         || !matches!(body, ChunkBody::OfferOf(commands) if commands == it.commands)
                 });
                 let from = reached.as_ref().map_or(Cursor::START, |it| it.next.clone());
                 self.storage.chores.push_back(Work::Begin { copy, slot: *slot, from });
             }
-            ChunkBody::Part(_, checkpoint) if !checkpoint.is_sound() => {
-                self.cx.links.send(from, &refuse)
-            }
+            ChunkBody::Part(_, checkpoint) if !checkpoint.is_sound() => cx.send(from, &refuse),
             ChunkBody::Front(bytes) => {
                 current.front.extend_from_slice(&bytes);
-                self.cx.links.send(from, &Item::ChunkAnswer(copy, Box::new(ChunkAnswer::More)));
+                cx.send(from, &Item::ChunkAnswer(copy, Box::new(ChunkAnswer::More)));
             }
             ChunkBody::Part(mut part, checkpoint) => {
                 if !current.front.is_empty() {
@@ -150,17 +156,17 @@ impl<M: Machine> Host<M> {
                     shard,
                     "the leader lacks history that is here; copying all of its own"
                 );
-                self.start_afresh(shard);
-                self.cx.links.send(from, &refuse);
+                self.start_afresh(cx, shard);
+                cx.send(from, &refuse);
             }
         }
     }
 
     /// Begins to receive, or else prepares to. The sender repeats an offer that was refused.
-    fn take_offer(&mut self, shard: ShardId, copy: Receiving) {
+    fn take_offer(&mut self, cx: &mut Context<M>, shard: ShardId, copy: Receiving) {
         let others = self.partials.held.iter().filter(|(other, _)| **other != shard);
         let busy = others.filter(|(_, it)| it.copy.is_some() || it.ready_after.is_none());
-        if self.cx.disk_full || busy.count() >= MAX_RECEIVING {
+        if cx.control.disk_full || busy.count() >= MAX_RECEIVING {
             return;
         }
         if !self.partials.held.contains_key(&shard) {
@@ -168,14 +174,15 @@ impl<M: Machine> Host<M> {
             let old = self.groups.get(&shard).filter(|it| !it.limping).map(|it| it.kv.slot());
             let old = old.or_else(|| self.retired.get(&shard)?.salvaged_slot());
             if let Some(old) = old.filter(|_| !self.partials.unusable.contains(&shard)) {
-                let steps = self.cx.disk.state.clone().duplicate(old, slot);
+                let steps = cx.shared.disk.state.clone().duplicate(old, slot);
                 self.storage.chores.push_back(Work::Duplicate(shard, steps));
                 self.partials.held.insert(shard, Partial::new(slot, None, 0));
             } else {
-                self.name_partial(shard, slot, 0);
+                self.name_partial(cx, shard, slot, 0);
             }
         }
-        let is_ready = |it: &&mut Partial| it.ready_after.is_some_and(|at| at <= self.mark.writes);
+        let is_ready =
+            |it: &&mut Partial| it.ready_after.is_some_and(|at| at <= cx.shared.log.mark.writes);
         if let Some(partial) = self.partials.held.get_mut(&shard).filter(is_ready) {
             // A new copy builds on what the disk has, so all of an earlier one must be there.
             let is_stored =
@@ -185,26 +192,31 @@ impl<M: Machine> Host<M> {
     }
 
     /// The log names a duplicate only once it is complete, since half of one has gaps in its logs.
-    pub(super) fn duplicated(&mut self, shard: ShardId, result: Result<Option<Steps>, DiskError>) {
+    pub(super) fn duplicated(
+        &mut self,
+        cx: &mut Context<M>,
+        shard: ShardId,
+        result: Result<Option<Steps>, DiskError>,
+    ) {
         let Some(slot) = self.partials.held.get(&shard).map(|partial| partial.slot) else { return };
         match result {
             Ok(Some(steps)) => self.storage.chores.push_back(Work::Duplicate(shard, steps)),
-            Ok(None) => self.name_partial(shard, slot, 0),
+            Ok(None) => self.name_partial(cx, shard, slot, 0),
             Err(error) => {
                 tracing::warn!(shard, %error, "a copy can't build on the replica that is here");
-                self.start_afresh(shard);
+                self.start_afresh(cx, shard);
             }
         }
     }
 
-    fn start_afresh(&mut self, shard: ShardId) {
+    fn start_afresh(&mut self, cx: &mut Context<M>, shard: ShardId) {
         self.partials.unusable.insert(shard);
-        self.drop_partial(shard);
+        self.drop_partial(cx, shard);
     }
 
     /// The next part to look at, while there is room for its write.
-    pub(super) fn next_received(&mut self) -> Option<Work> {
-        let has_room = self.partials.unstored_bytes() < self.cx.config.tuning.flush_after_bytes;
+    pub(super) fn next_received(&mut self, cx: &mut Context<M>) -> Option<Work> {
+        let has_room = self.partials.unstored_bytes() < cx.control.config.tuning.flush_after_bytes;
         let waiting = self.partials.held.values_mut().filter(|_| has_room);
         let oldest = waiting
             .filter_map(|it| Some((it.slot, it.active_ms, it.copy.as_mut()?)))
@@ -215,7 +227,7 @@ impl<M: Machine> Host<M> {
     }
 
     /// Asks for the next part without waiting for this one to be stored.
-    pub(super) fn received(&mut self, copy: u64, received: Option<Received>) {
+    pub(super) fn received(&mut self, cx: &mut Context<M>, copy: u64, received: Option<Received>) {
         let mut partials = self.partials.held.iter_mut();
         let Some((&shard, partial)) = partials.find(|(_, it)| it.is_receiving(copy)) else {
             return;
@@ -224,15 +236,16 @@ impl<M: Machine> Host<M> {
         let answer = match received {
             Some(Received::Sound { write, wants }) => {
                 if let Some(Checkpoint { commands, .. }) = *checkpoint {
-                    let (next, round) = (wants.as_ref().map(|it| it.from.clone()), self.cx.round);
+                    let (next, round) =
+                        (wants.as_ref().map(|it| it.from.clone()), cx.control.round);
                     partial.reached = next.map(|next| Reached { commands, next, round });
                 }
                 partial.unstored.extend(write);
-                partial.active_ms = self.cx.now_ms;
+                partial.active_ms = cx.now_ms;
                 wants.map(ChunkAnswer::Wants)
             }
             Some(Received::Damaged) => {
-                self.start_afresh(shard);
+                self.start_afresh(cx, shard);
                 Some(ChunkAnswer::Refused)
             }
             None => {
@@ -241,7 +254,7 @@ impl<M: Machine> Host<M> {
             }
         };
         if let Some(answer) = answer {
-            self.cx.links.send(from, &Item::ChunkAnswer(copy, Box::new(answer)));
+            cx.send(from, &Item::ChunkAnswer(copy, Box::new(answer)));
         }
         self.start_storing();
     }
@@ -261,7 +274,7 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    pub(super) fn parts_stored(&mut self, is_stored: bool) {
+    pub(super) fn parts_stored(&mut self, cx: &mut Context<M>, is_stored: bool) {
         for (slot, is_whole) in std::mem::take(&mut self.partials.storing) {
             let partial = self.partials.held.iter_mut().find(|(_, it)| it.slot == slot);
             let Some((&shard, partial)) = partial.filter(|_| is_whole || !is_stored) else {
@@ -277,23 +290,30 @@ impl<M: Machine> Host<M> {
             if let Some(checkpoint) = checkpoint.filter(|_| is_stored) {
                 self.partials.held.remove(&shard);
                 self.partials.unusable.remove(&shard);
-                self.install(shard, id, slot, checkpoint);
+                self.install(cx, shard, id, slot, checkpoint);
                 answer = ChunkAnswer::Whole;
             }
-            self.cx.links.send(from, &Item::ChunkAnswer(copy, Box::new(answer)));
+            cx.send(from, &Item::ChunkAnswer(copy, Box::new(answer)));
         }
         self.start_storing();
     }
 
     /// Switches to a whole copy, unless the node has something newer.
-    fn install(&mut self, shard: ShardId, id: ReplicaId, slot: Slot, base: Checkpoint) {
+    fn install(
+        &mut self,
+        cx: &mut Context<M>,
+        shard: ShardId,
+        id: ReplicaId,
+        slot: Slot,
+        base: Checkpoint,
+    ) {
         let mut record = ReplicaRecord::new(shard, id, base);
         let mut doubt = None;
         if let Some(old) = self.groups.get(&shard) {
             if added_at(old.record.id) > added_at(id)
                 || old.record.id == id && old.holds(record.trimmed)
             {
-                return self.discard(slot);
+                return self.discard(cx, slot);
             }
             if old.record.id == id {
                 // The same replica goes on, with the promises that it has made.
@@ -301,11 +321,11 @@ impl<M: Machine> Host<M> {
                 doubt = Some(old.doubt.clone());
             }
         }
-        self.open_group(slot, record);
+        self.open_group(cx, slot, record);
         if let Some(doubt) = doubt {
-            self.with_group(shard, |group, cx| group.inherit(cx, doubt));
+            self.with_group(cx, shard, |group, cx| group.inherit(cx, doubt));
         }
-        self.must_review = true;
+        cx.shared.must_review = true;
     }
 }
 

@@ -1,55 +1,53 @@
 //! Feeds the measurements of speed, and acts on their verdicts.
 
-use super::Host;
+use super::{Context, NodeControl};
 use crate::{Liveness, Machine, NodeId, NodeState, Slow};
 
-impl<M: Machine> Host<M> {
-    /// The nodes that most of their peers find slow. This one may be among them.
+impl NodeControl {
     pub fn slow_nodes(&self) -> impl Iterator<Item = Slow> {
-        self.cx.speeds.verdicts()
+        self.speeds.verdicts()
     }
 
-    /// Says whether this node has more work than it can do. Its peers then don't count it as slow.
     pub fn set_busy(&mut self, is_busy: bool) {
-        self.cx.speeds.set_busy(is_busy);
+        self.speeds.set_busy(is_busy);
     }
 
     /// Begins a round that is `late_ms` late.
-    pub(super) fn time_round(&mut self, late_ms: u64) {
-        let is_over = self.cx.speeds.advance(self.clock_ms, late_ms);
-        self.cx.speeds.note_write(self.storage.write_under_way());
+    pub(super) fn time_round(&mut self, cx: &mut Context<impl Machine>, late_ms: u64) {
+        let is_over = self.speeds.advance(self.clock_ms, late_ms);
+        self.speeds.note_write(cx.shared.log.under_way());
         if is_over {
-            let nodes = self.cx.cluster.as_ref().map(|(_, map)| &map.nodes);
+            let nodes = self.cluster.as_ref().map(|(_, map)| &map.nodes);
             let member = |node| nodes.and_then(|nodes| nodes.get(&node));
-            self.cx.speeds.close_window(|node| member(node).map_or("", |it| &it.info.zone));
-            if self.beat.suspects != self.cx.speeds.votes() {
-                (self.cx.news, self.must_review) = (true, true);
+            self.speeds.close_window(|node| member(node).map_or("", |it| &it.info.zone));
+            if self.beat.suspects != self.speeds.votes() {
+                (cx.shared.news, cx.shared.must_review) = (true, true);
             }
             self.note_caught_up();
         }
     }
 
-    pub(super) fn count_votes(&mut self) {
-        let Some((_, map)) = &self.cx.cluster else { return };
+    pub fn count_votes(&mut self, cx: &mut Context<impl Machine>) {
+        let Some((_, map)) = &self.cluster else { return };
         let members = map
             .nodes
             .iter()
             .filter(|(_, member)| matches!(member.state, NodeState::Active | NodeState::Draining));
-        let (me, own) = (self.cx.me(), self.cx.speeds.votes());
+        let (me, own) = (self.me(), self.speeds.votes());
         // A slow node is often silent for a moment, which must not end its verdict.
-        let ballot = |(&node, _): (&NodeId, _)| match self.cx.links.peers.get(&node) {
+        let ballot = |(&node, _): (&NodeId, _)| match self.links.peers.get(&node) {
             _ if node == me => Some((node, &own[..])),
             Some(peer) if peer.liveness == Liveness::Up => Some((node, &peer.beat.suspects[..])),
-            Some(peer) if peer.linked && self.cx.speeds.is_slow(node) => Some((node, &[][..])),
+            Some(peer) if peer.linked && self.speeds.is_slow(node) => Some((node, &[][..])),
             _ => None,
         };
         let ballots: Vec<_> = members.clone().filter_map(ballot).collect();
-        for node in self.cx.speeds.count(&ballots, members.count()) {
+        for node in self.speeds.count(&ballots, members.count()) {
             match self.slow_nodes().find(|slow| slow.node == node) {
                 Some(slow) => tracing::warn!(node, "most of its peers find a node slow; {slow}"),
                 None => tracing::info!(node, "a node no longer counts as slow"),
             }
-            self.cx.news = true;
+            cx.shared.news = true;
         }
     }
 }

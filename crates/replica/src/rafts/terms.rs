@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 
-use super::Host;
+use super::RaftHost;
+use crate::control::NodeControl;
 use crate::incarnation::Incarnation;
+use crate::shared::Shared;
 use crate::stored::{MAP_GROUP, ReplicaId, node_of};
 use crate::{Machine, NodeId, ShardId};
 
@@ -45,18 +47,17 @@ struct Lead {
 pub struct Confirmed {
     /// The leader.
     pub leader: NodeId,
-    /// As [`Host::applied`].
+    /// As [`Host::applied`](crate::Host::applied).
     pub index: u64,
 }
 
-impl<M: Machine> Host<M> {
-    /// What this node answers when it is asked for its terms.
-    pub fn terms(&self) -> Terms {
-        let groups = self.groups.range(..MAP_GROUP).filter(|_| !self.storage.has_failed());
+impl<M: Machine> RaftHost<M> {
+    pub fn terms(&self, control: &NodeControl, shared: &Shared<M>) -> Terms {
+        let groups = self.groups.range(..MAP_GROUP).filter(|_| !shared.has_failed());
         let sound = groups.filter(|(_, group)| group.may_answer());
         let leads =
             sound.clone().filter(|(_, group)| group.is_serving() && group.has_applied_all());
-        let known = &self.cx.incarnations;
+        let known = &control.incarnations;
         Terms {
             incarnation: known.own,
             fences: known.others.iter().map(|(node, it)| (*node, *it)).collect(),

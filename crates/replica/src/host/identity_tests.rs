@@ -1,9 +1,11 @@
 use bytes::Bytes;
 
 use super::*;
-use crate::frame::Header;
+use crate::disk::LogOp;
+use crate::frame::{Answer, Header};
+use crate::incarnation::Incarnation;
 use crate::stored::{CLUSTER_KEY, MARK_KEY, REPLICA_KEY};
-use crate::{Config, Disk, Event, Kv, MemoryDisk, NodeInfo};
+use crate::{Config, Disk, Event, Kv, MemoryDisk, NodeInfo, ShardId};
 
 struct Blank;
 
@@ -32,7 +34,7 @@ fn run(id: NodeId, disk: Disk) -> Result<Host<Blank>, OpenError> {
 
 fn work(host: &mut Host<Blank>) {
     for _ in 0..1_000 {
-        host.advance(host.clock_ms + 1);
+        host.advance(host.control.clock_ms + 1);
         while let Some(event) = host.next_event() {
             if let Event::Job(job) = event {
                 host.job_done(job.run());
@@ -47,11 +49,11 @@ fn earlier_disk() -> Disk {
     let mut host = run(1, new.clone()).unwrap();
     host.propose(0, Bytes::new()).unwrap();
     work(&mut host);
-    let Mark { disk, run, writes } = host.mark;
+    let Mark { disk, run, writes } = host.shared.log.mark;
     let uptime_ms = 2_000_u64;
     let mut ops = vec![
         LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&(disk, run, writes, uptime_ms))),
-        LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode(host.cx.cluster.as_ref().unwrap())),
+        LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode(host.control.cluster.as_ref().unwrap())),
     ];
     for slot in new.log.slots().into_iter().filter(|slot| *slot != NODE_SLOT) {
         let entries = new.log.entries(slot, new.log.span(slot).unwrap(), usize::MAX).unwrap();
@@ -90,7 +92,7 @@ fn a_disk_of_the_earlier_format_opens_whole_but_only_for_its_own_node() {
 #[test]
 fn a_lone_disk_of_the_earlier_format_waits_if_its_node_has_had_fellows() {
     for has_had_fellows in [false, true] {
-        let config = run(1, MemoryDisk::new().disk()).unwrap().cx.config;
+        let config = run(1, MemoryDisk::new().disk()).unwrap().control.config;
         let outside = Outside { meetings: has_had_fellows.into(), ..Outside::default() };
         let mut host = Host::<Blank>::open_with(config, (), earlier_disk(), outside, 0).unwrap();
         work(&mut host);
@@ -102,14 +104,16 @@ fn a_lone_disk_of_the_earlier_format_waits_if_its_node_has_had_fellows() {
 fn a_new_incarnation_gives_no_vote_again_and_sends_nothing_that_the_last_one_owed() {
     let mut host = run(1, MemoryDisk::new().disk()).unwrap();
     host.link_up(2);
-    host.cx.links.entry(2, 0).outbox.push(vec![0]);
-    let group = host.groups.get_mut(&0).unwrap();
+    host.shared.outboxes.of(2).live.push(vec![0]);
+    let group = host.rafts.group(0);
     group.owe_vote(stored::replica_id(2, 1));
-    host.take_fences([(1, Incarnation::default().next(0, 0).next(0, 0))].into());
-    assert!(host.cx.links.peers[&2].outbox.is_empty());
-    let group = host.groups.get_mut(&0).unwrap();
+    host.control(|it, cx| {
+        it.take_fences(cx, [(1, Incarnation::default().next(0, 0).next(0, 0))].into())
+    });
+    assert!(host.shared.outboxes.of(2).live.is_empty());
+    let group = host.rafts.group(0);
     assert!(!group.owes_messages());
-    group.weigh_doubt(&mut host.cx);
+    group.weigh_doubt(&mut Context::new(&host.control, &mut host.shared));
     assert_eq!(group.promises().1, group.record.id);
 }
 
@@ -131,7 +135,7 @@ fn a_process_whose_count_of_writes_goes_back_is_fenced_off() {
             stamp: None,
         };
         host.receive(2, lanternpost_cbor::to_vec(&header).into());
-        assert_eq!(host.cx.incarnations.others[&2], latest);
+        assert_eq!(host.control.incarnations.others[&2], latest);
     }
 }
 
@@ -145,10 +149,10 @@ fn two_incarnations_from_copies_of_one_disk_end_each_other() {
 #[test]
 fn answers_from_before_a_change_of_incarnations_are_dropped() {
     let mut host = run(1, MemoryDisk::new().disk()).unwrap();
-    let round = host.cx.round;
-    host.groups.get_mut(&0).unwrap().take_answer(3, Answer::Absent);
-    host.learn(2, Incarnation::default().next(5, 6));
-    assert!(host.cx.round != round && !host.groups[&0].doubt.has_answers());
+    let round = host.control.round;
+    host.rafts.group(0).take_answer(3, Answer::Absent);
+    host.control(|it, cx| it.learn(cx, 2, Incarnation::default().next(5, 6)));
+    assert!(host.control.round != round && !host.rafts.group(0).doubt.has_answers());
 }
 
 #[test]
@@ -174,12 +178,13 @@ fn trimmed_entries_that_come_back_do_not_make_the_disk_an_old_one() {
             work(&mut host);
         }
         (0..30).for_each(|_| work(&mut host));
-        let slot = host.groups[&0].kv.slot();
+        let slot = host.rafts.group(0).kv.slot();
         assert_eq!(disk.log.span(slot), None);
         let entry = |index| raft::eraftpb::Entry { index, term, ..Default::default() };
         disk.log.write(&[LogOp::Append(slot, indexes.map(entry).collect())]).unwrap();
 
-        let (config, outside) = (host.cx.config.clone(), host.identity.outside.clone());
+        let (config, outside) =
+            (host.control.config.clone(), host.control.identity.outside.clone());
         let mut host = Host::<Blank>::open_with(config, (), disk, outside, 0).unwrap();
         assert_eq!(host.applied(0), Some(3));
         work(&mut host);

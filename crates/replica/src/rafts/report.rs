@@ -2,73 +2,76 @@
 
 use std::collections::BTreeSet;
 
-use super::Host;
+use super::RaftHost;
+use crate::control::NodeControl;
 use crate::group::Group;
+use crate::shared::Shared;
 use crate::stored::{MAP_GROUP, node_of};
 use crate::{Machine, NodeId, Role, ShardId, ShardStatus, Status};
 
-impl<M: Machine> Host<M> {
-    /// Metrics and health.
-    pub fn status(&self) -> Status {
+impl<M: Machine> RaftHost<M> {
+    pub fn status(&self, control: &NodeControl, shared: &Shared<M>) -> Status {
         let shards =
-            self.cx.map().map_or(self.cx.config.shards, |map| map.placement.len() as ShardId);
+            control.map().map_or(control.config.shards, |map| map.placement.len() as ShardId);
         Status {
-            node: self.cx.me(),
-            version: self.cx.config.version,
-            active_version: self.cx.active_version,
-            peers: self.peers().iter().map(|peer| (peer.id, self.liveness(peer.id))).collect(),
+            node: control.me(),
+            version: control.config.version,
+            active_version: control.active_version,
+            peers: control
+                .peers()
+                .iter()
+                .map(|peer| (peer.id, control.liveness(peer.id)))
+                .collect(),
             shards: self
                 .groups
                 .range(..MAP_GROUP)
-                .map(|(_, group)| self.shard_status(group))
+                .map(|(_, group)| self.shard_status(control, group))
                 .collect(),
-            leaderless: (0..shards).filter(|shard| self.leader(*shard).is_none()).count(),
-            leaders: (0..shards).map(|shard| self.leader(shard)).collect(),
-            degraded: self.degraded().filter(|shard| *shard != MAP_GROUP).count(),
-            any_degraded: self.knows_of_degraded()
-                || self
+            leaderless: (0..shards).filter(|shard| control.leader(*shard).is_none()).count(),
+            leaders: (0..shards).map(|shard| control.leader(shard)).collect(),
+            degraded: self.degraded(control).filter(|shard| *shard != MAP_GROUP).count(),
+            any_degraded: self.knows_of_degraded(control)
+                || control
                     .peers()
                     .iter()
-                    .flat_map(|peer| self.cx.links.up(peer.id))
+                    .flat_map(|peer| control.links.up(peer.id))
                     .any(|peer| peer.beat.degraded),
-            map_voters: self.cx.homes(MAP_GROUP).to_vec(),
+            map_voters: control.homes(MAP_GROUP).to_vec(),
             map_is_whole: self
                 .groups
                 .get(&MAP_GROUP)
-                .map_or(!self.cx.homes(MAP_GROUP).contains(&self.cx.me()), |group| {
-                    group.is_in_place(&self.cx)
+                .map_or(!control.homes(MAP_GROUP).contains(&control.me()), |group| {
+                    group.is_in_place(control)
                 }),
             keeps_map: self.groups.contains_key(&MAP_GROUP),
-            disk_full: self.cx.disk_full,
-            disk_hung: self.cx.disk_hung,
-            slow: self.slow_nodes().collect(),
-            catching_up: self.lacking().next().is_some()
-                || self.is_called_behind(self.cx.me())
+            disk_full: control.disk_full,
+            disk_hung: control.disk_hung,
+            slow: control.slow_nodes().collect(),
+            catching_up: self.lacking(control, ).next().is_some()
+                || control.is_called_behind(control.me())
                 // A repair that may never end must not keep devices from all that is sound.
                 || self.damaged_histories().next().is_some() && self.repairs.stuck() == 0
-                || self
-                    .groups
-                    .values()
+                || self.groups.values()
                     .any(|group| matches!(self.role(group), Role::Waiting | Role::Learner)),
             forked: self.forked().collect(),
-            waiting: self.troubles(),
-            elections_won: self.cx.elections_won,
-            log_writes: self.mark.writes - self.found.writes,
+            waiting: self.troubles(control, shared),
+            elections_won: shared.elections_won,
+            log_writes: shared.log.mark.writes - shared.log.found.writes,
             log_bytes: self.storage.log_bytes,
             copied_bytes: self.copies.sent_bytes,
             repairs: self.repairs.count,
-            reads: self.cx.reads,
+            reads: shared.reads,
             damaged_histories: self.damaged_histories().collect(),
             awaits_repair: self.groups.values().filter(|it| it.kv.damage().is_some()).count(),
         }
     }
 
     /// The groups led here that have fewer healthy voters than they should.
-    fn degraded(&self) -> impl Iterator<Item = ShardId> {
-        let replicas = self.cx.map().map_or(0, |map| usize::from(map.replicas));
+    fn degraded(&self, control: &NodeControl) -> impl Iterator<Item = ShardId> {
+        let replicas = control.map().map_or(0, |map| usize::from(map.replicas));
         let is_short = move |group: &&Group<M>| {
             let wanted = replicas.max(group.applied.members.voters.len());
-            group.is_leader() && group.healthy_voters(&self.cx) < wanted
+            group.is_leader() && group.healthy_voters(control) < wanted
         };
         self.groups.values().map(Box::as_ref).filter(is_short).map(Group::shard)
     }
@@ -77,22 +80,15 @@ impl<M: Machine> Host<M> {
         self.groups.values().filter(|group| group.doubt.is_forked).map(|group| group.shard())
     }
 
-    pub(super) fn knows_of_degraded(&self) -> bool {
-        self.degraded().chain(self.damaged_histories()).next().is_some()
+    pub fn knows_of_degraded(&self, control: &NodeControl) -> bool {
+        self.degraded(control).chain(self.damaged_histories()).next().is_some()
     }
 
-    pub(super) fn laggards(&self) -> BTreeSet<NodeId> {
+    pub fn laggards(&self) -> BTreeSet<NodeId> {
         let voters = self.groups.values().flat_map(|group| {
             group.applied.members.voters.iter().filter(|id| group.is_far_behind(**id))
         });
         voters.map(|id| node_of(*id)).collect()
-    }
-
-    /// Only a leader can tell that a voter lacks much.
-    pub(super) fn is_called_behind(&self, node: NodeId) -> bool {
-        let mut up = self.cx.links.peers.keys().filter_map(|node| self.cx.links.up(*node));
-        up.any(|peer| peer.beat.behind.contains(&node))
-            || node != self.cx.me() && self.beat.behind.contains(&node)
     }
 
     fn role(&self, group: &Group<M>) -> Role {
@@ -104,7 +100,7 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    fn shard_status(&self, group: &Group<M>) -> ShardStatus {
+    fn shard_status(&self, control: &NodeControl, group: &Group<M>) -> ShardStatus {
         let voters = &group.applied.members.voters;
         ShardStatus {
             shard: group.shard(),
@@ -112,33 +108,33 @@ impl<M: Machine> Host<M> {
             term: group.short_term(),
             applied: group.applied.commands,
             voters: voters.iter().map(|id| node_of(*id)).collect(),
-            healthy_voters: group.healthy_voters(&self.cx),
-            in_place: group.is_in_place(&self.cx),
+            healthy_voters: group.healthy_voters(control),
+            in_place: group.is_in_place(control),
         }
     }
 
     /// The groups of which the map gives this node a replica that it doesn't have, and those whose
     /// replicas are set aside as damaged.
-    pub(super) fn lacking(&self) -> impl Iterator<Item = ShardId> {
-        let shards = self.cx.map().map_or(0, |map| map.placement.len() as ShardId);
+    pub(super) fn lacking(&self, control: &NodeControl) -> impl Iterator<Item = ShardId> {
+        let shards = control.map().map_or(0, |map| map.placement.len() as ShardId);
         (0..shards).chain([MAP_GROUP]).filter(|shard| {
-            self.cx.homes(*shard).contains(&self.cx.me()) && !self.groups.contains_key(shard)
+            control.homes(*shard).contains(&control.me()) && !self.groups.contains_key(shard)
                 || self.is_set_aside(*shard)
         })
     }
 
-    fn troubles(&self) -> Vec<String> {
+    fn troubles(&self, control: &NodeControl, shared: &Shared<M>) -> Vec<String> {
         let mut troubles = Vec::new();
-        if self.cx.cluster.is_none() && self.cx.disk.was_damaged {
+        if control.cluster.is_none() && shared.disk.was_damaged {
             troubles.push(
                 "its data was damaged and is set aside; it waits for the other nodes to rebuild it"
                     .into(),
             );
-        } else if self.cx.cluster.is_none() && self.has_past() {
+        } else if control.cluster.is_none() && control.has_past(shared) {
             troubles.push("its data folder is empty, though it has been in a cluster; it waits for a node that has data. If every folder is like this, mount the disks and restart, or restore a backup".into());
-        } else if self.founding_disk().is_some() {
+        } else if control.founding_disk(shared).is_some() {
             troubles.push("the founders have met, and wait for `cluster wait` to found their cluster. An operator's folder does that only once, so if the cluster has run before, start its other nodes or restore a backup".into());
-        } else if self.cx.cluster.is_none() {
+        } else if control.cluster.is_none() {
             troubles.push("it has not met its cluster yet; a new cluster needs all its founders up at once, with empty disks or the same backup".into());
         }
         let forked = self.forked().count();
@@ -149,7 +145,7 @@ impl<M: Machine> Host<M> {
         }
         let doubted = self.groups.values().filter(|it| !it.doubt.is_cleared()).count() - forked;
         if doubted > 0 {
-            let disk = if self.groups.values().any(|group| group.is_old(&self.cx)) {
+            let disk = if self.groups.values().any(|group| group.is_old(control)) {
                 "is"
             } else {
                 "may be"
@@ -193,14 +189,14 @@ impl<M: Machine> Host<M> {
         if stuck > 0 {
             troubles.push(format!("{stuck} replicas lack history that no other replica has made good; if no node that is down has it, put the files back or restore a backup"));
         }
-        let lacking = self.lacking().filter(|shard| !self.is_set_aside(*shard)).count();
+        let lacking = self.lacking(control).filter(|shard| !self.is_set_aside(*shard)).count();
         if lacking > 0 {
             troubles.push(format!("{lacking} of its replicas are yet to be copied to it"));
         }
-        if self.cx.disk_full {
+        if control.disk_full {
             troubles.push("its disk is full, so it takes no writes".into());
         }
-        for (node, _) in self.cx.links.peers.iter().filter(|(_, peer)| peer.foreign) {
+        for (node, _) in control.links.peers.iter().filter(|(_, peer)| peer.foreign) {
             troubles.push(format!(
                 "node {node} belongs to another cluster, or sends what this node can't read"
             ));

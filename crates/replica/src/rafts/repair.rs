@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
-use super::Host;
+use super::RaftHost;
+use crate::context::Context;
 use crate::frame::Item;
 use crate::job::Work;
 use crate::kv::Damage;
@@ -47,9 +48,9 @@ struct Repair {
     is_probing: bool,
 }
 
-impl<M: Machine> Host<M> {
-    pub(super) fn tick_repairs(&mut self) {
-        let (cx, mut before) = (&mut self.cx, std::mem::take(&mut self.repairs.own));
+impl<M: Machine> RaftHost<M> {
+    pub fn tick_repairs(&mut self, cx: &mut Context<M>) {
+        let mut before = std::mem::take(&mut self.repairs.own);
         let mut found = Vec::new();
         for (&shard, group) in &self.groups {
             let Some(damage) = group.kv.damage() else { continue };
@@ -65,10 +66,11 @@ impl<M: Machine> Host<M> {
             });
             if cx.now_ms >= repair.ask_at_ms {
                 let nodes = group.applied.members.all().map(node_of);
-                let (up, down): (Vec<_>, Vec<_>) =
-                    nodes.filter(|node| *node != cx.me()).partition(|node| cx.is_up(*node));
+                let (up, down): (Vec<_>, Vec<_>) = nodes
+                    .filter(|node| *node != cx.control.me())
+                    .partition(|node| cx.control.is_up(*node));
                 if let Some(nth) = repair.questions.checked_rem(up.len()) {
-                    cx.links.send(up[nth], &Item::AskRecords(shard, repair.damage.clone()));
+                    cx.send(up[nth], &Item::AskRecords(shard, repair.damage.clone()));
                 }
                 // With no records, this only looks whether the disk can read them again.
                 if repair.questions % 4 == 1 && !repair.is_storing && !repair.is_probing {

@@ -1,4 +1,4 @@
-//! The host's side of disk work: loading, log writes, flushes, and replicas' coming and going.
+//! The replicas' side of disk work: loading, flushes, and replicas' coming and going.
 
 use std::collections::VecDeque;
 use std::collections::btree_map::Entry;
@@ -6,26 +6,26 @@ use std::mem::take;
 
 use bytes::Bytes;
 
-use super::Host;
+use super::RaftHost;
+use crate::backup::restored_slot;
+use crate::context::Context;
+use crate::control::NodeControl;
 use crate::disk::{LogOp, Regrouped, Slot, Space, StateWrite};
 use crate::frame::Item;
 use crate::group::Group;
 use crate::job::{Outcome, Work};
+use crate::log_writer::STALL_MS;
+use crate::shared::Shared;
 use crate::stored::{
-    self, LAST_SLOT_KEY, MARK_KEY, Mark, Members, NODE_SLOT, ORIGIN, PARTIAL_KEY, REPLICA_KEY,
-    ReplicaId, ReplicaRecord,
+    self, Checkpoint, LAST_SLOT_KEY, MAP_GROUP, Members, NODE_SLOT, ORIGIN, PARTIAL_KEY,
+    REPLICA_KEY, ReplicaId, ReplicaRecord, replica_id,
 };
-use crate::{DiskError, Done, Event, Job, Machine, ShardId};
+use crate::{DiskError, Done, Event, Machine, NodeId, ShardId};
 
-/// How often free space is looked at, and a write to a full disk is tried again.
+/// How often free space is looked at.
 const SURVEY_MS: u64 = 250;
-/// A node gives up leadership if its log takes longer than this over one write, or if a read that a
-/// command needs fails for as long.
-const STALL_MS: u64 = 1_000;
-/// The same for other work, some of which takes seconds on a sound disk.
+/// As [`STALL_MS`], for other work, some of which takes seconds on a sound disk.
 const STATE_STALL_MS: u64 = 60_000;
-/// A write of this many appends, and no vote, shows heavy load. The gap after it is doubled.
-const MANY_APPENDS: usize = 24;
 /// The longest that commands pile up behind a write, before they go to the followers without it.
 const BATCH_MS: u64 = 3;
 /// So many waiting chores get their turn between two flushes, each of which leaves up to two.
@@ -37,14 +37,8 @@ const LIMP_AFTER_MS: u64 = 3 * STALL_MS;
 
 #[derive(Default)]
 pub(super) struct Storage {
-    /// Peers hear nothing before this write, which holds something that they will rely on.
-    pub speak_after_write: u64,
-    /// The write to the log that is out: its number, and when it began.
-    writing: Option<(u64, u64)>,
-    write_at_ms: u64,
     pub batch_at_ms: u64,
-    /// A write to the log, or a flush, waits for space.
-    log_is_stuck: bool,
+    /// A flush waits for space.
     flush_is_stuck: bool,
     pub log_bytes: u64,
     low_on_space: bool,
@@ -77,12 +71,7 @@ pub(super) struct Storage {
     /// Since when a read that a command waits for has been failing, and one of the scrub.
     reads_fail_since_ms: Option<u64>,
     pub scrub_fails_since_ms: Option<u64>,
-    failure: Option<DiskError>,
 }
-
-/// A test of the disk that is under way.
-#[derive(Clone, Copy, Debug)]
-pub struct DiskProbe(u64);
 
 /// A damaged or removed replica. Its data is kept until the shard is known to be safe elsewhere.
 pub(super) struct Retired {
@@ -117,28 +106,15 @@ impl Storage {
         matches!(self.flush, Flush::Sealing(..))
     }
 
-    pub(super) fn is_stalled(&self, now_ms: u64) -> bool {
-        self.writing.is_some_and(|(_, since_ms)| now_ms >= since_ms + STALL_MS)
-    }
-
-    pub(super) fn is_log_stuck(&self) -> bool {
-        self.log_is_stuck
-    }
-
-    pub(super) fn write_under_way(&self) -> Option<u64> {
-        self.writing.map(|(write, _)| write)
-    }
-
     pub(super) fn is_hung(&self, now_ms: u64) -> bool {
         let has_lasted = |since_ms: Option<u64>, ms| since_ms.is_some_and(|it| now_ms >= it + ms);
-        self.is_stalled(now_ms)
-            || has_lasted(self.reads_fail_since_ms, STALL_MS)
+        has_lasted(self.reads_fail_since_ms, STALL_MS)
             || has_lasted(self.state_since_ms, STATE_STALL_MS)
             || has_lasted(self.scrub_fails_since_ms, STATE_STALL_MS)
     }
 
-    pub(super) fn has_failed(&self) -> bool {
-        self.failure.is_some()
+    pub(super) fn lacks_space(&self) -> bool {
+        self.low_on_space || self.flush_is_stuck
     }
 
     pub(super) fn new_slot(&mut self) -> Slot {
@@ -152,10 +128,40 @@ impl Storage {
     }
 }
 
-impl<M: Machine> Host<M> {
-    pub(super) fn load(&mut self) -> Result<(), DiskError> {
-        let logged = self.cx.disk.log.slots();
-        let stored = self.cx.disk.state.slots()?;
+impl<M: Machine> RaftHost<M> {
+    pub(super) fn found_group(&mut self, cx: &mut Context<M>, shard: ShardId, homes: &[NodeId]) {
+        if !homes.contains(&cx.control.me()) {
+            return;
+        }
+        let mut voters: Vec<_> = homes.iter().map(|node| replica_id(*node, ORIGIN.index)).collect();
+        voters.sort_unstable();
+        let members = Members { date: ORIGIN.index, voters, learners: Vec::new() };
+        let (slot, commands) = if cx.control.restored.is_some() && shard != MAP_GROUP {
+            let checkpoint = match cx.shared.disk.state.checkpoint(restored_slot(shard)) {
+                Err(error @ crate::DiskError::Failed(_)) => return cx.shared.fail(error),
+                checkpoint => checkpoint.ok().flatten(),
+            };
+            // Without its restored state it stays missing, and gets a copy.
+            let Some(restored) =
+                checkpoint.and_then(|bytes| stored::decode::<Checkpoint>(&bytes).ok())
+            else {
+                return;
+            };
+            (restored_slot(shard), restored.commands)
+        } else {
+            (self.storage.new_slot(), 0)
+        };
+        let base = Checkpoint { at: ORIGIN, commands, members };
+        self.open_group(
+            cx,
+            slot,
+            ReplicaRecord::new(shard, replica_id(cx.control.me(), ORIGIN.index), base),
+        );
+    }
+
+    pub fn load(&mut self, cx: &mut Context<M>) -> Result<(), DiskError> {
+        let logged = cx.shared.disk.log.slots();
+        let stored = cx.shared.disk.state.slots()?;
         if logged.is_empty() && !stored.is_empty() {
             return Err(DiskError::Failed(
                 "`state` holds data but `log` does not, as after an unfinished restore; put its \
@@ -163,159 +169,129 @@ impl<M: Machine> Host<M> {
                     .into(),
             ));
         }
-        let used = self.cx.disk.log.get(NODE_SLOT, LAST_SLOT_KEY);
+        let used = cx.shared.disk.log.get(NODE_SLOT, LAST_SLOT_KEY);
         let used = used.map_or(Ok(NODE_SLOT), |bytes| stored::decode(&bytes))?;
         self.storage.last_slot = logged.iter().chain(&stored).copied().fold(used, Slot::max);
-        self.storage.flush_at_ms = self.cx.config.tuning.flush_every_ms;
+        self.storage.flush_at_ms = cx.control.config.tuning.flush_every_ms;
         for &slot in &logged {
-            if let Some(record) = self.cx.disk.log.get(slot, REPLICA_KEY) {
-                self.open_group(slot, stored::decode(&record)?);
+            if let Some(record) = cx.shared.disk.log.get(slot, REPLICA_KEY) {
+                self.open_group(cx, slot, stored::decode(&record)?);
             }
         }
-        let gapped = self.groups.values().filter(|it| self.cx.disk.state.has_gap(it.kv.slot()));
+        let gapped = self.groups.values().filter(|it| cx.shared.disk.state.has_gap(it.kv.slot()));
         for shard in Vec::from_iter(gapped.map(|group| group.shard())) {
-            self.close_group(shard);
+            self.close_group(cx, shard);
         }
         for &slot in logged.iter().filter(|slot| **slot != NODE_SLOT) {
-            let stored = |key| self.cx.disk.log.get(slot, key);
+            let stored = |key| cx.shared.disk.log.get(slot, key);
             if let (None, Some(shard)) = (stored(REPLICA_KEY), stored(PARTIAL_KEY)) {
-                self.load_partial(stored::decode(&shard)?, slot);
+                self.load_partial(cx, stored::decode(&shard)?, slot);
             }
         }
         self.storage.must_regroup = true;
         // Before founding, state without a log is a restored backup. After, it is a leftover.
-        if self.cx.cluster.is_some() || self.restored.is_none() {
+        if cx.control.cluster.is_some() || cx.control.restored.is_none() {
             self.storage.leftovers.extend(stored.iter().filter(|slot| !logged.contains(slot)));
         }
-        self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&self.mark)));
-        self.storage.speak_after_write = self.cx.next_write;
-        self.storage.failure.clone().map_or(Ok(()), Err)
+        cx.shared.log.put_mark();
+        cx.shared.log.speak_after_write = cx.shared.log.next_write;
+        self.groups.values().for_each(|group| _ = group.kv.take_blocking_reads());
+        cx.shared.failure.clone().map_or(Ok(()), Err)
     }
 
-    /// Stops the node, and writes nothing more.
-    pub(super) fn fail(&mut self, error: DiskError) {
-        self.storage.failure = Some(error.clone());
-        self.cx.events.push_back(Event::Fatal(error));
-    }
-
-    pub(super) fn retry_reads(&mut self) {
+    pub fn retry_reads(&mut self) {
         let failing = self.groups.values_mut().filter_map(|group| group.retry_reads());
         self.storage.reads_fail_since_ms = failing.min();
     }
 
     /// Opens a replica in place of whatever the node had of its shard.
-    pub(super) fn open_group(&mut self, slot: Slot, record: ReplicaRecord) {
+    pub(super) fn open_group(&mut self, cx: &mut Context<M>, slot: Slot, record: ReplicaRecord) {
         let (shard, id) = (record.shard, record.id);
         if let Some(replaced) = self.groups.get_mut(&shard) {
             replaced.removed = true;
             replaced.kv.mark_lost();
         }
-        self.close_group(shard);
-        self.retired.remove(&shard).into_iter().for_each(|old| self.discard(old.slot));
+        self.close_group(cx, shard);
+        self.retired.remove(&shard).into_iter().for_each(|old| self.discard(cx, old.slot));
         // Only a founding comes before the cluster is known. A disk that is known to be old may have
         // been through it already, so what it founds is whole in none of its incarnations.
-        let own = self.cx.incarnations.own;
-        if self.cx.cluster.is_none() && self.cx.incarnations.old_before > 0 {
-            self.cx.incarnations.own = Default::default();
-        }
-        let opened = Group::open(&mut self.cx, slot, record);
-        self.cx.incarnations.own = own;
+        let known = &cx.control.incarnations;
+        let may_repeat = cx.control.cluster.is_none() && known.old_before > 0;
+        let incarnation = if may_repeat { Default::default() } else { known.own };
+        let opened = Group::open(cx, slot, record, incarnation);
         match opened.and_then(|group| group.kv.failure().map_or(Ok(group), Err)) {
             Ok(mut group) => {
                 group.has_failed_a_copy = self.copies.failed.remove(&shard);
                 self.groups.insert(shard, Box::new(group));
-                self.check_files(shard, slot);
-                self.share_memory();
-                self.enqueue(shard);
-                self.must_ask = true;
+                self.check_files(cx, shard, slot);
+                self.share_memory(cx);
+                self.enqueue(cx, shard);
+                cx.shared.must_ask = true;
             }
-            Err(error @ (DiskError::Failed(_) | DiskError::Full)) => return self.fail(error),
+            Err(error @ (DiskError::Failed(_) | DiskError::Full)) => return cx.shared.fail(error),
             Err(error) => {
                 tracing::error!(shard, %error, "a replica can't be opened; it will be rebuilt");
-                let checkpoint = self.cx.disk.state.checkpoint(slot).ok().flatten();
+                let checkpoint = cx.shared.disk.state.checkpoint(slot).ok().flatten();
                 let is_salvaged = checkpoint.is_some_and(|it| it == stored::NO_CHECKPOINT)
-                    || self.cx.disk.state.has_gap(slot);
-                let (is_removed, led_ms) = (false, self.cx.now_ms);
+                    || cx.shared.disk.state.has_gap(slot);
+                let (is_removed, led_ms) = (false, cx.now_ms);
                 self.retired.insert(shard, Retired { id, slot, is_salvaged, is_removed, led_ms });
             }
         }
-        self.cx.news = true;
-        self.cx.report(shard, Event::Reset { shard });
+        cx.shared.news = true;
+        cx.shared.report(shard, Event::Reset { shard });
     }
 
     /// Ends a replica that was removed, or is damaged.
-    pub(super) fn close_group(&mut self, shard: ShardId) {
+    pub(super) fn close_group(&mut self, cx: &mut Context<M>, shard: ShardId) {
         let Some(mut group) = self.groups.remove(&shard) else { return };
-        group.abandon(&mut self.cx);
+        group.abandon(cx);
         if let Some(error) = group.kv.failure() {
-            return self.fail(error);
+            return cx.shared.fail(error);
         }
-        self.share_memory();
+        self.share_memory(cx);
         let retired = Retired {
             id: group.record.id,
             slot: group.kv.slot(),
             is_salvaged: group.removed && !group.limping && !group.kv.is_lost()
-                || self.cx.disk.state.has_gap(group.kv.slot()),
+                || cx.shared.disk.state.has_gap(group.kv.slot()),
             is_removed: group.removed,
-            led_ms: self.cx.now_ms,
+            led_ms: cx.now_ms,
         };
         self.retired.insert(shard, retired);
         if group.removed {
-            group.shelve(&mut self.cx);
+            group.shelve(cx);
         } else {
             tracing::error!(shard, "a replica is damaged; it will be rebuilt");
             for node in group.applied.members.all().map(stored::node_of) {
-                self.cx.links.send(node, &Item::Missing(shard, group.record.id));
+                cx.send(node, &Item::Missing(shard, group.record.id));
             }
         }
-        self.cx.news = true;
-        self.cx.report(shard, Event::Reset { shard });
+        cx.shared.news = true;
+        cx.shared.report(shard, Event::Reset { shard });
     }
 
-    fn share_memory(&mut self) {
+    fn share_memory(&mut self, cx: &mut Context<M>) {
         let replicas = self.groups.values().filter(|group| group.machine.is_some()).count();
         for machine in self.groups.values_mut().filter_map(|group| group.machine.as_mut()) {
-            machine.share(&self.cx.machines, replicas);
+            machine.share(&cx.shared.machines, replicas);
         }
     }
 
-    pub(super) fn discard(&mut self, slot: Slot) {
+    pub(super) fn discard(&mut self, cx: &mut Context<M>, slot: Slot) {
         let used = stored::encode(&self.storage.last_slot);
-        self.cx.ops.push(LogOp::Put(NODE_SLOT, LAST_SLOT_KEY, used));
-        self.cx.ops.push(LogOp::Remove(slot));
-        self.storage.deferred.push_back((self.cx.next_write, Work::Erase(slot, Bytes::new())));
-    }
-
-    /// Makes sure that a write is on its way, since an idle node would never find that its disk hangs.
-    pub fn probe_disk(&mut self) -> DiskProbe {
-        if self.storage.writing.is_none() && self.cx.ops.is_empty() {
-            self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&self.mark)));
-        }
-        DiskProbe(self.mark.writes)
-    }
-
-    /// Whether a write to the disk is overdue.
-    pub fn is_disk_hung(&self) -> bool {
-        self.cx.disk_hung
-    }
-
-    /// Whether [`Host::status`] now tells how the disk took the probe.
-    pub fn has_probed(&self, probe: DiskProbe) -> bool {
-        self.mark.writes > probe.0 || self.cx.disk_hung || self.cx.disk_full
-    }
-
-    /// When the next write to the log may start, unless one is out.
-    pub(super) fn next_write_ms(&self) -> Option<u64> {
-        self.storage.writing.is_none().then_some(self.storage.write_at_ms)
+        cx.shared.log.ops.push(LogOp::Put(NODE_SLOT, LAST_SLOT_KEY, used));
+        cx.shared.log.ops.push(LogOp::Remove(slot));
+        self.storage
+            .deferred
+            .push_back((cx.shared.log.next_write, Work::Erase(slot, Bytes::new())));
     }
 
     /// Whether commands should become entries now. Followers can then store them while this node
     /// waits out the gap between its own writes. Behind a write they pile up for a moment.
-    pub(super) fn take_batch_turn(&mut self) -> bool {
-        let (storage, now_ms) = (&mut self.storage, self.cx.now_ms);
-        let is_due = storage.writing.is_none()
-            || now_ms < storage.write_at_ms
-            || now_ms >= storage.batch_at_ms;
+    pub(super) fn take_batch_turn(&mut self, cx: &mut Context<M>) -> bool {
+        let (storage, now_ms) = (&mut self.storage, cx.now_ms);
+        let is_due = !cx.shared.log.holds_up_entries(now_ms) || now_ms >= storage.batch_at_ms;
         if is_due {
             storage.batch_at_ms = now_ms + BATCH_MS;
         }
@@ -323,42 +299,42 @@ impl<M: Machine> Host<M> {
     }
 
     /// Looks after damaged and removed replicas, which are still better than none.
-    pub(super) fn tick_retired(&mut self) {
+    pub fn tick_retired(&mut self, cx: &mut Context<M>) {
         for (shard, mut retired) in take(&mut self.retired) {
-            let claim = self.cx.directory.get(&shard).copied().filter(|_| !retired.is_removed);
+            let claim = cx.control.directory.get(&shard).copied().filter(|_| !retired.is_removed);
             if let Some((leader, _)) = claim {
-                if !self.cx.homes(shard).contains(&self.cx.me()) {
+                if !cx.control.homes(shard).contains(&cx.control.me()) {
                     // No copy will replace it, and its vote may be needed until it is removed.
-                    self.cx.links.send(leader, &Item::Ask(shard, self.cx.round, ORIGIN));
+                    cx.send(leader, &Item::Ask(shard, cx.control.round, ORIGIN));
                 }
                 // The leader of an idle shard would never find out by itself. This must follow the
                 // question, which the leader takes as a sign of a replica.
-                self.cx.links.send(leader, &Item::Missing(shard, retired.id));
+                cx.send(leader, &Item::Missing(shard, retired.id));
             }
             if retired.is_removed {
-                if self.cx.is_whole(shard) {
-                    match retired.is_salvaged && !self.cx.disk.state.has_gap(retired.slot) {
-                        true => self.keep_as_partial(shard, retired.slot),
-                        false => self.discard(retired.slot),
+                if cx.control.is_whole(shard) {
+                    match retired.is_salvaged && !cx.shared.disk.state.has_gap(retired.slot) {
+                        true => self.keep_as_partial(cx, shard, retired.slot),
+                        false => self.discard(cx, retired.slot),
                     }
                     continue;
                 }
             } else if claim.is_some_and(|(_, claim)| claim.serving) {
                 // A leader may last only until it has removed another damaged voter, so the time
                 // without one is forgotten no faster than it passed.
-                retired.led_ms = self.cx.now_ms.min(retired.led_ms + 2 * self.cx.tick_ms());
-            } else if self.cx.now_ms >= retired.led_ms + LIMP_AFTER_MS
-                && self.is_disk_settled()
-                && let Some(Ok(record)) = self
-                    .cx
+                retired.led_ms = cx.now_ms.min(retired.led_ms + 2 * cx.control.tick_ms());
+            } else if cx.now_ms >= retired.led_ms + LIMP_AFTER_MS
+                && self.is_disk_settled(cx.control, cx.shared)
+                && let Some(Ok(record)) = cx
+                    .shared
                     .disk
                     .log
                     .get(retired.slot, REPLICA_KEY)
                     .map(|record| stored::decode(&record))
             {
                 // The shard needs its vote. It serves until the others can do without it.
-                self.open_group(retired.slot, record);
-                self.with_group(shard, |group, cx| group.start_limping(cx, LIMP_AFTER_MS));
+                self.open_group(cx, retired.slot, record);
+                self.with_group(cx, shard, |group, cx| group.start_limping(cx, LIMP_AFTER_MS));
                 continue;
             }
             self.retired.insert(shard, retired);
@@ -366,16 +342,16 @@ impl<M: Machine> Host<M> {
     }
 
     /// Erases a damaged replica that was being moved away, once its group has removed it and is whole.
-    pub(super) fn drop_retired(&mut self, shard: ShardId, members: &Members) {
+    pub(super) fn drop_retired(&mut self, cx: &mut Context<M>, shard: ShardId, members: &Members) {
         if let Entry::Occupied(retired) = self.retired.entry(shard)
             && !retired.get().is_removed
             && members.have_removed(retired.get().id)
-            && !self.cx.homes(shard).contains(&self.cx.me())
-            && self.cx.is_whole(shard)
+            && !cx.control.homes(shard).contains(&cx.control.me())
+            && cx.control.is_whole(shard)
         {
             let slot = retired.remove().slot;
-            self.discard(slot);
-            self.cx.news = true;
+            self.discard(cx, slot);
+            cx.shared.news = true;
         }
     }
 
@@ -385,36 +361,20 @@ impl<M: Machine> Host<M> {
     }
 
     /// Whether all that was queued for the disk a while ago is on it.
-    fn is_disk_settled(&self) -> bool {
+    fn is_disk_settled(&self, control: &NodeControl, shared: &Shared<M>) -> bool {
         matches!(self.storage.flush, Flush::Idle)
-            && !self.storage.log_is_stuck
-            && !self.storage.is_stalled(self.cx.now_ms)
+            && !shared.log.is_stuck
+            && !shared.log.is_stalled(control.now_ms)
     }
 
-    pub(super) fn start_jobs(&mut self) {
-        if self.storage.has_failed() {
-            return;
-        }
-        let now_ms = self.cx.now_ms;
-        if !self.cx.ops.is_empty() && self.next_write_ms().is_some_and(|due_ms| due_ms <= now_ms) {
-            let mark = Mark { writes: self.cx.next_write, ..self.mark };
-            let is_append = |op: &LogOp| matches!(op, LogOp::Append(..));
-            let is_steady = self.cx.ops.len() >= MANY_APPENDS && self.cx.ops.iter().all(is_append);
-            let gaps = if is_steady { 2 } else { 1 };
-            self.cx.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&mark)));
-            self.cx.next_write += 1;
-            self.storage.writing = Some((mark.writes, now_ms));
-            self.storage.write_at_ms = now_ms + gaps * self.cx.config.tuning.write_gap_ms;
-            let ops = take(&mut self.cx.ops);
-            let count =
-                self.count(mark).map(|count| (self.identity.outside.counter.clone(), count));
-            self.start(Work::Log(ops, count));
-        }
+    pub fn start_jobs(&mut self, cx: &mut Context<M>) {
+        let now_ms = cx.now_ms;
         if !self.storage.bulk_is_busy {
             let must_compact = self.storage.room_bytes > 0 && take(&mut self.storage.must_compact);
-            if let Some(work) = must_compact.then_some(Work::Compact).or_else(|| self.next_read()) {
+            if let Some(work) = must_compact.then_some(Work::Compact).or_else(|| self.next_read(cx))
+            {
                 self.storage.bulk_is_busy = true;
-                self.start(work);
+                cx.shared.start(work);
             }
         }
         while !self.storage.reads_old_log
@@ -422,31 +382,27 @@ impl<M: Machine> Host<M> {
         {
             if let Some(wanted) = self.groups.get(&shard).and_then(|group| group.take_wanted()) {
                 self.storage.reads_old_log = true;
-                self.start(Work::OldLog(shard, wanted));
+                cx.shared.start(Work::OldLog(shard, wanted));
             }
         }
-        self.advance_flush();
+        self.advance_flush(cx);
         if self.storage.state_since_ms.is_none()
-            && let Some(work) = self.next_state_work()
+            && let Some(work) = self.next_state_work(cx)
         {
             self.storage.state_since_ms = Some(now_ms);
-            self.start(work);
+            cx.shared.start(work);
         }
     }
 
-    fn start(&mut self, work: Work) {
-        self.cx.events.push_back(Event::Job(Job { disk: self.cx.disk.clone(), work }));
-    }
-
-    fn advance_flush(&mut self) {
-        let (storage, tuning) = (&mut self.storage, &self.cx.config.tuning);
+    fn advance_flush(&mut self, cx: &mut Context<M>) {
+        let (storage, tuning) = (&mut self.storage, &cx.control.config.tuning);
         match &mut storage.flush {
             Flush::Idle
-                if self.cx.now_ms >= storage.flush_at_ms
-                    || self.cx.unflushed_bytes >= tuning.flush_after_bytes =>
+                if cx.now_ms >= storage.flush_at_ms
+                    || cx.shared.unflushed_bytes >= tuning.flush_after_bytes =>
             {
-                storage.flush_at_ms = self.cx.now_ms + tuning.flush_every_ms;
-                storage.flushing_bytes = self.cx.unflushed_bytes;
+                storage.flush_at_ms = cx.now_ms + tuning.flush_every_ms;
+                storage.flushing_bytes = cx.shared.unflushed_bytes;
                 storage.flush = Flush::Sealing(self.groups.keys().copied().collect(), Vec::new());
             }
             Flush::Sealing(shards, writes) => {
@@ -456,7 +412,7 @@ impl<M: Machine> Host<M> {
                     None => {
                         storage.flush = Flush::Sealed(take(writes));
                         storage.flush_after_write =
-                            self.cx.next_write - u64::from(self.cx.ops.is_empty());
+                            cx.shared.log.next_write - u64::from(cx.shared.log.ops.is_empty());
                     }
                 }
             }
@@ -464,17 +420,17 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    fn next_state_work(&mut self) -> Option<Work> {
+    fn next_state_work(&mut self, cx: &mut Context<M>) -> Option<Work> {
         let storage = &mut self.storage;
-        if self.cx.now_ms >= storage.survey_at_ms {
-            storage.survey_at_ms = self.cx.now_ms + SURVEY_MS;
+        if cx.now_ms >= storage.survey_at_ms {
+            storage.survey_at_ms = cx.now_ms + SURVEY_MS;
             return Some(Work::Survey);
         }
         // A leader applies entries ahead of its own log. State that is ahead of the log costs a
         // restart its vote for a while, which is worth risking only to make room on a full disk.
         if !storage.flush_is_stuck
             && storage.chores_due == 0
-            && (self.mark.writes >= storage.flush_after_write || storage.log_is_stuck)
+            && (cx.shared.log.mark.writes >= storage.flush_after_write || cx.shared.log.is_stuck)
             && let Flush::Sealed(writes) = &mut storage.flush
         {
             let mut writes = take(writes);
@@ -493,14 +449,13 @@ impl<M: Machine> Host<M> {
         storage.chores_due = storage.chores_due.saturating_sub(1);
         storage.chores.pop_front().or_else(|| {
             let sound = self.groups.values().filter(|it| !it.limping && it.kv.damage().is_none());
-            let (slots, tiers) = (sound.map(|it| it.kv.slot()), self.cx.config.tuning.tiers());
+            let (slots, tiers) = (sound.map(|it| it.kv.slot()), cx.control.config.tuning.tiers());
             take(&mut storage.must_regroup)
                 .then(|| Work::Regroup(slots.collect(), tiers, storage.room_bytes))
         })
     }
 
-    /// Takes a job's result.
-    pub fn job_done(&mut self, done: Done) {
+    pub fn take_outcome(&mut self, cx: &mut Context<M>, done: Done) {
         match done.0 {
             Outcome::Log(_) | Outcome::Load(..) => {}
             Outcome::OldLog(..) => self.storage.reads_old_log = false,
@@ -513,12 +468,14 @@ impl<M: Machine> Host<M> {
             _ => (self.storage.state_since_ms, self.storage.must_compact) = (None, true),
         }
         let outcome = match done.0 {
-            Outcome::Log(result) => self.log_written(result),
-            Outcome::Flush(writes, result) => self.flushed(writes, result),
+            Outcome::Log(result) => {
+                (cx.shared.log.written(result, cx.now_ms)).map(|write| self.log_written(cx, write))
+            }
+            Outcome::Flush(writes, result) => self.flushed(cx, writes, result),
             Outcome::Compact(result) => {
                 result.map(|has_more| self.storage.must_compact |= has_more)
             }
-            Outcome::Space(result) => result.map(|space| self.surveyed(space)),
+            Outcome::Space(result) => result.map(|space| self.surveyed(cx, space)),
             Outcome::Erase(slot, Err(DiskError::Full)) => {
                 self.storage.half_erased.push(slot);
                 Ok(())
@@ -528,20 +485,20 @@ impl<M: Machine> Host<M> {
             Outcome::Regroup(result) => result.map(|step| self.regrouped(step)),
             Outcome::Duplicate(_, Err(error @ DiskError::Failed(_))) => Err(error),
             Outcome::Duplicate(shard, result) => {
-                self.duplicated(shard, result);
+                self.duplicated(cx, shard, result);
                 Ok(())
             }
             Outcome::Begin(copy, result) => {
                 let outcome = result.as_ref().map(|_| ()).map_err(DiskError::clone);
-                self.received(copy, result.ok().flatten());
+                self.received(cx, copy, result.ok().flatten());
                 outcome
             }
             Outcome::Receive(copy, received) => {
-                self.received(copy, received);
+                self.received(cx, copy, received);
                 Ok(())
             }
             Outcome::Store(result) => {
-                self.parts_stored(result.is_ok());
+                self.parts_stored(cx, result.is_ok());
                 result
             }
             Outcome::Repair(shard, damage, result) => {
@@ -549,66 +506,49 @@ impl<M: Machine> Host<M> {
                 result.map(|_| self.storage.must_regroup = true)
             }
             Outcome::Answer(copy, result) => {
-                self.part_read(copy, result);
+                self.part_read(cx, copy, result);
                 Ok(())
             }
             Outcome::Supply(to, shard, asked, records) => {
                 if let Some(records) = records {
-                    self.cx.links.send(to, &Item::records(shard, asked, records));
+                    cx.send(to, &Item::records(shard, asked, records));
                 }
                 Ok(())
             }
             Outcome::OldLog(shard, old) => {
-                self.with_group(shard, |group, _| group.feed_laggards(old));
+                self.with_group(cx, shard, |group, _| group.feed_laggards(old));
                 Ok(())
             }
             Outcome::Load(shard, loaded) => {
-                self.with_group(shard, |group, cx| group.take_loaded(cx, loaded));
+                self.with_group(cx, shard, |group, cx| group.take_loaded(cx, loaded));
                 Ok(())
             }
             Outcome::Scrub(result) => {
-                self.scrubbed(result);
+                self.scrubbed(cx, result);
                 Ok(())
             }
         };
         match outcome {
             Ok(()) | Err(DiskError::Full) => {}
-            Err(error) => self.fail(error),
-        }
-        let storage = &self.storage;
-        let is_full = storage.low_on_space || storage.log_is_stuck || storage.flush_is_stuck;
-        if std::mem::replace(&mut self.cx.disk_full, is_full) != is_full {
-            tracing::warn!(is_full, "the disk's state has changed");
-            self.cx.news = true;
+            Err(error) => cx.shared.fail(error),
         }
     }
 
-    fn log_written(
-        &mut self,
-        result: Result<(), (DiskError, Vec<LogOp>)>,
-    ) -> Result<(), DiskError> {
-        let Some((write, _)) = self.storage.writing.take() else { return Ok(()) };
-        self.storage.log_is_stuck = result.is_err();
-        if let Err((error, mut ops)) = result {
-            ops.pop();
-            self.cx.ops.splice(..0, ops);
-            self.storage.write_at_ms = self.cx.now_ms + SURVEY_MS;
-            return Err(error);
-        }
-        self.mark.writes = write;
-        self.answer_questions();
+    /// The log has reached this `write`.
+    fn log_written(&mut self, cx: &mut Context<M>, write: u64) {
+        self.answer_questions(cx);
         for shard in take(&mut self.unsynced) {
-            self.with_group(shard, |group, cx| group.synced(cx, write));
+            self.with_group(cx, shard, |group, cx| group.synced(cx, write));
         }
         while let Some((_, work)) = self.storage.deferred.pop_front_if(|(after, _)| *after <= write)
         {
             self.storage.chores.push_back(work);
         }
-        Ok(())
     }
 
     fn flushed(
         &mut self,
+        cx: &mut Context<M>,
         writes: Vec<StateWrite>,
         result: Result<(), DiskError>,
     ) -> Result<(), DiskError> {
@@ -618,25 +558,26 @@ impl<M: Machine> Host<M> {
             return Err(error);
         }
         (self.storage.flush, self.storage.must_regroup) = (Flush::Idle, true);
-        self.cx.unflushed_bytes -= self.storage.flushing_bytes;
+        cx.shared.unflushed_bytes -= self.storage.flushing_bytes;
         let (log_bytes, limit_bytes) =
-            (self.storage.log_bytes, self.cx.config.tuning.retain_log_bytes);
-        let queued = self.cx.ops.len();
+            (self.storage.log_bytes, cx.control.config.tuning.retain_log_bytes);
+        let queued = cx.shared.log.ops.len();
         for group in self.groups.values_mut() {
             group.flush_done();
             // A replica that has just been sent a copy needs all the log since that began.
-            let is_over = log_bytes
-                > limit_bytes.saturating_mul(if group.feeds_laggard(&self.cx) { 8 } else { 1 });
+            let is_over =
+                log_bytes > limit_bytes.saturating_mul(if group.feeds_laggard(cx) { 8 } else { 1 });
             group.trim(
-                &mut self.cx,
+                cx,
                 (is_over || self.storage.low_on_space) && !self.copies.needs_log(group.shard()),
             );
         }
         self.storage.chores.push_back(Work::Free(writes));
         self.storage.chores_due = self.storage.chores.len().min(CHORES_PER_FLUSH);
         // While one group holds old entries no file can go, and a purge would only copy them forward.
-        if self.cx.ops.len() > queued && !self.groups.values().any(|group| group.holds_log()) {
-            self.storage.deferred.push_back((self.cx.next_write, Work::Purge));
+        if cx.shared.log.ops.len() > queued && !self.groups.values().any(|group| group.holds_log())
+        {
+            self.storage.deferred.push_back((cx.shared.log.next_write, Work::Purge));
         }
         Ok(())
     }
@@ -651,29 +592,29 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    fn surveyed(&mut self, space: Space) {
+    fn surveyed(&mut self, cx: &mut Context<M>, space: Space) {
         self.storage.log_bytes = space.log_bytes;
         self.storage.room_bytes = space.free_bytes.saturating_sub(COMPACTION_BYTES);
         // Once every shard serves, the cluster needs nothing that was set aside or left over. Until
         // then the log may be an old one, and a leftover the last copy of a shard.
-        let shards = self.cx.map().map_or(0, |map| map.placement.len() as ShardId);
-        let needs_room = self.cx.disk.was_damaged && self.storage.room_bytes == 0;
+        let shards = cx.control.map().map_or(0, |map| map.placement.len() as ShardId);
+        let needs_room = cx.shared.disk.was_damaged && self.storage.room_bytes == 0;
         if (needs_room || !self.storage.leftovers.is_empty())
             && shards > 0
-            && (0..shards).all(|shard| self.leader(shard).is_some())
+            && (0..shards).all(|shard| cx.control.leader(shard).is_some())
         {
             take(&mut self.storage.leftovers).into_iter().for_each(|it| self.storage.erase(it));
             if needs_room {
-                self.cx.disk.was_damaged = false;
+                cx.shared.disk.was_damaged = false;
                 self.storage.chores.push_back(Work::DiscardDamaged);
             }
         }
         if self.storage.room_bytes > 0 {
             take(&mut self.storage.half_erased).into_iter().for_each(|it| self.storage.erase(it));
         }
-        self.storage.low_on_space = space.free_bytes < self.cx.config.tuning.reserve_bytes;
+        self.storage.low_on_space = space.free_bytes < cx.control.config.tuning.reserve_bytes;
         // A flush waits until it would fit, and leave room for the log.
-        self.storage.flush_is_stuck =
-            space.free_bytes < self.cx.config.tuning.reserve_bytes / 2 + self.cx.unflushed_bytes;
+        self.storage.flush_is_stuck = space.free_bytes
+            < cx.control.config.tuning.reserve_bytes / 2 + cx.shared.unflushed_bytes;
     }
 }

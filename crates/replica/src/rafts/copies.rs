@@ -14,7 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 
-use super::Host;
+use super::RaftHost;
+use crate::context::Context;
+use crate::control::NodeControl;
 use crate::frame::{Chunk, ChunkAnswer, ChunkBody, Item};
 use crate::job::Work;
 use crate::kv::Pinned;
@@ -77,8 +79,8 @@ impl Copies {
     }
 }
 
-impl<M: Machine> Host<M> {
-    pub(super) fn tick_copies(&mut self) {
+impl<M: Machine> RaftHost<M> {
+    pub fn tick_copies(&mut self, cx: &mut Context<M>) {
         let mut sending = std::mem::take(&mut self.copies.sending);
         sending.retain(|_, copy| {
             let is_leading = self.groups.get(&copy.shard).is_some_and(|group| {
@@ -86,15 +88,16 @@ impl<M: Machine> Host<M> {
                     && group.term() == copy.term
                     && group.applied.members.all().any(|id| id == copy.to)
             });
-            is_leading && self.is_copy_alive(node_of(copy.to), copy.active_ms)
+            is_leading && self.is_copy_alive(cx.control, node_of(copy.to), copy.active_ms)
         });
-        let (cx, copies) = (&mut self.cx, &mut self.copies);
+        let copies = &mut self.copies;
         copies.sending = sending;
         copies.resumable.retain(|shard, it| {
             let leader = self.groups.get(shard).filter(|group| group.is_leader());
             cx.now_ms < it.until_ms && leader.is_some_and(|group| group.term() == it.term)
         });
-        let refill_bytes = cx.config.tuning.copy_bytes_per_s.saturating_mul(cx.tick_ms()) / 1_000;
+        let refill_bytes =
+            cx.control.config.tuning.copy_bytes_per_s.saturating_mul(cx.control.tick_ms()) / 1_000;
         let refill_bytes = refill_bytes.max(1) as i64;
         copies.allowance_bytes =
             (copies.allowance_bytes + refill_bytes).min(refill_bytes.max(CHUNK_BYTES as i64));
@@ -104,7 +107,7 @@ impl<M: Machine> Host<M> {
                 && !copies.is_sending(shard)
                 && group.kv.damage().is_none()
             {
-                let (copy, term, active_ms) = (cx.rng.random(), group.term(), cx.now_ms);
+                let (copy, term, active_ms) = (cx.shared.rng.random(), group.term(), cx.now_ms);
                 let earlier =
                     copies.resumable.get(&shard).filter(|it| it.to == to && !group.limping);
                 let (state, asked, unsent) = (earlier.map(|it| it.state.clone()), None, None);
@@ -114,21 +117,26 @@ impl<M: Machine> Host<M> {
                 copies.sending.insert(copy, sending);
                 let body = offered.map_or(ChunkBody::Offer, ChunkBody::OfferOf);
                 let offer = Chunk { shard, to, copy, body };
-                cx.links.send(node_of(to), &Item::Chunk(Box::new(offer)));
+                cx.send(node_of(to), &Item::Chunk(Box::new(offer)));
             }
         }
     }
 
     /// A link that has broken since a copy's last step may have lost it.
-    pub(super) fn is_copy_alive(&self, node: NodeId, active_ms: u64) -> bool {
-        self.cx.links.up(node).is_some_and(|peer| peer.since_ms <= active_ms)
-            && self.cx.now_ms < active_ms + PATIENCE_MS
+    pub(super) fn is_copy_alive(
+        &self,
+        control: &NodeControl,
+        node: NodeId,
+        active_ms: u64,
+    ) -> bool {
+        control.links.up(node).is_some_and(|peer| peer.since_ms <= active_ms)
+            && control.now_ms < active_ms + PATIENCE_MS
     }
 
     /// The next read of history: for another node's repair, for a copy in either direction, or else for the scrub.
-    pub(super) fn next_read(&mut self) -> Option<Work> {
-        let urgent = self.repairs.reads.pop_front().or_else(|| self.next_received());
-        urgent.or_else(|| self.next_part()).or_else(|| self.next_scrub())
+    pub(super) fn next_read(&mut self, cx: &mut Context<M>) -> Option<Work> {
+        let urgent = self.repairs.reads.pop_front().or_else(|| self.next_received(cx));
+        urgent.or_else(|| self.next_part()).or_else(|| self.next_scrub(cx))
     }
 
     fn next_part(&mut self) -> Option<Work> {
@@ -140,7 +148,12 @@ impl<M: Machine> Host<M> {
     }
 
     /// The replica has noted any damage itself.
-    pub(super) fn part_read(&mut self, copy: u64, result: Result<Option<Part>, DiskError>) {
+    pub(super) fn part_read(
+        &mut self,
+        cx: &mut Context<M>,
+        copy: u64,
+        result: Result<Option<Part>, DiskError>,
+    ) {
         let Some(sending) = self.copies.sending.remove(&copy) else { return };
         if self.groups.get(&sending.shard).is_none_or(|group| group.kv.is_lost()) {
             self.copies.failed.insert(sending.shard);
@@ -151,10 +164,16 @@ impl<M: Machine> Host<M> {
             return;
         };
         self.copies.allowance_bytes -= part.as_ref().map_or(0, |part| part.pieces.len() as i64);
-        self.send_part(copy, sending, part);
+        self.send_part(cx, copy, sending, part);
     }
 
-    fn send_part(&mut self, copy: u64, mut sending: Sending, part: Option<Part>) {
+    fn send_part(
+        &mut self,
+        cx: &mut Context<M>,
+        copy: u64,
+        mut sending: Sending,
+        part: Option<Part>,
+    ) {
         let Sending { shard, to, state: Some((checkpoint, _)), unsent, .. } = &mut sending else {
             return;
         };
@@ -168,11 +187,16 @@ impl<M: Machine> Host<M> {
             ChunkBody::Front(front)
         });
         let chunk = Chunk { shard: *shard, to: *to, copy, body };
-        self.cx.links.send(node_of(*to), &Item::Chunk(Box::new(chunk)));
+        cx.send(node_of(*to), &Item::Chunk(Box::new(chunk)));
         self.copies.sending.insert(copy, sending);
     }
 
-    pub(super) fn take_chunk_answer(&mut self, copy: u64, answer: ChunkAnswer) {
+    pub(super) fn take_chunk_answer(
+        &mut self,
+        cx: &mut Context<M>,
+        copy: u64,
+        answer: ChunkAnswer,
+    ) {
         let Some(mut sending) = self.copies.sending.remove(&copy) else { return };
         let group = self.groups.get_mut(&sending.shard);
         let Some(group) = group.filter(|group| group.term() == sending.term) else { return };
@@ -182,18 +206,19 @@ impl<M: Machine> Host<M> {
             (ChunkAnswer::Wants(summary), _) => {
                 self.copies.sent_bytes += summary.bytes();
                 let state = sending.state.get_or_insert_with(|| group.pin()).clone();
-                let (to, term, until_ms) = (sending.to, sending.term, self.cx.now_ms + PATIENCE_MS);
+                let (to, term, until_ms) = (sending.to, sending.term, cx.now_ms + PATIENCE_MS);
                 self.copies
                     .resumable
                     .insert(sending.shard, Resumable { to, term, state, until_ms });
-                (sending.asked, sending.active_ms) = (Some(summary), self.cx.now_ms);
+                (sending.asked, sending.active_ms) = (Some(summary), cx.now_ms);
                 self.copies.sending.insert(copy, sending);
             }
             (ChunkAnswer::More, _) => {
                 if let Some(part) = sending.unsent.take() {
                     self.send_part(
+                        cx,
                         copy,
-                        Sending { active_ms: self.cx.now_ms, ..sending },
+                        Sending { active_ms: cx.now_ms, ..sending },
                         Some(part),
                     );
                 }
@@ -201,7 +226,7 @@ impl<M: Machine> Host<M> {
             (ChunkAnswer::Whole, Some((checkpoint, _))) => {
                 group.copied(sending.to, checkpoint.at.index);
                 self.copies.resumable.remove(&sending.shard);
-                self.enqueue(sending.shard);
+                self.enqueue(cx, sending.shard);
             }
             _ => {}
         }

@@ -2,10 +2,13 @@ use bytes::Bytes;
 use lanternpost_cbor::{Unknown, to_vec};
 
 use super::*;
+use crate::disk::LogOp;
 use crate::frame::{Beat, Item};
 use crate::incarnation::Incarnation;
-use crate::stored::Mark;
-use crate::{Disk, Event, Kv, MemoryDisk, NodeInfo, OpenError, Refusal, ShardId};
+use crate::stored::{ACTIVE_VERSION_KEY, Mark};
+use crate::{
+    Disk, DiskError, Event, Kv, MemoryDisk, NodeInfo, OpenError, Refusal, ShardId, Version,
+};
 
 /// A command is one byte, its version.
 struct Versioned(Version);
@@ -39,7 +42,7 @@ fn start(version: Version, disk: &Disk) -> Result<Host<Versioned>, OpenError> {
 /// Lets a second pass, and returns what has stopped the node.
 fn work(host: &mut Host<Versioned>) -> Option<DiskError> {
     for _ in 0..100 {
-        host.advance(host.clock_ms + 10);
+        host.advance(host.control.clock_ms + 10);
         while let Some(event) = host.next_event() {
             match event {
                 Event::Job(job) => host.job_done(job.run()),
@@ -101,7 +104,7 @@ fn any_frame_brings_the_active_version_and_stops_a_program_that_is_too_old() {
     let mut old = serving(4, &disk);
     old.receive(2, frame(5, &[beat()]));
     assert_eq!(work(&mut old), Some(TOO_OLD));
-    assert!(!old.cx.links.peers[&2].beat.stopping, "it has acted on the frame");
+    assert!(!old.control.links.peers[&2].beat.stopping, "it has acted on the frame");
 
     let mut new = serving(5, &disk);
     new.receive(2, frame(5, &[]));
@@ -114,14 +117,14 @@ fn an_unknown_item_takes_no_other_with_it() {
     let mut host = serving(4, &MemoryDisk::new().disk());
     let nested = to_vec(&Unknown::new(6, (7, Unknown::new(900, ("a request",)))));
     host.receive(2, frame(4, &[to_vec(&Unknown::new(900, ("an item",))), nested, beat()]));
-    assert!(host.cx.links.peers[&2].beat.stopping);
-    assert_eq!(host.cx.links.peers[&2].version, Some(4));
+    assert!(host.control.links.peers[&2].beat.stopping);
+    assert_eq!(host.control.links.peers[&2].version, Some(4));
 }
 
 #[test]
 fn a_malformed_item_is_reported_and_none_of_its_frame_counts() {
     let mut host = serving(4, &MemoryDisk::new().disk());
     host.receive(2, frame(4, &[beat(), to_vec(&Unknown::new(2, (0, "no number")))]));
-    assert!(!host.cx.links.peers[&2].beat.stopping);
+    assert!(!host.control.links.peers[&2].beat.stopping);
     assert!(host.status().waiting.iter().any(|it| it.contains("node 2")));
 }

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::Host;
+use super::RaftHost;
+use crate::context::Context;
 use crate::disk::{LogOp, Slot};
 use crate::job::Work;
 use crate::stored::{self, NODE_SLOT, SCRUB_KEY};
@@ -51,7 +52,7 @@ impl Scrub {
     }
 }
 
-impl<M: Machine> Host<M> {
+impl<M: Machine> RaftHost<M> {
     /// The shards whose replicas have damaged history, or may have more than was repaired.
     pub(super) fn damaged_histories(&self) -> impl Iterator<Item = ShardId> {
         let damaged = self.groups.iter().filter(|(shard, group)| {
@@ -62,8 +63,8 @@ impl<M: Machine> Host<M> {
     }
 
     /// Files that are gone or cut short show at once, however far off the pass is.
-    pub(super) fn check_files(&mut self, shard: ShardId, slot: Slot) {
-        if self.cx.disk.state.is_cut_short(slot) != Ok(false) {
+    pub(super) fn check_files(&mut self, cx: &mut Context<M>, shard: ShardId, slot: Slot) {
+        if cx.shared.disk.state.is_cut_short(slot) != Ok(false) {
             tracing::warn!(shard, "a replica's files of history may not be whole, so it is read");
             self.scrub.suspects.insert((shard, slot), Cursor::START);
         }
@@ -79,7 +80,7 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    pub(super) fn next_scrub(&mut self) -> Option<Work> {
+    pub(super) fn next_scrub(&mut self, cx: &mut Context<M>) -> Option<Work> {
         let (scrub, groups) = (&mut self.scrub, &self.groups);
         let before = scrub.suspects.len();
         scrub.suspects.retain(|(shard, slot), _| {
@@ -94,15 +95,15 @@ impl<M: Machine> Host<M> {
         }
         let mut suspects = scrub.suspects.iter().map(|(at, from)| (at, from, &groups[&at.0].kv));
         if let Some((at, from, kv)) = suspects.find(|(_, _, kv)| kv.damage().is_none()) {
-            scrub.reading = (self.cx.now_ms >= scrub.suspect_due_ms).then_some(*at);
+            scrub.reading = (cx.now_ms >= scrub.suspect_due_ms).then_some(*at);
             return scrub.reading.map(|_| Work::Scrub(kv.pin_flushed(), from.clone()));
         }
-        if self.cx.now_ms < self.scrub.due_ms {
+        if cx.now_ms < self.scrub.due_ms {
             return None;
         }
         let mut rest = self.groups.range(self.scrub.at.0..);
         let Some((&shard, group)) = rest.find(|(_, group)| !group.limping) else {
-            self.end_scrub();
+            self.end_scrub(cx);
             return None;
         };
         if shard != self.scrub.at.0 {
@@ -113,52 +114,56 @@ impl<M: Machine> Host<M> {
     }
 
     /// The replica has noted any damage itself. The same place is read again once that is repaired.
-    pub(super) fn scrubbed(&mut self, result: Result<Option<Cursor>, DiskError>) {
+    pub(super) fn scrubbed(
+        &mut self,
+        cx: &mut Context<M>,
+        result: Result<Option<Cursor>, DiskError>,
+    ) {
         let (shard, scrub) = (self.scrub.at.0, &mut self.scrub);
         let failing_since_ms = self.storage.scrub_fails_since_ms.take();
         let suspect = scrub.reading.take();
         match (result, suspect) {
             (Ok(Some(next)), Some(suspect)) => {
                 scrub.suspects.entry(suspect).and_modify(|from| *from = next);
-                scrub.suspect_due_ms = self.cx.now_ms + GAP_MS;
+                scrub.suspect_due_ms = cx.now_ms + GAP_MS;
             }
             (Ok(Some(next)), None) => {
-                (scrub.at.1, scrub.due_ms) = (next, self.cx.now_ms + GAP_MS);
+                (scrub.at.1, scrub.due_ms) = (next, cx.now_ms + GAP_MS);
                 scrub.unsaved_chunks += 1;
                 if scrub.unsaved_chunks == SAVE_EVERY {
-                    self.save_scrub();
+                    self.save_scrub(cx);
                 }
             }
             (Err(DiskError::DamagedRecords { .. }), _) => {}
             (Err(error @ (DiskError::Failed(_) | DiskError::Full)), _) => {
-                scrub.suspect_due_ms = self.cx.now_ms + GAP_MS;
+                scrub.suspect_due_ms = cx.now_ms + GAP_MS;
                 scrub.due_ms = scrub.due_ms.max(scrub.suspect_due_ms);
                 let shard = suspect.map_or(shard, |(shard, _)| shard);
                 self.storage.scrub_fails_since_ms = failing_since_ms.or_else(|| {
                     tracing::warn!(shard, %error, "the scrub can't read a replica");
-                    Some(self.cx.now_ms)
+                    Some(cx.now_ms)
                 });
             }
             (_, Some(suspect)) => drop(scrub.suspects.remove(&suspect)),
             (_, None) => match shard.checked_add(1) {
                 Some(next) => scrub.at = (next, Cursor::START),
-                None => self.end_scrub(),
+                None => self.end_scrub(cx),
             },
         }
     }
 
-    fn end_scrub(&mut self) {
+    fn end_scrub(&mut self, cx: &mut Context<M>) {
         self.storage.scrub_fails_since_ms = None;
         self.scrub.at = (0, Cursor::START);
-        self.scrub.due_ms = self.cx.now_ms + self.cx.config.tuning.scrub_every_ms;
+        self.scrub.due_ms = cx.now_ms + cx.control.config.tuning.scrub_every_ms;
         self.scrub.unsaved_chunks = 0;
         if self.scrub.is_saved {
-            self.save_scrub();
+            self.save_scrub(cx);
         }
     }
 
-    fn save_scrub(&mut self) {
+    fn save_scrub(&mut self, cx: &mut Context<M>) {
         (self.scrub.is_saved, self.scrub.unsaved_chunks) = (self.scrub.at != (0, Cursor::START), 0);
-        self.cx.ops.push(LogOp::Put(NODE_SLOT, SCRUB_KEY, stored::encode(&self.scrub.at)));
+        cx.shared.log.ops.push(LogOp::Put(NODE_SLOT, SCRUB_KEY, stored::encode(&self.scrub.at)));
     }
 }

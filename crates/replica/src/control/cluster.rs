@@ -1,0 +1,275 @@
+//! Founding a cluster, spreading its map, and changing it.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+
+use super::{Context, NodeControl, Order};
+use crate::disk::LogOp;
+use crate::frame::Item;
+use crate::shared::Shared;
+use crate::stored::{self, CLUSTER_KEY, Charter, MAP_GROUP, NODE_SLOT, RESTORED_KEY};
+use crate::{
+    Admin, AdminError, ClusterMap, Disk, Event, Machine, Member, NodeId, NodeInfo, NodeState,
+    ShardId, Token,
+};
+
+const ADMIN_TIMEOUT_MS: u64 = 10_000;
+/// How long a node that was given up for dead must stay up before it takes shards again.
+const PROBATION_MS: u64 = 5_000;
+
+/// How many maps are remembered, so that a node that returns gets back the shards that it still has.
+const EARLIER_MAPS: usize = 64;
+
+/// Operators' requests that are still open, by token, with their deadlines.
+pub(super) type Wishes = BTreeMap<u64, (Admin, u64)>;
+
+impl Disk {
+    /// Whether a restore has filled it, and has finished.
+    pub fn is_restored(&self) -> bool {
+        self.log.get(NODE_SLOT, RESTORED_KEY).is_some()
+    }
+}
+
+impl NodeControl {
+    pub fn peers(&self) -> Vec<NodeInfo> {
+        let mut nodes = match self.map() {
+            // A removed node may still be handing over its replicas, for as long as it stays up.
+            Some(map) => map
+                .nodes
+                .values()
+                .filter(|member| member.state.is_in_cluster() || self.is_up(member.info.id))
+                .map(|member| member.info.clone())
+                .collect(),
+            None => self.config.founders.clone(),
+        };
+        nodes.retain(|node| node.id != self.me());
+        nodes
+    }
+
+    pub fn admin(&mut self, cx: &mut Context<impl Machine>, request: Admin) -> Token {
+        let token = cx.shared.token();
+        self.wishes.insert(token.0, (request, self.now_ms + ADMIN_TIMEOUT_MS));
+        token
+    }
+
+    pub fn cluster_id(&self) -> Option<u32> {
+        self.cluster.as_ref().map(|(charter, _)| charter.id)
+    }
+
+    pub fn is_second_founding(&self, peer: NodeId, cluster: u32) -> bool {
+        self.cluster.as_ref().is_some_and(|(charter, map)| {
+            charter.id != cluster
+                && !map.nodes.contains_key(&peer)
+                && map.nodes.keys().eq(charter.map.nodes.keys())
+        })
+    }
+
+    /// Whether the node has been in a cluster, though its disk may no longer show it.
+    pub fn has_past(&self, shared: &Shared<impl Machine>) -> bool {
+        self.cluster.is_some()
+            || self.identity.outside.has_joined
+            || shared.disk.was_damaged
+            || self.identity.was_counted && self.restored.is_none()
+    }
+
+    pub fn tick_cluster(&mut self, cx: &mut Context<impl Machine>) {
+        let Some(map) = self.map() else {
+            if !self.identity.outside.awaits_order {
+                self.found(cx, cx.shared.log.mark.disk);
+            }
+            return;
+        };
+        if !self.ticks.is_multiple_of(2) {
+            return;
+        }
+        let me = &self.config.me;
+        let is_listed = (map.nodes.get(&me.id))
+            .is_some_and(|it| it.info == *me && it.state != NodeState::Reserved);
+        // No token is 0, so the answer to a node's own request to join goes nowhere.
+        let join = (!is_listed).then(|| (0, (Admin::Join(me.clone()), u64::MAX)));
+        for (token, (request, deadline_ms)) in self.wishes.clone().into_iter().chain(join) {
+            match self.leader(MAP_GROUP) {
+                _ if self.now_ms >= deadline_ms => {
+                    self.end_wish(cx, token, Err(AdminError::TimedOut))
+                }
+                Some(node) if node == self.me() => self.take_admin(cx, node, token, &request),
+                Some(node) => {
+                    cx.shared.outboxes.send(&self.links, node, &Item::Admin(token, request))
+                }
+                None => {}
+            }
+        }
+        self.time_absences();
+        self.watch_nodes(cx);
+    }
+
+    pub fn founding_disk(&self, shared: &Shared<impl Machine>) -> Option<u32> {
+        self.founders_disks(shared).map(|_| shared.log.mark.disk)
+    }
+
+    /// On the first founder, once all founders are there and none knows of a cluster.
+    fn founders_disks(&self, shared: &Shared<impl Machine>) -> Option<BTreeMap<NodeId, u32>> {
+        let (config, outside) = (&self.config, &self.identity.outside);
+        if self.has_past(shared)
+            || !self.beat.is_new
+            || outside.needs_backup && self.restored.is_none()
+            || config.founders.iter().map(|node| node.id).min() != Some(config.me.id)
+        {
+            return None;
+        }
+        let disk_of = |node: NodeId| {
+            let is_blank = |peer: &&crate::links::Peer| {
+                peer.beat.is_new && peer.beat.restored == self.restored
+            };
+            let mark = if node == config.me.id {
+                shared.log.mark
+            } else {
+                self.links.up(node).filter(is_blank)?.latest?.1
+            };
+            Some((node, mark.disk))
+        };
+        config.founders.iter().map(|node| disk_of(node.id)).collect()
+    }
+
+    pub fn found(&mut self, cx: &mut Context<impl Machine>, disk: u32) {
+        let Some(disks) =
+            self.founders_disks(cx.shared).filter(|_| disk == cx.shared.log.mark.disk)
+        else {
+            return;
+        };
+        let shared = disks.keys().filter_map(|node| self.version_with(*node)).min();
+        if let Some(version) = shared.filter(|_| self.restored.is_none()) {
+            self.learn_version(cx, version);
+        }
+        let config = &self.config;
+        let (shards, era) =
+            self.restored.map_or((config.shards, 0), |restored| (restored.shards, restored.era));
+        let map = ClusterMap::found(&config.founders, shards, config.replicas, era);
+        let charter = Charter { id: cx.shared.rng.random(), disks, map: map.clone() };
+        self.adopt_cluster(cx, charter, map);
+    }
+
+    pub fn adopt_cluster(
+        &mut self,
+        cx: &mut Context<impl Machine>,
+        charter: Charter,
+        map: ClusterMap,
+    ) {
+        if self.cluster.is_some() {
+            return self.adopt_map(cx, map);
+        }
+        if charter.disks.get(&self.me()) == Some(&cx.shared.log.mark.disk) {
+            for shard in (0..charter.map.placement.len() as ShardId).chain([MAP_GROUP]) {
+                self.order(cx, Order::Found(shard, charter.map.homes(shard)));
+            }
+        }
+        self.cluster = Some((charter, ClusterMap { version: 0, ..map.clone() }));
+        cx.shared.log.speak_after_write = cx.shared.log.next_write;
+        self.adopt_map(cx, map);
+    }
+
+    /// Only committed maps are ever passed on, so the newest is right whoever it comes from.
+    pub fn adopt_map(&mut self, cx: &mut Context<impl Machine>, map: ClusterMap) {
+        let Some(cluster) = self.cluster.as_mut().filter(|(_, known)| known.version < map.version)
+        else {
+            return;
+        };
+        let earlier = std::mem::replace(&mut cluster.1, map);
+        if self.earlier_maps.len() == EARLIER_MAPS {
+            self.earlier_maps.pop_front();
+        }
+        self.earlier_maps.push_back(earlier);
+        self.map_changed_ms = self.now_ms;
+        cx.shared.log.ops.push(LogOp::Put(NODE_SLOT, CLUSTER_KEY, stored::encode_tagged(cluster)));
+        cx.shared.events.push_back(Event::MapChanged);
+        cx.shared.news = true;
+    }
+
+    /// The map, if this node leads its group and no change to it is under way.
+    fn map_to_change(&self, cx: &Context<impl Machine>) -> Option<&ClusterMap> {
+        let is_quiet = cx.replicas.map_group().is_quiet;
+        self.map().filter(|_| is_quiet && cx.shared.applied_map.is_none())
+    }
+
+    /// Proposes a change, or answers once there is none left to make. The asker repeats itself.
+    pub fn take_admin(
+        &mut self,
+        cx: &mut Context<impl Machine>,
+        from: NodeId,
+        token: u64,
+        request: &Admin,
+    ) {
+        if matches!(request, Admin::Join(node) if node.id != from) {
+            return;
+        }
+        let result = match self.map_to_change(cx).map(|map| map.after(request)) {
+            None => return,
+            Some(Ok(Some(next))) => return self.propose_map(cx, &next),
+            Some(outcome) => outcome.map(|_| ()),
+        };
+        if from == self.me() {
+            self.end_wish(cx, token, result);
+        } else {
+            cx.shared.outboxes.send(&self.links, from, &Item::AdminAnswer(token, result));
+        }
+    }
+
+    pub fn end_wish(
+        &mut self,
+        cx: &mut Context<impl Machine>,
+        token: u64,
+        result: Result<(), AdminError>,
+    ) {
+        if self.wishes.remove(&token).is_some() {
+            cx.shared.events.push_back(Event::AdminDone { token: Token(token), result });
+        }
+    }
+
+    fn propose_map(&mut self, cx: &mut Context<impl Machine>, map: &ClusterMap) {
+        let map = ClusterMap {
+            version: map.version.max(cx.replicas.map_group().least_version),
+            ..map.clone()
+        };
+        // If it is refused or lost, whatever asked for it will ask again.
+        self.order(cx, Order::ProposeMap(&map));
+    }
+
+    /// While this node hears no leader of the map, the fault may be its own or everyone's. That time
+    /// counts against no peer.
+    fn time_absences(&mut self) {
+        let (counts, me, now_ms) = (self.leader(MAP_GROUP).is_some(), self.me(), self.now_ms);
+        let members = self.cluster.iter().flat_map(|(_, map)| &map.nodes);
+        for (node, _) in members.filter(|(node, it)| **node != me && it.state.is_in_cluster()) {
+            self.links.entry(*node, now_ms).time_absence(now_ms, counts);
+        }
+    }
+
+    /// Gives up nodes that stay out of reach or whose disks stay hung, and takes back those that return.
+    fn watch_nodes(&mut self, cx: &mut Context<impl Machine>) {
+        let Some(map) = self.map_to_change(cx) else { return };
+        if map.version < cx.replicas.map_group().least_version {
+            return self.propose_map(cx, &map.clone());
+        }
+        let next = map.nodes.values().find_map(|member| {
+            let id = member.info.id;
+            let (is_working, since_ms, missed_ms) = match self.links.peers.get(&id) {
+                Some(peer) => (peer.is_working(), peer.since_ms, peer.missed_ms),
+                None => (id == self.me(), self.map_changed_ms, 0),
+            };
+            let state = match (member.state, is_working) {
+                (NodeState::Active, false) if missed_ms >= self.config.tuning.replace_after_ms => {
+                    NodeState::Dead
+                }
+                (NodeState::Dead, true) if self.now_ms >= since_ms + PROBATION_MS => {
+                    NodeState::Active
+                }
+                _ => return None,
+            };
+            let next = map.with(Member { state, ..member.clone() }).ok().flatten()?;
+            let has_returned = state == NodeState::Active;
+            Some(if has_returned { next.placed_as_before(self.earlier_maps.iter()) } else { next })
+        });
+        next.iter().for_each(|map| self.propose_map(cx, map));
+    }
+}

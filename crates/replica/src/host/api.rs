@@ -1,0 +1,328 @@
+//! The questions and requests that a host passes on to one of its parts.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use super::Host;
+use crate::control::NodeControl;
+use crate::disk::LogOp;
+use crate::era::date_of_word;
+use crate::frame::Briefing;
+use crate::stored::{self, FOLLOWED_KEY, NODE_SLOT, Position, RUNNING_TIME_KEY};
+use crate::{
+    Admin, ClusterMap, Commit, Export, Kv, Liveness, Load, Loaded, LogRead, Machine, NodeId,
+    NodeInfo, Refusal, ShardId, Slow, Status, Terms, Token, Version,
+};
+
+/// A test of the disk that is under way.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskProbe(u64);
+
+impl<M: Machine> Host<M> {
+    /// The map, once the cluster is founded and this node has heard of it.
+    pub fn map(&self) -> Option<&ClusterMap> {
+        self.control.map()
+    }
+
+    /// Records how long the cluster has served, after that count's generation. A backup does not carry that.
+    pub fn save_running_time(&mut self, count: (u64, u64)) {
+        self.shared.log.ops.push(LogOp::Put(NODE_SLOT, RUNNING_TIME_KEY, stored::encode(&count)));
+    }
+
+    /// That record, or zeros.
+    pub fn saved_running_time(&self) -> (u64, u64) {
+        let saved = self.shared.disk.log.get(NODE_SLOT, RUNNING_TIME_KEY);
+        saved.and_then(|bytes| stored::decode(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// The latest incarnation that it knows of each other node, the members of its groups that
+    /// have leapt, and the era, for [`Host::hear_fences`].
+    pub fn fences(&self) -> Vec<u8> {
+        lanternpost_cbor::to_vec(&Briefing {
+            cluster: self.control.cluster_id(),
+            fences: self.control.incarnations.others.clone(),
+            lists: self.rafts.members_since_leaps().collect(),
+            era: self.control.era,
+            active: self.control.active_version,
+        })
+    }
+
+    /// Takes in what a peer would say first on a link, unless that is of another cluster.
+    ///
+    /// Nodes that an operator has given up are a majority until they hear of it, so a node that has
+    /// been away should be given this by every peer in reach before it acts.
+    pub fn hear_fences(&mut self, fences: &[u8]) {
+        if let Ok(Briefing { cluster: Some(cluster), fences, lists, era, active }) =
+            lanternpost_cbor::from_slice(fences)
+            && self.control.cluster_id() == Some(cluster)
+            && !self.shared.has_failed()
+        {
+            self.control(|it, cx| it.learn_version(cx, active));
+            self.control(|it, cx| it.learn_era(cx, era));
+            self.control(|it, cx| it.take_fences(cx, fences));
+            // No fence covers an incarnation that the trusted disks knew nothing of.
+            for (shard, members) in lists {
+                self.rafts(|it, cx| it.hear_members(cx, shard, &members));
+            }
+        }
+    }
+
+    /// An operator's word that the disks within reach have all that matters, and that the nodes
+    /// `gone` won't be back with theirs. If that is wrong, saved commands are lost.
+    ///
+    /// Replicas that wait go on from the best log among those that are left, and shards that have
+    /// lost their majority go on without it. Both kinds drop their voters on the nodes that are gone.
+    /// Give every node the same word. Both halves of `era` must be above those of every earlier era.
+    pub fn trust_disk(&mut self, gone: &[NodeId], era: u64) {
+        self.control(|it, cx| it.learn_era(cx, era));
+        let date = date_of_word(self.control.era);
+        let gone: BTreeSet<_> =
+            gone.iter().copied().filter(|node| !self.control.is_up(*node)).collect();
+        let overruled = self.rafts.overruled_with(&gone);
+        // Should they come back after all, they must neither serve nor be a majority of their own.
+        for node in &gone {
+            let known = self.control.incarnations.others.get(node).copied().unwrap_or_default();
+            self.control(|it, cx| it.learn(cx, *node, known.given_up(date)));
+        }
+        for (shard, id) in overruled {
+            self.rafts(|it, cx| it.note_overruled(cx, shard, id));
+        }
+        self.control.begin_trust(gone);
+        self.control(|it, cx| it.vouch_for_disk(cx, date));
+    }
+
+    /// Has replicas that no fellow can vouch for wait up to `patience_ms` for [`Host::hear_backup`].
+    pub fn expect_backup(&mut self, patience_ms: u64) {
+        self.shared.witness.patience_ms = patience_ms;
+    }
+
+    /// Takes the last entry of each shard that a following backup has in its `folder`. Where a
+    /// shard's voters are in doubt, and none has that entry, they wait for an operator.
+    pub fn hear_backup(&mut self, folder: u64, saved: &[Position]) {
+        if !saved.is_empty() && self.shared.witness.folders.insert(folder) {
+            for (shard, at) in (0..).zip(saved) {
+                let known = self.shared.witness.saved.entry(shard).or_default();
+                *known = *at.max(known);
+            }
+            self.control(NodeControl::ask_anew);
+        }
+    }
+
+    /// Records that a backup follows the cluster. It is on disk before any later entry is.
+    pub fn note_followed(&mut self) {
+        self.shared.log.ops.push(LogOp::Put(NODE_SLOT, FOLLOWED_KEY, stored::encode(&())));
+    }
+
+    /// Whether the disk has that record.
+    pub fn was_followed(&self) -> bool {
+        self.shared.disk.log.get(NODE_SLOT, FOLLOWED_KEY).is_some()
+    }
+
+    /// Makes sure that a write is on its way, since an idle node would never find that its disk hangs.
+    pub fn probe_disk(&mut self) -> DiskProbe {
+        if self.shared.log.under_way().is_none() && self.shared.log.ops.is_empty() {
+            self.shared.log.put_mark();
+        }
+        DiskProbe(self.shared.log.mark.writes)
+    }
+
+    /// Whether a write to the disk is overdue.
+    pub fn is_disk_hung(&self) -> bool {
+        self.control.disk_hung
+    }
+
+    /// Whether [`Host::status`] now tells how the disk took the probe.
+    pub fn has_probed(&self, probe: DiskProbe) -> bool {
+        self.shared.log.mark.writes > probe.0 || self.control.disk_hung || self.control.disk_full
+    }
+
+    /// Proposes a command. Its token ends in [`Event::Applied`] or [`Event::Failed`].
+    ///
+    /// Commands proposed here to one shard are applied in that order, if at all.
+    pub fn propose(&mut self, shard: ShardId, command: Bytes) -> Result<Token, Refusal> {
+        self.rafts(|it, cx| it.propose(cx, shard, command))
+    }
+
+    /// Asks, on the leader, for a linearizable read. Its token ends in [`Event::Readable`] or
+    /// [`Event::Failed`].
+    pub fn read_barrier(&mut self, shard: ShardId) -> Result<Token, Refusal> {
+        self.rafts(|it, cx| it.read_barrier(cx, shard))
+    }
+
+    /// Looks at the local replica, which may be behind. `None` if there is none, or it is damaged,
+    /// or its disk may be an old one. [`Event::Reset`] says when that changes.
+    ///
+    /// Reading the [`Kv`] may wait for the disk, so a node does that through [`Host::try_read`].
+    pub fn read<R>(&mut self, shard: ShardId, look: impl FnOnce(&mut M, &Kv) -> R) -> Option<R> {
+        self.rafts(|it, cx| it.read(cx, shard, look))
+    }
+
+    /// As [`Host::read`], without waiting for the disk. If `look` needs it, run the [`Load`] on
+    /// another thread, and try again with what that has loaded. `None` also if that load failed.
+    pub fn try_read<R>(
+        &mut self,
+        shard: ShardId,
+        loaded: Loaded,
+        look: impl FnOnce(&mut M, &Kv) -> R,
+    ) -> Option<Result<R, Load>> {
+        self.rafts(|it, cx| it.try_read(cx, shard, loaded, look))
+    }
+
+    /// How many commands the local replica has applied, if [`Host::read`] would answer.
+    pub fn applied(&self, shard: ShardId) -> Option<u64> {
+        self.rafts.applied(shard)
+    }
+
+    /// Who leads a shard, if that node is within reach. This is known on nodes with no replica too.
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.control.leader(shard)
+    }
+
+    /// How many groups this node leads, or has yet to hear a successor for.
+    pub fn leading(&self) -> usize {
+        self.rafts.leading(&self.control)
+    }
+
+    /// Why this node takes no work for a shard that it does not serve.
+    pub fn why_not(&self, shard: ShardId) -> Refusal {
+        self.rafts.why_not(&self.control, shard)
+    }
+
+    /// The cluster's active version, as far as this node has heard.
+    pub fn active_version(&self) -> Version {
+        self.control.active_version()
+    }
+
+    /// Raises the active version for good, unless some node is not up and known to speak it. The error
+    /// names that node.
+    pub fn activate(&mut self, version: Version) -> Result<(), NodeId> {
+        self.control(|it, cx| it.activate(cx, version))
+    }
+
+    /// The nodes to keep links to. Links from others, such as joining nodes, are welcome too.
+    pub fn peers(&self) -> Vec<NodeInfo> {
+        self.control.peers()
+    }
+
+    /// Asks, from any node, for a change to the list of nodes. It ends in [`Event::AdminDone`].
+    pub fn admin(&mut self, request: Admin) -> Token {
+        self.control(|it, cx| it.admin(cx, request))
+    }
+
+    /// The number that was drawn when its cluster was founded.
+    pub fn cluster_id(&self) -> Option<u32> {
+        self.control.cluster_id()
+    }
+
+    /// Whether a call from `peer`, which is of this era and of `cluster`, shows that this node's
+    /// cluster is a second one.
+    ///
+    /// A node calls only those in its map, so this one has been in the caller's cluster. Its
+    /// founders must have lost all that they had, and founded again without the nodes added since.
+    pub fn is_second_founding(&self, peer: NodeId, cluster: u32) -> bool {
+        self.control.is_second_founding(peer, cluster)
+    }
+
+    /// Its disk's number, if it is the first founder and could [found](Host::found) a cluster now.
+    pub fn founding_disk(&self) -> Option<u32> {
+        self.control.founding_disk(&self.shared)
+    }
+
+    /// Founds the cluster, if `disk` is its [`Host::founding_disk`].
+    pub fn found(&mut self, disk: u32) {
+        self.control(|it, cx| it.found(cx, disk))
+    }
+
+    /// The nodes that most of their peers find slow. This one may be among them.
+    pub fn slow_nodes(&self) -> impl Iterator<Item = Slow> {
+        self.control.slow_nodes()
+    }
+
+    /// Says whether this node has more work than it can do. Its peers then don't count it as slow.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.control.set_busy(is_busy)
+    }
+
+    /// A link to `peer` is open.
+    pub fn link_up(&mut self, peer: NodeId) {
+        self.control(|it, cx| it.link_up(cx, peer))
+    }
+
+    /// The link to `peer` was closed from the other end, or broke. This starts failover at once.
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.control(|it, cx| it.link_down(cx, peer))
+    }
+
+    /// A peer's liveness. A node counts itself as up.
+    pub fn liveness(&self, node: NodeId) -> Liveness {
+        self.control.liveness(node)
+    }
+
+    /// Where else to look for a peer while the map has yet to learn of this node's own move. If all
+    /// nodes have moved, only their settings can say where they are.
+    pub fn other_address(&self, peer: NodeId) -> Option<&str> {
+        self.control.other_address(peer)
+    }
+
+    /// Whether no link to a peer is open. A peer that is only silent may speak again at any moment.
+    pub fn is_alone(&self) -> bool {
+        self.control.is_alone()
+    }
+
+    /// Says that other traffic leaves for `peer` at once, which a stamp can ride with. Heartbeats
+    /// alone are too far apart to meet a short stall.
+    pub fn time_link(&mut self, peer: NodeId) {
+        self.control(|it, cx| it.time_link(cx, peer))
+    }
+
+    /// The present era: that of the latest [`Host::trust_disk`] on any node, or else the map's.
+    pub fn era(&self) -> u64 {
+        self.control.era()
+    }
+
+    /// Whether a restart could still undo some of what [`Host::trust_disk`] has begun. After that,
+    /// the rest is in the next write to the log.
+    pub fn is_acting_on_trust(&self) -> bool {
+        self.rafts.is_acting_on_trust(&self.control)
+    }
+
+    /// Pins the local replica as it is now, if [`Host::read`] would answer.
+    pub fn export(&mut self, shard: ShardId) -> Option<Export> {
+        self.rafts.export(shard)
+    }
+
+    /// Where each replica stands for which [`Host::read`] would answer. `hash` is given a machine,
+    /// and the committed commands that it has yet to apply.
+    pub fn commits<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Vec<Commit<H>> {
+        self.rafts.commits(hash)
+    }
+
+    /// The committed entries behind `after`, up to the index `until`, if the local log has them.
+    /// Whether it is the log that `after` came from is for the caller to check, by its hash.
+    pub fn read_log(&self, shard: ShardId, after: Position, until: u64) -> Option<LogRead> {
+        self.rafts.read_log(shard, after, until)
+    }
+
+    /// Keeps each shard's entries behind the index that `after` gives, as for a replica that is
+    /// behind: up to [`Tuning::retain_log_bytes`](crate::Tuning::retain_log_bytes).
+    pub fn keep_logs(&mut self, after: impl Fn(ShardId) -> Option<u64>) {
+        self.rafts.keep_logs(after)
+    }
+
+    /// Takes a following backup's word that a shard's `leader` of `term` lacks saved entries. The
+    /// replicas that follow it stop, and wait for an operator.
+    pub fn hear_of_fork(&mut self, shard: ShardId, leader: NodeId, term: u64) {
+        self.rafts(|it, cx| it.hear_of_fork(cx, shard, leader, term))
+    }
+
+    /// Metrics and health.
+    pub fn status(&self) -> Status {
+        self.rafts.status(&self.control, &self.shared)
+    }
+
+    /// What this node answers when it is asked for its terms.
+    pub fn terms(&self) -> Terms {
+        self.rafts.terms(&self.control, &self.shared)
+    }
+}

@@ -1,0 +1,36 @@
+//! What a host gives a backup, and what it learns from one.
+
+use bytes::Bytes;
+
+use super::RaftHost;
+use crate::context::Context;
+use crate::stored::{MAP_GROUP, Position};
+use crate::{Commit, Export, LogRead, Machine, NodeId, ShardId};
+
+impl<M: Machine> RaftHost<M> {
+    pub fn export(&mut self, shard: ShardId) -> Option<Export> {
+        let (checkpoint, view) =
+            self.groups.get_mut(&shard).filter(|group| group.may_answer())?.pin();
+        Some(Export::new(&checkpoint, view))
+    }
+
+    pub fn commits<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Vec<Commit<H>> {
+        let groups = self.groups.range(..MAP_GROUP).map(|(_, group)| group);
+        groups.filter(|group| group.may_answer()).map(|group| group.commit(&hash)).collect()
+    }
+
+    pub fn read_log(&self, shard: ShardId, after: Position, until: u64) -> Option<LogRead> {
+        self.groups.get(&shard).filter(|group| group.may_answer())?.read_log(after, until)
+    }
+
+    pub fn keep_logs(&mut self, after: impl Fn(ShardId) -> Option<u64>) {
+        for (shard, group) in self.groups.range_mut(..MAP_GROUP) {
+            group.keep_after = after(*shard).unwrap_or(u64::MAX);
+        }
+    }
+
+    pub fn hear_of_fork(&mut self, cx: &mut Context<M>, shard: ShardId, leader: NodeId, term: u64) {
+        self.with_group(cx, shard, |group, cx| group.hear_of_fork(cx, leader, term));
+        cx.shared.must_review = true;
+    }
+}

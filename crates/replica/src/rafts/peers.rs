@@ -1,0 +1,105 @@
+//! What replicas hear from their fellows, and say to them.
+
+use super::RaftHost;
+use crate::context::Context;
+use crate::control::NodeControl;
+use crate::frame::{Answer, Beat, Item};
+use crate::stored::{Members, Position, node_of};
+use crate::{Machine, NodeId, ShardId};
+
+impl<M: Machine> RaftHost<M> {
+    pub fn members_since_leaps(&self) -> impl Iterator<Item = (ShardId, Members)> {
+        self.groups.iter().filter_map(|(at, it)| Some((*at, it.members_since_leap()?.clone())))
+    }
+
+    pub fn hear_members(&mut self, cx: &mut Context<M>, shard: ShardId, members: &Members) {
+        self.with_group(cx, shard, |group, cx| {
+            // One that a fence has caught waits already, and its status says why.
+            if !group.is_old(cx.control) {
+                group.hear_members(members);
+            }
+            if group.removed {
+                group.distrust(cx);
+            }
+        });
+    }
+
+    pub(super) fn take_question(
+        &mut self,
+        cx: &mut Context<M>,
+        from: NodeId,
+        shard: ShardId,
+        round: u32,
+        at: Position,
+    ) {
+        self.questions.insert((from, shard), (round, at));
+        self.answer_questions(cx);
+    }
+
+    /// An answer is a promise to ignore the asker's earlier incarnations, so it waits for the disk.
+    pub(super) fn answer_questions(&mut self, cx: &mut Context<M>) {
+        if cx.shared.log.mark.writes < cx.control.identity.fences_write {
+            return;
+        }
+        for ((from, shard), (round, applied)) in std::mem::take(&mut self.questions) {
+            let is_set_aside = self.is_set_aside(shard);
+            let answer = match self.groups.get_mut(&shard) {
+                Some(group) => group.standing(cx, from, applied).map(Answer::Stands),
+                None if is_set_aside => Some(Answer::Damaged),
+                None => Some(Answer::Absent),
+            };
+            if let Some(answer) = answer {
+                cx.send(from, &Item::Answer(shard, round, answer));
+            }
+            self.enqueue(cx, shard);
+        }
+    }
+
+    pub fn take_shard_item(&mut self, cx: &mut Context<M>, from: NodeId, item: Item) {
+        match item {
+            Item::Beat(_) | Item::Cluster(_) | Item::Admin(..) | Item::AdminAnswer(..) => {}
+            Item::Raft(shard, message) if node_of(message.from) == from => {
+                if self.groups.get(&shard).is_some_and(|group| group.record.id == message.to) {
+                    self.with_group(cx, shard, |group, cx| group.receive(cx, message));
+                } else {
+                    cx.send(from, &Item::Missing(shard, message.to));
+                }
+            }
+            Item::Raft(..) => {}
+            Item::Missing(shard, id) if node_of(id) != from => {
+                self.with_group(cx, shard, |group, _| group.note_overruled(id));
+            }
+            Item::Missing(shard, id) => {
+                self.with_group(cx, shard, |group, _| group.note_missing(id))
+            }
+            Item::Ask(shard, round, applied) => self.take_question(cx, from, shard, round, applied),
+            Item::Answer(shard, round, answer) if round == cx.control.round => {
+                answer.standing().iter().for_each(|it| self.drop_retired(cx, shard, &it.members));
+                self.with_group(cx, shard, |group, _| group.take_answer(from, answer));
+            }
+            Item::Answer(..) => {}
+            Item::Chunk(chunk) => self.take_chunk(cx, from, *chunk),
+            Item::ChunkAnswer(copy, answer) => self.take_chunk_answer(cx, copy, *answer),
+            Item::AskRecords(shard, asked) => self.take_records_question(from, shard, asked),
+            Item::Records(shard, asked, records) => {
+                let records = records.into_iter().map(|(at, record)| (at, record.0));
+                self.take_records(shard, asked, records.collect())
+            }
+        }
+    }
+
+    /// The fields of a heartbeat that speak of replicas.
+    pub fn describe(&self, control: &NodeControl) -> Beat {
+        let waiting = self.groups.iter().filter(|(_, group)| group.doubt.is_waiting());
+        Beat {
+            degraded: self.knows_of_degraded(control),
+            behind: self.laggards(),
+            unfit: self.is_behind(),
+            claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
+            waiting: waiting.map(|(shard, _)| *shard).collect(),
+            lacking: self.lacking(control).collect(),
+            limping: self.groups.values().filter(|it| it.limping).map(|it| it.shard()).collect(),
+            ..Beat::default()
+        }
+    }
+}
