@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ReadJob;
 
+/// The replication host that a node is built around.
+pub type Host = lanternpost_replica::Host<lanternpost_store::Shard>;
+
 /// A device's connection. The runtime chooses the number, and never reuses it.
 pub type ConnId = u64;
 

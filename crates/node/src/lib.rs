@@ -32,13 +32,10 @@ mod summary;
 mod time;
 mod view;
 
-pub use api::*;
+pub use api::{Channel, Config, ConnId, Host, Limits, Output, Stats, Time};
 pub use gateway::{Checked, Door, Gate, Inquiry, Parsed, Visit};
 pub use invitation::{Invitation, InvitationKeys};
 pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;
 pub use node::Node;
 pub use read::{ReadDone, ReadJob};
-
-/// The replication host that a node is built around.
-pub type Host = lanternpost_replica::Host<lanternpost_store::Shard>;

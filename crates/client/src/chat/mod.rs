@@ -4,7 +4,7 @@
 //! keys, chains and outbox. [`Chats`] hands each event to the conversation that it concerns, and
 //! gives a turn only to those that have work.
 //!
-//! A module uses only those above it in this table. `tests/layers.rs` checks that.
+//! A module uses only those above it in this table. The simulator's `tests/layers.rs` checks that.
 //!
 //! | Module | Job |
 //! |---|---|
