@@ -540,6 +540,38 @@ impl Command {
         )
     }
 
+    /// Whether it may be run again when no one knows how far it got.
+    pub fn can_be_repeated(&self) -> bool {
+        use SharesCommand as Shares;
+        matches!(
+            self,
+            Self::Status
+                | Self::Link(_)
+                | Self::History(_)
+                | Self::Chats
+                | Self::Search(_)
+                | Self::Export { .. }
+                | Self::Read { .. }
+                | Self::Unsettled
+                | Self::Unsent
+                | Self::Requests
+                | Self::Safety { verify: false, .. }
+                | Self::Group(GroupCommand::Log { .. })
+                | Self::Contact(ContactCommand::List)
+                | Self::Device(DeviceCommand::List | DeviceCommand::Log | DeviceCommand::Confirm)
+                | Self::Device(DeviceCommand::Remove { dry_run: true, .. })
+                | Self::Proposal(ProposalCommand::List)
+                | Self::Shares(Shares::Entrusted | Shares::Held | Shares::Unconfirmed)
+                | Self::Shares(Shares::Shown { .. } | Shares::Kit { .. })
+                | Self::Follow
+                | Self::Queue(_)
+                | Self::KeepDraft { .. }
+                | Self::Drafts
+                | Self::Seen { .. }
+                | Self::CatchUp
+        )
+    }
+
     /// Whether it goes on until its [`Out`](crate::Out) is stopped.
     pub fn runs_until_stopped(&self) -> bool {
         matches!(self, Self::Watch(_) | Self::Follow)

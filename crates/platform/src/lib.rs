@@ -54,3 +54,30 @@ pub fn spawn(task: impl Future<Output = ()> + 'static) -> AbortHandle {
     wasm_bindgen_futures::spawn_local(async { task.await.unwrap_or_default() });
     handle
 }
+
+/// Lets sockets and timers be heard during long work. Tokio sees to that by itself.
+#[cfg(not(target_family = "wasm"))]
+pub async fn cooperate() {}
+
+/// Lets sockets and timers be heard during long work. A browser delivers no event for as long as any
+/// task is ready, so a busy device would take its node for dead.
+#[cfg(target_family = "wasm")]
+pub async fn cooperate() {
+    use std::cell::Cell;
+
+    const SLICE: Duration = Duration::from_millis(10);
+    thread_local! {
+        static YIELDED: Cell<Instant> = Cell::new(Instant::now());
+    }
+    // A message to itself comes after the events that wait. A timer would add 4 ms.
+    if YIELDED.get().elapsed() > SLICE
+        && let Ok(channel) = web_sys::MessageChannel::new()
+    {
+        let heard = js_sys::Promise::new(&mut |done, _| channel.port1().set_onmessage(Some(&done)));
+        if channel.port2().post_message(&0.into()).is_ok() {
+            wasm_bindgen_futures::JsFuture::from(heard).await.ok();
+        }
+        channel.port1().close();
+        YIELDED.set(Instant::now());
+    }
+}

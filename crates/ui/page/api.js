@@ -1,4 +1,18 @@
-// The page's only way to the device: one command out, a stream of lines back.
+// The page's only way to the device: one command out, a stream of lines back. The device is in
+// this browser, or in the `lanternpost ui` that serves the page.
+
+import { Tab } from "./tabs.js";
+
+export const inBrowser = document.documentElement.dataset.device === "browser";
+
+/** @type {Tab | undefined} */
+let tab;
+
+/** This tab's share in the browser's device. */
+export function browser() {
+  tab ??= new Tab();
+  return tab;
+}
 
 const TOKEN = /^#([0-9a-f]{48})$/;
 
@@ -37,6 +51,7 @@ const LANES = { proposals: 1, save: 2 };
  * @returns {Promise<T>}
  */
 export function inLane(kind, work) {
+  if (inBrowser) return work();
   const waiting = new AbortController();
   const { signal } = waiting;
   return new Promise((resolve, reject) => {
@@ -57,7 +72,7 @@ export function inLane(kind, work) {
  * @param {string} path
  * @param {RequestInit} [init]
  */
-export async function request(path, init = {}) {
+async function request(path, init = {}) {
   const headers = { ...init.headers, authorization: `Bearer ${localStorage.getItem("token")}` };
   const response = await fetch(path, { ...init, headers }).catch(() => {
     throw new Unreachable("Lanternpost has stopped.");
@@ -68,25 +83,64 @@ export async function request(path, init = {}) {
 }
 
 /**
+ * How the page was started.
+ * @returns {Promise<import("./types").About>}
+ */
+export async function about() {
+  if (!inBrowser) return (await request("/api/about")).json();
+  const label = matchMedia("(pointer: coarse)").matches ? "phone" : "browser";
+  return { cluster: null, command: "", protect: "", label };
+}
+
+/**
+ * Hands over a closing tab's last commands, which are run in order.
+ * @param {unknown[]} commands
+ */
+export function leave(commands) {
+  const body = JSON.stringify(commands);
+  if (inBrowser) browser().tell({ kind: "leave", commands: body });
+  else request("/api/leave", { method: "POST", body, keepalive: true }).catch(() => {});
+}
+
+/**
+ * Runs a command, and hands over its output as it comes. The last line says how it ended.
+ * @param {unknown} command
+ * @param {"text/plain" | "application/jsonl"} accept
+ * @param {(text: string) => void} onText
+ * @param {AbortSignal} [signal]
+ */
+async function run(command, accept, onText, signal) {
+  const body = JSON.stringify(command);
+  if (inBrowser) {
+    const asText = accept === "text/plain";
+    return browser().ask({ kind: "run", command: body, asText }, onText, signal);
+  }
+  const response = await request("/api/run", { method: "POST", body, headers: { accept }, signal });
+  const output = response.body ?? new Blob().stream();
+  const reader = output.pipeThrough(new TextDecoderStream()).getReader();
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    onText(chunk.value);
+  }
+}
+
+/**
  * Runs a command, and hands over each line as it comes. Throws the command's error.
  * @template T
  * @param {unknown} command
  * @param {(line: T) => void} onLine
  * @param {AbortSignal} [signal]
  */
-export async function stream(command, onLine, signal) {
-  const init = { method: "POST", body: JSON.stringify(command), signal };
-  const body = (await request("/api/run", init)).body ?? new Blob().stream();
-  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+export function stream(command, onLine, signal) {
   let rest = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const lines = (rest + chunk.value).split("\n");
+  const onText = (/** @type {string} */ chunk) => {
+    const lines = (rest + chunk).split("\n");
     rest = lines.pop() ?? "";
     for (const line of lines.map((text) => JSON.parse(text))) {
       if (line.error) throw new (ERRORS[line.exit] ?? Error)(line.error);
       if (!("exit" in line)) onLine(line);
     }
-  }
+  };
+  return run(command, "application/jsonl", onText, signal);
 }
 
 /**
@@ -182,8 +236,10 @@ export function sendReaction(to, emoji) {
  * @param {"text/plain" | "application/jsonl"} accept
  */
 export async function printed(command, accept) {
-  const init = { method: "POST", body: JSON.stringify(command), headers: { accept } };
-  const text = await (await request("/api/run", init)).text();
+  let text = "";
+  await run(command, accept, (chunk) => {
+    text += chunk;
+  });
   const end = text.lastIndexOf("\n", text.length - 2) + 1;
   const { exit, error } = JSON.parse(text.slice(end));
   if (error) throw new Error(error);

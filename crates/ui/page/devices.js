@@ -14,6 +14,7 @@ import {
   input,
   reconcile,
 } from "./dom.js";
+import { lockButtons } from "./lock.js";
 import { loadStatus, model } from "./model.js";
 import { page, section } from "./people.js";
 import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.js";
@@ -330,6 +331,7 @@ export function devicesPane() {
         button("Entrust a share", entrustShare),
         button("Replace the shares", replaceShares),
         button("Rotate the keys", rotate),
+        ...lockButtons(),
       ),
     ),
     section("Latest changes", log),

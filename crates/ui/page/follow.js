@@ -1,6 +1,6 @@
 // The device's news, in one stream for all tabs. A browser opens only six connections to an address.
 
-import { stream } from "./api.js";
+import { inBrowser, stream } from "./api.js";
 
 /** @typedef {import("./types").Pulse} Pulse */
 
@@ -14,6 +14,8 @@ const HELLO = "hello";
  * @param {(pulse: Pulse) => void} onPulse
  */
 export function follow(onPulse) {
+  // A worker needs no connection, and a tab that is frozen must hold up no other.
+  if (inBrowser) return stream("follow", onPulse);
   const tabs = new BroadcastChannel(NAME);
   tabs.onmessage = ({ data }) => data !== HELLO && onPulse(data);
   tabs.postMessage(HELLO);

@@ -1,12 +1,13 @@
 // Starts the page, follows the device, and shows the pane that the address names.
 
-import { all, request, takeToken, Unreachable } from "./api.js";
+import { about, all, inBrowser, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
 import { tellOfDroppedEdit } from "./composer.js";
 import { deviceName, devicesPane } from "./devices.js";
 import { button, coalesce, fill, h, toast } from "./dom.js";
 import { follow } from "./follow.js";
 import { drawHeld } from "./held.js";
+import { unlock } from "./lock.js";
 import { linkTo, loadChats, loadStatus, model, modelEvents, nameAt } from "./model.js";
 import { notify } from "./notify.js";
 import { peoplePane } from "./people.js";
@@ -155,7 +156,8 @@ async function shell(root) {
 async function start(root) {
   /** @type {ReturnType<typeof shell> | undefined} */
   let app;
-  model.about = await (await request("/api/about")).json();
+  model.about = await about();
+  await unlock(root);
   let join = () => {};
   /** @param {boolean} member */
   const open = async (member) => {
@@ -181,6 +183,8 @@ const root = document.getElementById("app") ?? document.body;
 start(root).catch((problem) => {
   const known = problem instanceof Unreachable || !(problem instanceof TypeError);
   const text = known ? problem.message : "Lanternpost has stopped.";
-  const again = [h("p", "", "To come back, run:"), h("code", "secret", model.about.command)];
+  const again = inBrowser
+    ? [button("Reload", () => location.reload())]
+    : [h("p", "", "To come back, run:"), h("code", "secret", model.about.command)];
   fill(root, card("Not connected to your device", h("p", "", text), ...again));
 });

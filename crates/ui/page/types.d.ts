@@ -13,6 +13,7 @@ export interface Status {
   barred_by: string | null;
   removing: boolean;
   encrypted: boolean;
+  protection: string;
 }
 
 /** Why a conversation's saved messages can't be shown yet. */

@@ -1,6 +1,6 @@
 // Drafts, and messages that are not saved yet. The device keeps both, for every tab and every start.
 
-import { all, NoAnswer, request, stream, Unreachable } from "./api.js";
+import { all, leave, NoAnswer, stream, Unreachable } from "./api.js";
 
 /** @typedef {import("./types").Draft} Draft */
 /** @typedef {import("./types").Unsent} Unsent */
@@ -126,8 +126,7 @@ addEventListener("pagehide", () => {
   for (const chat of new Set([...changed, ...handing.map((item) => item.chat)])) {
     // One request keeps their order. The draft is last, since taking a message drops it.
     const queued = handing.filter((item) => item.chat === chat).map((queue) => ({ queue }));
-    const body = JSON.stringify([...queued, keepCommand(chat)]);
-    request("/api/leave", { method: "POST", body, keepalive: true }).catch(() => {});
+    leave([...queued, keepCommand(chat)]);
   }
 });
 

@@ -11,7 +11,6 @@ mod strangers;
 mod web_app;
 
 use std::convert::Infallible;
-use std::future::ready;
 use std::io;
 use std::sync::Arc;
 
@@ -23,8 +22,8 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::serve::ListenerExt;
-use futures_util::{StreamExt, stream};
-use lanternpost_app::{App, Command, Error, Line, Out, Outcome};
+use futures_util::StreamExt;
+use lanternpost_app::{App, Command};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 
@@ -32,7 +31,6 @@ use crate::origin::Origin;
 use crate::strangers::{Connection, Door};
 pub use crate::web_app::{Offer, WebApp};
 
-const LINES_PER_CHUNK: usize = 256;
 const HEADERS: [(HeaderName, &str); 4] = [
     (
         header::CONTENT_SECURITY_POLICY,
@@ -139,19 +137,12 @@ async fn guard(
     response
 }
 
-/// Runs a closing tab's last commands in order, up to the first that fails. No one reads their lines.
+/// Takes a closing tab's last commands.
 async fn leave(State(site): State<Arc<Site>>, body: Bytes) -> StatusCode {
     let Ok(commands) = serde_json::from_slice::<Vec<Command>>(&body) else {
         return StatusCode::BAD_REQUEST;
     };
-    let app = site.app.clone().without_sync();
-    tokio::spawn(async move {
-        for command in commands {
-            let (out, _) = Out::channel();
-            app.run(command, out).await?;
-        }
-        Ok::<_, Error>(())
-    });
+    site.app.run_unread(commands);
     StatusCode::ACCEPTED
 }
 
@@ -164,23 +155,6 @@ async fn run(State(site): State<Arc<Site>>, headers: HeaderMap, body: Bytes) -> 
         }
     };
     let as_text = headers.get(header::ACCEPT).is_some_and(|accept| accept == "text/plain");
-    let render = move |line: Line| (if as_text { line.to_string() } else { line.to_json() }) + "\n";
-    let (out, mut lines) = Out::channel();
-    // The device follows the cluster for as long as it is open, so reads need not wait. But an export
-    // is kept as the whole history, and has no place for news of how it was made.
-    let is_export = matches!(command, Command::Export { .. });
-    let app = if is_export { site.app.clone() } else { site.app.clone().without_sync() };
-    let running = tokio::spawn(async move { app.run(command, out).await });
-    let lines = stream::poll_fn(move |context| lines.poll_recv(context))
-        .filter(move |line| ready(!(is_export && matches!(line, Line::Event(_)))))
-        .map(render);
-    let end = stream::once(async move {
-        let ended = running.await.unwrap_or(Err(Error::Closed));
-        let exit = ended.as_ref().map_or_else(Outcome::from, |outcome| *outcome) as u8;
-        let error = ended.err().map(|error| error.to_string());
-        serde_json::json!({"exit": exit, "error": error}).to_string() + "\n"
-    });
-    let chunks = lines.chain(end).ready_chunks(LINES_PER_CHUNK);
-    let body = Body::from_stream(chunks.map(|lines| Ok::<_, Infallible>(lines.concat())));
+    let body = Body::from_stream(site.app.answer(command, as_text).map(Ok::<_, Infallible>));
     ([(header::CONTENT_TYPE, "application/jsonl")], body).into_response()
 }

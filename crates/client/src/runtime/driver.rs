@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternpost_platform::{AbortHandle, Instant, sleep, spawn, unix_time};
+use lanternpost_platform::{AbortHandle, Instant, cooperate, sleep, spawn, unix_time};
 use lanternpost_wire::{Call, FromNode, Notice};
 use tokio::sync::{mpsc, oneshot};
 
@@ -159,6 +159,7 @@ impl Driver {
         let mut open = true;
         while open {
             self.carry_out();
+            cooperate().await;
             // A timer that fires early is harmless, and cheaper than moving it on every turn.
             let wake = self.next_wake();
             if wake < timer.deadline() || timer.is_elapsed() {

@@ -56,6 +56,8 @@ const INDEX: &str = "sqlite_autoindex_kv_1";
 /// The second one, which a file of version 0.2.0 gets when it is first opened.
 const TWIN: &str = "twin";
 
+const ROWS_AT_ONCE: usize = 1024;
+
 const VAULT: &str = "vault.db";
 const CACHE: &str = "cache/cache.db";
 const CACHE_CURE: &str =
@@ -81,6 +83,26 @@ impl HomeStorage {
         let lock = folder::claim(dir)?;
         let files = open_files(dir, [VAULT, CACHE].map(|name| dir.join(name)), key)?;
         Ok(Self { dir: dir.to_owned(), files, _lock: lock })
+    }
+
+    /// Copies every row into a new home, which may have another key, and closes both.
+    pub fn copy_into(self, mut other: Self) -> Result<(), Error> {
+        self.copy(&mut other.files)
+    }
+
+    fn copy(&self, copies: &mut [Database; 2]) -> Result<(), Error> {
+        for (space, copy) in [Space::Vault, Space::Cache].into_iter().zip(copies) {
+            let mut start = Bound::Unbounded;
+            loop {
+                let range = (start.as_ref().map(Vec::as_slice), Bound::Unbounded);
+                let rows = self.scan(space, range, Direction::Forward, ROWS_AT_ONCE)?;
+                let Some((last, _)) = rows.last() else { break };
+                start = Bound::Excluded(last.clone());
+                let batch = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
+                copy.write(batch).map_err(|cause| copy.failed(cause))?;
+            }
+        }
+        Ok(())
     }
 }
 

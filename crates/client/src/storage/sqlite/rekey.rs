@@ -2,19 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::ops::Bound;
 use std::path::{Path, PathBuf};
 
 use lanternpost_crypto::Secret;
 
-use super::{CACHE, Database, HomeStorage, VAULT, open_files};
+use super::{CACHE, HomeStorage, VAULT, open_files};
 use crate::Error;
-use crate::storage::{Direction, Space, Storage};
 
 const COPY: &str = ".next";
 /// What SQLite keeps beside a file.
 const LOGS: [&str; 2] = ["-wal", "-journal"];
-const ROWS_AT_ONCE: usize = 1024;
 
 impl HomeStorage {
     /// Leaves a durable copy under `key` beside each file, and closes the home. Nothing may open it
@@ -22,11 +19,14 @@ impl HomeStorage {
     pub fn copy_under(self, key: &Secret) -> Result<(), Error> {
         Self::discard_copies(&self.dir)?;
         let paths = places(&self.dir).map(|place| with_suffix(&place, COPY));
-        let copies = open_files(&self.dir, paths, key)?;
-        for (space, copy) in [Space::Vault, Space::Cache].into_iter().zip(copies) {
-            self.copy(space, copy)?;
-        }
-        Ok(())
+        let mut copies = open_files(&self.dir, paths, key)?;
+        self.copy(&mut copies)?;
+        copies.iter().try_for_each(|copy| {
+            // The copy is renamed without its log.
+            let emptied = copy.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE);");
+            emptied.map_err(|cause| copy.failed(cause))?;
+            sync_folder_of(&copy.path).map_err(|cause| Error::disk(copy.path.display(), cause))
+        })
     }
 
     /// Puts the copies in their files' places. If that is cut short, it must be repeated.
@@ -48,23 +48,6 @@ impl HomeStorage {
             let removed = remove(copy, &LOGS).and_then(|()| remove(copy, &[""]));
             removed.map_err(|cause| Error::disk(copy.display(), cause))
         })
-    }
-
-    fn copy(&self, space: Space, mut copy: Database) -> Result<(), Error> {
-        let mut last = None;
-        loop {
-            let start = last.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-            let rows =
-                self.scan(space, (start, Bound::Unbounded), Direction::Forward, ROWS_AT_ONCE)?;
-            let Some((key, _)) = rows.last() else { break };
-            last = Some(key.clone());
-            let batch = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
-            copy.write(batch).map_err(|cause| copy.failed(cause))?;
-        }
-        // The copy is renamed without its log.
-        let emptied = copy.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE);");
-        emptied.map_err(|cause| copy.failed(cause))?;
-        sync_folder_of(&copy.path).map_err(|cause| Error::disk(copy.path.display(), cause))
     }
 }
 

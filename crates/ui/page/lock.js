@@ -1,0 +1,59 @@
+// A browser device's passphrase, and erasing the device.
+
+import { browser, inBrowser, Unreachable } from "./api.js";
+import { ask, button, field, fill, form, h, input, toast } from "./dom.js";
+import { loadStatus, model } from "./model.js";
+import { card } from "./welcome.js";
+
+function erase() {
+  const what =
+    "This browser forgets the device's keys, its history and its unsent messages. To come back, link it from another device, or use your recovery shares. Remove the old device there too.";
+  ask("Erase this device?", "Erase", () => browser().ask({ kind: "erase" }), h("p", "", what));
+}
+
+/**
+ * Ends once the device is open, whichever tab the passphrase is typed in.
+ * @param {HTMLElement} root
+ */
+export async function unlock(root) {
+  if (!inBrowser) return;
+  const isLocked = async () => {
+    const phase = await browser()
+      .settled()
+      .catch(({ message }) => Promise.reject(new Unreachable(message)));
+    return phase === "locked";
+  };
+  if (!(await isLocked())) return;
+  const typed = input({ type: "password", autocomplete: "current-password" });
+  const act = () => browser().ask({ kind: "unlock", passphrase: typed.value });
+  const forgotten = button("I have forgotten it", erase, "quiet");
+  fill(root, card("Locked", form("Unlock", act, field("Passphrase", typed)), forgotten));
+  typed.focus();
+  while (await isLocked()) await browser().changed();
+}
+
+/** @param {string} [passphrase] */
+async function protect(passphrase) {
+  await browser().ask({ kind: "protect", passphrase });
+  await loadStatus();
+  toast(passphrase ? "The passphrase is set." : "The passphrase is removed.");
+}
+
+function setPassphrase() {
+  const choose = () => input({ type: "password", autocomplete: "new-password" });
+  const [first, second] = [choose(), choose()];
+  const act = async () => {
+    if (first.value !== second.value) throw new Error("The two passphrases differ.");
+    await protect(first.value || undefined);
+  };
+  first.required = second.required = model.me.protection !== "passphrase";
+  const hint = first.required
+    ? "It is asked for whenever the app starts. Without one, whoever can use this browser can read your chats."
+    : "Leave both empty to remove it.";
+  ask("Passphrase", "Save", act, field("New passphrase", first, hint), field("Once more", second));
+}
+
+/** What the page of devices offers in a browser. */
+export function lockButtons() {
+  return inBrowser ? [button("Passphrase", setPassphrase), button("Erase this device", erase)] : [];
+}

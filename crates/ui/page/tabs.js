@@ -1,0 +1,243 @@
+// The device in this browser. One tab at a time runs its worker, and every tab sends that its commands.
+
+/**
+ * @typedef {object} State What a worker tells all tabs.
+ * @property {string} worker
+ * @property {"starting" | "locked" | "open" | "stopping" | "erased" | "failed"} phase
+ * @property {Uint8Array} [key] What the passphrase has opened.
+ * @property {string} [error]
+ *
+ * @typedef {{kind: "run", command: string, asText: boolean}
+ *   | {kind: "leave", commands: string}
+ *   | {kind: "unlock", passphrase: string}
+ *   | {kind: "protect", passphrase?: string}
+ *   | {kind: "erase"} | {kind: "cancel"} | {kind: "reconnect"}} Order
+ * @typedef {{worker: string, tab: string, id: number, isRepeat: boolean, order: Order}} Request
+ * @typedef {{id: number, isLast: boolean, text?: string, error?: string}} Reply
+ * @typedef {{order: Order, sentTo?: string, take: (reply: Reply) => void}} Call
+ */
+
+/** A phone suspends a hidden tab with little warning, so its device stops this long after it is hidden. */
+const REST_AFTER_MS = 2000;
+const SILENT_OWNER_MS = 15_000;
+const MAX_CRASHES = 3;
+/** Crashes count as a series while each comes within this time of the worker's start. */
+const STEADY_MS = 60_000;
+
+export class Tab {
+  #name = `tab ${crypto.randomUUID()}`;
+  #requests = new BroadcastChannel("device requests");
+  #states = new BroadcastChannel("device states");
+  #replies = new BroadcastChannel(this.#name);
+  /** @type {Map<number, Call>} */
+  #calls = new Map();
+  #lastId = 0;
+  /** @type {State | undefined} */
+  #state;
+  /** @type {Uint8Array | undefined} */
+  #key;
+  #isNamed = false;
+  #isFrozen = false;
+  #isResting = false;
+  #crashes = 0;
+  /** @type {AbortController | undefined} Set while this tab has the lock, or waits for it. */
+  #bid;
+  /** @type {{worker: Worker, end: () => void} | undefined} */
+  #owned;
+  #script = workerScript();
+  /** Fires `state` when a worker has told its state. */
+  #events = new EventTarget();
+
+  constructor() {
+    this.#states.onmessage = ({ data }) => this.#hear(data);
+    this.#replies.onmessage = ({ data }) => this.#calls.get(data.id)?.take(data);
+    navigator.locks.request(this.#name, () => {
+      this.#isNamed = true;
+      this.#requests.postMessage("hello");
+      return new Promise(() => {});
+    });
+    const error =
+      "Another tab has this device, and does not answer. Close it, and reload this one.";
+    setTimeout(() => this.#state || this.#owned || this.#fail(error), SILENT_OWNER_MS);
+    addEventListener("online", () => this.tell({ kind: "reconnect" }));
+    this.#followLifecycle();
+    this.#volunteer();
+  }
+
+  /**
+   * Waits until the device is open, or until it needs its passphrase.
+   * @returns {Promise<"open" | "locked">}
+   */
+  async settled() {
+    for (;;) {
+      const { phase, error } = this.#state ?? {};
+      if (phase === "failed") throw new Error(error);
+      if (phase === "open" || phase === "locked") return phase;
+      await this.changed();
+    }
+  }
+
+  changed() {
+    return new Promise((done) => this.#events.addEventListener("state", done, { once: true }));
+  }
+
+  /**
+   * Has an order carried out, by as many workers as that takes.
+   * @param {Order} order
+   * @param {(text: string) => void} [onText]
+   * @param {AbortSignal} [signal]
+   * @returns {Promise<void>}
+   */
+  ask(order, onText, signal) {
+    const id = ++this.#lastId;
+    return new Promise((resolve, reject) => {
+      const giveUp = (/** @type {unknown} */ why) => {
+        if (this.#calls.delete(id)) this.#post(id, { kind: "cancel" });
+        reject(why);
+      };
+      const take = (/** @type {Reply} */ { text, isLast, error }) => {
+        if (isLast) this.#calls.delete(id);
+        try {
+          if (error !== undefined) throw new Error(error);
+          if (text) onText?.(text);
+          if (isLast) resolve();
+        } catch (problem) {
+          giveUp(problem);
+        }
+      };
+      signal?.throwIfAborted();
+      signal?.addEventListener("abort", () => giveUp(signal.reason));
+      this.#calls.set(id, { order, take });
+      this.#flush();
+    });
+  }
+
+  /**
+   * Sends an order that has no reply, if there is a worker.
+   * @param {Order} order
+   */
+  tell(order) {
+    this.#post(0, order);
+  }
+
+  /**
+   * @param {number} id
+   * @param {Order} order
+   */
+  #post(id, order, isRepeat = false) {
+    this.#requests.postMessage({
+      worker: this.#state?.worker,
+      tab: this.#name,
+      id,
+      isRepeat,
+      order,
+    });
+  }
+
+  /** Gives the worker every call that it does not have yet, and can take. */
+  #flush() {
+    if (!this.#state || !this.#isNamed) return;
+    const { worker, phase, error } = this.#state;
+    for (const [id, call] of this.#calls) {
+      const canTake = phase === "open" || (phase === "locked" && call.order.kind !== "run");
+      if (phase === "failed") call.take({ id, isLast: true, error });
+      else if (canTake && call.sentTo !== worker) {
+        this.#post(id, call.order, call.sentTo !== undefined);
+        call.sentTo = worker;
+      }
+    }
+  }
+
+  /** @param {State} state */
+  #hear(state) {
+    // What the page shows is no longer the device's, or is no longer this tab's to show.
+    const hasRun = [...this.#calls.values()].some((it) => it.order.kind === "run" && it.sentTo);
+    if (state.phase === "erased" || (state.phase === "locked" && hasRun && !state.key)) {
+      this.#calls.clear();
+      return location.reload();
+    }
+    this.#state = state;
+    this.#key = state.key ?? this.#key;
+    this.#flush();
+    this.#events.dispatchEvent(new Event("state"));
+  }
+
+  /** @param {string} error */
+  #fail(error) {
+    this.#hear({ worker: "", phase: "failed", error });
+  }
+
+  /** A frozen tab would keep the lock and the files, and answer no one. So it lets go first. */
+  #followLifecycle() {
+    const freeze = (/** @type {boolean} */ isFrozen) => () => {
+      this.#isFrozen = isFrozen;
+      this.#volunteer();
+    };
+    document.addEventListener("freeze", freeze(true));
+    document.addEventListener("resume", freeze(false));
+    addEventListener("pageshow", freeze(false));
+    let timer = 0;
+    const rest = () => {
+      this.#isResting = document.hidden && matchMedia("(pointer: coarse)").matches;
+      this.#volunteer();
+    };
+    document.addEventListener("visibilitychange", () => {
+      clearTimeout(timer);
+      if (document.hidden) timer = window.setTimeout(rest, REST_AFTER_MS);
+      else rest();
+    });
+  }
+
+  /** Asks for the device's lock, or gives it up, as this tab's condition requires. */
+  #volunteer() {
+    if (this.#isFrozen || this.#isResting || this.#crashes === MAX_CRASHES) {
+      this.#bid?.abort();
+      if (this.#isFrozen) this.#owned?.end();
+      else this.#owned?.worker.postMessage("stop");
+      return;
+    }
+    this.#requests.postMessage("hello");
+    if (this.#bid) return;
+    this.#bid = new AbortController();
+    const { signal } = this.#bid;
+    const again = () => {
+      this.#bid = undefined;
+      this.#volunteer();
+    };
+    navigator.locks
+      .request("device", { signal }, () => signal.aborted || this.#own())
+      .then(again, (error) => (signal.aborted ? again() : this.#fail(error.message)));
+  }
+
+  /** Runs a worker, until it has stopped or crashed. */
+  #own() {
+    return new Promise((release) => {
+      const [worker, began] = [new Worker(this.#script, { type: "module" }), performance.now()];
+      const end = () => {
+        worker.terminate();
+        this.#owned = undefined;
+        if (this.#state?.phase !== "failed") this.#state = undefined;
+        release(undefined);
+      };
+      this.#owned = { worker, end };
+      worker.onmessage = (/** @type {MessageEvent<State>} */ { data }) => {
+        this.#key = data.key;
+        end();
+      };
+      worker.onerror = ({ message }) => {
+        worker.onerror = null;
+        this.#crashes = performance.now() - began < STEADY_MS ? this.#crashes + 1 : 1;
+        end();
+        if (this.#crashes === MAX_CRASHES) this.#fail(message ?? "The app could not be started.");
+      };
+      worker.postMessage({ key: this.#key });
+    });
+  }
+}
+
+/** The worker's address, in the form that the page's content policy asks for. */
+function workerScript() {
+  const createScriptURL = () => new URL("worker.js", import.meta.url).href;
+  const policy = Reflect.get(window, "trustedTypes")?.createPolicy("worker", { createScriptURL });
+  return /** @type {string} */ (policy?.createScriptURL("") ?? createScriptURL());
+}

@@ -1,0 +1,122 @@
+// Runs the device for every tab of this origin. Only the tab with the device's lock starts it.
+
+import load, { Store } from "./core.js";
+
+/** @typedef {import("./tabs.js").Request} Request */
+/** @typedef {import("./tabs.js").State} State */
+/** @typedef {import("./core.js").Running} Running */
+
+const requests = new BroadcastChannel("device requests");
+const states = new BroadcastChannel("device states");
+
+/** @type {State} */
+let state = { worker: crypto.randomUUID(), phase: "starting" };
+/** @type {Store | undefined} */
+let store;
+/** @type {import("./core.js").Device | undefined} */
+let device;
+/** @type {Map<string, {replies: BroadcastChannel, running: Map<number, Running>}>} */
+const tabs = new Map();
+
+/** @param {Partial<State>} change */
+function announce(change) {
+  state = { ...state, ...change };
+  states.postMessage(state);
+}
+
+/** @param {Uint8Array} [key] */
+async function start(key) {
+  // The file is packed by the build, since a static host may not compress it.
+  const { ok, body } = await fetch(new URL("core.wasm.gz", import.meta.url));
+  if (!ok) throw new Error("The app could not be downloaded. Reload the page.");
+  const headers = { "content-type": "application/wasm" };
+  const module = new Response(body?.pipeThrough(new DecompressionStream("gzip")), { headers });
+  await load({ module_or_path: module });
+  store = await Store.mount();
+  device = await store.start(key);
+  announce(device ? { phase: "open", key } : { phase: "locked" });
+}
+
+/**
+ * Stops the device, does `work` on its files, and has the owning tab end this worker.
+ * @param {() => Promise<unknown>} [work]
+ */
+async function finish(work) {
+  if (state.phase === "stopping") return;
+  announce({ phase: "stopping" });
+  await device?.stop();
+  await work?.();
+  postMessage(state);
+}
+
+/** @param {string} name */
+function tabNamed(name) {
+  const known = tabs.get(name);
+  if (known) return known;
+  const tab = { replies: new BroadcastChannel(name), running: new Map() };
+  tabs.set(name, tab);
+  // A tab holds the lock of its name for as long as it lives.
+  navigator.locks.request(name, () => {
+    for (const running of tab.running.values()) running.free();
+    tab.running.clear();
+    tab.replies.close();
+    tabs.delete(name);
+  });
+  return tab;
+}
+
+/** @param {Request} request */
+function serve({ tab, id, isRepeat, order }) {
+  const { replies, running } = tabNamed(tab);
+  const forget = () => {
+    running.get(id)?.free();
+    running.delete(id);
+  };
+  /** @param {() => Promise<unknown>} work */
+  const answer = (work) =>
+    work().then(
+      () => replies.postMessage({ id, isLast: true }),
+      (error) => replies.postMessage({ id, isLast: true, error: error.message }),
+    );
+  if (order.kind === "cancel") forget();
+  else if (order.kind === "reconnect") device?.reconnect();
+  else if (order.kind === "leave") device?.leave(order.commands);
+  else if (order.kind === "run") {
+    const started = device?.run(order.command, order.asText, isRepeat, (text, isLast) => {
+      replies.postMessage({ id, text, isLast });
+      if (isLast) forget();
+    });
+    if (started) running.set(id, started);
+  } else if (order.kind === "unlock") {
+    // The next worker opens the device, without the memory that the passphrase took.
+    const unlock = async () => announce({ key: store?.unlock(order.passphrase) });
+    answer(() => (device ? Promise.resolve() : unlock().then(() => void finish())));
+  } else if (order.kind === "protect") {
+    const protect = async () =>
+      announce({ key: await store?.protect(state.key, order.passphrase) });
+    finish(() => answer(protect));
+  } else {
+    finish(() => answer(async () => store?.erase().then(() => announce({ phase: "erased" }))));
+  }
+}
+
+/** @param {MessageEvent<Request | "hello">} event */
+requests.onmessage = ({ data }) => {
+  if (data === "hello") announce({});
+  else if (data.worker === state.worker) serve(data);
+};
+
+/** @type {Promise<void> | undefined} */
+let starting;
+/** @param {MessageEvent<{key?: Uint8Array} | "stop">} event From the owning tab. */
+onmessage = ({ data }) => {
+  if (data === "stop") starting?.then(() => finish());
+  else
+    starting = start(data.key).catch(({ message }) =>
+      announce({ phase: "failed", error: message }),
+    );
+};
+
+// After a panic the module is unusable. As an error of the worker, it makes the tab start another.
+onunhandledrejection = ({ reason }) => reportError(reason);
+announce({});

@@ -1,0 +1,114 @@
+//! The running device, and the tabs' commands on it.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use js_sys::Function;
+use lanternpost_app::{App, Command, Error, Outcome, Protection, ending};
+use lanternpost_client::{Client, Options};
+use lanternpost_platform::{spawn, timeout};
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use wasm_bindgen::prelude::*;
+
+/// How long a device that is to stop waits for the changes that are under way.
+const GRACE: Duration = Duration::from_secs(5);
+const INTERRUPTED: &str = "the device was interrupted, so this may or may not have been done; check, and repeat it if need be";
+
+/// A running device.
+#[wasm_bindgen]
+pub struct Device {
+    app: App,
+    client: Client,
+    /// Each command that can't be repeated holds a receiver.
+    changes: watch::Sender<()>,
+    stopped: CancellationToken,
+}
+
+/// A command that is under way. Freeing it gives up the answer.
+#[wasm_bindgen]
+pub struct Running {
+    _wanted: DropGuard,
+}
+
+impl Device {
+    pub(crate) fn start(options: Options, protection: Protection) -> Result<Self, Error> {
+        let (app, client) = App::alone(options, protection)?;
+        let (sender, stopped) = (app.clone(), CancellationToken::new());
+        let sending =
+            stopped.clone().run_until_cancelled_owned(async move { sender.send_unsent().await });
+        spawn(async { _ = sending.await });
+        Ok(Self { app, client, changes: watch::Sender::default(), stopped })
+    }
+}
+
+#[wasm_bindgen]
+impl Device {
+    /// Runs a command, given as JSON. `reply` gets text, and whether that is the last. `is_repeat`
+    /// says that an earlier worker had the command, and ended without its last reply.
+    pub fn run(
+        &self,
+        command: &str,
+        as_text: bool,
+        is_repeat: bool,
+        #[wasm_bindgen(unchecked_param_type = "(text: string, isLast: boolean) => void")]
+        reply: Function,
+    ) -> Running {
+        let reply = move |text: &str, is_last: bool| {
+            reply.call2(&JsValue::NULL, &text.into(), &is_last.into()).ok();
+        };
+        let (app, change, command) =
+            (self.app.clone(), self.changes.subscribe(), serde_json::from_str::<Command>(command));
+        let answering = async move {
+            let command = match command {
+                Ok(command) if command.can_be_repeated() || !is_repeat => command,
+                Ok(_) => return reply(&ending(Outcome::Unconfirmed, Some(INTERRUPTED)), true),
+                Err(cause) => {
+                    return reply(
+                        &ending(Outcome::Failed, Some(&format!("not a command: {cause}"))),
+                        true,
+                    );
+                }
+            };
+            let _change = (!command.can_be_repeated()).then_some(change);
+            // Any other answer goes whole, so that a repeat never follows a part of it.
+            let is_live = command.runs_until_stopped() || matches!(command, Command::Link(_));
+            let (mut chunks, mut whole) = (pin!(app.answer(command, as_text)), String::new());
+            while let Some(chunk) = chunks.next().await {
+                if is_live { reply(&chunk, false) } else { whole += &chunk }
+            }
+            reply(&whole, true);
+        };
+        let wanted = self.stopped.child_token();
+        let unwanted = wanted.clone();
+        spawn(async move {
+            tokio::select! {
+                biased;
+                () = unwanted.cancelled() => {}
+                () = answering => {}
+            }
+        });
+        Running { _wanted: wanted.drop_guard() }
+    }
+
+    /// Runs a closing tab's last commands, given as a JSON list.
+    pub fn leave(&self, commands: &str) -> Result<(), JsError> {
+        self.app.run_unread(serde_json::from_str(commands)?);
+        Ok(())
+    }
+
+    /// Drops the connections, and dials at once.
+    pub fn reconnect(&self) {
+        self.client.set_online(false);
+        self.client.set_online(true);
+    }
+
+    /// Closes the device in good order. Commands that are left get no last reply, so their tabs take
+    /// them to the next worker.
+    pub async fn stop(&self) {
+        timeout(GRACE, self.changes.closed()).await.ok();
+        self.stopped.cancel();
+        self.app.close().await;
+    }
+}

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Builds the browser's module into crates/ui/page, where it is committed, or into the folder $1.
+# With `--lint`, it runs Clippy for that target instead. docs/testing.md lists the tools.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+target=$PWD/target/web
+export CC_wasm32_unknown_unknown=${CC_wasm32_unknown_unknown:-clang-19}
+export AR_wasm32_unknown_unknown=${AR_wasm32_unknown_unknown:-llvm-ar-19}
+module=(--locked -p lanternpost-web --target wasm32-unknown-unknown)
+[ "${1:-}" != --lint ] || exec cargo clippy "${module[@]}" --target-dir "$target-lint" -- -D warnings
+
+out=${1:-crates/ui/page}
+# With no machine's paths in it, the same source gives the same bytes.
+export RUSTFLAGS="--remap-path-prefix=$PWD=. -Ctarget-feature=+simd128"
+for registry in "${CARGO_HOME:-$HOME/.cargo}"/registry/src/*; do
+  RUSTFLAGS+=" --remap-path-prefix=$registry=crates"
+done
+# SQLite is used as an ordered map, which needs none of its extensions.
+export SQLITE_WASM_RS_FLAGS="-DSQLITE_OMIT_JSON"
+for part in BYTECODE_VTAB COLUMN_METADATA DBPAGE_VTAB DBSTAT_VTAB FTS5 MATH_FUNCTIONS PREUPDATE_HOOK \
+  RTREE SESSION STMTVTAB; do
+  SQLITE_WASM_RS_FLAGS+=" -USQLITE_ENABLE_$part"
+done
+cargo build "${module[@]}" --target-dir "$target" --profile web
+wasm-bindgen --target web --omit-default-module-path --remove-name-section --remove-producers-section \
+  --out-name core --out-dir "$target/bound" "$target/wasm32-unknown-unknown/web/lanternpost_web.wasm"
+mkdir -p "$out"
+cp "$target"/bound/core.{js,d.ts} "$out"
+gzip -9n <"$target/bound/core_bg.wasm" >"$out/core.wasm.gz"
+wc -c "$out/core.wasm.gz"
