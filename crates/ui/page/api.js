@@ -3,7 +3,7 @@
 
 import { Tab } from "./tabs.js";
 
-export const inBrowser = document.documentElement.dataset.device === "browser";
+export const inBrowser = globalThis.document?.documentElement.dataset.device === "browser";
 
 /** @type {Tab | undefined} */
 let tab;
@@ -89,7 +89,12 @@ async function request(path, init = {}) {
 export async function about() {
   if (!inBrowser) return (await request("/api/about")).json();
   const label = matchMedia("(pointer: coarse)").matches ? "phone" : "browser";
-  return { cluster: null, command: "", protect: "", label };
+  return {
+    cluster: location.hash.includes("key=") ? location.href : null,
+    command: "",
+    protect: "",
+    label,
+  };
 }
 
 /**

@@ -109,7 +109,7 @@ requests.onmessage = ({ data }) => {
 /** @type {Promise<void> | undefined} */
 let starting;
 /** @param {MessageEvent<{key?: Uint8Array} | "stop">} event From the owning tab. */
-onmessage = ({ data }) => {
+self.onmessage = ({ data }) => {
   if (data === "stop") starting?.then(() => finish());
   else
     starting = start(data.key).catch(({ message }) =>
@@ -118,5 +118,5 @@ onmessage = ({ data }) => {
 };
 
 // After a panic the module is unusable. As an error of the worker, it makes the tab start another.
-onunhandledrejection = ({ reason }) => reportError(reason);
+self.onunhandledrejection = ({ reason }) => reportError(reason);
 announce({});

@@ -15,6 +15,8 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "chat.css",
     "chat.js",
     "composer.js",
+    "core.js",
+    "core.wasm.gz",
     "details.js",
     "devices.js",
     "dom.js",
@@ -23,6 +25,8 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "held.js",
     "icon.svg",
     "index.html",
+    "keystore.js",
+    "lock.js",
     "main.js",
     "message.js",
     "model.js",
@@ -31,11 +35,13 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "people.js",
     "shares.js",
     "sidebar.js",
+    "tabs.js",
     "text.js",
     "time.js",
     "timeline.js",
     "unsent.js",
     "welcome.js",
+    "worker.js",
 ];
 
 pub(crate) async fn serve(uri: Uri) -> Response {

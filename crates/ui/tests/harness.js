@@ -16,7 +16,9 @@ import { chromium } from "playwright-core";
 const PROGRAM =
   process.env.LANTERNPOST ??
   fileURLToPath(new URL("../../../target/debug/lanternpost", import.meta.url));
-const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 30_000);
+export const CHROMIUM =
+  process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 30_000);
 
 export class Stage {
   folder = mkdtempSync(join(tmpdir(), "lanternpost-browser-"));
@@ -31,10 +33,8 @@ export class Stage {
 
   /** @param {string[]} [args] For `dev`. */
   async start(args = []) {
-    const executablePath =
-      process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
     // Chromium itself crashes on about one start in a thousand, before it has seen any page.
-    const launch = () => chromium.launch({ executablePath });
+    const launch = () => chromium.launch({ executablePath: CHROMIUM });
     this.#browser = await launch().catch(launch);
     await this.#firstLine(["dev", "--dir", join(this.folder, "dev"), ...args]);
   }
@@ -146,10 +146,18 @@ export class Stage {
    * @param {string} home
    */
   async owner(home) {
-    await this.#firstLine([...this.#home(home), "watch", "--after", "start"]);
+    return (await this.launch([...this.#home(home), "watch", "--after", "start"])).child;
+  }
+
+  /**
+   * Starts a command that runs until the stage stops, and waits until it is ready.
+   * @param {string[]} args
+   */
+  async launch(args) {
+    const ready = this.#firstLine(args);
     const child = this.#children.at(-1);
     assert(child);
-    return child;
+    return { child, line: await ready };
   }
 
   /**

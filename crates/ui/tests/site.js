@@ -1,0 +1,174 @@
+// The web app as it is deployed: static files on an origin of their own, and fronts behind a balancer.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { cpSync, readFileSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { connect, createServer as createBalancer } from "node:net";
+import { basename, extname, join } from "node:path";
+import { chromium } from "playwright-core";
+import { CHROMIUM, firstRun, PATIENCE_MS, press, Stage } from "./harness.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+/** @typedef {import("node:net").Socket} Socket */
+
+/** @type {Record<string, string>} */
+const TYPES = {
+  ".css": "text/css",
+  ".html": "text/html",
+  ".js": "text/javascript",
+  ".svg": "image/svg+xml",
+};
+
+/** @param {import("node:net").Server} server */
+async function listen(server) {
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  return `http://127.0.0.1:${port}`;
+}
+
+export class Site extends Stage {
+  /** What an operator would send to a new user. */
+  url = "";
+  /** How long bytes take between a browser and a front, each way. */
+  delayMs = 0;
+  /** @type {{child: import("node:child_process").ChildProcess, port: number}[]} The first takes all callers. */
+  #fronts = [];
+  #isCut = false;
+  /** @type {Set<Socket>} */
+  #callers = new Set();
+  /** @type {import("playwright-core").BrowserContext[]} */
+  #profiles = [];
+
+  /**
+   * @override
+   * @param {string[]} [args] For `dev`.
+   * @param {string} [module] The folder of a module to use in place of the committed one.
+   */
+  async start(args = [], module = process.env.LANTERNPOST_MODULE) {
+    await super.start(args);
+    const [operator, files] = [join(this.folder, "dev", "operator"), join(this.folder, "site")];
+    const front = ["--json", "front", "--cluster", this.clusterFile, "--listen", "127.0.0.1:0"];
+    for (const _ of ["first", "second"]) {
+      const { child, line } = await this.launch([...front, "--key", join(operator, "front.key")]);
+      this.#fronts.push({ child, port: Number(new URL(JSON.parse(line).url).port) });
+    }
+    const host = createServer(async (request, response) => {
+      const name = basename(new URL(request.url ?? "", this.url).pathname) || "index.html";
+      const body = await readFile(join(files, name)).catch(() => undefined);
+      const type = TYPES[extname(name)] ?? "application/octet-stream";
+      response.writeHead(body ? 200 : 404, { ...headers, "content-type": type }).end(body);
+    });
+    const balancer = createBalancer({ noDelay: true }, (caller) => this.#pass(caller));
+    const terms = new URL(readFileSync(join(operator, "link.txt"), "utf8")).hash;
+    this.url = `${await listen(host)}/${terms}&front=${await listen(balancer)}`;
+    this.run("operator", ["web", "export", files, "--cluster", this.url]);
+    if (module) cpSync(module, files, { recursive: true });
+    const listed = readFileSync(join(files, "_headers"), "utf8").matchAll(/^ +(.*?): (.*)$/gm);
+    const headers = Object.fromEntries([...listed].map(([, name, value]) => [name, value]));
+  }
+
+  /** @override */
+  async stop() {
+    await Promise.all(this.#profiles.map((profile) => profile.close()));
+    this.cutOff(true);
+    await super.stop();
+  }
+
+  /** @param {Socket} caller */
+  #pass(caller) {
+    if (this.#isCut) return caller.destroy();
+    const front = connect({ port: this.#fronts[0]?.port ?? 0, host: "127.0.0.1", noDelay: true });
+    this.#callers.add(caller);
+    /** @type {(from: Socket, to: Socket) => void} */
+    const carry = (from, to) => {
+      /** @param {() => unknown} act */
+      const late = (act) => (this.delayMs ? setTimeout(act, this.delayMs) : act());
+      from.on("data", (bytes) => late(() => to.write(bytes)));
+      from.on("close", () => late(() => to.destroy())).on("error", () => {});
+    };
+    carry(caller, front);
+    carry(front, caller);
+  }
+
+  /** Kills the front that carries every tunnel. The balancer then uses the other. */
+  async killFront() {
+    const { child } = this.#fronts.shift() ?? assert.fail("no front is left");
+    child.kill("SIGKILL");
+    await once(child, "exit");
+  }
+
+  /** @param {boolean} isCut Whether browsers are to reach no front. They still reach the files. */
+  cutOff(isCut) {
+    this.#isCut = isCut;
+    for (const caller of this.#callers) caller.destroy();
+    this.#callers.clear();
+  }
+
+  /**
+   * Opens the link in a browser whose profile is on the disk.
+   * @param {string} name The profile's.
+   * @param {import("playwright-core").BrowserContextOptions} [options]
+   */
+  async browse(name, options = {}) {
+    const settings = {
+      executablePath: CHROMIUM,
+      viewport: { width: 1100, height: 680 },
+      ...options,
+    };
+    const launch = () => chromium.launchPersistentContext(this.profile(name), settings);
+    const profile = await launch().catch(launch);
+    this.#profiles.push(profile);
+    profile.setDefaultTimeout(PATIENCE_MS);
+    profile.on("weberror", (error) => this.faults.push(String(error.error().stack)));
+    const page = await profile.newPage();
+    await page.goto(this.url);
+    return page;
+  }
+
+  /** @param {string} name */
+  profile(name) {
+    return join(this.folder, "profiles", name);
+  }
+
+  /**
+   * Signs up in a new browser.
+   * @param {string} name The account's, the device's and the profile's.
+   * @param {import("playwright-core").BrowserContextOptions} [options]
+   */
+  async join(name, options) {
+    const page = await this.browse(name, options);
+    await firstRun(page, "Create an account", { "Your name": name, "device's name": name });
+    await page.getByRole("button", { name: "I have saved them" }).waitFor();
+    const shares = await page.locator(".shares code").allInnerTexts();
+    await press(page, "I have saved them");
+    await page.getByText("No chats yet.").waitFor();
+    return { page, shares };
+  }
+}
+
+/**
+ * Opens the same address in another tab of the same browser.
+ * @param {Page} page
+ */
+export async function anotherTab(page) {
+  const tab = await page.context().newPage();
+  await tab.goto(page.url());
+  return tab;
+}
+
+/**
+ * Kills a page's browser, with all its processes at once.
+ * @param {Page} page
+ */
+export async function killBrowser(page) {
+  const browser = page.context().browser() ?? assert.fail("it has no browser");
+  const { processInfo } = await (await browser.newBrowserCDPSession()).send(
+    "SystemInfo.getProcessInfo",
+  );
+  const { id } =
+    processInfo.find((it) => it.type === "browser") ?? assert.fail("it has no process");
+  // Playwright makes each browser the leader of a process group.
+  await Promise.all([page.context().waitForEvent("close"), process.kill(-id, "SIGKILL")]);
+}

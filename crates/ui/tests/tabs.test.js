@@ -1,0 +1,187 @@
+// A browser's device among its tabs, and through reloads, freezes and kills.
+
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, afterEach, before, test } from "node:test";
+import { box, entry, fillDialog, message, press, say, type, until } from "./harness.js";
+import { anotherTab, killBrowser, Site } from "./site.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const site = new Site();
+before(() => site.start());
+after(() => site.stop());
+afterEach(() => site.cutOff(false));
+
+/**
+ * A browser's account, in a chat with a native one.
+ * @param {string} me
+ * @param {string} other
+ * @param {import("playwright-core").BrowserContextOptions} [options]
+ */
+async function pair(me, other, options) {
+  site.signUp(other);
+  const { page } = await site.join(me, options);
+  await fillDialog(page, "New chat", { "Their name": other });
+  await say(page, "hello");
+  /** @param {string} text */
+  const tell = (text) => site.run(other, ["send", `@${me}`, text]);
+  /** @returns {string[]} */
+  const saved = () =>
+    site
+      .run(other, ["history", `@${me}`])
+      .trim()
+      .split("\n")
+      .flatMap((line) => JSON.parse(line).text ?? []);
+  return { page, tell, saved };
+}
+
+/**
+ * Headless Chromium never hides or freezes a tab by itself.
+ * @param {Page} page
+ * @param {boolean} value
+ */
+function setHidden(page, value) {
+  return page.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  }, value);
+}
+
+/** @param {Page} page */
+async function runsDevice(page) {
+  return page.workers().length > 0;
+}
+
+test("two tabs share one device, and the second takes it over", async () => {
+  const { page, tell, saved } = await pair("ann", "ben");
+  const second = await anotherTab(page);
+  await say(second, "from the second");
+  await message(page, "from the second").waitFor();
+  assert.deepEqual([await runsDevice(page), await runsDevice(second)], [true, false]);
+
+  await page.close();
+  await say(second, "alone");
+  tell("still there?");
+  await message(second, "still there?").waitFor();
+  assert.deepEqual(saved(), ["hello", "from the second", "alone", "still there?"]);
+});
+
+test("a frozen tab leaves the device to another, and follows again when it resumes", async () => {
+  const { page, tell } = await pair("cal", "dee");
+  const second = await anotherTab(page);
+  await message(second, "hello").waitFor();
+  await page.evaluate(() => document.dispatchEvent(new Event("freeze")));
+  const debug = await page.context().newCDPSession(page);
+  await debug.send("Debugger.enable");
+  await debug.send("Debugger.pause");
+  await until(() => runsDevice(second));
+  await say(second, "meanwhile");
+  await debug.send("Debugger.disable");
+  await page.evaluate(() => document.dispatchEvent(new Event("resume")));
+  tell("awake?");
+  await message(page, "meanwhile").waitFor();
+  await message(page, "awake?").waitFor();
+});
+
+test("a phone stops its device while the app is hidden", async () => {
+  const { page, tell } = await pair("eve", "fay", { hasTouch: true, isMobile: true });
+  await setHidden(page, true);
+  await until(async () => !(await runsDevice(page)));
+  tell("asleep?");
+  await setHidden(page, false);
+  await message(page, "asleep?").waitFor();
+});
+
+test("a change that a closed tab's worker had is called unconfirmed, and is not repeated", async () => {
+  const { page } = await pair("gus", "hal");
+  const second = await anotherTab(page);
+  await second.getByRole("link", { name: "Devices" }).click();
+  site.cutOff(true);
+  await press(second, "Rotate the keys");
+  await page.close();
+  await second.getByRole("status").getByText("may or may not have been done").waitFor();
+});
+
+test("a waiting message and a draft outlast a reload, and the message is saved once", async () => {
+  const { page, saved } = await pair("ida", "jon");
+  site.cutOff(true);
+  await type(page, "in a tunnel");
+  await box(page).fill("half a thought");
+  await page.locator(".outgoing.waiting, .outgoing.unconfirmed").waitFor();
+  await page.reload();
+  await page.locator(".outgoing").getByText("in a tunnel").waitFor();
+  await message(page, "hello").waitFor();
+  assert.equal(await box(page).inputValue(), "half a thought");
+  site.cutOff(false);
+  await message(page, "in a tunnel").getByLabel("Saved").waitFor();
+  assert.deepEqual(saved(), ["hello", "in a tunnel"]);
+});
+
+test("a browser that is killed while it sends loses nothing that it took, and repeats nothing", async () => {
+  let { page, saved } = await pair("kim", "lev");
+  const taken = ["hello"];
+  for (const round of [1, 2, 3]) {
+    const texts = Array.from({ length: 10 * round }, (_, number) => `${round}.${number}`);
+    await page.evaluate(async (texts) => {
+      const { all } = await import(`${location.origin}/api.js`);
+      for (const text of texts) {
+        const id = crypto.randomUUID().replaceAll("-", "");
+        await all({ queue: { id, chat: "@lev", text, reply_to: null, edit: null } });
+      }
+    }, texts);
+    await killBrowser(page);
+    taken.push(...texts);
+    page = await site.browse("kim");
+    await entry(page, "@lev").click();
+  }
+  await say(page, "the end");
+  assert.deepEqual(saved(), [...taken, "the end"]);
+});
+
+test("a passphrase locks the device, one tab unlocks all, and the disk has no text", async () => {
+  const { page: first } = await pair("max", "noa");
+  await say(first, "a secret rendezvous");
+  await first.getByRole("link", { name: "Devices" }).click();
+  await fillDialog(first, "Passphrase", { "New passphrase": "café", "Once more": "café" });
+  await entry(first, "@noa").click();
+  await say(first, "under the new key");
+  await first.context().close();
+  const files = readdirSync(site.profile("max"), { recursive: true, withFileTypes: true })
+    .filter((file) => file.isFile() && /File System|IndexedDB|Storage/.test(file.parentPath))
+    .map((file) => readFileSync(join(file.parentPath, file.name)));
+  // Each file begins with its name, and nothing under the former key is left.
+  const vaults = files.filter((bytes) =>
+    /^[^\0]*vault\.db\0/.test(bytes.toString("latin1", 0, 99)),
+  );
+  assert.equal(vaults.length, 1);
+  assert(!files.some((bytes) => bytes.includes("rendezvous")));
+
+  const page = await site.browse("max");
+  const second = await anotherTab(page);
+  await second.getByLabel("Passphrase").fill("cafe");
+  await press(second, "Unlock");
+  await second.getByText("does not open this device").waitFor();
+  await second.getByLabel("Passphrase").fill("café".normalize("NFD"));
+  await press(second, "Unlock");
+  await entry(page, "@noa").click();
+  await message(page, "a secret rendezvous").waitFor();
+  await second.close();
+  await say(page, "no second prompt");
+
+  await page.getByRole("link", { name: "Devices" }).click();
+  await fillDialog(page, "Passphrase", { "New passphrase": "" });
+  await page.reload();
+  await entry(page, "@noa").click();
+  await message(page, "under the new key").waitFor();
+});
+
+test("erasing the device takes every tab back to the start", async () => {
+  const { page } = await pair("oli", "pam");
+  const second = await anotherTab(page);
+  await second.getByRole("link", { name: "Devices" }).click();
+  await press(second, "Erase this device");
+  await press(second, "Erase");
+  for (const tab of [page, second]) await tab.getByText("Create an account").waitFor();
+});

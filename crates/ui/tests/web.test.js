@@ -1,0 +1,109 @@
+// One account's whole life in browsers, with no native device anywhere.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { entry, fillDialog, firstRun, message, press, say } from "./harness.js";
+import { Site } from "./site.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const site = new Site();
+before(() => site.start());
+after(() => site.stop());
+
+/** @param {Page} page */
+function openDevices(page) {
+  return page.getByRole("link", { name: "Devices" }).click();
+}
+
+/**
+ * Asks to link a new browser, and approves that in `member`.
+ * @param {Page} member
+ * @param {string} label
+ */
+async function link(member, label) {
+  const page = await site.browse(label);
+  await firstRun(page, "Link to my account", { "Your name": "ada", "device's name": label });
+  await openDevices(member);
+  await member.getByLabel("Link code").fill(await page.locator("code.secret").innerText());
+  await press(member, "Approve");
+  return page;
+}
+
+/**
+ * Checks that the open chat has just these texts, in this order.
+ * @param {Page} page
+ * @param {string[]} texts
+ */
+async function assertHistory(page, texts) {
+  for (const text of texts) await message(page, text).waitFor();
+  assert.deepEqual(await page.locator("article .text").allInnerTexts(), texts);
+}
+
+test("sign up, link, chat through faults, remove a stolen phone, and recover all", async () => {
+  const [{ page: ada, shares }, { page: bob }] = await Promise.all([
+    site.join("ada"),
+    site.join("bob"),
+  ]);
+  /** @type {string[]} */
+  const said = [];
+  /** @type {(page: Page, text: string) => Promise<void>} */
+  const write = (page, text) => {
+    said.push(text);
+    return say(page, text);
+  };
+  await fillDialog(ada, "New chat", { "Their name": "bob" });
+  await write(ada, "hello");
+  await bob.getByText("@ada", { exact: true }).click();
+  await press(bob, "Accept");
+  await write(bob, "hello yourself");
+
+  const phone = await link(ada, "phone");
+  await entry(phone, "@bob").click();
+  await assertHistory(phone, said);
+  const tablet = await link(ada, "tablet");
+  await entry(tablet, "@bob").waitFor();
+  // From now on, a new device needs two signatures.
+  const laptop = await link(ada, "laptop");
+  await openDevices(phone);
+  await press(phone, "Sign");
+  await entry(laptop, "@bob").waitFor();
+  await laptop.context().close();
+  for (const page of [ada, phone, tablet]) await entry(page, "@bob").click();
+
+  site.signalNodes("SIGKILL", 1);
+  await write(phone, "without a node");
+  await Promise.all([site.killFront(), write(bob, "while the front dies")]);
+  await write(tablet, "through the other front");
+  for (const page of [ada, bob, phone, tablet]) await assertHistory(page, said);
+
+  await openDevices(ada);
+  await press(ada, "Remove phone");
+  await press(ada.getByLabel("Remove phone?", { exact: true }), "Remove");
+  await ada.getByText("Removal confirmed").waitFor();
+  await phone.locator(".banner").getByText("This device was removed by ada").waitFor();
+  const beforeRemoval = [...said];
+  await write(bob, "not for the thief");
+  await message(tablet, "not for the thief").waitFor();
+  await phone.reload();
+  await assertHistory(phone, beforeRemoval);
+
+  await Promise.all([ada, phone, tablet].map((page) => page.context().close()));
+  const found = await site.browse("found");
+  await firstRun(found, "Recover my account", { "Recovery shares": shares.slice(1).join("\n") });
+  await entry(found, "@bob").click();
+  await assertHistory(found, said);
+  await write(found, "back again");
+  await assertHistory(bob, said);
+});
+
+test("the committed module signs up and sends", async (context) => {
+  const released = new Site();
+  context.after(() => released.stop());
+  await released.start([], "");
+  released.signUp("dan");
+  const { page } = await released.join("cyd");
+  await fillDialog(page, "New chat", { "Their name": "dan" });
+  await say(page, "from the release");
+  assert.match(released.run("dan", ["history", "@cyd"]), /from the release/);
+});
