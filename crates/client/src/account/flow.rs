@@ -66,6 +66,8 @@ pub(super) enum Purpose {
     KeepVote,
     /// The cluster has lost the facts that made this device a member.
     Rejoin,
+    /// Secrets that the cluster lacked may be back.
+    Refetch,
     /// The device waits to be approved.
     KeepOffer,
 }

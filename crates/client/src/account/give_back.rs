@@ -134,7 +134,7 @@ fn refill_each(env: &mut Env<'_>, mut facts: Vec<FactId>, then: Then) -> Flow {
         // A long answer is cut short.
         let last = stored.last().and_then(|(last, _)| asked.iter().position(|id| id == last));
         facts.drain(..last.map_or(asked.len(), |at| at + 1));
-        stored.retain(|(_, own)| own.seals_hash == FactSecrets::default().seals_hash());
+        stored.retain(|(_, own)| super::refetch::is_bare(own));
         let due = stored.iter().filter_map(|(id, _)| env.cx.db.get(&whole_key(*id))).collect();
         resubmit_each(env, due, |env| refill_each(env, facts, then))
     })

@@ -21,6 +21,7 @@ mod pending;
 mod people;
 mod profile;
 mod recover;
+mod refetch;
 mod reopen;
 mod shares;
 mod submit;
@@ -203,6 +204,7 @@ impl Account {
                     self.want_facts();
                 }
                 self.own.due.proposals = true;
+                self.own.due.refetch = !refetch::lacking(cx).is_empty();
             }
             Notice::Nodes { version, nodes } => self.own.profile.learn_nodes(cx, version, nodes),
             Notice::Out | Notice::GoAway => self.want_facts(),
@@ -313,13 +315,14 @@ impl Account {
             return;
         }
         type Begin = fn(&mut Env<'_>) -> Flow;
-        let chores: [(Purpose, Begin); 7] = [
+        let chores: [(Purpose, Begin); 8] = [
             (Purpose::Settle, upkeep::settle),
             (Purpose::FinishRemoval, upkeep::finish_removal),
             (Purpose::Proposals, upkeep::announce_proposals),
             (Purpose::FinishWaiting, upkeep::finish_waiting),
             (Purpose::Resubmit, give_back::restore),
             (Purpose::Rejoin, give_back::rejoin),
+            (Purpose::Refetch, |env| refetch::after_refetching(env, |_| done(Reply::Done))),
             (Purpose::KeepOffer, enrol::keep_offer),
         ];
         for (purpose, begin) in chores {

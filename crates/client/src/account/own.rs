@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lanternpost_identity::{
-    AccountId, DeviceId, DeviceState, EpochId, Fact, FactSecrets, FullFact, HolderKeys, Journal,
-    Keyring, OwnSecrets, ProposalId,
+    AccountId, DeviceId, DeviceState, EpochId, Fact, FullFact, HolderKeys, Journal, Keyring,
+    OwnSecrets, ProposalId,
 };
 use lanternpost_wire::limits::MAX_SECRETS_ASKED;
 use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome};
@@ -20,7 +20,7 @@ use super::code::LinkCode;
 use super::flow::Purpose;
 use super::profile::{Profile, Stage};
 use super::submit::whole_key;
-use super::{Tag, describe};
+use super::{Tag, describe, refetch};
 use crate::ctx::NotedHead;
 use crate::ctx::{self, Me, Signal, backoff_ms};
 use crate::storage::Table;
@@ -60,6 +60,7 @@ pub(super) struct Due {
     pub(super) vote_ms: Option<u64>,
     pub(super) resubmit: bool,
     pub(super) rejoin: bool,
+    pub(super) refetch: bool,
     pub(super) offer: bool,
 }
 
@@ -330,6 +331,7 @@ impl Own {
             Purpose::Resubmit | Purpose::ReturnShares => std::mem::take(&mut self.due.resubmit),
             Purpose::KeepVote => self.due.vote_ms.is_some_and(|at_ms| at_ms <= now_ms),
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
+            Purpose::Refetch => std::mem::take(&mut self.due.refetch),
             Purpose::KeepOffer => std::mem::take(&mut self.due.offer),
             Purpose::FinishRemoval => self.removals != Removals::Confirmed,
             Purpose::Command(_) | Purpose::Recovery(_) | Purpose::SettleSends => false,
@@ -473,6 +475,7 @@ impl Own {
         self.due.proposals |= self.reviews_ballots || !self.announced.is_empty();
         self.due.vote_ms = self.due.vote_ms.and(Some(0));
         self.waiting = may_wait;
+        self.due.refetch = !refetch::lacking(cx).is_empty();
         self.note_unfetched(welcome.facts.saturating_sub(cx.fact_cursor(account)));
         Self::take_role(cx, welcome.role);
         self.profile.learn_nodes(cx, welcome.nodes_version, *welcome.nodes);
@@ -571,25 +574,19 @@ impl Own {
     ) {
         let (keyring, mut asked) = (self.keyring(account), self.lacking(cx));
         // A fact may have come back without its secrets, which its author won't ask for again.
-        let missing = FactSecrets::default().seals_hash();
-        for (id, own) in secrets.iter_mut().filter(|(_, own)| own.seals_hash == missing) {
+        for (id, own) in secrets.iter_mut().filter(|(_, own)| refetch::is_bare(own)) {
             if let Some(full) = cx.db.get::<FullFact>(&whole_key(*id)) {
                 *own = full.secrets.for_holder(keyring.id());
             }
         }
         let Some(journal) = cx.contacts.journal(&account) else { return self.fail(cx, 0) };
-        let mut view = View::new(&mut cx.db, &mut self.recovery);
+        let view = View::new(&mut cx.db, &mut self.recovery);
         let journal_len = journal.len() as u64;
         let came = |id: &EpochId| secrets.iter().any(|(epoch, _)| epoch == id);
         let settled =
             asked.iter().take_while(|id| came(id) || keyring.secret(&view, **id).is_some());
         asked.truncate(settled.count());
-        let whole =
-            |(id, own): &(EpochId, OwnSecrets)| own.whole(keyring.id(), journal.fact(&view, *id)?);
-        let has_others = secrets.iter().filter(|(_, own)| !own.other_seals.is_empty());
-        let whole: Vec<_> = has_others.filter_map(whole).collect();
-        keyring.learn(&mut view, journal, secrets);
-        whole.iter().for_each(|full| cx.db.put(whole_key(full.fact.id()), full));
+        self.take_secrets(cx, account, secrets);
         if asked.is_empty() {
             // The cluster may have lost a fact before this device could fetch its secrets.
             self.due.rejoin |= self.vouched && journal_len > cx.fact_cursor(account);
@@ -607,6 +604,27 @@ impl Own {
             notices.into_iter().for_each(|notice| cx.emit(Event::Notice(notice)));
         }
         self.ask_more_secrets(cx, account);
+    }
+
+    /// Opens what `secrets` lead to, and keeps the facts that came with every holder's seal.
+    pub(super) fn take_secrets(
+        &mut self,
+        cx: &mut Ctx,
+        account: AccountId,
+        secrets: Vec<(EpochId, OwnSecrets)>,
+    ) {
+        if self.recovery.is_none() {
+            refetch::note(cx, &secrets);
+        }
+        let Some(journal) = cx.contacts.journal(&account) else { return };
+        let keyring = self.keyring(account);
+        let mut view = View::new(&mut cx.db, &mut self.recovery);
+        let whole =
+            |(id, own): &(EpochId, OwnSecrets)| own.whole(keyring.id(), journal.fact(&view, *id)?);
+        let has_others = secrets.iter().filter(|(_, own)| !own.other_seals.is_empty());
+        let whole: Vec<_> = has_others.filter_map(whole).collect();
+        keyring.learn(&mut view, journal, secrets);
+        whole.iter().for_each(|full| cx.db.put(whole_key(full.fact.id()), full));
     }
 
     /// A thief can write secrets faster than this device fetches them. So once they run to several

@@ -6,7 +6,7 @@ use super::flow::{
     Env, Flow, after, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon,
 };
 use super::own::Removals;
-use super::{ballots, blocks, describe, finishing, give_back, submit};
+use super::{ballots, blocks, describe, finishing, give_back, refetch, submit};
 use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Status, Warning};
 
@@ -17,7 +17,9 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     synced(|env| {
         give_back::after_resubmitting(env, |env| {
             warn_of_lost_facts(env);
-            review_ballots(env, |env| blocks::review(env, catch_up))
+            refetch::after_refetching(env, |env| {
+                review_ballots(env, |env| blocks::review(env, catch_up))
+            })
         })
     })
 }

@@ -104,6 +104,8 @@ pub(crate) enum Table {
     Ballots = 170,
     /// One row: the words with which links were lately given up.
     GivenUp = 171,
+    /// One row or none: the facts whose secrets the cluster lacked when they were fetched.
+    BareFacts = 172,
 }
 
 impl Table {

@@ -10,6 +10,7 @@ mod joining;
 mod late_facts;
 mod late_votes;
 mod lost_facts;
+mod lost_link_delays;
 mod lost_links;
 mod lost_votes;
 mod many_cuts;

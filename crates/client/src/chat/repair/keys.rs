@@ -254,13 +254,16 @@ impl KeyRepair {
     /// Holds a message back for a while if there is hope that its key is repaired. After that it
     /// shows as a placeholder, so that its sender's later messages get through.
     pub fn await_key(&mut self, cx: &mut Ctx, generation: u64, has_hope: bool) -> Result<(), Wait> {
-        let missing = self.missing.entry(generation).or_insert_with(|| {
-            let missing =
-                MissingKey { chat: self.chat, generation, since_ms: cx.now_ms, due_ms: 0, asks: 0 };
+        if !self.missing.contains_key(&generation) {
+            // A sender's next missing key shows only once this wait is over, so it shares the wait.
+            let began = self.missing.values().map(|it| it.since_ms);
+            let recent = began.filter(|since_ms| cx.now_ms < since_ms + 2 * PATIENCE_MS).min();
+            let since_ms = recent.unwrap_or(cx.now_ms);
+            let missing = MissingKey { chat: self.chat, generation, since_ms, due_ms: 0, asks: 0 };
             cx.db.put(missing.key(), &missing);
-            missing
-        });
-        let until_ms = missing.since_ms + PATIENCE_MS;
+            self.missing.insert(generation, missing);
+        }
+        let until_ms = self.missing[&generation].since_ms + PATIENCE_MS;
         if has_hope && cx.now_ms < until_ms { Err(Wait::Key { until_ms }) } else { Ok(()) }
     }
 
