@@ -438,6 +438,27 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test]
+    async fn keeping_on_trying_saves_a_text_that_a_restore_may_have_lost() {
+        use lanternpost_client::{ChatId, SendStatus as Ended};
+        let first = std::sync::OnceLock::new();
+        let app = crate::model::app(std::path::Path::new("unused"), move |command| {
+            let lost = Some(Error::Unavailable("lost".into()));
+            let (id, status, cause) = match command {
+                Command::Chat(ChatCommand::SendNew { id, .. }) => (id, Ended::Unconfirmed, lost),
+                Command::Chat(ChatCommand::SendKept { id, .. }) => (id, Ended::Saved, None),
+                Command::LocalStatus => return Err(Error::Closed),
+                _ => return Err(Error::Invalid("this would never save it".into())),
+            };
+            assert_eq!(id, *first.get_or_init(|| id));
+            let sent = lanternpost_client::Sent { id, chat: ChatId([1; 16]), status, cause };
+            Ok(Reply::Chat(ChatReply::Sent(sent)))
+        });
+        let to = Destination { chat: ChatRef::Id(ChatId([1; 16])), keys: None };
+        let sent = app.submit_text(&to, "hello".into(), None, true).await;
+        assert_eq!(sent.map(|it| it.status), Ok(SendStatus::Saved));
+    }
+
     #[test]
     fn a_refusal_that_someone_can_lift_is_worth_repeating() {
         let is_repeated = |why| Sent::refused(next_id(), &why).is_worth_repeating();
