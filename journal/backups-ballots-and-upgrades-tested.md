@@ -52,5 +52,5 @@ took 1.2, 4.2, 1.6 and 14.3 s of CPU before the change, and 1.2 to 1.3 s after i
 - No send by title reached a stranger. Read marks and settings agreed on all devices, and settings did so after a rollback and a restore.
 
 ## Seen and left
-- If a restore loses the giving up of a link, the proposal is listed again, and signing it adds a device whose home has moved on. No device gives that word back.
+- If a restore loses the giving up of a link, the proposal is listed again, and signing it adds a device whose home has moved on. That has since been [fixed](bug-new-approved-link-dropped.md#a-restore-that-lost-the-withdrawal).
 - An older device that is 3,000 entries behind can write after an entry that will stop it, since it has yet to read that entry.

@@ -52,11 +52,45 @@ look-up for each message.
 ## What is left
 
 - The old place was looked for only among the last 16,384 messages of earlier eras. [That bound is gone](bug-new-two-seqs-from-far-back.md).
-- A message that was printed before the restore, and is then saved again, was printed under its old `seq`. A check from outside found this with seed 7302, and
-  `limit_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown` shows it. The line can't be taken back, and the restored store knows nothing of the old place.
-  Not saving it again would be worse: the sender can't tell it from a send that never arrived, so it would have to call a message refused that others have read, or leave it unconfirmed for good. No fix was built.
+- A message that was printed before a restore, and that its caller then has saved again under its key or id, was printed under its old `seq`. [No design avoids that](#a-send-in-flight-at-a-restore).
 - A reply that quoted the old place shows no excerpt.
 - After disks are put back with no restore, a device may show as new some messages from before it was linked, and the form below stays.
+
+## A send in flight at a restore
+
+A send that was still running when the cluster came back was saved again by itself. If a reader had printed it just before the loss, it had two `seq`s. That broke C6 in
+[several runs of the outside check](promise-checks.md), and was filed as a limit. But only the second save causes it, and nobody had asked for that.
+
+**What no design can do.** Ada's message is saved and shown to Bob, and she hears nothing. In a second run, Cyd's message comes just before, so hers has the next `seq`. In a third, hers never arrives.
+A restore then loses all of it, and Bob and Cyd stay off. Ada and the store are in one state in all three runs, so the send ends alike in each.
+
+| Ending | What it breaks |
+|---|---|
+| Refused | P2, since Bob was shown it. |
+| Saved again | C6, since one `seq` can't match both of the first two runs. |
+| Saved, with nothing done | P1, in the third run. |
+| Unconfirmed for good | C2, which says that it ends as saved or refused. |
+
+These ways round it were worked through, and not built.
+
+| Idea | Why it fails |
+|---|---|
+| The second save carries, signed, the `seq` of the first. | A sender that knows that `seq` has been told "saved", and sends nothing again. In the runs that break C6 it never knows. |
+| The sender names the place that it expects, and the store refuses any other. | It then knows the `seq`. But in the third run that place may be another lost message's, and writers in a busy group would refuse each other. |
+| Readers wait until the sender, or the backup, has the `seq`. | Every message pays a round trip or a cut. A sender that dies needs a time limit, after which the case is back, and an older backup can always be restored. |
+| A reader gives the message back, with its place. | That tells the runs apart only once every reader has connected, and one may never do so. |
+
+**The fix.** Of the four endings only the last says nothing false, so a send takes it, as one whose time had run out already did. If a copy is in doubt, and the cluster has lost data since it left, no other copy leaves.
+The send is answered as unconfirmed, with a cause, and is settled as saved if the store turns out to have it. The same holds when another process resumes it.
+The message is then like those that were sent a moment earlier, which the restore also lost and no one repeats.
+
+A caller that names the message, by a key, an id, `--keep-trying` or the page's outbox, has asked for it to be saved whatever happens. It still is, is shown once, and moves to its new `seq`.
+
+`a_message_in_flight_at_a_restore_is_given_no_second_seq` covers a kept and a lost copy, each with and without a change of process. Its predecessor was an expected failure, and
+`limit_a_message_that_is_saved_again_under_its_key_keeps_the_seq_under_which_it_was_shown` has what is left.
+
+**The cost.** A plain send that is in flight at a restore or `trust-disk` used to end as saved, and now exits 4, even if it never arrived. Sending its text again makes a new message, which a reader of the first sees twice.
+So this trades a rare second `seq` for more sends that stay unconfirmed. The outside check accepts "unconfirmed" as a send's settlement, although C2's words don't.
 
 ## After a rollback
 

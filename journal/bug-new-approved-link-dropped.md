@@ -41,6 +41,14 @@ The tests are `an_approval_that_began_before_its_code_was_given_up_adds_no_devic
 
 **Cost.** A second write in place of a sign-in, and at most 1 KB for an account.
 
+## A restore that lost the withdrawal
+The restored cluster listed the proposal again, and signing it added a device that no home had. The home had thrown its signed word away with its keys, and no other device was ever shown it.
+
+Now the home keeps the word, and `Pending` shows it to the account's devices if a ballot approves that key. Whoever has it repeats it after each loss of data, before it looks at any proposal. The home alone would not do,
+since it may have gone to another cluster. Ending all waiting links at a restore was rejected: the code's offer comes back too, so approving it again would add the same device.
+
+`a_link_that_was_given_up_stays_so_after_a_restore` has each kind of witness return alone. **Cost.** A device keeps the last 32 words in its vault, and makes one call for each after a restore.
+
 ## What is left
-A home that is deleted gives nothing up, and a restore can lose a withdrawal, or an approval that then comes back. The account then lists a device that never acts, as if it had been lost, and `device remove` ends that.
+A home that is deleted gives nothing up. After a restore, a withdrawal is missing until a device that has it connects, and a lost approval can come back. The account then lists a device that never acts, as if it had been lost, and `device remove` ends that.
 A program that passes another cluster's file when it opens the device is not checked, since nothing can be asked at that point.

@@ -17,6 +17,6 @@ rotation lies between that and the published one.
 `a_rotation_is_published_once_the_facts_after_it_have_their_secrets_too`. Each failed without the fix, and the seed passes with it.
 
 **What was not changed.** A device that is not the author still does not ask again for secrets that were missing. It relies on the author, which now opens the epoch and so
-rotates with a link to it (K2). That path has no test of its own.
+rotates with a link to it (K2). That path had no test of its own, and [did not work](bug-new-lost-link-catches-up-slowly.md#the-100-s-reproduced), so devices now ask again.
 
 **Cost.** None that was measured.

@@ -41,7 +41,7 @@ The last two forms at first remained for three kinds of head, which now have has
 | With no room for its hash in the note | The shortest conversations are left out until the rest fit with their hashes. All their messages are news. |
 
 `messages_in_the_places_of_lost_history_are_news_in_a_conversation_that_was_muted` and `..._that_was_out_of_reach` failed before this, each with four messages never shown. A note now holds about a fifth fewer conversations.
-A link that was approved under 0.2.0 has no hashes, so the forms remain if its device first connects after both the upgrade and a rollback.
+A link that was approved under 0.2.0 has no hashes, so the forms remain for it, but [only for messages that older programs wrote](#a-restore-after-a-rollback-that-leaves-no-rung).
 
 ## History that was shown as new
 
@@ -118,8 +118,12 @@ before all that, and had not yet connected, filed all 100 as history. So did a r
 
 Other devices go by the store's time there. But they took that time from the head with which a conversation was first *listed*, and for these two that head already lay above the new messages.
 A link's note now has the time of its latest head, and a muted head's time is kept. `a_new_device_shows_what_was_written_between_a_deep_rollback_and_a_restore` and
-`a_rebuilt_device_shows_what_was_muted_between_a_deep_rollback_and_a_restore` failed before that. It costs 6 bytes in a note. A link that 0.2.0 approved has no such time, so the form remains for it.
-`known_issue_a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore` shows that, with an approver that is told no times.
+`a_rebuilt_device_shows_what_was_muted_between_a_deep_rollback_and_a_restore` failed before that. It costs 6 bytes in a note. A link that 0.2.0 approved has no such time.
+
+Such a link does have a date of another kind. Programs of 0.2.0 don't speak to nodes of 0.4.0, so its approver can have seen no entry in the new format. Those entries are now news wherever they lie, which needs no clock and no approver.
+`a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore` was an expected failure. Its approver is told no times, and is not a real 0.2.0.
+
+What is left is a rollback before the upgrade, whose places older programs filled. Having the approver tell of that was not built.
 The approver could tell the new device, but no design closes that while it is away. A note of 0.2.0 holds a label and each conversation's `seq`, and no date or hash. Take a second run with no rollback: the same 100 messages are written at the same times, a backup is taken,
 200 more are written, the link is approved, and the backup is restored. The device gets the same note and the same log in both runs, but the 100 are news in the first and history in the second.
 

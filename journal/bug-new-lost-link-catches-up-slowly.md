@@ -50,3 +50,28 @@ We tried again with more past devices, each of which had written 60 messages acr
 Each cut had the device look again at every held chain, although it can free only that of the device which it names. It now wakes only that one.
 With 100 past devices and a lost link, the device scanned 70,808 rows before and 5,202 after, and took 0.81 and 0.51 s. Those are single runs on a busy machine, from a script that was not kept.
 The 100 s were again not reproduced.
+
+## The 100 s, reproduced
+
+Every earlier attempt had scripted one tidy history, in which the approver gave the link back. This one drew stories: up to 23 rounds of links, removals and messages, a backup, the link amid more of them,
+and a restore with some devices asleep and a contact awake. In 28 of 240, the device took over 10 s of virtual time, and the rest took under 3 s. In the one that was traced, it said that it waited for its own account to finish a removal, as in the first report.
+
+That reason was a symptom. The cuts that it waited for lay behind messages that waited for their keys. There were two causes.
+
+1. **The device never asked for secrets twice.** The contact was the first to give the link back, and so without its secrets. The new device fetched them empty, and counted them as fetched. The approver supplied them a moment later,
+   but saw nothing wrong with its own links, so it mended none. The device's earlier epochs stayed shut for good, and it could read its history only where another account answered its requests for keys.
+   [An earlier fix](bug-new-epoch-shut-after-a-refill.md) had relied on the author to mend this.
+2. **Each missing key had its own 10 s.** A sender's next key is found missing only when the wait for the last has ended. With ten keys and no one to answer, a scripted story took 100,090 ms.
+
+**The fixes.** A device notes the facts whose secrets came empty. It asks for them again at each sign-in and `sync`, and whenever its account changes. And keys that are found missing within 20 s of another in the same conversation share its wait.
+
+| Test | Before | After |
+|---|---|---|
+| `a_device_that_lacks_many_keys_waits_for_them_all_at_once` | 100,090 ms | Under 15 s |
+| `a_device_that_joined_without_its_links_secrets_reads_its_history_once_they_are_back` | All ten messages unreadable | All readable |
+| The 240 stories | 28 over 10 s | The slowest took 2.0 s. |
+| 600 more | Not run | The slowest took 2.1 s. |
+
+The two fixes were measured only together on the drawn stories, of which the suite keeps twelve. The first report's record was not kept, so it can't be proved that this was its cause. The symptom, the stated reason and the time all fit.
+
+**Cost.** A device makes one more call at those moments for as long as some secrets are missing, which is for good if no one has them. A key that goes missing just after another's wait has ended shows as a placeholder at once.

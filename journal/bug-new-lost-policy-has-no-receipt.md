@@ -26,12 +26,15 @@ could write such facts at will, and each would cross the owner's waiting changes
 
 **Cost.** A thief who kept a proposal from before a restore, with all the signatures that it then needed, can have it admitted with no effect. Until `grant` was raised, it could have had it admitted with effect.
 
-## What is left
-A lost policy that the rule leaves out still sticks its holder: one with a single signer, with fewer than the `grant` of its time, or with a signer who is out or barred. A single signer can't be told from a thief.
-`known_issue_a_lost_policy_with_one_signer_comes_back_although_the_grant_has_been_raised` shows it.
+## A policy that the rule leaves out
+A lost policy with a single signer, with fewer than the `grant` of its time, or with a signer who is out or barred, still stuck its holder. A single signer can't be told from a thief, so the store must refuse it.
 
-To mend it, set `grant` back to what it was, let the stuck device sync, and raise it again. `a_lost_policy_with_one_signer_comes_back_once_the_grant_is_as_it_was` shows that.
-Three other devices signed there. We did not try an account that needs the stuck device's own signature for that.
+Its holder now gives it up, as it already did a lost removal that would only void a policy. It goes on from the cluster's facts if the lost ones are rotations and policies that name no restore, if a policy
+that names one has been set, and if the members, the shares and the policy are the same without them. The store's rules are unchanged, so a thief gains nothing.
+
+`a_lost_policy_with_one_signer_is_given_up_once_the_grant_has_been_raised` was an expected failure.
+
+**Cost.** If a removal later voids the newer policy, the account falls back to the backup's policy, and not to the one that was given up.
 
 ## A lost link does the same
 Another independent model tester found that a lost link from 0.2.0 sticks its last signer in the same way, and leaves the new device out. That happened in three accounts of three. A lost policy that such a link follows stays stuck with it.
@@ -47,4 +50,4 @@ A node gives a receipt with every fact, whichever version wrote it, but a device
 A member whose first or second fact has no receipt now fetches its account's facts again when it signs in. That replaces the separate call for the first fact's receipt.
 `a_link_gets_its_receipt_at_the_next_sign_in_and_then_comes_back_past_a_raised_grant` failed before. A contact's old facts are not fetched again, so those wait for one of the account's own devices.
 
-All the forms above now need the loss to come before that sign-in. No design gives such a fact its effect, as the two attempts show. But a policy that a later one outranks needs no effect, and its holder could carry on by forgetting it. Journals never forget a fact, and that has not been tried.
+All the forms above now need the loss to come before that sign-in. No design gives such a fact its effect, as the two attempts show.

@@ -42,7 +42,8 @@ The sender's home and every disk then hold what they would hold had the message 
 
 The third ending is itself a broken promise, since C2 says that every unconfirmed send ends as saved or refused. It is only truer than the refusal that it replaced.
 
-- After a restore, the store can't say whether it had the message. Saving it again was the attempt that failed, above. `known_issue_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused` shows it.
+- After a restore, the store can't say whether it had the message. Saving it again [would give it a second `seq`](bug-38-two-seqs.md#a-send-in-flight-at-a-restore), so no design keeps C2, P2 and C6 together.
+  `limit_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused` shows it.
 - A removed device can't read its chain, so it can't rule out that a key was used by a send that it has forgotten. The store lists its latest 256 ids, and if those are the whole chain, the send is refused.
   For a longer one, the device now has the store walk the chain in pages, and stops once its sends are settled. The test is `a_removed_devices_send_under_a_new_key_ends_as_refused_after_a_long_chain`.
 
