@@ -10,7 +10,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::incarnation::{Fences, Incarnation};
-use crate::kv::Damage;
+use crate::kv::{Damage, KeyRead, Lent};
 use crate::speed::{Stamp, Vote};
 use crate::stored::{Charter, Checkpoint, Mark, Members, Position, ReplicaId};
 use crate::transfer::{Part, Summary};
@@ -71,6 +71,11 @@ pub(crate) enum Item {
     AskRecords(#[n(0)] ShardId, #[n(1)] Damage),
     #[n(11)]
     Records(#[n(0)] ShardId, #[n(1)] Damage, #[n(2)] Vec<(u64, Blob)>),
+    /// The sender has applied this much, and its next command needs keys that it can't read.
+    #[n(12)]
+    AskKeys(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] KeyRead),
+    #[n(13)]
+    Keys(#[n(0)] ShardId, #[n(1)] Position, #[n(2)] Lent),
 }
 
 /// A frame's header, and those of its items that this program knows.
@@ -89,7 +94,7 @@ impl Item {
         match self {
             Self::Chunk(chunk) => !matches!(chunk.body, ChunkBody::Offer | ChunkBody::OfferOf(_)),
             Self::ChunkAnswer(_, answer) => matches!(**answer, ChunkAnswer::Wants(_)),
-            Self::Records(..) => true,
+            Self::Records(..) | Self::Keys(..) => true,
             _ => false,
         }
     }

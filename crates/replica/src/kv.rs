@@ -1,6 +1,7 @@
 //! One replica's stored state: recent writes in memory, over what has been flushed.
 
 mod attempt;
+mod lent;
 mod pinned;
 
 use std::cell::Cell;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::attempt::Read;
 pub use self::attempt::{Load, Loaded};
+pub(crate) use self::lent::{KeyRead, Lent};
 pub(crate) use self::pinned::Pinned;
 use crate::disk::{Keys, Miss, Records, Slot, StateStore};
 use crate::{DiskError, MemoryDisk};

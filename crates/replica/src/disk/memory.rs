@@ -155,7 +155,7 @@ impl MemoryDisk {
         self.lock().contents.states.values_mut().for_each(|state| state.damaged_deep = true);
     }
 
-    /// As [`MemoryDisk::damage_deep`], but only for the first key from `key` on.
+    /// Damages each replica's first key from `key` on, for every read that reaches it.
     pub fn damage_key(&self, key: &[u8]) {
         for state in self.lock().contents.states.values_mut() {
             let mut keys = state.keys.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
@@ -309,7 +309,10 @@ impl StateStore for MemoryDisk {
     }
 
     fn get(&self, slot: Slot, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.state(slot, |state| state.keys.get(key).cloned())
+        let (is_damaged, value) = self.state(slot, |state| {
+            (state.damaged_key.as_deref() == Some(key), state.keys.get(key).cloned())
+        })?;
+        if is_damaged { Err(bit_flip()) } else { Ok(value) }
     }
 
     fn scan(
@@ -319,12 +322,14 @@ impl StateStore for MemoryDisk {
         from: Bound<&[u8]>,
         visit: &mut dyn FnMut(Bytes, Bytes) -> bool,
     ) -> Result<(), DiskError> {
-        self.state(slot, |state| {
-            state
-                .keys
-                .range::<[u8], _>((from, Bound::Unbounded))
-                .all(|(key, value)| key.starts_with(prefix) && visit(key.clone(), value.clone()));
-        })
+        let is_damaged = self.state(slot, |state| {
+            let pairs = state.keys.range::<[u8], _>((from, Bound::Unbounded));
+            let is_damaged = |key: &Bytes| state.damaged_key.as_ref() == Some(key);
+            let mut pairs = pairs.take_while(|(key, _)| key.starts_with(prefix));
+            let last = pairs.find(|&(key, it)| is_damaged(key) || !visit(key.clone(), it.clone()));
+            last.is_some_and(|(key, _)| is_damaged(key))
+        })?;
+        if is_damaged { Err(bit_flip()) } else { Ok(()) }
     }
 
     fn records(

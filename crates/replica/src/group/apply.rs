@@ -14,6 +14,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType};
 
 use super::leap::leap_of;
+use super::lend::Loans;
 use super::{Group, MAP_KEY};
 use crate::backup::commands;
 use crate::context::Context;
@@ -41,13 +42,14 @@ const JOB_READS: usize = 3;
 pub(super) struct Backlog {
     entries: VecDeque<Entry>,
     bytes: usize,
-    loaded: Loaded,
+    pub loaded: Loaded,
     /// The reads that are out, and those of them that the first entry has missed.
     loading: BTreeSet<Read>,
     awaited: BTreeSet<Read>,
     /// Since when one of those has been failing, and whether the next try waits for a tick.
     failing_since_ms: Option<u64>,
     is_paused: bool,
+    pub loans: Loans,
     /// The last entry that has had a dry run.
     dry_run_index: u64,
     /// The count of commands up to which entries get one.
@@ -61,7 +63,10 @@ impl Backlog {
     }
 
     pub(super) fn is_ready(&self) -> bool {
-        !self.entries.is_empty() && self.awaited.is_empty() && !self.is_paused
+        !self.entries.is_empty()
+            && self.awaited.is_empty()
+            && !self.is_paused
+            && !self.loans.is_borrowing()
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -83,6 +88,7 @@ impl<M: Machine> Group<M> {
             }
             bytes += entry.data.len();
             self.backlog.failing_since_ms = None;
+            self.backlog.loans.note_applied();
             let is_used = entry.index >= self.backlog.dry_run_index;
             if is_used || entry.index == self.last().index {
                 self.backlog.loaded.clear();
@@ -100,6 +106,12 @@ impl<M: Machine> Group<M> {
     pub(crate) fn take_loaded(&mut self, cx: &Context<M>, mut loaded: Loaded) {
         let backlog = &mut self.backlog;
         loaded.reads().for_each(|read| _ = backlog.loading.remove(read));
+        if self.limping {
+            let mut damaged = self.kv.take_damaged_keys(&mut loaded).into_iter();
+            if let Some(read) = damaged.find(|read| backlog.awaited.contains(read)) {
+                backlog.loans.begin(read, cx.now_ms);
+            }
+        }
         for (read, error) in self.kv.take_failed(&mut loaded) {
             if backlog.awaited.contains(&read) {
                 backlog.is_paused = true;

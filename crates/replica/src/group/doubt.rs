@@ -89,6 +89,12 @@ impl<M: Machine> Group<M> {
         if !self.is_leader() && applied.index <= self.last().index {
             self.raft.raft.raft_log.maybe_commit(applied.index, applied.term);
         }
+        // A damaged one must meet the commands that need a loan while this one can still make it.
+        let limps =
+            cx.control.links.up(asker).is_some_and(|it| it.beat.limping.contains(&self.shard()));
+        if limps && applied.index < self.applied.at.index {
+            self.raft.ping();
+        }
         (self.applied.at.index >= self.record.commit).then(|| Standing {
             id: self.record.id,
             term: self.term(),

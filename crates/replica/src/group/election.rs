@@ -41,6 +41,11 @@ pub(crate) struct Election {
 }
 
 impl Election {
+    /// Leaves elections to its fellows until then.
+    pub(super) fn stand_back(&mut self, until_ms: u64) {
+        self.stands_from_ms = self.stands_from_ms.max(until_ms);
+    }
+
     pub(crate) fn is_handing_over(&self, now_ms: u64) -> bool {
         now_ms < self.hand_over_ms
     }

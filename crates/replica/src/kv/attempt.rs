@@ -17,7 +17,7 @@ use crate::DiskError;
 use crate::disk::{Miss, Slot, StateStore, read_twice};
 
 /// A scan that has missed loads this much, which seldom leaves its next page to miss too.
-const SCAN_BYTES: usize = 128 << 10;
+pub(super) const SCAN_BYTES: usize = 128 << 10;
 
 thread_local! {
     /// It belongs to the thread, since a [`History`](super::History) that is made during an attempt
@@ -39,7 +39,7 @@ pub(crate) enum Read {
 }
 
 #[derive(Clone)]
-enum Found {
+pub(super) enum Found {
     Value(Option<Bytes>),
     /// The first pairs of a scan, and whether those are all.
     Pairs(Arc<[(Bytes, Bytes)]>, bool),
@@ -53,7 +53,7 @@ pub struct Loaded {
     /// It holds for one replica until its next flush ends.
     version: Option<Version>,
     found: BTreeMap<Read, Found>,
-    failed: Vec<(Read, DiskError)>,
+    pub(super) failed: Vec<(Read, DiskError)>,
     bytes: usize,
 }
 
@@ -262,7 +262,7 @@ impl Loaded {
         }
     }
 
-    fn insert(&mut self, read: Read, found: Found) {
+    pub(super) fn insert(&mut self, read: Read, found: Found) {
         self.bytes += found.bytes();
         self.found.insert(read, found);
     }

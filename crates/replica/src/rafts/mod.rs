@@ -185,6 +185,10 @@ impl<M: Machine> RaftHost<M> {
             group.tick(cx, cx.control.ticks.is_multiple_of(2));
             group.reconcile(cx);
             group.stop_limping(cx);
+            group.tick_loans(cx);
+            if group.owes_flush(cx.now_ms) {
+                self.storage.flush_at_ms = 0;
+            }
             if hand_overs > 0
                 && (must_leave || !self.copies.is_sending(group.shard()))
                 && group.hand_over(cx)

@@ -81,6 +81,14 @@ impl<M: Machine> RaftHost<M> {
             Item::Chunk(chunk) => self.take_chunk(cx, from, *chunk),
             Item::ChunkAnswer(copy, answer) => self.take_chunk_answer(cx, copy, *answer),
             Item::AskRecords(shard, asked) => self.take_records_question(from, shard, asked),
+            Item::AskKeys(shard, at, read) => self.with_group(cx, shard, |group, cx| {
+                if let Some(lent) = group.lend(cx, at, &read) {
+                    cx.send(from, &Item::Keys(shard, at, lent));
+                }
+            }),
+            Item::Keys(shard, at, lent) => {
+                self.with_group(cx, shard, |group, _| group.take_lent(at, lent));
+            }
             Item::Records(shard, asked, records) => {
                 let records = records.into_iter().map(|(at, record)| (at, record.0));
                 self.take_records(shard, asked, records.collect())

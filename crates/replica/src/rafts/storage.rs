@@ -43,7 +43,7 @@ pub(super) struct Storage {
     pub log_bytes: u64,
     low_on_space: bool,
     flush: Flush,
-    flush_at_ms: u64,
+    pub flush_at_ms: u64,
     /// The write to the log that holds all that the sealed flush covers.
     flush_after_write: u64,
     /// How many of the unflushed bytes the flush under way covers.
@@ -407,7 +407,7 @@ impl<M: Machine> RaftHost<M> {
             }
             Flush::Sealing(shards, writes) => {
                 let mut rest = std::iter::from_fn(|| shards.pop());
-                match rest.find_map(|shard| self.groups.get_mut(&shard)?.seal()) {
+                match rest.find_map(|shard| self.groups.get_mut(&shard)?.seal(cx)) {
                     Some(write) => writes.push(write),
                     None => {
                         storage.flush = Flush::Sealed(take(writes));

@@ -223,8 +223,7 @@ fn a_copy_is_pieced_together_from_two_trees_that_were_salvaged() {
 }
 
 #[test]
-#[should_panic(expected = "the shard has stopped")]
-fn known_issue_a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key() {
+fn a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key() {
     let root = TempDir::new().unwrap();
     let mut world = damaged_tables(&root);
     let (leader, before) = (world.host(1).leader(0).unwrap(), world.checker.length(0));
@@ -236,4 +235,72 @@ fn known_issue_a_copy_is_pieced_together_although_a_committed_command_needs_a_da
     world.run(60_000);
     assert!((1..=2).all(|id| !folder(&root, id).join("damaged").exists()), "a tree was salvaged");
     assert_eq!(world.host(3).applied(0), Some(before + 1), "the shard has stopped");
+}
+
+/// The third node has lost its disk, and commands need the key that node 1 can't read.
+fn needing_damaged_keys(seed: u64, flush_every_ms: u64) -> World {
+    let mut world = World::new(seed, 3, 1, 3);
+    world.config.tuning.flush_every_ms = flush_every_ms;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    fill(&mut world);
+    world.run(flush_every_ms + seed * 997 % flush_every_ms);
+    world.kill(3);
+    world.node(3).disk = MemoryDisk::new();
+    world.run_until(5_000, |world| world.host(1).leader(0).is_some_and(|it| it != 3));
+    world.run(500);
+    (1..).zip([RECALLED, 2_000]).for_each(|(id, at)| world.node(id).disk.damage_key(&cold_key(at)));
+    let leader = world.host(1).leader(0).unwrap();
+    for bytes in [8, RECALL_COMMAND_BYTES, 8, RECALL_COMMAND_BYTES] {
+        world.command_bytes = bytes;
+        world.propose(leader, 0).unwrap();
+    }
+    world.command_bytes = 8;
+    world
+}
+
+#[test]
+fn a_fellow_lends_a_damaged_key_whenever_its_flush_is_due() {
+    for seed in 0..12 {
+        let mut world = needing_damaged_keys(seed, 2_000);
+        let before = world.checker.length(0);
+        world.run(seed * 1_000);
+        world.start(3);
+        world.load = 0.05;
+        heal(&mut world);
+        assert!(world.checker.length(0) >= before + 4);
+    }
+}
+
+#[test]
+fn random_faults_while_a_key_is_lent_lose_nothing() {
+    chaos::for_each_seed(|seed| {
+        let mut world = needing_damaged_keys(seed, 2_000);
+        world.start(3);
+        world.load = 0.05;
+        world.run(seed * 499 % 6_000);
+        chaos::shake(&mut world, 4);
+        chaos::heal(&mut world);
+        // The checker compares each command's result between the replicas, with that key in it.
+        world.run(30_000);
+    });
+}
+
+/// The command may have overwritten the key, so after the flush no disk need hold what it read.
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn limit_a_key_is_lent_by_a_replica_that_has_flushed_past_the_command() {
+    let mut world = World::serving(1, 3, 1, 3);
+    fill(&mut world);
+    world.kill(1);
+    (world.command_bytes, world.load) = (RECALL_COMMAND_BYTES, 0.01);
+    world.run(5_000);
+    world.load = 0.0;
+    world.run(3_000);
+    (1..).zip([RECALLED, 2_000]).for_each(|(id, at)| world.node(id).disk.damage_key(&cold_key(at)));
+    world.kill(3);
+    world.node(3).disk = MemoryDisk::new();
+    [1, 3].into_iter().for_each(|id| world.start(id));
+    world.run(60_000);
+    assert!(world.host(3).applied(0).is_some(), "the shard has stopped");
 }

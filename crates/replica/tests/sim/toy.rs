@@ -8,7 +8,7 @@ pub const LOGS: u64 = 4;
 pub const HUGE_COMMAND_BYTES: usize = 11;
 /// One of this length also stores a key that no ordinary command reads.
 pub const COLD_COMMAND_BYTES: usize = 999;
-/// One of this length reads the cold key of the command at [`RECALLED`].
+/// One of this length reads the cold key of the command at [`RECALLED`], and scans past it.
 pub const RECALL_COMMAND_BYTES: usize = 13;
 pub const RECALLED: u64 = 1_001;
 
@@ -41,9 +41,12 @@ impl Machine for Toy {
         let key = [b'k', (id % 23) as u8];
         let scanned = kv.scan(b"k", Some(&key), 3).into_iter().map(|(_, value)| value);
         let read = scanned.chain(kv.get(&key)).chain(kv.record(index / 2 % LOGS, index / 2));
-        let recalled = (command.len() == RECALL_COMMAND_BYTES).then(|| kv.get(&cold_key(RECALLED)));
+        let recalled = (command.len() == RECALL_COMMAND_BYTES).then(|| {
+            let around = kv.scan(b"w", Some(&cold_key(RECALLED - 2)), 3);
+            around.into_iter().map(|(_, value)| value).chain(kv.get(&cold_key(RECALLED)))
+        });
         self.chain = read
-            .chain(recalled.flatten())
+            .chain(recalled.into_iter().flatten())
             .map(|bytes| number(&bytes))
             .chain([id])
             .fold(self.chain, |chain, n| chain.rotate_left(7).wrapping_mul(31) ^ n);

@@ -107,6 +107,19 @@ fn limit_a_machine_that_is_put_back_with_its_memory_and_meets_no_witness_loses_n
     });
 }
 
+/// Node 2 holds more than two nodes that stopped together, just as it would with a forged end to its log.
+#[test]
+fn what_only_a_crashed_node_holds_is_kept_since_another_disk_may_be_an_old_one() {
+    let mut world = World::serving(1, 3, 4, 3);
+    world.reboot(3);
+    let stopped = world.node(1).disk.copy();
+    assert!(saves(&mut world));
+    (1..=2).for_each(|id| world.reboot(id));
+    world.node(1).disk = stopped;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+}
+
 #[test]
 fn one_disk_that_is_put_back_and_meets_no_witness_waits() {
     for start_on in [restart_on, reboot_on] {
