@@ -8,7 +8,7 @@ use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, P
 
 use super::flow::{Env, Flow, call, done, sleep, synced_facts, try_call, unexpected};
 use super::give_back::after_resubmitting;
-use super::{given_up, v3_votes};
+use super::{given_up, unanswered, v3_votes};
 use crate::storage::Table;
 use crate::{Ctx, Error, Reply};
 
@@ -87,7 +87,7 @@ pub(super) fn all(cx: &Ctx) -> Ballots {
 
 /// Whether a cluster with this digest has a ballot to give or to take.
 pub(super) fn differ(cx: &Ctx, digest: Option<Hash>) -> bool {
-    all(cx).digest() != digest || v3_votes::are_kept(cx)
+    all(cx).digest() != digest || v3_votes::are_kept(cx) || unanswered::are_kept(cx)
 }
 
 fn take(answer: Answer) -> Result<Pending, Error> {
@@ -140,7 +140,8 @@ fn give_back(lost: Vec<HeldBallot>, then: Then<Pending>) -> Flow {
     synced_facts(|env| after_resubmitting(env, |_| call(request, finish)))
 }
 
-/// Casts a ballot if a vote of this device's is in doubt, or came with a fact and is on none yet.
+/// Casts a ballot if a vote of this device's is in doubt, or came with a fact and is on none yet,
+/// or may have been lost before it was.
 fn renew(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
     let (ballot, declined) = (own(env.cx), v3_votes::lost_declines(env.cx));
     let voted = pending.removals.iter().filter(|it| it.signed_by.contains(&ballot.device));
@@ -152,19 +153,23 @@ fn renew(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
     if env.own.recovery.is_some() {
         return then(env, pending);
     }
+    let lost = unanswered::lost(env.cx);
     if unlisted(&ballot).is_empty()
+        && lost.is_empty()
         && declined.is_empty()
         && !pending.in_doubt.contains(&ballot.device)
     {
+        unanswered::forget(env.cx);
         v3_votes::forget(env, &pending);
         return then(env, pending);
     }
     let edit = move |_: &Env<'_>, ballot: &mut Ballot| {
         ballot.spare(&declined);
         ballot.ask(&unlisted(ballot));
-        Ok(Act::Renew)
+        Ok(if lost.is_empty() { Act::Renew } else { ballot.ask(&lost) })
     };
     cast(env, &pending, edit, |env, renewed| {
+        unanswered::forget(env.cx);
         let pending = renewed.map_err(|denial| env.denied(denial))?;
         v3_votes::forget(env, &pending);
         then(env, pending)

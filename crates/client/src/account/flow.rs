@@ -5,7 +5,9 @@
 //! reconnections, and a flow sees only an answer or a final denial. No flow keeps state on disk:
 //! after a crash, what is left to do is found again from the facts.
 
-use lanternpost_identity::{AccountId, Journal};
+use std::collections::BTreeSet;
+
+use lanternpost_identity::{AccountId, Change, DeviceId, Journal};
 use lanternpost_wire::{Act, Answer, Denial, Failure, Request};
 
 use super::own::Own;
@@ -78,6 +80,8 @@ pub(super) struct Running {
     at_deadline: Result<Reply, Error>,
     /// Whether a call has changed the account, or may have. `Unreachable` would then be untrue.
     has_acted: bool,
+    /// The devices whose removal it has asked for, in calls that may have arrived.
+    pub(super) removes: BTreeSet<DeviceId>,
     wait: Option<Wait>,
     /// What follows once the flow in hand has ended, and what to answer at the deadline meanwhile.
     rest: Option<(Then<()>, Result<Reply, Error>)>,
@@ -245,7 +249,15 @@ pub(super) enum Wake {
 impl Running {
     pub(super) fn new(purpose: Purpose, deadline_ms: u64) -> Self {
         let at_deadline = Err(Error::Unreachable);
-        Self { purpose, deadline_ms, at_deadline, has_acted: false, wait: None, rest: None }
+        Self {
+            purpose,
+            deadline_ms,
+            at_deadline,
+            has_acted: false,
+            removes: BTreeSet::new(),
+            wait: None,
+            rest: None,
+        }
     }
 
     pub(super) fn awaits_name(&self, name: &str) -> bool {
@@ -275,7 +287,10 @@ impl Running {
         let mut next = match (wake, self.wait.take()) {
             (Wake::Start(first), _) => Next::Run(first(env, ())),
             (Wake::Answer(answer), Some(Wait::Call(call))) => {
-                self.has_acted |= call.has_acted(&answer);
+                if call.has_acted(&answer) {
+                    self.has_acted = true;
+                    self.removes.extend(call.removes().into_iter().filter(|_| self.rest.is_none()));
+                }
                 call.answered(env, answer)
             }
             (Wake::Answer(answer), Some(Wait::Answers(count, mut answers, then))) => {
@@ -325,6 +340,9 @@ impl Running {
             return Some(at_deadline);
         }
         let is_acting = matches!(&wait, Wait::Call(it) if it.is_change() && it.send_ms.is_none());
+        if let (true, Wait::Call(call)) = (is_acting, &wait) {
+            self.removes.extend(call.removes());
+        }
         Some(match &*env.at_deadline {
             Err(Error::Unreachable) if self.has_acted || is_acting => Err(Error::Unconfirmed),
             Err(Error::Unreachable) if env.cx.member().is_none() => {
@@ -433,6 +451,18 @@ impl Call {
         match &*self.request {
             Request::Cast(cast) => cast.act != Act::Renew,
             request => matches!(request, Request::Submit(_) | Request::SignUp(_)),
+        }
+    }
+
+    /// The devices that it votes against.
+    fn removes(&self) -> Vec<DeviceId> {
+        match &*self.request {
+            Request::Cast(cast) if let Act::Ask(devices) = &cast.act => devices.clone(),
+            Request::Submit(facts) => {
+                let changes = facts.iter().filter_map(|(fact, _)| fact.change());
+                changes.flat_map(Change::removed).copied().collect()
+            }
+            _ => Vec::new(),
         }
     }
 

@@ -26,6 +26,7 @@ mod reopen;
 mod shares;
 mod submit;
 mod syncing;
+mod unanswered;
 mod upkeep;
 mod v3_votes;
 
@@ -365,7 +366,12 @@ impl Account {
         let Some(result) = flow.run(id, (cx, &mut self.own, chats), wake) else { return };
         self.shares_shown |= !cx.config.hold_shares && matches!(result, Ok(Reply::SignedUp(_)));
         match flow.purpose {
-            Purpose::Command(command) => cx.reply(command, result),
+            Purpose::Command(command) => {
+                if matches!(result, Err(Error::Unconfirmed)) && !flow.removes.is_empty() {
+                    unanswered::note(cx, &mut self.own, &flow.removes);
+                }
+                cx.reply(command, result);
+            }
             Purpose::Recovery(command) => {
                 self.own.end_recovery(cx);
                 cx.reply(command, result);

@@ -100,6 +100,8 @@ pub(crate) enum Table {
     Leaving = 22,
     /// The votes and declines that version 0.3.0 noted.
     Votes = 29,
+    /// One row or none: the targets of removals that ended as unconfirmed.
+    Unanswered = 207,
     /// One row: the latest ballot of each of the account's devices, with its receipt.
     Ballots = 170,
     /// One row: the words with which links were lately given up.
@@ -122,6 +124,7 @@ impl Table {
                 | Self::AppVault
                 | Self::Declines
                 | Self::Votes
+                | Self::Unanswered
                 | Self::Ballots
                 | Self::GivenUp
         );

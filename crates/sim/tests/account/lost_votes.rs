@@ -299,9 +299,27 @@ fn a_device_asks_again_for_a_lost_removal_that_it_has_only_seen_listed() {
 }
 
 #[test]
-#[should_panic(expected = "the bar is gone")]
-fn known_issue_a_device_asks_again_for_a_lost_removal_whose_answer_never_came() {
+fn a_device_asks_again_for_a_lost_removal_whose_answer_never_came() {
     lose_a_removal_whose_answer_never_came(false);
+}
+
+#[test]
+fn an_unconfirmed_removal_that_was_seen_not_to_have_arrived_is_not_asked_for_after_a_restore() {
+    let (mut world, [phone, laptop, tablet], _) = ada_with(11);
+    let backup = world.back_up();
+    world.filter(|_, frame| match frame {
+        Frame::Up(Call { request: Request::Submit(_), .. }) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let devices = [laptop, tablet].map(|it| id(&mut world, it)).into();
+    assert_eq!(world.call(phone, Command::Remove(devices)).err(), Some(Error::Unconfirmed));
+    world.release();
+    world.sync(phone);
+    world.stop(phone);
+    restore(&mut world, &backup);
+    world.restart(phone);
+    world.sync(phone);
+    assert!(can_send(&mut world, tablet));
 }
 
 /// The phone has barred the others, and a restore has lost that. The phone has just started.

@@ -177,9 +177,18 @@ fn a_lost_account_of_version_0_2_0_returns_with_a_new_invitation_long_after_a_re
     assert_returns_with_a_new_invitation(&mut world, ada);
 }
 
+/// The cluster is in the same state as in the next test.
+#[test]
+fn an_invitation_outlasts_a_reboot_of_every_node() {
+    let mut world = cluster();
+    let code = world.invite();
+    put_back(&mut world, |_| ());
+    assert!(sign_up(&mut world, "bob", &code).is_ok());
+}
+
 #[test]
 #[should_panic(expected = "an account was made")]
-fn known_issue_an_invitation_stays_used_after_all_disks_are_put_back() {
+fn limit_an_invitation_stays_used_after_all_disks_are_put_back() {
     let mut world = cluster();
     let code = world.invite();
     put_back(&mut world, |world| sign_up_and_leave(world, &code));
