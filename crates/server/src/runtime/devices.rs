@@ -115,9 +115,9 @@ impl Device {
                 Message::Binary(frame) => {
                     let Some(call) = self.gate.parse(&frame)? else { continue };
                     if call.is_standby() {
-                        self.seat.offer(self.id);
+                        self.seat.set_standby(true);
                     } else if !call.is_ping() {
-                        self.seat.keep();
+                        self.seat.set_standby(false);
                     }
                     if call.is_ping() && self.pings.skips_core(now_ms, core_seen_ms) {
                         let pong = FromNode::Answer { id: call.id(), result: Ok(Answer::Done) };
@@ -305,6 +305,7 @@ impl Sockets {
             self.serial += 1;
             device.id =
                 (self.serial * MAX_THREADS as u64 + self.index as u64) << SLOT_BITS | slot as u64;
+            device.seat.occupy(device.id);
             self.to_core.push(driver::Input::Connected(device.id));
             self.devices.insert(device);
             self.schedule(slot);

@@ -151,7 +151,7 @@ async fn greet(
     socket.set_nodelay(true)?;
     let admit = |is_standby| async move {
         shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
-        take_seat(shared, is_standby).map_err(anyhow::Error::msg)
+        take_seat(shared, share, is_standby).map_err(anyhow::Error::msg)
     };
     let (mut tls, seat) = acceptor.accept(socket, &share.turns, admit).await?;
     if let Some(seat) = seat {
@@ -189,7 +189,7 @@ async fn greet(
                 shared.core.send(Input::Link(peer, Box::new(link)));
             }
         }
-        _ => greet_device(shared, acceptor, tls, file).await?,
+        _ => greet_device(shared, acceptor, tls, share, file).await?,
     }
     Ok(None)
 }
@@ -209,6 +209,7 @@ async fn greet_device(
     shared: &Shared,
     acceptor: &Acceptor,
     mut tls: TlsStream<TcpStream>,
+    share: &Share,
     file: OwnedSemaphorePermit,
 ) -> Result<()> {
     shared.faults.subscribe().wait_for(|faults| !faults.no_devices).await?;
@@ -220,7 +221,7 @@ async fn greet_device(
         let how = "open a WebSocket (version 13) here".into();
         return Ok(request.answer(&mut tls, (http::UPGRADE_REQUIRED, how)).await?);
     };
-    let seat = match take_seat(shared, false) {
+    let seat = match take_seat(shared, share, false) {
         Ok(seat) => seat,
         Err(why) => return Ok(request.answer(&mut tls, (http::UNAVAILABLE, why.into())).await?),
     };
@@ -230,20 +231,17 @@ async fn greet_device(
     adopt(shared, tls, request.rest, binding, seat, file)
 }
 
-/// A full node closes a standby to make room, though not for another, or they would take turns for ever.
-fn take_seat(shared: &Shared, is_standby: bool) -> Result<Seat, &'static str> {
-    let make_room = || {
-        let (seat, conn) = (!is_standby).then(|| shared.seats.take_from_standby())??;
-        shared.devices[devices::thread_of(conn)].send(devices::Input::Evict(conn));
+fn take_seat(shared: &Shared, share: &Share, is_standby: bool) -> Result<Seat, &'static str> {
+    let take = || {
+        let (seat, evicted) = shared.seats.take(share.address, is_standby)?;
+        if let Some(conn) = evicted {
+            shared.devices[devices::thread_of(conn)].send(devices::Input::Evict(conn));
+        }
         Some(seat)
     };
     let seat = match shared.stopping.load(Relaxed) {
         true => Err("this node is stopping; use another"),
-        false => shared
-            .seats
-            .take_empty()
-            .or_else(make_room)
-            .ok_or("this node has as many connections as it takes; use another"),
+        false => take().ok_or("this node has as many connections as it takes; use another"),
     };
     seat.inspect_err(|_| _ = shared.counters.turned_away.fetch_add(1, Relaxed))
 }

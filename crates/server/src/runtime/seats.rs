@@ -1,74 +1,130 @@
-//! The places for devices' connections. A standby keeps its seat only while no one else needs it.
+//! The places for devices' connections.
+//!
+//! No number tells a flood from a crowd behind one address, so an address may take any seat that is
+//! empty. A full node makes room for a newcomer at the cost of a standby, or else of the address that
+//! has the most.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lanternpost_node::ConnId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-pub(super) struct Seats {
-    empty: Arc<Semaphore>,
-    of_standbys: Mutex<BTreeMap<ConnId, OwnedSemaphorePermit>>,
+pub(super) struct Seats(Mutex<Seating>);
+
+#[derive(Default)]
+struct Seating {
+    free: usize,
+    /// The connections that have finished their handshakes, and still have their seats.
+    seated: BTreeSet<(IpAddr, ConnId)>,
+    standbys: BTreeMap<ConnId, IpAddr>,
+    /// How many seats each address has, and the same in order for those with several.
+    counts: HashMap<IpAddr, u32>,
+    crowds: BTreeSet<(u32, IpAddr)>,
 }
 
 /// One connection's seat.
 pub(super) struct Seat {
     seats: Arc<Seats>,
-    hold: Hold,
+    address: IpAddr,
+    conn: Option<ConnId>,
+    is_standby: bool,
 }
 
-enum Hold {
-    Firm(OwnedSemaphorePermit),
-    /// Its permit is among those of the standbys, unless a newcomer has taken it.
-    Standby(ConnId),
+impl Seating {
+    fn count(&self, address: IpAddr) -> u32 {
+        self.counts.get(&address).copied().unwrap_or(0)
+    }
+
+    fn recount(&mut self, address: IpAddr, by: i32) {
+        let before = self.counts.remove(&address).unwrap_or(0);
+        let count = before.strict_add_signed(by);
+        self.free = self.free.strict_sub_signed(by as isize);
+        self.crowds.remove(&(before, address));
+        self.counts.extend((count > 0).then_some((address, count)));
+        self.crowds.extend((count > 1).then_some((count, address)));
+    }
+
+    /// The latest connection of the busiest address. That must be left with as many as the newcomer's
+    /// then has, or the two would take turns for ever.
+    fn spare_one(&self, newcomer: IpAddr) -> Option<(IpAddr, ConnId)> {
+        let least = self.count(newcomer) + 2;
+        let mut busier = self.crowds.iter().rev().take_while(|(count, _)| *count >= least);
+        busier
+            .find_map(|&(_, it)| self.seated.range((it, 0)..=(it, ConnId::MAX)).next_back())
+            .copied()
+    }
+
+    fn unseat(&mut self, address: IpAddr, conn: ConnId) {
+        self.standbys.remove(&conn);
+        if self.seated.remove(&(address, conn)) {
+            self.recount(address, -1);
+        }
+    }
 }
 
 impl Seats {
-    pub fn new(count: usize) -> Arc<Self> {
-        Arc::new(Self { empty: Arc::new(Semaphore::new(count)), of_standbys: Mutex::default() })
+    pub fn new(free: usize) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Seating { free, ..Seating::default() })))
     }
 
     pub fn free(&self) -> usize {
-        self.empty.available_permits()
+        self.lock().free
     }
 
-    pub fn take_empty(self: &Arc<Self>) -> Option<Seat> {
-        let permit = self.empty.clone().try_acquire_owned().ok()?;
-        Some(Seat { seats: self.clone(), hold: Hold::Firm(permit) })
+    /// The caller must close the connection that had the seat, if one had. No one gives way to a
+    /// standby, or standbys would take turns for ever.
+    pub fn take(
+        self: &Arc<Self>,
+        address: IpAddr,
+        is_standby: bool,
+    ) -> Option<(Seat, Option<ConnId>)> {
+        let (mut all, mut evicted) = (self.lock(), None);
+        if all.free == 0 {
+            let standby = all.standbys.last_key_value().map(|(conn, from)| (*from, *conn));
+            let (from, conn) =
+                standby.or_else(|| all.spare_one(address)).filter(|_| !is_standby)?;
+            all.unseat(from, conn);
+            evicted = Some(conn);
+        }
+        all.recount(address, 1);
+        Some((Seat { seats: self.clone(), address, conn: None, is_standby: false }, evicted))
     }
 
-    /// The caller must close the connection that had the seat.
-    pub fn take_from_standby(self: &Arc<Self>) -> Option<(Seat, ConnId)> {
-        let (conn, permit) = self.of_standbys().pop_last()?;
-        Some((Seat { seats: self.clone(), hold: Hold::Firm(permit) }, conn))
-    }
-
-    fn of_standbys(&self) -> MutexGuard<'_, BTreeMap<ConnId, OwnedSemaphorePermit>> {
-        self.of_standbys.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock(&self) -> MutexGuard<'_, Seating> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Seat {
-    /// Its connection, `conn`, has become a standby.
-    pub fn offer(&mut self, conn: ConnId) {
-        if let Hold::Firm(permit) = std::mem::replace(&mut self.hold, Hold::Standby(conn)) {
-            self.seats.of_standbys().insert(conn, permit);
-        }
+    /// Its connection has a number now, by which it can be closed.
+    pub fn occupy(&mut self, conn: ConnId) {
+        self.conn = Some(conn);
+        self.seats.lock().seated.insert((self.address, conn));
     }
 
-    /// Its connection is in use. If the seat has just been taken, the order to close is on its way.
-    pub fn keep(&mut self) {
-        if let Hold::Standby(conn) = self.hold
-            && let Some(permit) = self.seats.of_standbys().remove(&conn)
+    /// Says whether its connection is a standby. If the seat has just been taken, the order to close
+    /// is on its way.
+    pub fn set_standby(&mut self, is_standby: bool) {
+        if std::mem::replace(&mut self.is_standby, is_standby) != is_standby
+            && let Some(conn) = self.conn
         {
-            self.hold = Hold::Firm(permit);
+            let mut all = self.seats.lock();
+            match is_standby && all.seated.contains(&(self.address, conn)) {
+                true => all.standbys.insert(conn, self.address),
+                false => all.standbys.remove(&conn),
+            };
         }
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.keep();
+        let mut all = self.seats.lock();
+        match self.conn {
+            Some(conn) => all.unseat(self.address, conn),
+            None => all.recount(self.address, -1),
+        }
     }
 }
 
@@ -76,19 +132,41 @@ impl Drop for Seat {
 mod tests {
     use super::*;
 
+    fn sit(seats: &Arc<Seats>, host: u8, conn: ConnId) -> Option<(Seat, Option<ConnId>)> {
+        let (mut seat, evicted) = seats.take([127, 0, 0, host].into(), false)?;
+        seat.occupy(conn);
+        Some((seat, evicted))
+    }
+
     #[test]
     fn a_seat_is_freed_once_whether_it_was_offered_kept_or_taken() {
         let seats = Seats::new(3);
-        let [mut idle, mut taken, mut used] = [(); 3].map(|()| seats.take_empty().unwrap());
-        idle.offer(1);
-        taken.offer(2);
-        used.offer(3);
-        used.keep();
-        let (newcomer, evicted) = seats.take_from_standby().unwrap();
+        let [mut idle, mut taken, mut used] = [1, 2, 3].map(|it| sit(&seats, 1, it).unwrap().0);
+        [&mut idle, &mut taken, &mut used].into_iter().for_each(|it| it.set_standby(true));
+        used.set_standby(false);
+        let (newcomer, evicted) = sit(&seats, 1, 4).unwrap();
         drop(taken);
-        assert_eq!((evicted, seats.free()), (2, 0));
+        assert_eq!((evicted, seats.free()), (Some(2), 0));
         drop((idle, used, newcomer));
         assert_eq!(seats.free(), 3);
-        assert!(seats.take_from_standby().is_none());
+        let all = seats.lock();
+        assert!(all.standbys.is_empty() && all.counts.is_empty() && all.crowds.is_empty());
+    }
+
+    #[test]
+    fn addresses_that_all_want_more_end_with_equal_shares_and_then_evict_no_one() {
+        let (seats, mut held, mut conns) = (Seats::new(100), BTreeMap::new(), 0..);
+        let mut try_from = |host| {
+            let conn = conns.next().unwrap();
+            let Some((seat, evicted)) = sit(&seats, host, conn) else { return false };
+            held.insert(conn, seat);
+            evicted.into_iter().for_each(|conn| drop(held.remove(&conn).unwrap()));
+            true
+        };
+        assert!((0..100).all(|_| try_from(1)), "a crowd behind one address was refused");
+        let taken = (0..1_000).flat_map(|_| 1..=3).filter(|host| try_from(*host)).count();
+        let counts = [1, 2, 3].map(|host| seats.lock().count([127, 0, 0, host].into()));
+        assert_eq!((taken, counts), (66, [34, 33, 33]));
+        assert!(seats.take([127, 0, 0, 4].into(), true).is_none(), "a standby evicted someone");
     }
 }

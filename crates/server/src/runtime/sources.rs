@@ -23,6 +23,7 @@ pub(super) struct Sources {
 
 /// What one address may hold at once.
 pub(super) struct Share {
+    pub address: IpAddr,
     /// Places for handshakes.
     pub places: Semaphore,
     /// Those of them for which it does not compete with other addresses.
@@ -36,7 +37,6 @@ pub(super) struct Source {
     pub share: Arc<Share>,
     /// How many connections from the address had not yet finished their handshakes when it came.
     pub ahead: usize,
-    address: IpAddr,
     sources: Arc<Sources>,
 }
 
@@ -56,11 +56,10 @@ impl Sources {
         let (count, share) = all.entry(address).or_insert_with(|| {
             let [places, reserved, turns] =
                 [self.places_each, RESERVED, self.turns_each].map(Semaphore::new);
-            (0, Arc::new(Share { places, reserved, turns }))
+            (0, Arc::new(Share { address, places, reserved, turns }))
         });
         *count += 1;
-        let source =
-            Source { share: share.clone(), ahead: *count - 1, address, sources: self.clone() };
+        let source = Source { share: share.clone(), ahead: *count - 1, sources: self.clone() };
         self.surplus.fetch_add(source.is_surplus().into(), Relaxed);
         source
     }
@@ -86,10 +85,10 @@ impl Drop for Source {
     fn drop(&mut self) {
         self.sources.surplus.fetch_sub(self.is_surplus().into(), Relaxed);
         let mut all = self.sources.all();
-        if let Some((count, _)) = all.get_mut(&self.address) {
+        if let Some((count, _)) = all.get_mut(&self.share.address) {
             *count -= 1;
             if *count == 0 {
-                all.remove(&self.address);
+                all.remove(&self.share.address);
             }
         }
     }

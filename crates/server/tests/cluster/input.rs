@@ -10,7 +10,7 @@ use lanternpost_wire::{
 };
 use tungstenite::Message;
 
-use crate::raw::{Guest, exchange, get, metric, tcp, tls};
+use crate::raw::{Guest, exchange, get, metric, tcp, tcp_from_elsewhere, tls};
 use crate::world::{Cluster, PROGRAM, People, wait_until};
 
 /// The start of a masked binary frame of this length.
@@ -180,24 +180,29 @@ fn an_idle_connection_takes_under_20_kib() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn one_address_that_stalls_its_handshakes_holds_up_only_itself() {
-    use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, connect, socket_with};
+fn an_address_that_holds_every_seat_gives_way_to_others() {
+    let cluster = Cluster::with(1, |options| options.limits.connections = 8);
+    let from_elsewhere = || Guest::try_over(tcp_from_elsewhere(&cluster.nodes()[0].addr), &cluster);
+    let pings = |guest: &mut Guest| assert_eq!(guest.call(Request::Ping), Ok(Answer::Done));
+    let mut crowd: Vec<_> = (0..8).map(|_| from_elsewhere().unwrap()).collect();
+    crowd.iter_mut().for_each(pings);
+    let mut others: Vec<_> = (0..4).map(|_| Guest::connect(&cluster)).collect();
+    for refused in [from_elsewhere(), Guest::try_connect(&cluster)] {
+        assert!(refused.is_err_and(|error| error.contains("503")));
+    }
+    others.iter_mut().for_each(pings);
+    wait_until("half of the crowd is gone", || metric(&cluster, "lanternpost_connections") == 8.0);
+}
 
+#[test]
+fn one_address_that_stalls_its_handshakes_holds_up_only_itself() {
     let cluster = Cluster::with(1, |options| {
         options.limits.handshakes = 8;
         options.limits.handshakes_per_address = 4;
         options.limits.handshake_timeout_ms = 3_600_000;
     });
-    let node: std::net::SocketAddr = cluster.nodes()[0].addr.parse().unwrap();
     let from_elsewhere = |first_bytes: &[u8]| {
-        // The nodes that other tests start meanwhile must not inherit it.
-        let socket =
-            socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)
-                .unwrap();
-        bind(&socket, &std::net::SocketAddr::from(([127, 0, 0, 2], 0))).unwrap();
-        connect(&socket, &node).unwrap();
-        let mut stream = std::net::TcpStream::from(socket);
-        stream.set_read_timeout(Some(crate::world::PATIENCE)).unwrap();
+        let mut stream = tcp_from_elsewhere(&cluster.nodes()[0].addr);
         stream.write_all(first_bytes).unwrap();
         stream
     };

@@ -1,7 +1,7 @@
 //! Connections that say just what a test wants them to.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 
 use lanternpost_wire::{
@@ -17,7 +17,22 @@ use crate::world::{Cluster, PATIENCE, read_cluster_file};
 pub type Tls = StreamOwned<ClientConnection, TcpStream>;
 
 pub fn tcp(addr: &str) -> TcpStream {
-    let socket = TcpStream::connect(addr).unwrap();
+    patient(TcpStream::connect(addr).unwrap())
+}
+
+/// The same from a second loopback address.
+pub fn tcp_from_elsewhere(addr: &str) -> TcpStream {
+    use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, connect, socket_with};
+
+    // The nodes that other tests start meanwhile must not inherit it.
+    let socket =
+        socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None).unwrap();
+    bind(&socket, &SocketAddr::from(([127, 0, 0, 2], 0))).unwrap();
+    connect(&socket, &addr.parse::<SocketAddr>().unwrap()).unwrap();
+    patient(socket.into())
+}
+
+fn patient(socket: TcpStream) -> TcpStream {
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.set_write_timeout(Some(PATIENCE)).unwrap();
     socket.set_nodelay(true).unwrap();
@@ -27,6 +42,15 @@ pub fn tcp(addr: &str) -> TcpStream {
 /// TLS to the first node, with the certificate in the folder `credentials`, if any.
 /// Spaces in `protocol` separate several offers.
 pub fn tls(cluster: &Cluster, protocol: &str, credentials: Option<&Path>) -> Tls {
+    tls_over(tcp(&cluster.nodes()[0].addr), cluster, protocol, credentials)
+}
+
+fn tls_over(
+    socket: TcpStream,
+    cluster: &Cluster,
+    protocol: &str,
+    credentials: Option<&Path>,
+) -> Tls {
     let mut roots = RootCertStore::empty();
     let authority = read_cluster_file(&cluster.cluster_file()).ca;
     roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).unwrap()).unwrap();
@@ -47,7 +71,7 @@ pub fn tls(cluster: &Cluster, protocol: &str, credentials: Option<&Path>) -> Tls
     config.alpn_protocols = protocol.split(' ').map(Vec::from).collect();
     let connection =
         ClientConnection::new(config.into(), TLS_SERVER_NAME.try_into().unwrap()).unwrap();
-    StreamOwned::new(connection, tcp(&cluster.nodes()[0].addr))
+    StreamOwned::new(connection, socket)
 }
 
 /// Writes `request`, and returns all that comes back before the node hangs up.
@@ -82,11 +106,15 @@ pub struct Guest {
 
 impl Guest {
     pub fn try_connect(cluster: &Cluster) -> Result<Self, String> {
+        Self::try_over(tcp(&cluster.nodes()[0].addr), cluster)
+    }
+
+    pub fn try_over(socket: TcpStream, cluster: &Cluster) -> Result<Self, String> {
         let config = tungstenite::protocol::WebSocketConfig::default().read_buffer_size(1024);
         let url = format!("wss://{TLS_SERVER_NAME}{SOCKET_PATH}");
         let opened = tungstenite::client::client_with_config(
             url,
-            tls(cluster, "http/1.1", None),
+            tls_over(socket, cluster, "http/1.1", None),
             Some(config),
         );
         opened.map(|(socket, _)| Self { socket, calls: 0 }).map_err(|error| error.to_string())
