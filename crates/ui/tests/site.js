@@ -64,7 +64,7 @@ export class Site extends Stage {
     const terms = new URL(readFileSync(join(operator, "link.txt"), "utf8")).hash;
     this.url = `${await listen(host)}/${terms}&front=${await listen(balancer)}`;
     this.run("operator", ["web", "export", files, "--cluster", this.url]);
-    if (module) cpSync(module, files, { recursive: true });
+    if (module) this.useModule(module);
     const listed = readFileSync(join(files, "_headers"), "utf8").matchAll(/^ +(.*?): (.*)$/gm);
     const headers = Object.fromEntries([...listed].map(([, name, value]) => [name, value]));
   }
@@ -74,6 +74,11 @@ export class Site extends Stage {
     await Promise.all(this.#profiles.map((profile) => profile.close()));
     this.cutOff(true);
     await super.stop();
+  }
+
+  /** @param {string} folder Where `scripts/build-web.sh` has put a module. */
+  useModule(folder) {
+    cpSync(folder, join(this.folder, "site"), { recursive: true });
   }
 
   /** @param {Socket} caller */
@@ -158,17 +163,19 @@ export async function anotherTab(page) {
   return tab;
 }
 
+/** @param {Page} page */
+export async function processesOf(page) {
+  const browser = page.context().browser() ?? assert.fail("it has no browser");
+  const session = await browser.newBrowserCDPSession();
+  return (await session.send("SystemInfo.getProcessInfo")).processInfo;
+}
+
 /**
  * Kills a page's browser, with all its processes at once.
  * @param {Page} page
  */
 export async function killBrowser(page) {
-  const browser = page.context().browser() ?? assert.fail("it has no browser");
-  const { processInfo } = await (await browser.newBrowserCDPSession()).send(
-    "SystemInfo.getProcessInfo",
-  );
-  const { id } =
-    processInfo.find((it) => it.type === "browser") ?? assert.fail("it has no process");
+  const { id } = (await processesOf(page)).find((it) => it.type === "browser") ?? assert.fail();
   // Playwright makes each browser the leader of a process group.
   await Promise.all([page.context().waitForEvent("close"), process.kill(-id, "SIGKILL")]);
 }
