@@ -291,7 +291,7 @@ and a browser may refuse a hand-over of more than 64 KiB. Neither has been repro
 | The 142 scripted cases | `7b21a45` | 141 held. An idle phone still makes too many round trips and wake-ups. |
 | `scripts/check_upgrade.py`, from 0.3.0 | `8c5b9e0` | Nothing was lost of 15,428 messages before the upgrade and 53,375 after it. |
 
-C6 breaks when a send is shown just before a restore loses it, and is then saved again under a new `seq`. The manual states that limit, and the judge was left strict.
+C6 breaks when a send is shown just before a restore loses it, and is then saved again under a new `seq`. The judge was left strict, and [such a send is no longer saved again unasked](bug-38-two-seqs.md#a-send-in-flight-at-a-restore).
 
 ### The simulator
 
@@ -302,11 +302,14 @@ C6 breaks when a send is shown just before a restore loses it, and is then saved
 | 20,000 from 4,300,000 | `f558a38` | `restores`, `rollbacks`, `thieves`, `cluster`, `follows`, `aftermath`, `returns` | None failed. |
 | The same | `8c5b9e0` | `liar`, `devices` | None failed. |
 | The same | `8c5b9e0` | `upgrades` | **Seed 4319765 failed.** |
+| 20,000 | `8c5b9e0` | `slow` | None failed. |
+| 3,000 more | `8c5b9e0` | `restores`, `rollbacks` | None failed. |
 
 In that story the operator runs `trust-disk` 3 ms after a replacement of the shares has begun to wait for the backup. The command now begins an era, so the replacement ends as unconfirmed,
-where the story demands success. That answer looks right, since the device can't know what the old era has lost. The story's check has not been changed, and the rest of that story was not played.
+where the story demands success. The trace shows that the device signed in to the new era before its question about the backup was answered, so it can't know what the old era has lost. The product is right, and the story was wrong:
+it promised that all faults had ended, while its operator's command was still to come. It now repeats the same replacement, once and only after a new era, and demands success. The seed then passed to its end.
 
-The seven modes were not swept again after the later fixes to G8 and to skipped key records.
+Of the seven modes, only `restores` and `rollbacks` were swept again after the later fixes to G8 and to skipped key records.
 
 **What the sweeps missed.** At `f558a38`, 40,000 stories of groups passed while rule G8 [let a forged leaving seat a reader](testing-groups.md), and while passed-on edits came out of order.
 A second reader found the first, and real processes found the second.

@@ -292,3 +292,16 @@ Five tests that had become `limit_*` are known issues again, since [their argume
 
 `an_edit_that_is_passed_on_is_news_once_and_not_on_a_later_device` demanded a line that [broke the promise of order](missed-edits.md). No release had it. Its successor demands that the
 edit is in both devices' history and in neither's inbox. No second model has read this change.
+
+## Sends in flight at a restore, and lost facts
+
+No second model has read these changes.
+
+| Test | Change |
+|---|---|
+| `a_message_that_is_saved_again_after_a_restore_has_its_new_seq_on_every_device`, `a_message_that_was_saved_again_moves_back_when_a_backup_with_its_first_save_is_restored`, and both `a_message_that_was_sealed_before_a_restore_*` | They needed a plain send to be saved again, which [broke C6](bug-38-two-seqs.md#a-send-in-flight-at-a-restore). That send now has a key. No assertion changed. |
+| `limit_a_message_in_flight_at_a_restore_keeps_the_seq_under_which_it_was_shown` | With a key it is still an expected failure, under a new name. Without one it is now a test of the fix. |
+| `known_issue_a_send_that_is_in_doubt_at_a_restore_ends_as_saved_or_refused` | It is unchanged, and is now a `limit_*` test, by the same argument. |
+| The mode `aftermath` | Half of its sends have keys, so that messages are still saved again and moved. |
+| `a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_author_is_removed` | It demanded a refusal that is now mended. It spoils the contact's batch to keep that refusal, and no assertion changed. |
+| The stories' replacement of the shares | It may be repeated once if it was unconfirmed and an era began meanwhile. The repeat must succeed, and the later checks use the new shares as before. |

@@ -11,20 +11,20 @@ could tell the runs apart. A third also asked whether one answer would be right 
 | An operator's folder and a backup that have both missed an era count it again. | That era never began. | **Too wide.** An era from the clock would be right in both runs, and only [our count of 255](bug-35-operator-loses-its-cluster.md#still-open) has no room for one. It holds if the clock is wrong too. The rest is a known issue. |
 | After a restore, a removed device or replaced shares work. | The change was never made. | Holds until a device that knows of it connects. Freezing all accounts would also stop an owner from removing a thief. |
 | A device that rejoins can't read what was sent while its link was lost. | It was never linked, and must not read. | Holds. The sender sealed to the members that it could know of. |
-| A contact who holds a lost link and its removal can't write. | A hidden fact has sealed the newer keys to the removed device. | **Too wide.** The contact can't tell, but the store is shown both facts with their receipts, and [could take them together](bug-new-contact-offers-a-fact-once.md). It is a known issue. |
+| A contact who holds a lost link and its removal can't write. | A hidden fact has sealed the newer keys to the removed device. | **Too wide.** The contact can't tell, but the store is shown both facts with their receipts, and [now takes them together](bug-new-contact-offers-a-fact-once.md). |
 | A contact who saw a lost replacement of shares, and then another, can't write. | A thief made the second with the old shares. | Holds. Both have the same signer. |
 | A lost addition that crosses its author's departure is void. | The author dated it back. | Holds. Receipts could order the two only by trusting a store that may lie. |
-| A send stays unconfirmed after a restore, or is printed under two `seq`s. | It never arrived, and no one showed it. | Holds for the two `seq`s, and for a sender who can no longer write there. **Too wide** for any other, since saving the message again is right in both runs. [An attempt at that](bug-new-admitted-edges.md) passed the test, which is a known issue again. So is a removed device that can't ask about its send. |
+| A send stays unconfirmed after a restore, or is printed under two `seq`s. | It never arrived, and no one showed it. | Holds: [one of the two must happen](bug-38-two-seqs.md#a-send-in-flight-at-a-restore). We had called the first too wide, since the message could be saved again, but that causes the second. A send now stays unconfirmed unless its caller names it. |
 | A cut-off copy of a home refuses a key that the other copy has saved. | It is the only home, and P2 demands the refusal. | Holds. |
 | A store withholds a removal, a block or a cut. | It has not been written yet. | Holds for withholding alone. A contact's offer under an old key can be narrowed by fetching the key first. |
 | A store dates a past member's message back, or shows a skipped one late. | It was signed in time and delayed, or its sender was rolled back. | Holds. [Signing the tips in the removal failed](bug-62-a-store-that-lies.md), since the store can give the removal last. |
 | Replaced shares and a lying store void the new shares. | The second replacement is the owner's. | Holds. Both have the same signer and parents, so a rule that picks one can pick the thief's. |
 | A lost bar or decline is missing while every device that saw it is away. | It was never made. | Holds. [Ballots](ballots.md) bring it back from any one of them. |
-| A lost fact of 0.2.0 with no receipt misses today's threshold, or waits. | A thief signed it today, or kept one that was declined. | Holds for the fact's effect. [Two attempts](bug-new-lost-policy-has-no-receipt.md) let that thief in. One sign-in after the upgrade fetches the receipts. **Too wide** for a policy that a later one outranks: both runs end with the same policy, and its holder need not be stuck. That is a known issue. |
+| A lost fact of 0.2.0 with no receipt misses today's threshold, or waits. | A thief signed it today, or kept one that was declined. | Holds for the fact's effect. [Two attempts](bug-new-lost-policy-has-no-receipt.md) let that thief in. One sign-in after the upgrade fetches the receipts. **Too wide** for a policy that a later one outranks: both runs end with the same policy, and its holder now gives the fact up. |
 | A lying store and a removed device make the only admin leave. | That device left in time, a restore lost it, and it was given back after the removal. | Holds for a device that did not see the log in between. [Version 0.3.0 refused both](groups-on-the-device.md#what-is-weaker) on the admin's own devices. |
 | A message passes for a write in a log that 0.2.0 left in a crash. | That write was made, and confirmed. | Holds where the other replicas crashed too, or there are none, since [the files are the same](bug-61-planted-batch.md#the-file-that-020-was-writing). **Too wide** for one crashed node beside clean ones, which could copy theirs. That is a known issue. |
 | A node sees a refused message under an old key. | No change was made. | Holds for a message that crosses the change. **Too wide** for a connected contact who sends later, since [the store could have told it](bug-47-replaced-shares-read-on.md#still-open). That is a known issue. |
-| A device that 0.2.0 linked takes news for history after a rollback and a restore. | There was no rollback, and those messages are history. | Holds while its approver is away. **Too wide** otherwise, since the approver saw the rollback. It is connected in the test, which is a known issue again. |
+| A device that 0.2.0 linked takes news for history after a rollback and a restore. | There was no rollback, and those messages are history. | **Too wide** for messages of 0.4.0, whose format shows them to be later. Those are now news. For older ones it holds while the approver, which saw the rollback, is away. |
 | A node's key has a peer given up. | An honest voter has a dead peer. | Holds while dead nodes are replaced with no operator. Maps that the operator signs would end that, and the key would still lead shards: no protocol of three replicas survives a liar. |
 
 What devices get wrong after a rollback that no follower saw is not impossible to mend case by case. It stays one known issue, which now needs two things to go wrong.

@@ -19,9 +19,9 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 52 | 25 | 0 | 0 | 1 | 78 |
-| Found since | 117 | 29 | 0 | 0 | 0 | 146 |
+| Found since | 119 | 27 | 0 | 0 | 0 | 146 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 5 | 4 | 0 | 0 | 0 | 9 |
-| All faults of the product | 179 | 62 | 0 | 0 | 1 | 242 |
+| All faults of the product | 181 | 60 | 0 | 0 | 1 | 242 |
 | Faults of tests and tools, not counted above | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -80,7 +80,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it: *impossible* if the clock is wrong too, and otherwise *not reached*. |
 | 36 | [`block` said "blocked" from an old view, and `export` exited 0 with part of the history](bug-36-done-from-an-old-view.md) | fixed |  |
 | 37 | [One flipped bit in the cache silently dropped messages](bug-37-flipped-bit-in-cache.md) | fixed |  |
-| 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and is saved again, was printed under its old `seq`: *impossible*. A reply that quoted the old place shows no excerpt: *not reached*. |
+| 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and that its caller has saved again under its key or id, was printed under its old `seq`: *impossible*. A reply that quoted the old place shows no excerpt: *not reached*. |
 | 39 | [A free name was called taken, for good](bug-39-free-name-called-taken.md) | fixed |  |
 | 40 | [Text that was edited away or deleted stayed on the screen](bug-40-page-shows-deleted-text.md). [`sync` printed text that had been edited away](bug-40-replaced-edit-printed.md) | fixed |  |
 | 41 | [A UTF-16 file was saved as garbage](bug-41-utf-16-saved-as-garbage.md) | fixed | |
@@ -132,7 +132,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 |---|---|---|
 | [News of the account went untold](bug-new-account-news-untold.md) | fixed | A proposal that ends and is made again between two looks is told only once, which a tester took for a bug. |
 | [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md) | partly fixed | A contact who holds a replacement of the shares that another has overtaken can't write to that account: *impossible*. Its other edges have their own rows. |
-| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | A home that is deleted can still be added: *impossible*. So can one whose withdrawal a restore has lost, since no device gives that back: *not reached*. |
+| [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md) | partly fixed | A home that is deleted can still be added: *impossible*. So can one whose withdrawal a restore has lost, until a device that has it connects: *impossible*. |
 | [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md) | fixed |  |
 | [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md) | fixed |  |
 | [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md) | fixed |  |
@@ -149,7 +149,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md) | partly fixed | Readings that are all over 2 s late can still set a node back: *not reached*. |
 | [A machine that was paused with its clocks acted on what it knew before](bug-new-paused-machines.md) | partly fixed | It serves until a link breaks or a dial is answered: *impossible*. |
 | [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md) | fixed |  |
-| [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md) | partly fixed | The contact waits until the fact's author connects or is removed: *not reached*. |
+| [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md) | fixed | |
 | [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md) | fixed |  |
 | [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md) | fixed |  |
 | [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md) | fixed |  |
@@ -171,7 +171,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was given up, and reaches no node that was left, goes on saving: *impossible*. |
 | [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md) | fixed |  |
 | [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md) | fixed |  |
-| [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md) | partly fixed | Where no rung stands, history is shown as new: *tried and failed*. After a deep rollback and a restore, a long history is shown out of order: *tried and failed*. A link that 0.2.0 approved can take new messages for history: *not reached*. |
+| [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md) | partly fixed | Where no rung stands, history is shown as new: *tried and failed*. After a deep rollback and a restore, a long history is shown out of order: *tried and failed*. A link that 0.2.0 approved can take for history what older programs wrote after a rollback: *impossible* while its approver is away, and otherwise *not reached*. |
 | [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md) | partly fixed | After a rollback, an invitation that was used since is open until its account returns: *impossible*. |
 | [After a rollback, a new admin forgot a member whom it had added](bug-new-joiner-forgets-after-a-rollback.md) | fixed |  |
 | [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md) | partly fixed | A return that two rollbacks leave in no order with a removal is void: *impossible*. Someone whose removal was lost is seated until a device that holds it connects: *impossible*. |
@@ -191,8 +191,8 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md) | fixed |  |
 | [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md) | fixed |  |
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
-| [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | partly fixed | One cause is gone. The 100 s that were first seen were not reproduced or explained: *not reached*. |
-| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A link or policy that is lost before its holder first connects after the upgrade stays lost: *impossible*. It sticks that holder even if it would change nothing: *not reached*. |
+| [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | fixed | |
+| [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A link or policy that is lost before its holder first connects after the upgrade stays lost: *impossible*. |
 | [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | fixed | |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
 | [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | partly fixed | An edit that is passed on while its device's removal is unfinished: *not reached*. |
@@ -248,7 +248,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | fixed | |
-| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *tried and failed*. |
+| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *impossible*, unless it may have two `seq`s. |
 | [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, and no follower reaches it, it serves alone until a peer calls, and what it saves is lost: *impossible*. So does a data folder that was already found to be old while its cluster had one node: *not reached*. |
 | [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md) | fixed |  |
 | [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md) | fixed |  |
@@ -297,5 +297,5 @@ These are told in the files of the designs that mended them. Those with a file o
 | [A slow name server passed for a dead cluster](name-servers.md) | fixed |  |
 | [Standbys, vanished devices and silent addresses kept devices out](connections-that-give-way.md) | partly fixed | A thousand addresses together can still delay new connections: *not reached*. |
 | [Busy leaders kept their shards, and sound nodes were demoted or replaced](moving-leaders-gently.md) | partly fixed | A node can be demoted while it catches up, and keepers of the map that reach only each other give up the rest: *not reached*. |
-| [Followers, removals, rebuilds and updates](backups-ballots-and-upgrades-tested.md) | partly fixed | A restore revives a link that was given up. An older device can write after an entry that will stop it. Both are *not reached*. |
+| [Followers, removals, rebuilds and updates](backups-ballots-and-upgrades-tested.md) | partly fixed | An older device can write after an entry that will stop it: *not reached*. |
 | [Groups after closings, renamings and lost accounts](testing-groups.md) | partly fixed | A lost account's changes hold back a group's later ones: *not reached*. Someone who was removed and is back can now send from a new device, except after a closing, a restore or some second removals: *not reached*. A restore from before a closing voids what that admin has granted since, and an admin's stolen device can give the group away: both follow from the rules, and are *not reached*. |
