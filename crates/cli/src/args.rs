@@ -8,9 +8,10 @@ use anyhow::Context;
 use clap::error::ErrorKind;
 use clap::parser::ValueSource;
 use clap::{Args, CommandFactory, Parser, Subcommand};
+use lanternpost_admin::{ClusterArgs, NodeArgs};
 use lanternpost_app::{Command, Protection};
+use lanternpost_devcluster::DevArgs;
 use lanternpost_front::FrontArgs;
-use lanternpost_server::{ClusterArgs, DevArgs, NodeArgs};
 
 use crate::web::Web;
 

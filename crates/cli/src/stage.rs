@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternpost_server::{LocalCluster, LocalOptions};
+use lanternpost_devcluster::{LocalCluster, LocalOptions};
 use serde_json::Value;
 use tempfile::TempDir;
 

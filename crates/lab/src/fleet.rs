@@ -172,7 +172,7 @@ mod tests {
 
     #[tokio::test]
     async fn generators_share_values_and_find_their_offsets() {
-        let mut ports = lanternpost_server::Ports::default();
+        let mut ports = lanternpost_devcluster::Ports::default();
         let addr = ports.take().unwrap();
         let first_clock = Clock::default();
         sleep(Duration::from_millis(30)).await;

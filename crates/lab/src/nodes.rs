@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lanternpost_server::{LinkFaults, LocalCluster, LocalOptions};
+use lanternpost_devcluster::{LocalCluster, LocalOptions};
+use lanternpost_server::LinkFaults;
 use lanternpost_wire::ClusterFile;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use lanternpost_server::Operator;
+use lanternpost_admin::Operator;
 use lanternpost_wire::ClusterFile;
 use parking_lot::Mutex;
 

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternpost_client::{ChangeStatus, Client, ClusterFile, Error, Options, Secret, SignUp};
-use lanternpost_server::{LocalCluster, LocalOptions};
+use lanternpost_devcluster::{LocalCluster, LocalOptions};
 
 fn start(dir: &Path) -> anyhow::Result<(LocalCluster, ClusterFile)> {
     let nodes =

@@ -49,7 +49,7 @@ fn every_operation_survives_a_kill_and_a_loss_planted_in_the_record_is_caught() 
 fn two_generators_share_a_run() {
     let nodes = Local::start(Path::new(LAB), None, 3, |_| {}).unwrap();
     let (cluster, operator) = (nodes.cluster.cluster_file(), nodes.cluster.dir().join("operator"));
-    let mut ports = lanternpost_server::Ports::default();
+    let mut ports = lanternpost_devcluster::Ports::default();
     let meet = ports.take().unwrap();
     let generator = |index| {
         let place = ["--generators", "2", "--generator", index, "--meet", &meet];

@@ -11,11 +11,14 @@ use lanternpost_wire::Failure;
 use serde::{Deserialize, Serialize};
 
 /// The longest line.
-pub(crate) const MAX_LINE_BYTES: u64 = 8 << 20;
+pub const MAX_LINE_BYTES: u64 = 8 << 20;
 
+/// What an operator asks of a node.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub enum Order {
+    /// Answered [`Reply::Report`].
     Report,
+    /// Change the list of nodes.
     Change(Admin),
     /// Found the cluster, on this [`Report::founding_disk`].
     Found(u32),
@@ -27,16 +30,22 @@ pub(crate) enum Order {
     Export(ShardId, Reader, Option<Point>),
     /// Answered once the shards have heard what accounts have used at the node.
     ReportUsage,
+    /// Answered [`Reply::Outcomes`].
     Inquire(Vec<Inquiry>),
     /// Raise the cluster's active version.
     Activate(Version),
 }
 
+/// What a node answers.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Reply {
+pub enum Reply {
+    /// How the node is.
     Report(Box<Report>),
+    /// The order has been carried out.
     Done,
+    /// Where the pinned shard stands.
     Pinned(lanternpost_node::backup::Pin),
+    /// Why the order was not carried out.
     Failed(String),
     /// One for each inquiry, and the node's default limits.
     Outcomes(Vec<Result<Outcome, Failure>>, AccountLimits),

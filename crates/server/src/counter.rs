@@ -21,7 +21,8 @@ use crate::pki::Credentials;
 use crate::settings::Settings;
 
 const MEMORY: &str = "/dev/shm";
-pub(crate) const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The file whose text changes whenever the machine boots.
+pub const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const JOINED: &str = "joined";
 const SHELVED: &str = "counter";
 const JOINED_TEXT: &str =
@@ -79,7 +80,7 @@ fn meetings_in(joined: &Path) -> u32 {
 }
 
 /// Takes the counter of the node in `dir`. A process that was just killed has `patience` to let go.
-pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outside> {
+pub fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outside> {
     let path = path(dir, settings)?;
     let file = open_own(&path).inspect_err(|error| {
         let path = path.display();
@@ -116,12 +117,12 @@ pub(crate) fn open(dir: &Path, settings: &Settings, patience: Duration) -> Resul
 }
 
 /// Whether the node in `dir` has been in a cluster.
-pub(crate) fn has_joined(dir: &Path) -> bool {
+pub fn has_joined(dir: &Path) -> bool {
     dir.join(JOINED).exists()
 }
 
 /// Why a second process under a node's name stops.
-pub(crate) fn twin(name: &str) -> String {
+pub fn twin(name: &str) -> String {
     format!(
         "another process is running as node {name}. A node's folder and token are for one machine \
          at a time: stop the other, or add a node with `lanternpost cluster token`"
@@ -129,7 +130,7 @@ pub(crate) fn twin(name: &str) -> String {
 }
 
 /// Does to the counter of a node that is not running what a reboot would.
-pub(crate) fn forget(dir: &Path) -> Result<()> {
+pub fn forget(dir: &Path) -> Result<()> {
     match fs::remove_file(path(dir, &Settings::load(dir)?)?) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => Ok(removed?),
@@ -138,7 +139,7 @@ pub(crate) fn forget(dir: &Path) -> Result<()> {
 
 /// Moves the counter of a node that is not running to a file beside its folder. A copy of the
 /// cluster's folder then has the counts that go with its data, and a copy of one node's has not.
-pub(crate) fn shelve(dir: &Path) -> Result<()> {
+pub fn shelve(dir: &Path) -> Result<()> {
     let path = path(dir, &Settings::load(dir)?)?;
     fs::write(
         dir.with_extension(SHELVED),
@@ -148,7 +149,7 @@ pub(crate) fn shelve(dir: &Path) -> Result<()> {
 }
 
 /// Undoes [`shelve`], unless the machine has rebooted or the node has run since.
-pub(crate) fn unshelve(dir: &Path) -> Result<()> {
+pub fn unshelve(dir: &Path) -> Result<()> {
     let (shelved, path) =
         (fs::read(dir.with_extension(SHELVED))?, path(dir, &Settings::load(dir)?)?);
     fs::remove_file(dir.with_extension(SHELVED))?;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// The faults in force on one node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub(crate) struct Faults {
+pub struct Faults {
     /// Peers from which nothing is read.
     pub deaf_to: BTreeSet<NodeId>,
     /// Whether nothing is read from devices or written to them.

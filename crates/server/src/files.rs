@@ -12,29 +12,31 @@ use serde::de::DeserializeOwned;
 use walkdir::WalkDir;
 
 /// Leaves out the byte order mark that some editors add.
-pub(crate) fn read_text(path: &Path) -> Result<String> {
+pub fn read_text(path: &Path) -> Result<String> {
     let text =
         fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').into())
 }
 
-pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+/// Reads a file that holds one JSON value.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&read_text(path)?)
         .with_context(|| format!("can't understand {}", path.display()))
 }
 
-pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+/// Writes a file that holds one JSON value.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, &(serde_json::to_string_pretty(value)? + "\n"))
 }
 
 /// Writes a file that only its owner can read, durably and all at once. So are the folders that
 /// lead to it.
-pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
+pub fn write(path: &Path, text: &str) -> Result<()> {
     write_durably(path, text, File::sync_all)
 }
 
 /// As [`write()`], for a file that anyone may read.
-pub(crate) fn publish(path: &Path, text: &str) -> Result<()> {
+pub fn publish(path: &Path, text: &str) -> Result<()> {
     write_durably(path, text, |file| {
         file.set_permissions(PermissionsExt::from_mode(0o644)).and_then(|()| file.sync_all())
     })
@@ -47,7 +49,7 @@ fn write_durably(path: &Path, text: &str, sync: fn(&File) -> std::io::Result<()>
 }
 
 /// As [`write()`], in an open folder that has no other writer, wherever that has been moved.
-pub(crate) fn write_in(folder: &File, name: &str, text: &str) -> std::io::Result<()> {
+pub fn write_in(folder: &File, name: &str, text: &str) -> std::io::Result<()> {
     let unfinished = format!(".tmp-{name}");
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::CLOEXEC;
     let mut file = File::from(openat(folder, &unfinished, flags, Mode::RUSR | Mode::WUSR)?);
@@ -58,7 +60,7 @@ pub(crate) fn write_in(folder: &File, name: &str, text: &str) -> std::io::Result
 }
 
 /// Writes a file that only its owner can read, so that a reader sees all of it or none.
-pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     put(path, bytes, |_| Ok(()))
 }
 
@@ -78,14 +80,16 @@ fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-pub(crate) fn empty_dir(dir: &Path) -> Result<()> {
+/// Removes all that a folder holds.
+pub fn empty_dir(dir: &Path) -> Result<()> {
     if dir.exists() {
         fs::remove_dir_all(dir).with_context(|| format!("can't empty {}", dir.display()))?;
     }
     Ok(fs::create_dir_all(dir)?)
 }
 
-pub(crate) fn copy_dir(from: &Path, to: &Path) -> Result<()> {
+/// Copies a folder with all that it holds.
+pub fn copy_dir(from: &Path, to: &Path) -> Result<()> {
     for entry in WalkDir::new(from) {
         let entry = entry?;
         let target = to.join(entry.path().strip_prefix(from)?);

@@ -26,7 +26,7 @@ use crate::files;
 /// The ALPN name of the protocol between nodes. It never changes, since their frames name versions.
 pub(crate) const PEER_PROTOCOL: &[u8] = b"lanternpost-peer/3";
 /// The ALPN name of the operator's protocol.
-pub(crate) const CONTROL_PROTOCOL: &[u8] = b"lanternpost-control/1";
+pub const CONTROL_PROTOCOL: &[u8] = b"lanternpost-control/1";
 
 const AUTHORITY_CERT: &str = "authority.crt";
 const AUTHORITY_KEY: &str = "authority.key";
@@ -35,12 +35,15 @@ const KEY: &str = "tls.key";
 
 /// What a certificate says that its holder is.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Holder {
+pub enum Holder {
+    /// A node of the cluster.
     AnyNode,
+    /// Its operator.
     Operator,
 }
 
 impl Holder {
+    /// The name in such a holder's certificate.
     pub fn name(self) -> ServerName<'static> {
         let name = match self {
             Self::AnyNode => TLS_SERVER_NAME,
@@ -72,7 +75,7 @@ fn certified(cert: &CertificateDer<'_>) -> Option<Certified> {
 }
 
 /// Fails if `dir` holds a key or certificate, other than those of `own`.
-pub(crate) fn ensure_no_keys(dir: &Path, own: Option<&Credentials>) -> Result<()> {
+pub fn ensure_no_keys(dir: &Path, own: Option<&Credentials>) -> Result<()> {
     let own = own.map(|own| [(AUTHORITY_CERT, &own.authority), (CERT, &own.cert), (KEY, &own.key)]);
     for file in [AUTHORITY_KEY, KEY, CERT, AUTHORITY_CERT] {
         let path = dir.join(file);
@@ -89,12 +92,13 @@ pub(crate) fn ensure_no_keys(dir: &Path, own: Option<&Credentials>) -> Result<()
 }
 
 /// The key that signs a cluster's certificates.
-pub(crate) struct Authority {
+pub struct Authority {
     cert: String,
     issuer: Issuer<'static, KeyPair>,
 }
 
 impl Authority {
+    /// Makes a new authority in an operator's folder.
     pub fn create(dir: &Path) -> Result<Self> {
         let key = new_key()?;
         let mut params = CertificateParams::default();
@@ -106,6 +110,7 @@ impl Authority {
         Self::load(dir)
     }
 
+    /// Reads it from an operator's folder.
     pub fn load(dir: &Path) -> Result<Self> {
         let cert = files::read_text(&dir.join(AUTHORITY_CERT))?;
         let key = KeyPair::from_pem(&files::read_text(&dir.join(AUTHORITY_KEY))?)?;
@@ -117,11 +122,13 @@ impl Authority {
         Ok(rcgen::SigningKey::sign(self.issuer.key(), &digest.0)?)
     }
 
+    /// A new key and certificate for the operator.
     pub fn issue_operator(&self) -> Result<Credentials> {
         let name = Holder::Operator.name().to_str().into_owned();
         self.issue(vec![name], vec![ExtendedKeyUsagePurpose::ClientAuth])
     }
 
+    /// A new key and certificate for a node.
     pub fn issue_node(&self, node: Certified) -> Result<Credentials> {
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
         let names = node.names().chain([TLS_SERVER_NAME.into()]).collect();
@@ -158,24 +165,28 @@ fn new_key() -> Result<KeyPair> {
 
 /// A key, its certificate and the authority's certificate, all in PEM.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Credentials {
+pub struct Credentials {
+    /// The authority's certificate, in PEM.
     pub authority: String,
     cert: String,
     key: String,
 }
 
 impl Credentials {
+    /// Reads them from a folder.
     pub fn load(dir: &Path) -> Result<Self> {
         let read = |file| files::read_text(&dir.join(file));
         Ok(Self { authority: read(AUTHORITY_CERT)?, cert: read(CERT)?, key: read(KEY)? })
     }
 
+    /// Writes them into a folder.
     pub fn save(&self, dir: &Path) -> Result<()> {
         files::publish(&dir.join(AUTHORITY_CERT), &self.authority)?;
         files::write(&dir.join(CERT), &self.cert)?;
         files::write(&dir.join(KEY), &self.key)
     }
 
+    /// The holder's own certificate.
     pub fn certificate(&self) -> Result<CertificateDer<'static>> {
         CertificateDer::from_pem_slice(self.cert.as_bytes()).context(format!("{CERT} is damaged"))
     }

@@ -9,7 +9,32 @@ use lanternpost_replica::{NodeId, NodeInfo, Tuning};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
-use crate::operator::Plan;
+
+const MAX_SHARDS: u16 = 4096;
+
+/// What a cluster is founded with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// How many shards it has, for good.
+    pub shards: u16,
+    /// How many replicas each shard has.
+    pub replicas: u8,
+    /// Whether signing up takes an invitation.
+    pub invitations: bool,
+}
+
+impl Plan {
+    /// Fails unless a cluster can have these numbers.
+    pub fn check(self) -> Result<()> {
+        ensure!(
+            (1..=MAX_SHARDS).contains(&self.shards),
+            "a cluster has from 1 to {MAX_SHARDS} shards"
+        );
+        ensure!([1, 3, 5].contains(&self.replicas), "a shard has 1, 3 or 5 replicas");
+        Ok(())
+    }
+}
 
 const FILE: &str = "node.toml";
 pub(crate) const VERSION: u32 = 1;
@@ -201,7 +226,8 @@ impl Settings {
         files::write(&dir.join(FILE), &toml::to_string(&table)?)
     }
 
-    pub(crate) fn exist_in(dir: &Path) -> bool {
+    /// Whether a folder has a node's settings.
+    pub fn exist_in(dir: &Path) -> bool {
         dir.join(FILE).exists()
     }
 }

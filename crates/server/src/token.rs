@@ -15,13 +15,13 @@ use lanternpost_wire::cbor;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
-use crate::operator::Plan;
 use crate::pki::Credentials;
-use crate::settings::{self, Settings};
+use crate::settings::{self, Plan, Settings};
 
-pub(crate) const PREFIX: &str = "lpnode1-";
+/// What the text of every token begins with.
+pub const PREFIX: &str = "lpnode1-";
 /// The longest token: room for thousands of nodes, and for 300,000 closed accounts.
-pub(crate) const MAX_BYTES: u64 = 64 << 20;
+pub const MAX_BYTES: u64 = 64 << 20;
 const CHECK_BYTES: usize = 4;
 const INVITATION_KEY: &str = "invitation.key";
 const HTTP_PORT: u16 = 7401;
@@ -31,18 +31,24 @@ const HTTP_PORT: u16 = 7401;
 pub struct Token {
     /// The node that it is for.
     pub node: NodeInfo,
-    pub(crate) plan: Plan,
-    pub(crate) seeds: Vec<NodeInfo>,
-    pub(crate) credentials: Credentials,
-    pub(crate) invitation_key: InvitationKey,
-    pub(crate) restore: Option<Restore>,
+    /// What the cluster was founded with.
+    pub plan: Plan,
+    /// The nodes that it first calls.
+    pub seeds: Vec<NodeInfo>,
+    /// Its key and certificate.
+    pub credentials: Credentials,
+    /// The cluster's shared key.
+    pub invitation_key: InvitationKey,
+    /// Set if it is to be filled from a backup.
+    pub restore: Option<Restore>,
 }
 
 /// What the founders of a restored cluster start from.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Restore {
+pub struct Restore {
     /// The id of the backup.
     pub backup: String,
+    /// The era that the restored cluster begins.
     pub era: u64,
     /// The accounts that the operator has closed and opened. If there are any, they end the token.
     #[serde(skip)]
@@ -50,13 +56,14 @@ pub(crate) struct Restore {
 }
 
 impl Token {
-    pub(crate) fn save(&self, operator_dir: &Path) -> Result<PathBuf> {
+    /// Writes it into the operator's folder, and says where.
+    pub fn save(&self, operator_dir: &Path) -> Result<PathBuf> {
         let path = operator_dir.join(format!("{}.token", self.node.name));
         files::write(&path, &format!("{self}\n")).map(|()| path)
     }
 
     /// The default settings of its node: all interfaces for TLS, and loopback for metrics.
-    pub(crate) fn settings(&self, data: PathBuf) -> Settings {
+    pub fn settings(&self, data: PathBuf) -> Settings {
         let listen = settings::listen_for(&self.node.addr);
         let port = listen.port();
         Settings {
@@ -78,7 +85,7 @@ impl Token {
     }
 
     /// Writes a node's folder. The settings go last, since they mark the folder as complete.
-    pub(crate) fn install(&self, dir: &Path, settings: &Settings) -> Result<()> {
+    pub fn install(&self, dir: &Path, settings: &Settings) -> Result<()> {
         std::fs::create_dir_all(dir.join(&settings.data))
             .with_context(|| format!("can't create {}", dir.join(&settings.data).display()))?;
         self.credentials.save(dir)?;
@@ -128,15 +135,17 @@ impl FromStr for Token {
 
 /// The key under which the operator makes invitations, and nodes check them.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct InvitationKey(pub [u8; 32]);
+pub struct InvitationKey(pub [u8; 32]);
 
 impl InvitationKey {
+    /// Reads it from a folder.
     pub fn load(dir: &Path) -> Result<Self> {
         let path = dir.join(INVITATION_KEY);
         let key = hex::FromHex::from_hex(files::read_text(&path)?.trim());
         Ok(Self(key.with_context(|| format!("{} is damaged", path.display()))?))
     }
 
+    /// Writes it into a folder.
     pub fn save(&self, dir: &Path) -> Result<()> {
         files::write(&dir.join(INVITATION_KEY), &(hex::encode(self.0) + "\n"))
     }

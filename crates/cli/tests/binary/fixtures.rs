@@ -10,7 +10,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use lanternpost::stage::{Home, Stage};
-use lanternpost_server::{LocalNode, Ports};
+use lanternpost_devcluster::{LocalNode, Ports};
 use tempfile::TempDir;
 
 use crate::{PROGRAM, shell};

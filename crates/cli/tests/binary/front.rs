@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost::stage::{Home, Ran, Running, Stage};
-use lanternpost_server::{LocalOptions, Ports};
+use lanternpost_devcluster::{LocalOptions, Ports};
 
 use crate::PROGRAM;
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost::stage::{Home, Stage};
-use lanternpost_server::Ports;
+use lanternpost_devcluster::Ports;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -149,7 +149,7 @@ impl Released {
     fn restore(&mut self) -> Result<()> {
         let cluster = &mut self.stage.cluster;
         (0..3).try_for_each(|node| cluster.kill(node))?;
-        lanternpost_server::verify_backup(&cluster.backup_dir())?;
+        lanternpost_admin::verify_backup(&cluster.backup_dir())?;
         for node in ["n4", "n5", "n6"].map(|name| cluster.dir().join(name)) {
             fs::create_dir(&node)?;
             name_a_new_machine(&node.join("faults.json"))?;

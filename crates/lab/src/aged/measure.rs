@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_client::{ChatEvent, ChatRef, Client, Content, Event, SendStatus};
-use lanternpost_server::{LocalCluster, Tuning, bytes_under};
+use lanternpost_devcluster::LocalCluster;
+use lanternpost_server::{Tuning, bytes_under};
 use lanternpost_wire::ChatId;
 use parking_lot::Mutex;
 use tempfile::TempDir;

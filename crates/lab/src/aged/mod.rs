@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lanternpost_client::{Options, Secret};
-use lanternpost_server::LocalCluster;
+use lanternpost_devcluster::LocalCluster;
 use lanternpost_wire::ChatId;
 use rustix::fs::Advice;
 use serde::{Deserialize, Serialize};

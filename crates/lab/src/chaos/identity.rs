@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use lanternpost_server::TwinData;
+use lanternpost_devcluster::TwinData;
 use rand::RngExt;
 
 use super::nemesis::Nemesis;

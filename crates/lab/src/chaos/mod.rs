@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use lanternpost_server::{LocalCluster, LocalOptions, Tuning};
+use lanternpost_devcluster::{LocalCluster, LocalOptions};
+use lanternpost_server::Tuning;
 use rand::seq::SliceRandom;
 use tempfile::TempDir;
 

@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use lanternpost_server::{ClusterStatus, LocalCluster};
+use lanternpost_admin::ClusterStatus;
+use lanternpost_devcluster::LocalCluster;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

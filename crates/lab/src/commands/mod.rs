@@ -37,9 +37,9 @@ enum Command {
     Chaos(crate::chaos::ChaosArgs),
     Scenario(crate::scenario::ScenarioArgs),
     #[command(hide = true)]
-    Node(lanternpost_server::NodeArgs),
+    Node(lanternpost_admin::NodeArgs),
     #[command(hide = true)]
-    Cluster(lanternpost_server::ClusterArgs),
+    Cluster(lanternpost_admin::ClusterArgs),
 }
 
 impl Cli {

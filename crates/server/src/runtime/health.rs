@@ -63,7 +63,7 @@ async fn against_devices(shared: &Shared) -> Result<Vec<String>> {
 }
 
 /// Why a node that says this of itself should not be stopped.
-pub(crate) fn against_stopping(status: &Status) -> Option<&'static str> {
+pub fn against_stopping(status: &Status) -> Option<&'static str> {
     let lone = |shard: &ShardStatus| shard.voters.len() < 3;
     match () {
         () if status.leaders.is_empty() => Some("it has not joined, so it knows of no shard"),

@@ -13,7 +13,7 @@ const DEFAULT_FILTER: &str = "warn,lanternpost=info,raft_engine=error";
 /// How many lines may wait. Further ones are dropped.
 const WAITING_LINES: usize = 4096;
 /// How long a node that ends waits for its last lines to be written.
-pub(crate) const LAST_WAIT: Duration = Duration::from_secs(2);
+pub const LAST_WAIT: Duration = Duration::from_secs(2);
 
 static LOG: OnceLock<Queue> = OnceLock::new();
 
@@ -98,7 +98,7 @@ pub(super) fn flush() {
 }
 
 /// Ends the process even if printing its last error blocks, so that a supervisor can start it again.
-pub(crate) fn exit_soon() {
+pub fn exit_soon() {
     let exit = || {
         std::thread::sleep(LAST_WAIT);
         std::process::exit(1)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 
 use super::process;
-use crate::local::measure;
+use crate::measure;
 use crate::settings::Limits;
 
 /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings don't name.

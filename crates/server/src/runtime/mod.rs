@@ -53,13 +53,13 @@ use lanternpost_wire::FrontKey;
 use tokio::sync::{Semaphore, watch};
 
 use self::driver::{Driver, Input};
-pub(crate) use self::health::against_stopping;
-pub(crate) use self::log::{LAST_WAIT, exit_soon};
+pub use self::health::against_stopping;
+pub use self::log::{LAST_WAIT, exit_soon};
 use self::mailbox::Mailbox;
 use self::metrics::Counters;
-pub(crate) use self::open::{is_restored, restore};
+pub use self::open::{disk_to_restore, host_config, is_restored, store_config};
 pub use self::process::raise_open_file_limit;
-pub(crate) use self::process::{STOP_WITH_STDIN, StopSignals};
+pub use self::process::{STOP_WITH_STDIN, StopSignals};
 use crate::faults::Faults;
 use crate::pki::Credentials;
 use crate::settings::Settings;
@@ -103,7 +103,7 @@ struct Shared {
 }
 
 /// Runs the node in `dir` until it is told to stop.
-pub(crate) fn run(dir: &Path) -> Result<()> {
+pub fn run(dir: &Path) -> Result<()> {
     log::start()?;
     let result = serve(dir);
     log::flush();

@@ -1,4 +1,4 @@
-//! Opening a node's data within its memory budget, and filling it from a backup.
+//! Opening a node's data within its memory budget.
 
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
@@ -12,10 +12,9 @@ use lanternpost_crypto::Secret;
 use lanternpost_node::Node;
 use lanternpost_replica::{Config, Disk, DiskError, Host};
 
-use crate::archive::Backup;
 use crate::pki::Credentials;
 use crate::settings::Settings;
-use crate::token::{InvitationKey, Restore};
+use crate::token::InvitationKey;
 
 /// How long a node's last process, just killed, may take to let go of its files and ports.
 const PREDECESSOR: Duration = Duration::from_secs(5);
@@ -65,39 +64,14 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
 }
 
 /// Whether a restore has filled the node's data folder.
-pub(crate) fn is_restored(dir: &Path, settings: &Settings) -> Result<bool> {
+pub fn is_restored(dir: &Path, settings: &Settings) -> Result<bool> {
     let data = dir.join(&settings.data);
     let disk = disk(&data, settings);
     Ok(disk.with_context(|| format!("can't use the data in {}", data.display()))?.is_restored())
 }
 
-/// Loads a founder's share of `backup` into its empty data folder.
-pub(crate) fn restore(
-    dir: &Path,
-    settings: &Settings,
-    restore: &Restore,
-    backup: &Path,
-) -> Result<()> {
-    let backup = Backup::open(backup)?;
-    ensure!(backup.id == restore.backup, "this token was made for another backup");
-    let data = dir.join(&settings.data);
-    let restored = disk_to_restore(&data, settings).and_then(|disk| {
-        let (config, chunks) = (host_config(settings), &mut |shard| backup.chunks(shard));
-        let loaded = lanternpost_replica::Restore::begin(
-            disk,
-            &config,
-            &store_config(settings, settings.cluster.shards),
-            restore.era,
-            backup.active_version(),
-            chunks,
-        )?;
-        backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era))
-    });
-    restored.with_context(|| format!("can't restore into {}", data.display()))
-}
-
 /// Opens the disk, without what an earlier try has left on it. The log says so, and so goes last.
-fn disk_to_restore(data: &Path, settings: &Settings) -> Result<Disk, DiskError> {
+pub fn disk_to_restore(data: &Path, settings: &Settings) -> Result<Disk, DiskError> {
     let found = disk(data, settings)?;
     if !found.is_half_restored() {
         return Ok(found);
@@ -122,12 +96,13 @@ fn private_disk(data: &Path, cache_bytes: u64) -> Result<Disk, DiskError> {
 
 /// A host divides the cache among the replicas that it holds. A restore has no host, so it asks for
 /// one of `parts`.
-fn store_config(settings: &Settings, parts: u16) -> lanternpost_store::Config {
+pub fn store_config(settings: &Settings, parts: u16) -> lanternpost_store::Config {
     let cache_bytes = settings.limits.memory_share(4) / usize::from(parts);
     lanternpost_store::Config { cache_bytes }
 }
 
-fn host_config(settings: &Settings) -> Config {
+/// What a node's replicas are opened with.
+pub fn host_config(settings: &Settings) -> Config {
     let mut tuning = settings.tuning.clone();
     tuning.flush_after_bytes =
         tuning.flush_after_bytes.min(settings.limits.memory_share(32) as u64);

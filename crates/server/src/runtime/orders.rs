@@ -159,7 +159,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
     let data = shared.settings.data.clone();
     let measure = move || {
         (
-            crate::local::measure(std::process::id()).unwrap_or_default(),
+            crate::measure(std::process::id()).unwrap_or_default(),
             crate::files::bytes_under(&data),
             rustix::fs::statvfs(&data),
         )

@@ -16,7 +16,7 @@ use crate::faults::Faults;
 // it.
 /// If this variable is set, the node stops when its standard input ends, so that it doesn't outlive
 /// the program that started it, and reads its faults again at each line.
-pub(crate) const STOP_WITH_STDIN: &str = "LANTERNPOST_STOP_WITH_STDIN";
+pub const STOP_WITH_STDIN: &str = "LANTERNPOST_STOP_WITH_STDIN";
 
 /// Raises this process's soft limit on open files to its hard limit, and returns the limit in force.
 pub fn raise_open_file_limit() -> u64 {
@@ -26,7 +26,7 @@ pub fn raise_open_file_limit() -> u64 {
 }
 
 /// SIGINT and SIGTERM.
-pub(crate) struct StopSignals([Signal; 2]);
+pub struct StopSignals([Signal; 2]);
 
 impl StopSignals {
     /// From now on these signals no longer end the process. Needs a runtime.
@@ -40,6 +40,7 @@ impl StopSignals {
         Self::listen()
     }
 
+    /// Waits for the next signal to stop.
     pub async fn next(&mut self) {
         let [interrupt, terminate] = &mut self.0;
         tokio::select! {

@@ -1,0 +1,267 @@
+//! A backup's folder.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `backup.json` | The manifest, which names all else. Replacing it is the one step that commits. |
+//! | `shard-S-N` | Copy number N, of shard S: in full, or what it adds to an earlier one. It never changes. |
+//! | `shard-S-N.inventory` | What that copy holds, so that the next need only add to it. |
+//! | `log-N` | All shards' entries since their copies. Only the last of these files grows. |
+//! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
+//! | `restored-N` | Nothing. The cluster's restore number N was begun from this folder. |
+//!
+//! Whatever the manifest does not name is unfinished, and is ignored. So a folder can be read while
+//! it is written, and a crash at any step leaves the last cut whole.
+
+mod chunks;
+mod copy;
+mod log;
+mod migrate;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_node::backup::{Catalog, Cut, Point, Stretch};
+use lanternpost_replica::{Chunks, DiskError, ShardId};
+use lanternpost_wire::ERA_SHIFT;
+use lanternpost_wire::next::version_from_env;
+use serde::{Deserialize, Serialize};
+
+use self::chunks::{ChunkFile, unreadable};
+
+pub(crate) use self::chunks::{read_chunk, write_chunk};
+pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
+pub(crate) use self::writer::Writer;
+use lanternpost_server::files;
+
+const VERSION: u32 = 2;
+const MANIFEST: &str = "backup.json";
+/// How many restores a folder's notes can add to the count. Rehearsals must not use the count up.
+const MOST_NOTED: u64 = 16;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Manifest {
+    version: u32,
+    /// The certificate of the cluster's authority.
+    authority: String,
+    /// When the cut was last known to be the cluster's present state.
+    taken_at_s: u64,
+    catalog: Catalog,
+    /// By number.
+    copies: BTreeMap<u64, Copy>,
+    log: log::End,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Copy {
+    shard: ShardId,
+    /// `None` until it is whole.
+    files: Option<CopyFiles>,
+    /// The first file of the log that may go on from it.
+    first_log: u64,
+}
+
+/// The manifest with its checksum, since it holds numbers that nothing else vouches for.
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    #[serde(flatten)]
+    version: Version,
+    blake3: String,
+    manifest: Manifest,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Version {
+    version: u32,
+}
+
+fn digest(value: &impl Serialize) -> String {
+    blake3::hash(&lanternpost_wire::to_bytes(value)).to_string()
+}
+
+impl Manifest {
+    /// The manifest, and a name for its cut that no other has.
+    fn load(dir: &Path) -> Result<(Self, String)> {
+        let path = dir.join(MANIFEST);
+        ensure!(path.exists(), "{} holds no finished backup: it has no {MANIFEST}", dir.display());
+        let (text, damaged) =
+            (files::read_text(&path)?, || format!("{} is damaged", path.display()));
+        match serde_json::from_str::<Version>(&text).with_context(damaged)?.version {
+            1 => migrate::v1_manifest::read(&text).with_context(damaged),
+            version if version <= version_from_env().into() => {
+                let Checked { blake3, manifest, .. } =
+                    serde_json::from_str(&text).with_context(damaged)?;
+                ensure!((blake3, version) == (digest(&manifest), manifest.needs()), damaged());
+                let id = digest(&(manifest.catalog.folder, &manifest.catalog.cut));
+                Ok((manifest, id))
+            }
+            version => bail!("the backup is of protocol version {version}; upgrade Lanternpost"),
+        }
+    }
+
+    /// The files that are needed for the log, and for the copies of the shards that `shards` accepts.
+    fn names(&self, dir: &Path, shards: impl Fn(ShardId) -> bool) -> Result<BTreeSet<String>> {
+        let (copies, last) = (self.copies.values(), self.log.file);
+        let first = copies.clone().map(|copy| copy.first_log).min().unwrap_or(last);
+        let mut names = BTreeSet::from_iter((first..=last).map(log::name));
+        for copy in copies.filter(|copy| shards(copy.shard)).flat_map(|copy| &copy.files) {
+            names.extend(copy.files(dir)?.into_iter().map(|file| file.name));
+        }
+        Ok(names)
+    }
+
+    /// The version that a program must speak to read the folder.
+    fn needs(&self) -> u32 {
+        self.catalog.active_version.map_or(VERSION, u32::from)
+    }
+
+    /// Saves it in `folder`, which was opened as `dir`.
+    fn save(&self, folder: &std::fs::File, dir: &Path) -> Result<()> {
+        let (version, blake3) = (Version { version: self.needs() }, digest(self));
+        let checked = Checked { version, blake3, manifest: self.clone() };
+        files::write_in(folder, MANIFEST, &(serde_json::to_string(&checked)? + "\n"))
+            .with_context(|| format!("can't write {}", dir.join(MANIFEST).display()))
+    }
+}
+
+/// The latest cut in a backup's folder.
+pub(crate) struct Backup {
+    dir: PathBuf,
+    manifest: Manifest,
+    pub cut: Cut,
+    /// Names this cut and no other.
+    pub id: String,
+}
+
+/// What a backup holds.
+#[derive(Clone, Debug, Serialize)]
+pub struct BackupSummary {
+    /// The size of the files that a restore would read.
+    pub bytes: u64,
+    /// When its cut was saved, in Unix time by the clock of the machine that took it.
+    pub taken_at_s: u64,
+    /// How many entries of the shards' logs its cut covers. This orders two backups without a clock.
+    pub entries: u64,
+    /// Shards that had no leader then, so that their last entries may be missing.
+    pub shards_behind: Vec<ShardId>,
+}
+
+/// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
+pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
+    verify_with(dir, |file| file.verify(dir))
+}
+
+/// No finished file is read twice, or a large backup that keeps changing might never be got through.
+fn verify_with(
+    dir: &Path,
+    mut verify: impl FnMut(&ChunkFile) -> Result<()>,
+) -> Result<BackupSummary> {
+    let mut sound = BTreeMap::new();
+    let mut verify = |file: &ChunkFile| {
+        if sound.get(&file.name) != Some(&file.sum) {
+            verify(file)?;
+            sound.insert(file.name.clone(), file.sum.clone());
+        }
+        Ok(())
+    };
+    loop {
+        let backup = Backup::open(dir)?;
+        match backup.verify_by(&mut verify).and_then(|()| backup.verify_inventories(&mut verify)) {
+            // The files of a shard that has been copied again are deleted.
+            Err(_) if Backup::open(dir)?.copies().ne(backup.copies()) => {}
+            verdict => return verdict.map(|()| backup.summary()),
+        }
+    }
+}
+
+impl Backup {
+    pub fn open(dir: &Path) -> Result<Self> {
+        let (manifest, id) = Manifest::load(dir)?;
+        let Catalog { cut, heads, .. } = &manifest.catalog;
+        let cut = cut.clone().with_context(|| {
+            let (dir, copied, all) = (dir.display(), manifest.catalog.copied(), heads.len());
+            format!("{dir} holds no finished backup: {copied} of {all} shards are copied so far")
+        })?;
+        let is_listed = |point: &Point| manifest.copies.contains_key(&point.copy);
+        ensure!(cut.points.iter().all(is_listed), "{} is damaged", dir.join(MANIFEST).display());
+        Ok(Self { dir: dir.into(), manifest, cut, id })
+    }
+
+    pub fn authority(&self) -> &str {
+        &self.manifest.authority
+    }
+
+    pub fn active_version(&self) -> Option<lanternpost_wire::Version> {
+        self.manifest.catalog.active_version
+    }
+
+    pub fn era(&self) -> u64 {
+        self.manifest.catalog.era
+    }
+
+    /// The latest era that it holds, with the count of the last restore that has been noted in its folder.
+    pub fn latest_era(&self) -> u64 {
+        let held = self.manifest.catalog.trusted_era.unwrap_or(self.era());
+        let eras = (1..=MOST_NOTED).map(|later| held.saturating_add(later << ERA_SHIFT));
+        eras.rev().find(|era| self.note_of(*era).exists()).unwrap_or(held)
+    }
+
+    /// Notes a restore, for a later one whose operator's folder has not heard of it.
+    pub fn note_restore(&self, era: u64) -> Result<()> {
+        files::write(&self.note_of(era), "")
+    }
+
+    fn note_of(&self, era: u64) -> PathBuf {
+        self.dir.join(format!("restored-{}", era >> ERA_SHIFT))
+    }
+
+    pub fn summary(&self) -> BackupSummary {
+        let copied: u64 = self.copies().flat_map(|copy| &copy.files).map(CopyFiles::bytes).sum();
+        BackupSummary {
+            bytes: copied + self.manifest.log.bytes_from(&self.dir, self.first_log()),
+            taken_at_s: self.manifest.taken_at_s,
+            entries: self.cut.points.iter().map(|point| point.until).sum(),
+            shards_behind: self.cut.behind.clone(),
+        }
+    }
+
+    /// Checks all that a restore reads.
+    pub fn verify(&self) -> Result<()> {
+        self.verify_by(|file| file.verify(&self.dir))
+    }
+
+    fn verify_by(&self, mut verify: impl FnMut(&ChunkFile) -> Result<()>) -> Result<()> {
+        for copy in self.copies().flat_map(|copy| &copy.files) {
+            copy.layers(&self.dir)?.iter().try_for_each(|layer| verify(&layer.file))?;
+        }
+        Ok(self.cut.walk(self.log(), |_, _| Ok(()))?)
+    }
+
+    fn verify_inventories(&self, verify: impl FnMut(&ChunkFile) -> Result<()>) -> Result<()> {
+        let mut inventories = self.copies().flat_map(|it| it.files.as_ref()?.inventory.as_ref());
+        (inventories.try_for_each(verify))
+            .context("the backup can be restored, but a file that extends it is bad")
+    }
+
+    /// A shard's copy. Each file is verified before any of it is given out.
+    pub fn chunks(&self, shard: ShardId) -> Chunks {
+        let files = self.copies().nth(shard.into()).and_then(|copy| copy.files.as_ref());
+        files.map_or(Box::new(std::iter::empty()), |files| files.chunks(&self.dir))
+    }
+
+    pub fn log(&self) -> impl Iterator<Item = Result<Stretch, DiskError>> {
+        self.manifest.log.read_from(&self.dir, self.first_log()).map(|it| it.map_err(unreadable))
+    }
+
+    fn copies(&self) -> impl Iterator<Item = &Copy> {
+        self.cut.points.iter().map(|point| &self.manifest.copies[&point.copy])
+    }
+
+    fn first_log(&self) -> u64 {
+        self.copies().map(|copy| copy.first_log).min().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests;

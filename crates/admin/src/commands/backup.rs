@@ -1,0 +1,102 @@
+//! What `cluster backup` and `cluster verify` print.
+
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::UNIX_EPOCH;
+
+use anyhow::Result;
+use lanternpost_server::runtime::{LAST_WAIT, StopSignals, exit_soon};
+use serde_json::json;
+
+use super::{remark, say};
+use crate::{BackupEvent, BackupSummary, Operator, verify_backup};
+
+pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) -> Result<()> {
+    let mut tell = printer(dir.display().to_string(), json);
+    exit_when_signalled(follow)?;
+    if follow {
+        return keep_following(operator, dir, tell);
+    }
+    let BackupSummary { bytes, .. } = operator.back_up(dir, &mut tell)?;
+    let text = format!("Backed up {} MiB to {}.", bytes.div_ceil(1 << 20), dir.display());
+    say(json, json!({"status": "done", "bytes": bytes}), text)
+}
+
+/// A container's first process ignores the signals that it does not handle. The folder survives the
+/// end of its writer at any step.
+fn exit_when_signalled(follow: bool) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let listen = if follow { StopSignals::listen_as_service } else { StopSignals::listen };
+    let mut signals = runtime.block_on(async { listen() })?;
+    std::thread::Builder::new().spawn(move || {
+        runtime.block_on(signals.next());
+        std::process::exit(i32::from(!follow))
+    })?;
+    Ok(())
+}
+
+/// Prints on a thread of its own, so that output which is blocked or closed does not stop the backup.
+fn keep_following(
+    operator: &Operator,
+    dir: &Path,
+    mut tell: impl FnMut(BackupEvent) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let ((events, waiting), (done, printed)) = (mpsc::channel(), mpsc::channel());
+    std::thread::Builder::new().spawn(move || {
+        waiting.into_iter().for_each(|event| drop(tell(event)));
+        done.send(())
+    })?;
+    let result = operator.follow(dir, &mut move |event| Ok(events.send(event)?));
+    printed.recv_timeout(LAST_WAIT).ok();
+    exit_soon();
+    result
+}
+
+fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
+    let mut tenths = 0;
+    move |event| match event {
+        BackupEvent::Copied { shards, of } => {
+            if !json && std::mem::replace(&mut tenths, shards * 10 / of) < tenths {
+                remark(format!("{shards} of {of} shards"));
+            }
+            Ok(())
+        }
+        BackupEvent::Ready => {
+            let text = format!("{place} holds all that is saved, and follows the cluster.");
+            say(json, json!({"event": "ready"}), text)
+        }
+        BackupEvent::Behind(reason) => {
+            let text = format!("The backup is behind: {reason}.");
+            say(json, json!({"event": "behind", "reason": reason}), text)
+        }
+        BackupEvent::Forked { shard, kept } => {
+            let text = format!(
+                "Shard {shard} has lost entries, and is copied again. The backup as it was is kept \
+                 in {}, until you delete that.",
+                kept.display()
+            );
+            say(
+                json,
+                json!({"event": "forked", "shard": shard, "kept": kept.to_string_lossy()}),
+                text,
+            )
+        }
+        BackupEvent::CaughtUp => say(json, json!({"event": "caught_up"}), "The backup goes on."),
+    }
+}
+
+pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
+    let now_s = UNIX_EPOCH.elapsed()?.as_secs();
+    let BackupSummary { bytes, taken_at_s, entries, shards_behind } = verify_backup(dir)?;
+    let (mib, age_s) = (bytes.div_ceil(1 << 20), now_s.saturating_sub(taken_at_s));
+    let mut text = format!("{} is whole: {mib} MiB, as of {age_s} s ago.", dir.display());
+    text += &format!(" It covers {entries} log entries.");
+    if !shards_behind.is_empty() {
+        text += &format!(" Shards {shards_behind:?} had no leader then, and may be older.");
+    }
+    let line = json!({
+        "status": "done", "bytes": bytes, "taken_at_s": taken_at_s, "entries": entries,
+        "shards_behind": shards_behind
+    });
+    say(json, line, text)
+}

@@ -1,0 +1,267 @@
+//! `cluster`: the operator's commands.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use lanternpost_server::{Plan, Token};
+use serde_json::json;
+
+use super::{backup, remark, say};
+use crate::{ClusterStatus, Operator, Restoring, Site};
+
+/// The exit code of `status` when a shard is unavailable or short of a replica, or the backup has failed.
+const UNHEALTHY: u8 = 4;
+const FOUND: &str = "Once they all run, found the cluster from here with: lanternpost cluster wait";
+const FOLLOW: &str =
+    "Then keep this running, on a machine that is no node: lanternpost cluster backup --follow DIR";
+
+/// Found, inspect, grow and shrink a cluster
+#[derive(Args, Debug)]
+pub struct ClusterArgs {
+    /// The operator's folder: the cluster's authority and the operator's credentials
+    #[arg(long, global = true, env = "LANTERNPOST_OPERATOR", default_value = "operator")]
+    operator: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand, Debug)]
+enum Command {
+    /// Create the operator's folder, the cluster file, and a token for each founding node
+    #[command(
+        after_help = "Example:\n  lanternpost cluster init n1=10.0.0.1/a n2=10.0.0.2/b n3=10.0.0.3/c"
+    )]
+    Init {
+        /// The founding nodes
+        #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
+        nodes: Vec<Site>,
+        /// How many shards the cluster has, for good. Allow about eight for each node it will reach
+        #[arg(long, default_value_t = 256)]
+        shards: u16,
+        /// How many replicas each shard has
+        #[arg(long, default_value_t = 3)]
+        replicas: u8,
+        // It saves handing out invitations, which was not measured. It is off because limits are
+        // for each account, and only invitations bound how many there are. Turn it on for a load
+        // test, or if all who have the file are trusted. See journal/limits-for-accounts.md.
+        /// Let anyone who has the cluster file sign up, with no invitation
+        #[arg(long)]
+        open_signup: bool,
+    },
+    /// Make the token with which a further node joins
+    Token {
+        /// The node
+        #[arg(value_name = "NAME=HOST[:PORT][/ZONE]")]
+        node: Site,
+    },
+    /// Name the cluster's public address, write the key for its fronts, and print the link for devices
+    #[command(after_help = "Example:\n  lanternpost cluster front https://chat.example.org")]
+    Front(super::front::Address),
+    #[command(flatten)]
+    People(super::accounts::Command),
+    /// Show every node and the health of the shards. Exits 4 unless all shards have all their replicas
+    Status,
+    /// Wait until every shard is in place, with all its replicas
+    Wait(Patience),
+    /// Once every node and the backup run a new release, begin to use what it adds. No node can go back afterwards
+    Upgrade,
+    /// Start moving all replicas off a node, which stays in the cluster
+    Drain {
+        /// The node's name
+        node: String,
+    },
+    /// End a drain
+    Resume {
+        /// The node's name
+        node: String,
+    },
+    /// Move all replicas off nodes, alive or dead, and retire them for good. Repeating it resumes
+    Remove {
+        /// The nodes' names
+        #[arg(required = true)]
+        nodes: Vec<String>,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Copy all that is saved to a folder while the cluster serves, or bring that folder up to date
+    Backup {
+        /// The folder
+        dir: PathBuf,
+        // While it keeps up, a restore loses at most 2 s of messages and no confirmed removal. It
+        // raised p99 by 4% in one run, at `c134594`, and by 15% in another, at `0195667`. It is off
+        // because the command then never ends, and removals wait for it. Turn it on, as a service,
+        // for any cluster in real use. See journal/following-backup.md.
+        /// Go on for good, adding all that is saved. Removals are then confirmed once the backup has them
+        #[arg(long)]
+        follow: bool,
+    },
+    /// Check that a backup is whole. It needs no cluster, and the backup may be following one
+    Verify {
+        /// The backup's folder
+        backup: PathBuf,
+    },
+    /// Replace a cluster that is lost: make tokens for new nodes that start from a backup
+    Restore {
+        /// The backup's folder
+        backup: PathBuf,
+        /// The new nodes. Give at least one an old node's address, where devices will look
+        #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
+        nodes: Vec<Site>,
+    },
+    /// Let shards that wait go on from the disks that are left. What only others had is lost, and open invitations end
+    TrustDisk {
+        /// Only this node's replicas [default: the whole cluster]
+        node: Option<String>,
+        /// Don't ask first. It asks only at a terminal
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+#[derive(Args, Debug)]
+struct Patience {
+    /// Stop waiting after this many seconds [default: never]
+    #[arg(long, value_name = "SECS")]
+    within: Option<u64>,
+}
+
+impl Patience {
+    fn timeout(&self) -> Duration {
+        self.within.map_or(Duration::MAX, Duration::from_secs)
+    }
+}
+
+impl ClusterArgs {
+    /// Runs the command.
+    pub fn run(self, json: bool) -> Result<ExitCode> {
+        let open = || Operator::open(&self.operator);
+        let done = |text: String| say(json, json!({"status": "done"}), text);
+        let mut last = String::new();
+        let mut progress = |status: &ClusterStatus| {
+            let summary = status.progress();
+            if !json && summary != last {
+                remark(&summary);
+            }
+            last = summary;
+        };
+        match &self.command {
+            Command::Init { nodes, shards, replicas, open_signup } => {
+                let plan = Plan { shards: *shards, replicas: *replicas, invitations: !open_signup };
+                let (operator, tokens) = Operator::init(&self.operator, plan, nodes)?;
+                tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
+                let file = operator.cluster_file();
+                let text = format!(
+                    "{FOUND}\n{FOLLOW}\nDevices need {}. Keep the rest of that folder secret, and back it up.",
+                    file.display()
+                );
+                say(json, json!({"cluster_file": file.to_string_lossy()}), text)?;
+            }
+            Command::Token { node } => {
+                let operator = open()?;
+                let token = operator.token(node)?;
+                self.hand_out(&token, json)?;
+                if token.seeds.iter().all(|it| it.id > token.node.id)
+                    && !operator.has_met_cluster()?
+                {
+                    remark(
+                        "This token joins a cluster, and founds none. If the founders have never \
+                         met, use a copy of this node's first token, or run `cluster init` in a new folder.",
+                    );
+                }
+            }
+            Command::Front(address) => address.run(&open()?, json)?,
+            Command::People(command) => command.run(&open()?, json)?,
+            Command::Status => {
+                let status = open()?.status()?;
+                say(json, serde_json::to_value(&status)?, &status)?;
+                let is_well =
+                    status.is_healthy() && !status.backup.is_some_and(|it| it.has_failed());
+                return Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() });
+            }
+            Command::Wait(patience) => {
+                let status = open()?.wait_at_rest(patience.timeout(), &mut progress)?;
+                let not_joined = status.not_joined();
+                let mut lines = vec!["Every shard is in place.".into()];
+                lines.extend(
+                    not_joined.iter().map(|it| format!("{it} has a token, but has not joined.")),
+                );
+                lines.extend(status.cost_of_a_loss());
+                let result =
+                    json!({"status": "done", "risks": status.risks, "not_joined": not_joined});
+                say(json, result, lines.join("\n"))?;
+            }
+            Command::Upgrade => {
+                let (before, active) = open()?.upgrade()?;
+                let since = if before < active { "now" } else { "already" };
+                let text = format!("Protocol version {active} is {since} active.");
+                say(json, json!({"status": "done", "active_version": active}), text)?;
+            }
+            Command::Drain { node } => {
+                open()?.drain(node)?;
+                done(format!(
+                    "{node} is draining. `lanternpost cluster wait` returns once it is empty."
+                ))?;
+            }
+            Command::Resume { node } => {
+                open()?.resume(node)?;
+                done(format!("{node} takes its share again."))?;
+            }
+            Command::Remove { nodes, patience } => {
+                open()?.remove(nodes, patience.timeout(), &mut progress)?;
+                done(format!("Removed, and safe to switch off: {}.", nodes.join(", ")))?;
+            }
+            Command::Backup { dir, follow } => backup::take(&open()?, dir, *follow, json)?,
+            Command::Verify { backup } => backup::verify(backup, json)?,
+            Command::Restore { backup, nodes } => {
+                let Restoring { tokens, unheard, is_noted } = open()?.restore(backup, nodes)?;
+                tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
+                remark(FOUND);
+                if !is_noted {
+                    remark(format!(
+                        "This restore could not be noted in {}. Use no older copy of the operator's \
+                         folder for a later one.",
+                        backup.display()
+                    ));
+                }
+                if !unheard.is_empty() {
+                    remark(format!(
+                        "These old nodes are out of reach, and may still be running: {}. Make sure \
+                         that they are off. They stop by themselves only on reaching a new node.",
+                        unheard.join(", ")
+                    ));
+                }
+            }
+            Command::TrustDisk { node, yes } => {
+                let operator = open()?;
+                let status = operator.status()?;
+                let evidence = status.evidence();
+                say(json, json!({"evidence": evidence}), evidence.join("\n"))?;
+                if !yes && !json {
+                    super::confirm("Go on from the disks that answer?")?;
+                }
+                if let Some(node) = node {
+                    operator.trust_disk(&status, node)?;
+                    done(format!("{node} goes on from the disks that answer."))?;
+                } else {
+                    operator.trust_disks(&status)?;
+                    done("Every shard serves.".into())?;
+                }
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn hand_out(&self, token: &Token, json: bool) -> Result<()> {
+        let name = &token.node.name;
+        let option = if token.restore.is_some() { " --backup DIR" } else { "" };
+        let path = token.save(&self.operator)?;
+        let text = format!(
+            "Copy {} to {name}, and there run: lanternpost node join {name}.token{option}",
+            path.display()
+        );
+        say(json, json!({"node": name, "token_file": path.to_string_lossy()}), text)
+    }
+}

@@ -1,0 +1,40 @@
+//! The `node` and `cluster` commands, for a binary to mount. Each `run` blocks, and must be
+//! called outside any async runtime.
+
+mod accounts;
+mod backup;
+mod cluster;
+mod front;
+mod join;
+mod node;
+
+use std::io::{IsTerminal, Write};
+
+pub use cluster::ClusterArgs;
+pub use node::NodeArgs;
+
+/// Prints one result: as a line of JSON for scripts, or as text for people.
+fn say(json: bool, value: serde_json::Value, text: impl std::fmt::Display) -> anyhow::Result<()> {
+    let mut out = std::io::stdout().lock();
+    if json {
+        writeln!(out, "{value}")?
+    } else {
+        writeln!(out, "{text}")?
+    }
+    Ok(out.flush()?)
+}
+
+/// Fails unless a person types yes. It asks only at a terminal.
+fn confirm(question: impl std::fmt::Display) -> anyhow::Result<()> {
+    if std::io::stdin().is_terminal() {
+        write!(std::io::stderr(), "{question} Type yes: ")?;
+        let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+        anyhow::ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was changed");
+    }
+    Ok(())
+}
+
+/// Prints progress or advice for people. The command goes on even if that fails.
+pub fn remark(text: impl std::fmt::Display) {
+    writeln!(std::io::stderr(), "{text}").ok();
+}

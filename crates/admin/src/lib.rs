@@ -1,0 +1,16 @@
+//! What an operator does: found a cluster, start and inspect its nodes, and take and restore backups.
+//!
+//! A binary mounts [`NodeArgs`] as its `node` command, and [`ClusterArgs`] as its `cluster` command.
+
+mod archive;
+mod commands;
+mod operator;
+mod restore;
+
+pub use archive::{BackupSummary, verify_backup};
+pub use commands::{ClusterArgs, NodeArgs, remark};
+pub use operator::{
+    AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, InvitationStatus, Issued,
+    NodeStatus, Operator, Restoring, Risk, Site,
+};
+pub use restore::restore;

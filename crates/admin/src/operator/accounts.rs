@@ -1,0 +1,164 @@
+//! Listing accounts, and changing what one may do.
+
+use std::cmp::Reverse;
+
+use anyhow::{Context, Result, bail};
+use lanternpost_identity::AccountId;
+use lanternpost_node::Inquiry;
+use lanternpost_server::control::{Order, Reply};
+use lanternpost_store::{AccountLimits, Claim, Outcome, Quota, Restriction};
+use lanternpost_wire::{Answer, Denial, Failure};
+use serde::Serialize;
+
+use super::line::Line;
+use super::{ORDER_TIMEOUT, Operator};
+
+/// How many inquiries a node works on at once for an operator.
+const AT_ONCE: usize = 16;
+
+/// An account, as an operator sees it.
+#[derive(Clone, Debug, Serialize)]
+pub struct AccountInfo {
+    /// Its name.
+    pub name: String,
+    /// Its id.
+    pub account: AccountId,
+    /// How many devices it has.
+    pub devices: u32,
+    /// All that it has stored, counting each byte once whatever the number of replicas.
+    pub stored_bytes: u64,
+    /// Whether it is suspended.
+    pub suspended: bool,
+    /// Whether it is closed.
+    pub closed: bool,
+    /// The limits that apply to it.
+    pub limits: AccountLimits,
+}
+
+/// A line to one node, through which every shard can be asked.
+pub(super) struct Desk {
+    line: Line,
+    /// That node's default limits, once it has answered.
+    defaults: AccountLimits,
+}
+
+impl Desk {
+    /// Only a denial is a result. Any other failure leaves the whole answer in doubt.
+    pub fn ask_all(
+        &mut self,
+        inquiries: impl IntoIterator<Item = Inquiry>,
+    ) -> Result<Vec<Result<Outcome, Denial>>> {
+        let mut all = Vec::new();
+        for some in Vec::from_iter(inquiries).chunks(AT_ONCE) {
+            let Reply::Outcomes(results, defaults) = self.line.ask(&Order::Inquire(some.into()))?
+            else {
+                bail!("the node's answer does not fit the question");
+            };
+            self.defaults = defaults;
+            for result in results {
+                all.push(match result {
+                    Ok(outcome) => Ok(outcome),
+                    Err(Failure::Denied(denial)) => Err(denial),
+                    Err(failure) => bail!("{failure}; try again"),
+                });
+            }
+        }
+        Ok(all)
+    }
+
+    pub fn ask(&mut self, inquiry: Inquiry) -> Result<Result<Outcome, Denial>> {
+        self.ask_all([inquiry])?.pop().context("the node gave no answer")
+    }
+
+    /// Who has each claim.
+    pub fn owners(
+        &mut self,
+        claims: impl Iterator<Item = Claim>,
+    ) -> Result<Vec<Option<AccountId>>> {
+        let owner = |result| match result {
+            Ok(Outcome::Answer(Answer::Account(account))) => Some(account),
+            _ => None,
+        };
+        Ok(self.ask_all(claims.map(Inquiry::Find))?.into_iter().map(owner).collect())
+    }
+
+    /// Those of `accounts` that exist.
+    pub fn describe(&mut self, accounts: Vec<AccountId>) -> Result<Vec<AccountInfo>> {
+        let profiles = self.ask_all(accounts.iter().copied().map(Inquiry::Profile))?;
+        let info = |(account, profile)| {
+            let Ok(Outcome::Profile { name, devices, quota, closure, .. }) = profile else {
+                return None;
+            };
+            let Quota { stored_bytes, is_suspended: suspended, .. } = *quota;
+            let limits = quota.limits(&self.defaults);
+            let closed = closure.is_some_and(|it| it.signature.is_some());
+            Some(AccountInfo { name, account, devices, stored_bytes, suspended, closed, limits })
+        };
+        Ok(accounts.into_iter().zip(profiles).filter_map(info).collect())
+    }
+
+    pub fn named(&mut self, name: &str) -> Result<AccountInfo> {
+        let name = bare(name);
+        let owners = self.owners([Claim::Name(name.clone())].into_iter())?;
+        let found = self.describe(owners.into_iter().flatten().collect())?.pop();
+        found.with_context(|| format!("no account is named {name}"))
+    }
+}
+
+/// A name as accounts have it, however it was typed.
+pub(super) fn bare(name: &str) -> String {
+    name.trim().trim_start_matches('@').to_lowercase()
+}
+
+impl Operator {
+    /// The `most` accounts that store the most, largest first, and how many there are in all.
+    pub fn accounts(&self, most: usize) -> Result<(Vec<AccountInfo>, usize)> {
+        let mut desk = self.desk_with_usage()?;
+        let mut cursors: Vec<_> = (0..self.roster()?.plan.shards).map(|it| (it, None)).collect();
+        let mut all = Vec::new();
+        while !cursors.is_empty() {
+            let pages =
+                desk.ask_all(cursors.iter().map(|&(it, after)| Inquiry::List(it, after)))?;
+            for ((shard, _), page) in std::mem::take(&mut cursors).into_iter().zip(pages) {
+                let Outcome::Quotas(page) = page? else { bail!("shard {shard} gave no list") };
+                cursors.extend(page.last().map(|(last, _)| (shard, Some(*last))));
+                all.extend(page.into_iter().map(|(id, quota)| (Reverse(quota.stored_bytes), id)));
+            }
+        }
+        all.sort_unstable();
+        Ok((desk.describe(all.iter().take(most).map(|(_, id)| *id).collect())?, all.len()))
+    }
+
+    /// The account of this name.
+    pub fn account(&self, name: &str) -> Result<AccountInfo> {
+        self.desk_with_usage()?.named(name)
+    }
+
+    /// Changes an account's limits, or suspends or resumes it. Returns it as it then is.
+    pub fn restrict(&self, name: &str, restriction: Restriction) -> Result<AccountInfo> {
+        let mut desk = self.desk()?;
+        let account = desk.named(name)?.account;
+        loop {
+            let Outcome::Profile { quota, .. } = desk.ask(Inquiry::Profile(account))?? else {
+                bail!("the node's answer does not fit the question");
+            };
+            let outcome = desk.ask(Inquiry::Restrict(account, restriction, quota.index))??;
+            if !matches!(outcome, Outcome::Overtaken) {
+                return desk.named(name);
+            }
+        }
+    }
+
+    pub(super) fn desk(&self) -> Result<Desk> {
+        let line = self.call(self.status()?.best_addr()?, ORDER_TIMEOUT)?;
+        Ok(Desk { line, defaults: AccountLimits::default() })
+    }
+
+    /// First has every node that answers report what accounts have used there.
+    fn desk_with_usage(&self) -> Result<Desk> {
+        for node in self.status()?.nodes.iter().filter(|node| node.report.is_some()) {
+            self.call(&node.info.addr, ORDER_TIMEOUT)?.ask(&Order::ReportUsage)?;
+        }
+        self.desk()
+    }
+}

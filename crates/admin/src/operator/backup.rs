@@ -1,0 +1,361 @@
+//! Taking a backup from a running cluster: the sockets, threads and files around a [`Follower`].
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use lanternpost_crypto::Hash;
+use lanternpost_node::backup::{Action, Answer, Ask, Catalog, Follower, Goal, Pin, Point, Reader};
+use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_server::control::{Order, Reply};
+use lanternpost_server::counter::BOOT_ID;
+use lanternpost_wire::{cbor, next::version_from_env};
+use rustls::ClientConfig;
+
+use super::{Line, ORDER_TIMEOUT, Operator};
+use crate::archive::{
+    Backup, BackupSummary, CopyError, CopyFiles, NewCopy, Writer, read_chunk, write_chunk,
+};
+
+/// How long a node may take to answer before its connection is given up. Rounds don't wait so long.
+/// It is below the time that a rebooted node waits for the follower.
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a single backup goes on while nothing comes of it.
+const STUCK: Duration = Duration::from_secs(30);
+
+/// What a backup tells its caller.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BackupEvent {
+    /// One more shard has a whole copy.
+    Copied {
+        /// How many have.
+        shards: usize,
+        /// How many there are.
+        of: usize,
+    },
+    /// The folder holds all that was saved, and changes wait for it from now on.
+    Ready,
+    /// The backup has had no cut for a while, or its cuts leave shards behind. It says why.
+    Behind(String),
+    /// That is over.
+    CaughtUp,
+    /// A shard has lost entries that the backup has, and is copied again.
+    Forked {
+        /// The shard.
+        shard: ShardId,
+        /// A backup of its own, which holds the last cut from before.
+        kept: PathBuf,
+    },
+}
+
+enum Input {
+    Answered(NodeId, Result<Answer>),
+    Pinned(NodeId, Pin),
+    Copied { node: NodeId, copy: u64, files: Result<CopyFiles, CopyError> },
+}
+
+struct Driver<'a> {
+    dir: &'a Path,
+    tls: Arc<ClientConfig>,
+    follower: Follower,
+    writer: Writer,
+    inputs: Sender<Input>,
+    /// A thread for each node, which takes its address and a question.
+    askers: BTreeMap<NodeId, Sender<(String, Ask)>>,
+    copying: usize,
+    /// When a copy last ended well or the log grew, and when there last was a whole cut.
+    moved: Instant,
+    cut: Instant,
+    last_error: Option<anyhow::Error>,
+    tell: &'a mut dyn FnMut(BackupEvent) -> Result<()>,
+}
+
+/// Nodes take a folder's new follower for the end of its last, so a copy must not pass for it.
+fn follower_of(
+    dir: &Path,
+    catalog: &Catalog,
+    goal: Goal,
+    nodes: BTreeMap<NodeId, String>,
+) -> Result<Follower> {
+    let (found, boot) = (dir.metadata()?, std::fs::read(BOOT_ID).unwrap_or_default());
+    let parts: [&[u8]; 3] = [&found.dev().to_be_bytes(), &found.ino().to_be_bytes(), &boot];
+    let hash = Hash::of("lanternpost 1 backup's place", &parts);
+    let place = u64::from_be_bytes(std::array::from_fn(|i| hash.0[i]));
+    Ok(Follower::new(rand::random(), goal, catalog.clone(), nodes)
+        .at_place(place)
+        .speaking(version_from_env()))
+}
+
+impl Operator {
+    /// Makes or extends a backup in `dir` while the cluster serves, until it holds all that was saved
+    /// before the call.
+    pub fn back_up(
+        &self,
+        dir: &Path,
+        tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
+    ) -> Result<BackupSummary> {
+        self.drive(dir, Goal::Once, tell)?;
+        Ok(Backup::open(dir)?.summary())
+    }
+
+    /// As [`Operator::back_up`], and then keeps up with the cluster. It returns only with an error.
+    pub fn follow(
+        &self,
+        dir: &Path,
+        tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
+    ) -> Result<()> {
+        self.drive(dir, Goal::Follow, tell)
+    }
+
+    fn drive(
+        &self,
+        dir: &Path,
+        goal: Goal,
+        tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
+    ) -> Result<()> {
+        let status = self.status()?;
+        let nodes = status.nodes.iter().filter(|node| node.is_in_cluster());
+        let nodes: BTreeMap<_, _> = nodes.map(|it| (it.info.id, it.info.addr.clone())).collect();
+        ensure!(!nodes.is_empty(), "the cluster has not been founded yet; see `cluster status`");
+        let empty = Catalog::new(rand::random(), status.era, status.shards as u16);
+        let writer = Writer::open(dir, &self.credentials.authority, empty)?;
+        ensure!(writer.catalog().era == status.era, outdated(dir));
+        let follower = follower_of(dir, writer.catalog(), goal, nodes)?;
+        let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
+        let mut driver = Driver {
+            dir,
+            tls: self.tls.clone(),
+            follower,
+            writer,
+            inputs,
+            askers: BTreeMap::new(),
+            copying: 0,
+            moved: started,
+            cut: started,
+            last_error: None,
+            tell,
+        };
+        let now_ms = || started.elapsed().as_millis() as u64;
+        let (mut has_cut, mut is_behind) = (false, false);
+        let mut listed = self.roster()?;
+        loop {
+            while let Some(action) = driver.follower.next_action(now_ms()) {
+                has_cut |= matches!(action, Action::Save { is_current: true, .. });
+                if matches!(action, Action::Ready) && goal == Goal::Once {
+                    return Ok(());
+                }
+                driver.act(action)?;
+            }
+            let is_stuck = driver.copying == 0 && driver.moved.elapsed() >= STUCK;
+            if goal == Goal::Once && is_stuck {
+                bail!(
+                    "the backup is unfinished, since {}; run it again to go on",
+                    driver.trouble()
+                );
+            }
+            let lags = if has_cut { driver.cut.elapsed() >= LATE } else { is_stuck };
+            if std::mem::replace(&mut is_behind, lags) != lags {
+                let event = if lags {
+                    BackupEvent::Behind(driver.trouble())
+                } else {
+                    BackupEvent::CaughtUp
+                };
+                (driver.tell)(event)?;
+            }
+            // Nodes that have all moved at once can't say where to.
+            if lags && let Ok(roster) = self.roster() {
+                for node in roster.current().filter(|it| listed.current().all(|old| old != *it)) {
+                    driver.follower.set_address(node.id, node.addr.clone());
+                }
+                listed = roster;
+            }
+            let rest = Duration::from_millis(driver.follower.wake_at_ms().saturating_sub(now_ms()));
+            for input in arrivals.recv_timeout(rest).into_iter().chain(arrivals.try_iter()) {
+                driver.take(input)?;
+            }
+        }
+    }
+}
+
+/// A following backup that has had no whole cut for this long no longer keeps its promise.
+const LATE: Duration = Duration::from_millis(super::backup_status::KEEPS_UP_MS);
+
+fn outdated(dir: &Path) -> String {
+    format!(
+        "the cluster has been restored since {} was begun; back up to a new folder",
+        dir.display()
+    )
+}
+
+impl Driver<'_> {
+    fn act(&mut self, action: Action) -> Result<()> {
+        match action {
+            Action::Ask(node, ask) => {
+                let addr = self.address(node);
+                let start = || start_asker(node, self.tls.clone(), self.inputs.clone());
+                self.askers.entry(node).or_insert_with(start).send((addr, ask))?;
+            }
+            Action::Copy { node, shard, copy, cut } => self.start_copy(node, shard, copy, cut),
+            Action::Append(stretch) => {
+                self.writer.append(&stretch)?;
+                if self.follower.leaderless().is_empty() {
+                    self.moved = Instant::now();
+                }
+            }
+            Action::Save { catalog, is_current } => {
+                let (shards, of) = (catalog.copied(), catalog.heads.len());
+                let has_more = shards > self.writer.catalog().copied();
+                self.writer.save(catalog, is_current)?;
+                if is_current && self.follower.leaderless().is_empty() {
+                    (self.cut, self.last_error) = (Instant::now(), None);
+                }
+                if has_more {
+                    (self.tell)(BackupEvent::Copied { shards, of })?;
+                }
+            }
+            Action::Forked(shard) => {
+                if let Some(kept) = self.writer.set_aside()? {
+                    (self.tell)(BackupEvent::Forked { shard, kept })?;
+                }
+            }
+            Action::Stopped(shards) => bail!(
+                "{shards} shards have lost entries that {} has, and have been told to stop. That \
+                 backup keeps its last cut: restore from it with `cluster restore`. `cluster \
+                 trust-disk` would give those entries up, and could let removed devices back in",
+                self.dir.display()
+            ),
+            Action::Ready => (self.tell)(BackupEvent::Ready)?,
+            Action::Outdated => bail!(outdated(self.dir)),
+            Action::TooOld(version) => bail!(
+                "the cluster has been upgraded to protocol version {version}; run the backup with the newer release"
+            ),
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, input: Input) -> Result<()> {
+        match input {
+            Input::Answered(node, Ok(answer)) => self.follower.answered(node, answer),
+            Input::Answered(node, Err(error)) => {
+                self.follower.unanswered(node);
+                self.last_error = Some(error.context(format!("node {node}")));
+            }
+            Input::Pinned(node, at) => self.follower.pinned(node, at),
+            Input::Copied { files: Err(CopyError::Folder(error)), .. } => return Err(error),
+            Input::Copied { node, copy, files } => {
+                self.copying -= 1;
+                self.follower.copy_ended(node, files.as_ref().ok().map(CopyFiles::bytes));
+                self.writer.end_copy(copy, files.as_ref().ok().cloned());
+                match files {
+                    Ok(_) => self.moved = Instant::now(),
+                    Err(CopyError::Node(error) | CopyError::Folder(error)) => {
+                        self.last_error = Some(error.context(format!("node {node}")));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn address(&self, node: NodeId) -> String {
+        self.follower.address(node).unwrap_or_default().into()
+    }
+
+    fn start_copy(&mut self, node: NodeId, shard: ShardId, copy: u64, cut: Option<Point>) {
+        let (addr, new) = (self.address(node), self.writer.begin_copy(shard, copy));
+        let (tls, inputs, reader) = (self.tls.clone(), self.inputs.clone(), self.follower.reader());
+        self.copying += 1;
+        std::thread::spawn(move || {
+            let files = export(tls, &addr, shard, reader, cut).map_err(CopyError::Node).and_then(
+                |(at, line)| {
+                    inputs.send(Input::Pinned(node, at)).ok();
+                    take_copy(new, line)
+                },
+            );
+            inputs.send(Input::Copied { node, copy, files }).ok();
+        });
+    }
+
+    fn trouble(&self) -> String {
+        let cause = self.last_error.as_ref().map_or(String::new(), |error| format!(" ({error:#})"));
+        let Catalog { heads, .. } = self.writer.catalog();
+        match (self.follower.leaderless().len(), heads.len() - self.writer.catalog().copied()) {
+            (0, 0) => format!("it is fetching the shards' logs{cause}"),
+            (0, uncopied) => format!("{uncopied} shards are yet to be copied{cause}"),
+            (shards, _) => {
+                format!(
+                    "{shards} shards have no leader with a majority in reach, or have lost entries and stopped; see `cluster status`{cause}"
+                )
+            }
+        }
+    }
+}
+
+fn export(
+    tls: Arc<ClientConfig>,
+    addr: &str,
+    shard: ShardId,
+    reader: Reader,
+    cut: Option<Point>,
+) -> Result<(Pin, Line)> {
+    let mut line = Line::open(tls, addr, ORDER_TIMEOUT)?;
+    match line.ask(&Order::Export(shard, reader, cut))? {
+        Reply::Pinned(at) => Ok((at, line)),
+        other => Err(anyhow!("unexpected answer: {other:?}")),
+    }
+}
+
+fn take_copy(new: NewCopy, Line { mut stream }: Line) -> Result<CopyFiles, CopyError> {
+    let header = read_chunk(&mut stream).map_err(|error| CopyError::Node(error.into()))?;
+    let mut ask = |question: &[u8]| {
+        write_chunk(stream.get_mut(), question)?;
+        stream.get_mut().flush()?;
+        Ok(read_chunk(&mut stream)?.unwrap_or_default())
+    };
+    new.take(&header.unwrap_or_default(), &mut ask)
+}
+
+/// The thread ends with the sender.
+fn start_asker(
+    node: NodeId,
+    tls: Arc<ClientConfig>,
+    inputs: Sender<Input>,
+) -> Sender<(String, Ask)> {
+    let (asker, asks) = mpsc::channel::<(String, Ask)>();
+    std::thread::spawn(move || {
+        let mut kept: Option<Line> = None;
+        for (addr, ask) in asks {
+            let line = kept.take().map_or_else(|| Line::open(tls.clone(), &addr, ASK_TIMEOUT), Ok);
+            let answer = line.and_then(|mut line| {
+                line.ask(&Order::Backup(ask))?;
+                let chunk = read_chunk(&mut line.stream)?.unwrap_or_default();
+                let answer = cbor::from_slice(&chunk).context("its answer makes no sense")?;
+                kept = Some(line);
+                Ok(answer)
+            });
+            inputs.send(Input::Answered(node, answer)).ok();
+        }
+    });
+    asker
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_a_folder_does_not_pass_for_that_folder() -> Result<()> {
+        let (near, far, catalog) =
+            (tempfile::tempdir()?, tempfile::tempdir()?, Catalog::new(1, 0, 1));
+        let reader =
+            |dir| follower_of(dir, &catalog, Goal::Follow, BTreeMap::new()).map(|it| it.reader());
+        assert_eq!(reader(near.path())?, reader(near.path())?);
+        assert_ne!(reader(near.path())?, reader(far.path())?);
+        Ok(())
+    }
+}

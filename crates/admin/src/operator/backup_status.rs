@@ -1,0 +1,88 @@
+//! What `cluster status` says of the backup that follows.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use lanternpost_node::backup::Lag;
+use lanternpost_server::control::Report;
+use serde::Serialize;
+
+/// A backup keeps up while a restore would lose no more than this.
+pub(super) const KEEPS_UP_MS: u64 = 2_000;
+
+/// The backup that follows a cluster.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BackupStatus {
+    /// How it is doing.
+    pub state: BackupState,
+    /// The most that a restore would lose, if a running node has heard of a cut.
+    pub age_ms: Option<u64>,
+    /// For how many shards it has stopped.
+    pub stopped_shards: usize,
+    /// How many shards have stopped, since they lack entries that it has.
+    pub forked_shards: usize,
+}
+
+/// How a following backup is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupState {
+    /// A restore would lose 2 s at most.
+    Following,
+    /// It would lose more. Changes still wait for the backup.
+    Behind,
+    /// Changes no longer wait for it, in some shards or in all.
+    Stopped,
+    /// It has entries that the nodes' disks have lost.
+    Forked,
+}
+
+impl BackupStatus {
+    /// A node dates only the cuts that it took part in, so its age can be too high but not too low.
+    pub(super) fn of<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> Option<Self> {
+        let lags = reports.clone().filter_map(|report| report.backup);
+        let forked_shards = BTreeSet::from_iter(reports.flat_map(|it| &it.status.forked)).len();
+        let best =
+            |lag: &Lag| (lag.age_ms.unwrap_or(u64::MAX), std::cmp::Reverse(lag.stopped_shards));
+        // A single backup can find a fork on disks that know of no follower.
+        let unfollowed = (forked_shards > 0).then_some(Lag { age_ms: None, stopped_shards: 0 });
+        let Lag { age_ms, stopped_shards } = lags.min_by_key(best).or(unfollowed)?;
+        let state = match age_ms {
+            _ if forked_shards > 0 => BackupState::Forked,
+            _ if stopped_shards > 0 => BackupState::Stopped,
+            Some(..=KEEPS_UP_MS) => BackupState::Following,
+            _ => BackupState::Behind,
+        };
+        Some(Self { state, age_ms, stopped_shards, forked_shards })
+    }
+
+    /// Whether an operator must act.
+    pub fn has_failed(&self) -> bool {
+        matches!(self.state, BackupState::Stopped | BackupState::Forked)
+    }
+}
+
+impl fmt::Display for BackupStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let loss = self.age_ms.map_or("all since the nodes started".into(), |age_ms| {
+            format!("the last {:.1} s", age_ms as f64 / 1e3)
+        });
+        match self.state {
+            BackupState::Following => write!(f, "the backup keeps up"),
+            BackupState::Behind => write!(f, "the backup is behind"),
+            BackupState::Forked => {
+                return write!(
+                    f,
+                    "{} shards have lost entries that the backup has, and have stopped. Restore from \
+                     the backup with `cluster restore`. `cluster trust-disk` would give those \
+                     entries up, and could let removed devices back in",
+                    self.forked_shards
+                );
+            }
+            BackupState::Stopped => {
+                write!(f, "the backup has stopped for {} shards", self.stopped_shards)
+            }
+        }?;
+        write!(f, ": a restore would lose {loss}")
+    }
+}

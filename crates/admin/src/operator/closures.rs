@@ -1,0 +1,82 @@
+//! Closing accounts, and opening them again.
+//!
+//! The operator's folder keeps each decision, so that it holds after any loss of the cluster's data.
+
+use anyhow::{Context, Result, bail};
+use lanternpost_identity::AccountId;
+use lanternpost_node::Inquiry;
+use lanternpost_server::files;
+use lanternpost_server::pki::Authority;
+use lanternpost_store::{Closure, Outcome};
+use lanternpost_wire::{Answer, BackedUp, Closing, GroupFactId};
+
+use super::accounts::{AccountInfo, Desk};
+use super::{Operator, lock};
+
+const CLOSURES: &str = "closures.json";
+/// How many decisions go in one inquiry.
+const AT_ONCE: usize = 128;
+
+impl Operator {
+    /// Shuts an account's devices out, and takes it out of its groups. It erases nothing.
+    pub fn close_account(&self, name: &str) -> Result<(AccountInfo, BackedUp)> {
+        self.decide(name, true)
+    }
+
+    /// Undoes a closing. The account has its history again, but is in none of its groups.
+    pub fn reopen_account(&self, name: &str) -> Result<(AccountInfo, BackedUp)> {
+        self.decide(name, false)
+    }
+
+    /// Every decision, oldest first.
+    pub(super) fn closures(&self) -> Result<Vec<Closure>> {
+        let path = self.dir.join(CLOSURES);
+        if path.try_exists()? { files::read_json(&path) } else { Ok(Vec::new()) }
+    }
+
+    /// Tells the cluster of every decision again.
+    pub(super) fn repeat_closures(&self) -> Result<()> {
+        let all = self.closures()?;
+        all.chunks(AT_ONCE).try_for_each(|some| tell(&mut self.desk()?, some.into()).map(drop))
+    }
+
+    fn decide(&self, name: &str, closes: bool) -> Result<(AccountInfo, BackedUp)> {
+        let mut desk = self.desk()?;
+        let AccountInfo { account, name, .. } = desk.named(name)?;
+        let Outcome::Profile { closure: held, .. } = desk.ask(Inquiry::Profile(account))?? else {
+            bail!("the node's answer does not fit the question");
+        };
+        let last_facts = if closes { last_facts(&mut desk, account)? } else { Vec::new() };
+        let lock = lock(&self.dir)?;
+        let mut all = self.closures()?;
+        let earlier = all.iter().chain(held.as_deref()).filter(|it| it.account == account);
+        let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let at_ms = earlier.map(|it| it.at_ms.saturating_add(1)).fold(now_ms, u64::max);
+        let sign =
+            || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms, &last_facts));
+        let signature = closes.then(sign).transpose()?.map(Into::into);
+        let closure = Closure { account, name: name.clone(), at_ms, signature, last_facts };
+        all.push(closure.clone());
+        files::write_json(&self.dir.join(CLOSURES), &all)?;
+        drop(lock);
+        let backed_up = tell(&mut desk, vec![closure])?;
+        Ok((desk.named(&name)?, backed_up))
+    }
+}
+
+/// A closing names these, so that they still count if a restore repeats it on older heads.
+fn last_facts(desk: &mut Desk, account: AccountId) -> Result<Vec<GroupFactId>> {
+    let told = desk.ask(Inquiry::LastFacts(account));
+    match told.context("not every shard answers, so the account has not been closed")?? {
+        Outcome::GroupFactIds(facts) => Ok(facts),
+        _ => bail!("the node's answer does not fit the question"),
+    }
+}
+
+fn tell(desk: &mut Desk, closures: Vec<Closure>) -> Result<BackedUp> {
+    let told = desk.ask(Inquiry::Close(closures));
+    match told.context("not every shard has been told which accounts are closed")?? {
+        Outcome::Answer(Answer::BackedUp(backed_up)) => Ok(backed_up),
+        _ => bail!("the node's answer does not fit the question"),
+    }
+}

@@ -1,0 +1,94 @@
+//! An operator's connection to one node.
+
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use lanternpost_dial::{Proxies, connect, within};
+use lanternpost_server::control::{MAX_LINE_BYTES, Order, Reply};
+use lanternpost_server::pki::Holder;
+use rustls::AlertDescription::{DecryptError, UnknownCA};
+use rustls::{ClientConfig, ClientConnection, Error, StreamOwned};
+use tokio_rustls::TlsConnector;
+
+/// Long enough to get past a proxy or an address that accepts and then says nothing.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A node has answered, in a form that this program does not know.
+#[derive(Debug)]
+pub(super) struct OtherVersion;
+
+impl std::fmt::Display for OtherVersion {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("it runs another version; upgrade the node, or this program if that is older")
+    }
+}
+
+pub(super) struct Line {
+    pub stream: BufReader<StreamOwned<ClientConnection, TcpStream>>,
+}
+
+impl Line {
+    /// `timeout` bounds each wait for the node.
+    pub fn open(tls: Arc<ClientConfig>, addr: &str, timeout: Duration) -> Result<Self> {
+        // On a thread of its own, since the caller may be inside a runtime.
+        let dialled = std::thread::scope(|scope| scope.spawn(|| dial(tls, addr)).join());
+        let (socket, tls) = dialled.map_err(|_| anyhow!("dialling failed"))?.map_err(explain)?;
+        socket.set_nonblocking(false)?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_write_timeout(Some(timeout))?;
+        Ok(Self { stream: BufReader::new(StreamOwned::new(tls, socket)) })
+    }
+
+    pub fn ask(&mut self, order: &Order) -> Result<Reply> {
+        self.send(order)?;
+        self.receive()
+    }
+
+    pub fn send(&mut self, order: &Order) -> Result<()> {
+        let line = serde_json::to_string(order)? + "\n";
+        let stream = self.stream.get_mut();
+        stream.write_all(line.as_bytes()).and_then(|()| stream.flush()).map_err(explain)
+    }
+
+    pub fn receive(&mut self) -> Result<Reply> {
+        let mut line = String::new();
+        self.stream.by_ref().take(MAX_LINE_BYTES).read_line(&mut line).map_err(explain)?;
+        let reply = match serde_json::from_str(&line) {
+            Err(error) if error.is_data() => Err(anyhow!(OtherVersion)),
+            reply => reply.context("the node's answer makes no sense"),
+        };
+        match reply? {
+            Reply::Failed(why) => bail!(why),
+            reply => Ok(reply),
+        }
+    }
+}
+
+fn dial(tls: Arc<ClientConfig>, addr: &str) -> std::io::Result<(TcpStream, ClientConnection)> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let connector = TlsConnector::from(tls);
+    let greet = |socket| connector.connect(Holder::AnyNode.name(), socket);
+    let dialled = runtime.block_on(async {
+        let dialling = connect(Proxies::from_env(), addr, greet);
+        let (socket, tls) = within(CONNECT_TIMEOUT, dialling).await?.into_inner();
+        Ok((socket.into_std()?, tls))
+    });
+    // A look-up that hangs can't be cancelled.
+    runtime.shutdown_background();
+    dialled
+}
+
+fn explain(error: std::io::Error) -> anyhow::Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(Error::InvalidCertificate(_) | Error::AlertReceived(DecryptError | UnknownCA)) => {
+            anyhow!("the operator's credentials are for another cluster; check --operator")
+        }
+        _ if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => {
+            anyhow!("it did not answer in time")
+        }
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,465 @@
+//! The operator's folder, and what can be done to a cluster with it. Every method blocks.
+
+mod accounts;
+mod backup;
+mod backup_status;
+mod closures;
+mod contact;
+mod front;
+mod invitations;
+mod line;
+mod roster;
+mod status;
+mod trust;
+mod upgrade;
+mod wait;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_replica::{Admin, AdminError, NodeId, NodeInfo, NodeState};
+use lanternpost_wire::{CLUSTER_FILE_VERSION, Certified, ClusterFile, NodeAddress};
+use rustls::ClientConfig;
+
+pub use self::accounts::AccountInfo;
+pub use self::backup::BackupEvent;
+pub use self::backup_status::{BackupState, BackupStatus};
+pub use self::invitations::{InvitationStatus, Issued};
+use self::line::Line;
+use self::roster::{ROSTER, Roster};
+pub use self::status::{ClusterStatus, NodeStatus, Risk};
+use crate::archive::Backup;
+use lanternpost_server::control::{Order, Reply, Report};
+use lanternpost_server::files;
+use lanternpost_server::pki::{Authority, CONTROL_PROTOCOL, Credentials, ensure_no_keys};
+use lanternpost_server::settings::Plan;
+use lanternpost_server::token::{InvitationKey, Restore, Token};
+
+const DEFAULT_PORT: u16 = 7400;
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A restore that waits for its nodes.
+pub struct Restoring {
+    /// A token for each of them.
+    pub tokens: Vec<Token>,
+    /// The old nodes that may still be running: they neither answered nor refused the connection.
+    pub unheard: Vec<String>,
+    /// Whether the backup's folder now has a note of this restore, as the operator's has.
+    pub is_noted: bool,
+}
+
+/// Where a node is to run. Written `NAME=HOST[:PORT][/ZONE]`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Site {
+    /// The node's name.
+    pub name: String,
+    /// `host:port`, as devices and other nodes reach it.
+    pub addr: String,
+    /// Its failure domain, or empty.
+    pub zone: String,
+}
+
+impl FromStr for Site {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, place) =
+            text.trim().split_once('=').context("write a node as NAME=HOST[:PORT][/ZONE]")?;
+        ensure!(!place.contains("://"), "give the host without a scheme, as in n1=10.0.0.1:7400");
+        let (addr, zone) = place.split_once('/').unwrap_or((place, ""));
+        let plain = |word: &str| {
+            word.len() <= 63 && word.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+        };
+        ensure!(
+            !name.is_empty() && plain(name) && plain(zone),
+            "names and zones take up to 63 letters, digits, `-` and `_`"
+        );
+        let (host, port) = match addr.rsplit_once(':').filter(|_| !addr.ends_with(']')) {
+            Some((host, port)) => (
+                host,
+                port.parse()
+                    .ok()
+                    .filter(|&port| port > 0)
+                    .context("the port must be from 1 to 65535")?,
+            ),
+            None => (addr, DEFAULT_PORT),
+        };
+        let addr = format!("{host}:{port}");
+        match addr.parse::<std::net::SocketAddr>() {
+            Ok(ip) => ensure!(
+                !ip.ip().is_unspecified(),
+                "give the address at which others reach the node, not {host}"
+            ),
+            Err(_) => ensure!(
+                host.split('.').all(|label| !label.is_empty() && plain(label)),
+                "{host:?} is not a host name or address; an IPv6 address goes in [brackets]"
+            ),
+        }
+        Ok(Self { name: name.into(), addr, zone: zone.into() })
+    }
+}
+
+/// The right to operate one cluster.
+pub struct Operator {
+    dir: PathBuf,
+    credentials: Credentials,
+    tls: Arc<ClientConfig>,
+}
+
+impl Operator {
+    /// Creates a cluster's authority in `dir`, and returns a token for each founding node.
+    pub fn init(dir: &Path, plan: Plan, sites: &[Site]) -> Result<(Self, Vec<Token>)> {
+        plan.check()?;
+        let roster = Roster::new(plan, sites)?;
+        std::fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
+        let ensure_unused = || {
+            ensure!(
+                !dir.join(ROSTER).exists(),
+                "{} already holds a cluster; choose another folder",
+                dir.display()
+            );
+            ensure_no_keys(dir, None)
+        };
+        // A running node never lets go of its folder's lock.
+        ensure_unused()?;
+        let _lock = lock(dir)?;
+        ensure_unused()?;
+        Authority::create(dir)?.issue_operator()?.save(dir)?;
+        InvitationKey(rand::random()).save(dir)?;
+        roster.save(dir)?;
+        let operator = Self::open(dir)?;
+        operator.save(&roster)?;
+        let founders: Vec<_> = roster.current().cloned().collect();
+        let issue = |node| operator.issue(&roster, node, roster.era, founders.clone());
+        let tokens = founders.iter().map(issue).collect::<Result<_>>()?;
+        Ok((operator, tokens))
+    }
+
+    /// Opens a folder that [`Operator::init`] made.
+    pub fn open(dir: &Path) -> Result<Self> {
+        ensure!(
+            dir.join(ROSTER).exists(),
+            "{} holds no operator's credentials; name the folder that `lanternpost cluster init` made with --operator",
+            dir.display()
+        );
+        let credentials = Credentials::load(dir)?;
+        Ok(Self { dir: dir.into(), tls: credentials.client_config(CONTROL_PROTOCOL)?, credentials })
+    }
+
+    fn roster(&self) -> Result<Roster> {
+        Roster::load(&self.dir)
+    }
+
+    /// Needs the folder's [`lock`].
+    fn save(&self, roster: &Roster) -> Result<()> {
+        roster.save(&self.dir)?;
+        let address = |node: &NodeInfo| NodeAddress { id: node.id, addr: node.addr.clone() };
+        let nodes = roster.listed().map(address).collect();
+        let file = ClusterFile {
+            version: CLUSTER_FILE_VERSION,
+            ca: self.credentials.authority.clone(),
+            nodes,
+        };
+        files::publish(&self.cluster_file(), &file.to_json())
+    }
+
+    /// The path of the file that devices need. It is kept up to date as nodes come and go.
+    pub fn cluster_file(&self) -> PathBuf {
+        self.dir.join("cluster.json")
+    }
+
+    /// A token for a further node. Asked again for the same site, it gives one for the same node.
+    ///
+    /// No such token founds a cluster: its node only asks the others.
+    pub fn token(&self, site: &Site) -> Result<Token> {
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        // Another copy of this folder may have added nodes or restored, so the cluster has the last
+        // word. A node that the folder knows gets its token even while none answers.
+        let contact = self.contact(&mut roster);
+        self.save(&roster)?;
+        if roster.restore.is_some() || roster.at(site)?.is_none() {
+            let founded = contact.and_then(|contact| {
+                ensure!(contact.map.is_some(), "the cluster's founders have not met yet");
+                Ok(contact.status(&roster))
+            });
+            let status = match founded {
+                Err(error) if roster.restore.is_some() => bail!(
+                    "a restore is waiting for its nodes, and only `cluster restore` makes their \
+                     tokens; if one is lost, stop the others and run that again ({error:#})"
+                ),
+                status => status?,
+            };
+            if roster.at(site)?.is_none() {
+                let node = roster.add(site)?;
+                self.change(&status, Admin::Reserve(node))?;
+                self.save(&roster)?;
+            }
+        }
+        let node = roster.at(site)?.context("the node has been removed")?;
+        self.issue(&roster, node, roster.era, roster.others(node.id))
+    }
+
+    /// Whether this folder has ever found its cluster founded.
+    pub(crate) fn has_met_cluster(&self) -> Result<bool> {
+        Ok(self.roster()?.is_met)
+    }
+
+    /// Whether a node has been removed, as far as this folder has heard.
+    pub fn has_removed(&self, node: NodeId) -> Result<bool> {
+        Ok(self.roster()?.removed.contains(&node))
+    }
+
+    /// Returns tokens for nodes that found the cluster anew from `backup`. Once they have, all
+    /// present nodes are given up.
+    pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Restoring> {
+        let backup = Backup::open(backup)?;
+        ensure!(
+            backup.authority() == self.credentials.authority,
+            "that is a backup of another cluster"
+        );
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        self.ensure_stopped(&roster, sites)?;
+        backup.verify()?;
+        // That can take hours, in which nodes may have come back.
+        let unheard = self.ensure_stopped(&roster, sites)?;
+        let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
+        let (era, founders) = roster.begin_restore(sites, backup.latest_era(), now_s)?;
+        self.save(&roster)?;
+        // A backup that can't be written must still restore.
+        let is_noted = backup.note_restore(era).is_ok();
+        let restore = Some(Restore { backup: backup.id, era, closures: self.closures()? });
+        let issue = |node| {
+            let token = self.issue(&roster, node, era, founders.clone())?;
+            Ok(Token { restore: restore.clone(), ..token })
+        };
+        Ok(Restoring {
+            tokens: founders.iter().map(issue).collect::<Result<_>>()?,
+            unheard,
+            is_noted,
+        })
+    }
+
+    fn issue(
+        &self,
+        roster: &Roster,
+        node: &NodeInfo,
+        era: u64,
+        seeds: Vec<NodeInfo>,
+    ) -> Result<Token> {
+        let certified = Certified { id: node.id, era: Some(era) };
+        Ok(Token {
+            node: node.clone(),
+            plan: roster.plan,
+            seeds,
+            credentials: Authority::load(&self.dir)?.issue_node(certified)?,
+            invitation_key: InvitationKey::load(&self.dir)?,
+            restore: None,
+        })
+    }
+
+    /// Asks the node at `addr` about itself.
+    pub fn report(&self, addr: &str) -> Result<Report> {
+        match self.call(addr, REPORT_TIMEOUT)?.ask(&Order::Report)? {
+            Reply::Report(report) => Ok(*report),
+            other => bail!("unexpected answer: {other:?}"),
+        }
+    }
+
+    /// Starts moving all replicas off a node, which stays in the cluster.
+    pub fn drain(&self, name: &str) -> Result<()> {
+        let status = self.status()?;
+        self.set(&status, joined(&status, name)?, NodeState::Draining)
+    }
+
+    /// Ends a drain.
+    pub fn resume(&self, name: &str) -> Result<()> {
+        let status = self.status()?;
+        self.set(&status, joined(&status, name)?, NodeState::Active)
+    }
+
+    /// Moves all replicas off these nodes, retires them for good, and waits for that.
+    pub fn remove(
+        &self,
+        names: &[String],
+        timeout: Duration,
+        progress: &mut dyn FnMut(&ClusterStatus),
+    ) -> Result<()> {
+        let status = self.status()?;
+        let roster = self.roster()?;
+        let mut ids = Vec::new();
+        for name in names {
+            for (node, state) in to_remove(&status, &roster, name)? {
+                if state.is_none() {
+                    // The map must have a number to refuse it.
+                    self.change(&status, Admin::Reserve(node.clone()))?;
+                }
+                ids.push(node.id);
+            }
+        }
+        ensure_enough_stay(&status, &ids, roster.plan.replicas.into())?;
+        // A removed node's certificate stops counting, so it must hold nothing by then.
+        ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Draining))?;
+        self.wait(timeout, |status| {
+            progress(status);
+            status.unsettled(&ids)
+        })?;
+        let status = self.status()?;
+        ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Removed))?;
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        roster.removed.extend(ids);
+        self.save(&roster)
+    }
+
+    /// Changes a node's state so that no earlier command which is still on its way can undo that.
+    fn set(&self, status: &ClusterStatus, node: NodeId, state: NodeState) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            let map = self.report(status.best_addr()?)?.map;
+            let seen = map.context("the node has not joined the cluster yet")?.version;
+            match self.change(status, Admin::Set { node, state, seen }) {
+                Err(error)
+                    if error.to_string() == AdminError::Overtaken.to_string()
+                        && started.elapsed() < ORDER_TIMEOUT => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn change(&self, status: &ClusterStatus, change: Admin) -> Result<()> {
+        self.call(status.best_addr()?, ORDER_TIMEOUT)?.ask(&Order::Change(change)).map(drop)
+    }
+
+    fn call(&self, addr: &str, timeout: Duration) -> Result<Line> {
+        Line::open(self.tls.clone(), addr, timeout)
+    }
+}
+
+/// Waits for the sole right to change the folder. Two commands would each undo the other's change.
+fn lock(dir: &Path) -> Result<File> {
+    let folder = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
+    folder.with_context(|| format!("can't lock {}", dir.display()))
+}
+
+/// The newest node of this name, with its state. If that is gone, every other that the map has not
+/// removed, since version 0.2.0 struck an unused token from the roster alone.
+fn to_remove<'a>(
+    status: &'a ClusterStatus,
+    roster: &'a Roster,
+    name: &str,
+) -> Result<Vec<(&'a NodeInfo, Option<NodeState>)>> {
+    let named = roster.named(name, status.nodes[0].info.id);
+    match status.node(name) {
+        Ok(node) if node.state != Some(NodeState::Removed) => {
+            return Ok(vec![(&node.info, node.state)]);
+        }
+        Err(error) if named.is_empty() => return Err(error),
+        _ => {}
+    }
+    let state = |id| status.nodes.iter().find(|node| node.info.id == id)?.state;
+    let named = named.into_iter().map(|node| (node, state(node.id)));
+    Ok(named.filter(|(_, state)| *state != Some(NodeState::Removed)).collect())
+}
+
+/// The map would refuse only the drain that is one too many, and leave those before it running.
+fn ensure_enough_stay(status: &ClusterStatus, leaving: &[NodeId], replicas: usize) -> Result<()> {
+    let active = status.nodes.iter().filter(|node| node.state == Some(NodeState::Active));
+    let (go, stay): (Vec<_>, Vec<_>) = active.partition(|node| leaving.contains(&node.info.id));
+    ensure!(leaving.len() < 2 || go.is_empty() || stay.len() >= replicas, AdminError::TooFewNodes);
+    Ok(())
+}
+
+fn joined(status: &ClusterStatus, name: &str) -> Result<NodeId> {
+    let node = status.node(name)?;
+    ensure!(node.is_in_cluster(), "{name} is not in the cluster");
+    Ok(node.info.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removal_reaches_every_token_of_its_name_that_0_2_0_struck() {
+        let plan = Plan { shards: 1, replicas: 1, invitations: false };
+        let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
+        let founder = roster.current().next().unwrap().clone();
+        let [_, later] = [(); 2].map(|()| {
+            let node = roster.add(&"b=127.0.0.1:2".parse().unwrap()).unwrap();
+            roster.removed.insert(node.id);
+            node
+        });
+        let (active, removed) = (Some(NodeState::Active), Some(NodeState::Removed));
+        for (state, expected) in [(None, &[2, 3][..]), (removed, &[2]), (active, &[3])] {
+            let shown =
+                [(&founder, active), (&later, state)].into_iter().filter(|it| it.1.is_some());
+            let nodes =
+                shown.map(|(it, state)| (it.id, NodeStatus { state, ..status::unasked_node(it) }));
+            let status = ClusterStatus::of(1, None, nodes.collect());
+            let found = to_remove(&status, &roster, "b").unwrap();
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.0.id)), expected);
+            assert!(to_remove(&status, &roster, "c").is_err());
+        }
+    }
+
+    #[test]
+    fn a_removal_of_too_many_nodes_is_refused_before_any_is_drained() {
+        let plan = Plan { shards: 1, replicas: 3, invitations: false };
+        let sites = (1..=5).map(|n| format!("n{n}=127.0.0.1:{n}").parse().unwrap());
+        let roster = Roster::new(plan, &Vec::from_iter(sites)).unwrap();
+        let state = Some(NodeState::Active);
+        let nodes =
+            roster.current().map(|it| (it.id, NodeStatus { state, ..status::unasked_node(it) }));
+        let status = ClusterStatus::of(1, None, nodes.collect());
+        assert!(ensure_enough_stay(&status, &[1, 2, 9], 3).is_ok());
+        let error = ensure_enough_stay(&status, &[1, 2, 3], 3).unwrap_err();
+        assert_eq!(error.to_string(), AdminError::TooFewNodes.to_string());
+        assert!(ensure_enough_stay(&status, &[9, 1], 5).is_err(), "node 9 would be left draining");
+    }
+
+    #[test]
+    fn sites_parse_or_name_their_fault() {
+        let parsed = |text: &str| {
+            text.parse::<Site>().map(|site| format!("{} {} {}", site.name, site.addr, site.zone))
+        };
+        assert_eq!(parsed("a=db.example.org").unwrap(), "a db.example.org:7400 ");
+        assert_eq!(parsed(" a=10.0.0.1:81/eu-1 ").unwrap(), "a 10.0.0.1:81 eu-1");
+        assert_eq!(parsed("a=[fd00::1]/z").unwrap(), "a [fd00::1]:7400 z");
+        for (text, cause) in [
+            ("10.0.0.1", "NAME="),
+            ("a=fd00::1", "brackets"),
+            ("a=h:0", "port"),
+            ("a=h:70000", "port"),
+            ("a=0.0.0.0", "others reach"),
+            ("a=https://h", "scheme"),
+            ("../a=h", "letters"),
+            ("a=", "not a host"),
+        ] {
+            assert!(parsed(text).unwrap_err().to_string().contains(cause), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_token_survives_wrapping_but_not_cutting() {
+        let dir = tempfile::tempdir().unwrap();
+        let plan = Plan { shards: 4, replicas: 3, invitations: true };
+        let (_, tokens) = Operator::init(dir.path(), plan, &["a=h".parse().unwrap()]).unwrap();
+        let text = tokens[0].to_string();
+        let wrapped = format!("\u{feff} {}\r\n  {}\n", &text[..80], &text[80..]);
+        assert_eq!(wrapped.parse::<Token>().unwrap().to_string(), text);
+        for end in (8..text.len()).step_by(7) {
+            assert!(
+                text[..end]
+                    .parse::<Token>()
+                    .is_err_and(|error| error.to_string().contains("cut short"))
+            );
+        }
+    }
+}

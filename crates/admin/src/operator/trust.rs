@@ -1,0 +1,105 @@
+//! An operator's word that the disks which are left will do. It begins an era.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use lanternpost_replica::Liveness;
+use lanternpost_server::control::Order;
+
+use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator, lock};
+
+/// How long the shards then have to elect their leaders.
+const ELECTIONS: Duration = Duration::from_secs(30);
+
+impl ClusterStatus {
+    /// The nodes that neither the operator nor any node that answers can reach.
+    fn gone(&self) -> impl Iterator<Item = &NodeStatus> {
+        let is_heard = |id| {
+            let mut reports = self.nodes.iter().flat_map(|node| &node.report);
+            reports.any(|report| report.status.peers.contains(&(id, Liveness::Up)))
+        };
+        let silent = self.nodes.iter().filter(|it| it.report.is_none() && !it.is_other_version);
+        silent.filter(move |node| !is_heard(node.info.id))
+    }
+
+    fn present_era(&self) -> u64 {
+        let eras = self.nodes.iter().flat_map(|node| &node.report).map(|report| report.era);
+        eras.max_by_key(|era| lanternpost_wire::era_rank(*era)).unwrap_or(0)
+    }
+
+    /// What an operator should know before trusting the disks, a line at a time.
+    pub fn evidence(&self) -> Vec<String> {
+        let waits = self.nodes.iter().flat_map(|node| {
+            let waiting = node.report.iter().flat_map(|report| &report.status.waiting);
+            waiting.map(|why| format!("{}: {why}", node.info.name))
+        });
+        let gone = self.gone().filter(|node| node.is_in_cluster()).map(|node| {
+            format!("{}: out of reach; what it alone has saved will be lost", node.info.name)
+        });
+        let advice = self.backup.map(|backup| match backup.forked_shards {
+            0 => "A backup has followed this cluster. If it kept up until the fault, \
+                  `cluster restore` loses no confirmed change, and this command may"
+                .into(),
+            _ => backup.to_string(),
+        });
+        [self.summary()].into_iter().chain(waits).chain(gone).chain(advice).collect()
+    }
+}
+
+impl Operator {
+    /// Has every shard that waits go on from the best replica that answered in `status`, and waits
+    /// until all serve, and would after a restart. Whatever only other disks had is lost.
+    pub fn trust_disks(&self, status: &ClusterStatus) -> Result<()> {
+        self.begin_era(status, status.nodes.iter().filter(|node| node.report.is_some()))?;
+        self.wait(ELECTIONS, |status| {
+            let hint = "Shards with no replica left need a restore";
+            if status.unavailable > 0 {
+                return Some(format!("{}. {hint}", status.summary()));
+            }
+            let is_busy = |node: &&NodeStatus| node.report.iter().any(|it| it.acting_on_trust);
+            let busy = status.nodes.iter().find(is_busy)?;
+            Some(format!("{} has yet to save the change; repeat the command", busy.info.name))
+        })?;
+        self.repeat_closures()?;
+        // A node answers after a write to its log. The last may have begun too early to hold it all.
+        self.status().map(drop)
+    }
+
+    /// The same for one node's replicas alone. It waits only if accounts have to be closed again.
+    pub fn trust_disk(&self, status: &ClusterStatus, name: &str) -> Result<()> {
+        self.begin_era(status, [status.node(name)?])?;
+        if !self.closures()?.is_empty() {
+            let hint = "Closed accounts may be open again until this command has succeeded";
+            self.wait(ELECTIONS, |status| {
+                (status.unavailable > 0).then(|| format!("{}. {hint}", status.summary()))
+            })?;
+        }
+        self.repeat_closures()
+    }
+
+    /// The folder spends the era first, so that no loss of disks can have it given out again.
+    fn begin_era<'a>(
+        &self,
+        status: &ClusterStatus,
+        nodes: impl IntoIterator<Item = &'a NodeStatus>,
+    ) -> Result<()> {
+        if let Some(node) = status.nodes.iter().find(|node| node.is_other_version) {
+            bail!(
+                "{} runs another version, and may be saving messages, so nothing was changed. \
+                 Upgrade it, or stop it to give it up",
+                node.info.name
+            );
+        }
+        let is_founded = status.nodes.iter().any(NodeStatus::is_in_cluster);
+        ensure!(is_founded, "no node that answers has any data, so there is no disk to trust");
+        let lines = nodes.into_iter().map(|node| self.call(&node.info.addr, ORDER_TIMEOUT));
+        let lines: Vec<_> = lines.collect::<Result<_>>()?;
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        roster.see_era(status.present_era());
+        let era = roster.begin_era(std::time::UNIX_EPOCH.elapsed()?.as_secs())?;
+        self.save(&roster)?;
+        let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect(), era);
+        lines.into_iter().try_for_each(|mut line| line.ask(&order).map(drop))
+    }
+}

@@ -1,0 +1,134 @@
+//! Waiting for the cluster.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use lanternpost_server::control::Report;
+use lanternpost_server::runtime::against_stopping;
+
+use super::{ClusterStatus, NodeStatus, Operator};
+
+const POLL: Duration = Duration::from_millis(200);
+/// How long a change that is due, and may never come, is waited for.
+const GRACE: Duration = Duration::from_secs(10);
+
+impl Operator {
+    /// Waits until every shard is where the map wants it, with all its replicas voting.
+    pub fn wait_settled(&self, timeout: Duration) -> Result<()> {
+        self.wait(timeout, |status| status.unsettled(&[]))
+    }
+
+    /// As [`Operator::wait_settled`], and until every node knows it and no further move is due.
+    /// Returns the last status.
+    pub fn wait_at_rest(
+        &self,
+        timeout: Duration,
+        progress: &mut dyn FnMut(&ClusterStatus),
+    ) -> Result<ClusterStatus> {
+        let (mut settled, mut due_since) = (None, BTreeMap::new());
+        let waited = self.wait(timeout, |status| {
+            progress(status);
+            let obstacle = status.unsettled(&[]).or_else(|| status.dissent());
+            settled = obstacle.is_none().then(|| status.clone());
+            let is_fresh = |change: &&'static str| {
+                due_since.entry(*change).or_insert_with(Instant::now).elapsed() < GRACE
+            };
+            obstacle.or_else(|| status.due_changes().find(is_fresh).map(String::from))
+        });
+        settled.ok_or_else(|| waited.expect_err("only a settled cluster ends the wait"))
+    }
+
+    /// Waits until `obstacle` names none.
+    pub(crate) fn wait(
+        &self,
+        timeout: Duration,
+        mut obstacle: impl FnMut(&ClusterStatus) -> Option<String>,
+    ) -> Result<()> {
+        let started = Instant::now();
+        while let Some(why) = self
+            .status()
+            .map_or_else(|error| Some(format!("{error:#}")), |status| obstacle(&status))
+        {
+            ensure!(
+                started.elapsed() < timeout,
+                "gave up waiting after {} s: {why}",
+                timeout.as_secs()
+            );
+            std::thread::sleep(POLL);
+        }
+        Ok(())
+    }
+}
+
+impl ClusterStatus {
+    /// The names of the nodes that have a token, and have not joined.
+    pub fn not_joined(&self) -> Vec<&str> {
+        let nodes = self.nodes.iter().filter(|node| node.state.is_none());
+        nodes.map(|node| node.info.name.as_str()).collect()
+    }
+
+    fn members_reports(&self) -> impl Iterator<Item = (&NodeStatus, &Report)> {
+        let members = self.nodes.iter().filter(|node| node.is_in_cluster());
+        members.filter_map(|node| Some((node, node.report.as_ref()?)))
+    }
+
+    /// A node that does not yet call itself safe to stop, although the cluster needs no one node.
+    fn dissent(&self) -> Option<String> {
+        if self.too_few_nodes > 0 || self.risks.iter().any(|it| it.losing.starts_with("node ")) {
+            return None;
+        }
+        self.members_reports().find_map(|(node, report)| {
+            Some(format!("{} says that {}", node.info.name, against_stopping(&report.status)?))
+        })
+    }
+
+    /// What is likely to stir a settled cluster at any moment.
+    fn due_changes(&self) -> impl Iterator<Item = &'static str> {
+        let is_led_elsewhere = |(_, report): (_, &Report)| {
+            let placement = report.map.iter().flat_map(|map| &map.placement);
+            placement.map(|homes| homes.first().copied()).ne(report.status.leaders.iter().copied())
+        };
+        let hands_back = self.nodes.iter().all(|node| node.slow.is_none())
+            && self.members_reports().any(is_led_elsewhere);
+        let joining = (!self.not_joined().is_empty()).then_some("a node may be about to join");
+        joining.into_iter().chain(hands_back.then_some("leaders are handing shards back"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_replica::{NodeInfo, NodeState, Role, ShardStatus};
+
+    use super::super::status::unasked_node;
+    use super::*;
+
+    #[test]
+    fn a_wait_lasts_until_each_node_has_heard_that_the_shards_are_whole() {
+        let status = |late| {
+            let node = |id| {
+                let (name, addr) = (format!("n{id}"), format!("n{id}:1"));
+                let role = if id == 1 { Role::Leader } else { Role::Follower };
+                let (shard, term, applied, healthy_voters, in_place) = (0, 1, 0, 3, true);
+                let (mut report, voters) = (Report::default(), vec![1, 2, 3]);
+                report.status.shards = vec![ShardStatus {
+                    shard,
+                    role,
+                    term,
+                    applied,
+                    voters,
+                    healthy_voters,
+                    in_place,
+                }];
+                (report.status.node, report.status.leaders) = (id, vec![Some(1)]);
+                (report.status.map_is_whole, report.status.any_degraded) = (true, id == late);
+                let unasked = unasked_node(&NodeInfo { id, name, addr, zone: String::new() });
+                (id, NodeStatus { state: Some(NodeState::Active), report: Some(report), ..unasked })
+            };
+            ClusterStatus::of(1, None, [1, 2, 3].map(node).into())
+        };
+        assert_eq!(status(0).dissent(), None);
+        assert_eq!(status(3).unsettled(&[]), None);
+        assert_eq!(status(3).dissent().unwrap(), "n3 says that some shards are short of a replica");
+    }
+}
