@@ -188,8 +188,16 @@ impl World {
         };
         self.note(format_args!("d{} dials node {node} on c{conn}", who.0));
         self.connections.by_link.insert((who, link), conn);
-        self.in_order(conn, DOWN, move |world| {
-            world.reach_device(conn, |link| Input::Connected(link, binding))
+        if self.slot(node).cpu.is_limited() {
+            self.in_order(conn, DOWN, move |world| world.reach_device(conn, Input::Progress));
+        }
+        self.greet_in_turn(node, move |world| {
+            if world.connections.by_link.contains_key(&(who, link)) {
+                world.slot(node).cpu.spend(Cost::Handshake);
+                world.in_order(conn, DOWN, move |world| {
+                    world.reach_device(conn, |link| Input::Connected(link, binding))
+                });
+            }
         });
     }
 
@@ -321,7 +329,6 @@ impl World {
             answers: Vec::new(),
         };
         self.connections.all.insert(conn, connection);
-        self.slot(node).cpu.spend(Cost::Handshake);
         self.feed_node(node, run, move |node| node.connected(conn));
         Some((conn, binding))
     }

@@ -1,7 +1,7 @@
 //! Nodes whose work takes time, so that they can be asked for more than they can do.
 //!
 //! Such a node works in turns. A turn takes all that peers and disks have brought, and a batch of
-//! devices' calls. Its outputs leave when it has been paid for, and the next begins then.
+//! devices' calls, and makes one handshake. Its outputs leave when it has been paid for, and the next begins then.
 
 use std::collections::VecDeque;
 
@@ -12,6 +12,7 @@ use super::{Step, World};
 
 /// As many as a real node reads from its sockets at once.
 const CALLS_PER_TURN: usize = 256;
+const LOAD_MEMORY_US: f64 = 250_000.0;
 
 /// Something that a node pays for. The prices are in the proportions of a profile of real nodes.
 #[derive(Clone, Copy)]
@@ -62,6 +63,9 @@ pub(super) struct Cpu {
     free_at_us: u64,
     /// Calls that are still in their sockets, each with when it came.
     unread: VecDeque<(u64, Step)>,
+    handshakes: VecDeque<Step>,
+    /// The share of the last quarter of a second or so in which it worked.
+    load: f64,
     /// How long the call that is being read has waited.
     pub waited_ms: u64,
 }
@@ -72,18 +76,29 @@ impl Cpu {
         self.spent_us += cost.us();
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.cores.is_some()
+    }
+
     pub fn free_at_ms(&self) -> u64 {
         self.free_at_us / 1_000
     }
 
     pub fn has_unread(&self) -> bool {
-        !self.unread.is_empty()
+        !self.unread.is_empty() || !self.handshakes.is_empty()
+    }
+
+    /// As a node's runtime judges it.
+    pub fn is_saturated(&self) -> bool {
+        self.load > 0.7
     }
 
     /// Pays for a turn that begins now, and says how long it takes.
     pub fn end_turn(&mut self, now_ms: u64) -> u64 {
         let owed_us = std::mem::take(&mut self.owed_us);
         let took_us = self.cores.map_or(0.0, |cores| owed_us / cores);
+        let passed_us = (now_ms * 1_000).saturating_sub(self.free_at_us) as f64 + took_us;
+        self.load = (self.load * LOAD_MEMORY_US + took_us) / (LOAD_MEMORY_US + passed_us);
         self.free_at_us = self.free_at_us.max(now_ms * 1_000) + took_us as u64;
         self.free_at_ms() - now_ms
     }
@@ -111,7 +126,20 @@ impl World {
         self.wake_node(id, now_ms);
     }
 
+    /// The same for a handshake.
+    pub(super) fn greet_in_turn(&mut self, id: NodeId, greet: impl FnOnce(&mut World) + 'static) {
+        let (now_ms, cpu) = (self.now_ms, &mut self.slot(id).cpu);
+        if cpu.cores.is_none() {
+            return greet(self);
+        }
+        cpu.handshakes.push_back(Box::new(greet));
+        self.wake_node(id, now_ms);
+    }
+
     pub(super) fn read_calls(&mut self, id: NodeId) {
+        if let Some(greet) = self.slot(id).cpu.handshakes.pop_front() {
+            greet(self);
+        }
         for _ in 0..CALLS_PER_TURN {
             let Some((came_ms, read)) = self.slot(id).cpu.unread.pop_front() else { break };
             self.slot(id).cpu.waited_ms = self.now_ms - came_ms;
