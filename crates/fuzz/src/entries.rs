@@ -77,7 +77,8 @@ fn read_back(shard: &mut Shard, kv: &Kv, log: &[(SavedEntry, Arc<[AccountId]>)])
             caller: Caller { account, device: DeviceId(account.0) },
         });
         let (from, filter) = (End::Oldest, Filter::Succession);
-        let read = Read { chat: chat(), after: 0, until: u64::MAX, from, filter, limit: 1 };
+        let read =
+            Read { chat: chat(), after: 0, until: u64::MAX, from, filter, limit: 1, bytes: None };
         if let Ok(Outcome::Answer(Answer::Page(page))) =
             ask(Query::Read { asker: Default::default(), account, read })
         {
@@ -90,7 +91,15 @@ fn read_back(shard: &mut Shard, kv: &Kv, log: &[(SavedEntry, Arc<[AccountId]>)])
             }
         }
         for (from, filter) in [(End::Oldest, Filter::All), (End::Newest, Filter::Control)] {
-            let read = Read { chat: chat(), after: 0, until: u64::MAX, from, filter, limit: 4096 };
+            let read = Read {
+                chat: chat(),
+                after: 0,
+                until: u64::MAX,
+                from,
+                filter,
+                limit: 4096,
+                bytes: None,
+            };
             let entries = match ask(Query::Read { asker: Default::default(), account, read }) {
                 Ok(Outcome::Answer(Answer::Page(page))) => page.entries,
                 _ => Vec::new(),

@@ -78,7 +78,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         ))),
         Request::Secrets(vec![epoch]),
         Request::Register { chat, accounts: vec![account] },
-        Request::Moved { cursor: vec![1, 2, 3].into(), backlog_after_ms: Some(4) },
+        Request::Moved {
+            cursor: vec![1, 2, 3].into(),
+            backlog: Some(lanternpost_wire::WantedBacklog::after(4)),
+        },
         Request::Submit(vec![(first.fact.clone(), first.secrets.clone())]),
         Request::SignUp(Box::new(SignUp {
             fact: first.fact,
@@ -92,6 +95,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             from: End::Oldest,
             filter: Filter::All,
             limit: 9,
+            bytes: None,
         }),
     ]);
     let frames =

@@ -269,7 +269,7 @@ fn main() -> Result<()> {
 
     let moved = |chat: &Chat, cursor| Query::Moved {
         asker: Default::default(),
-        backlog_after_ms: None,
+        backlog: None,
         shard: chat.id.shard(SHARDS),
         account: chat.accounts[0],
         cursor,
@@ -287,7 +287,8 @@ fn main() -> Result<()> {
     println!("what moved at one shard: {all:.1} µs if everything has, {none:.1} µs if nothing has");
     let latest = |chat: &Chat| {
         let (from, filter) = (End::Newest, Filter::All);
-        let read = Read { chat: chat.id, after: 0, until: u64::MAX, from, filter, limit: 3 };
+        let read =
+            Read { chat: chat.id, after: 0, until: u64::MAX, from, filter, limit: 3, bytes: None };
         Query::Read { asker: Default::default(), account: chat.accounts[0], read }
     };
     let [check, read] = bench.ask(&chats, latest)?;

@@ -63,7 +63,7 @@ pub enum Outcome {
         more: bool,
         /// As in [`Moved`](lanternpost_wire::Moved).
         #[n(3)]
-        backlog: Vec<Stored>,
+        backlog: lanternpost_wire::EncodedBacklog,
         /// The same.
         #[n(4)]
         muted: Vec<Head>,

@@ -125,7 +125,7 @@ pub enum Query {
         #[n(3)]
         cursor: ShardCursor,
         #[n(4)]
-        backlog_after_ms: Option<u64>,
+        backlog: Option<lanternpost_wire::WantedBacklog>,
     },
     /// Answered `Checked`.
     #[n(13)]

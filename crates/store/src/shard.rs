@@ -467,8 +467,8 @@ impl Shard {
             Query::Progress { account } => Outcome::Progress(accounts.progress(account, kv)?),
             Query::Published { accounts, .. } => chat::published(accounts, kv),
             Query::MissingCuts { caller, .. } => Outcome::Cuts(chats.missing_cuts(caller, kv)),
-            Query::Moved { account, cursor, backlog_after_ms, .. } => {
-                return Ok(chats.moved(account, *cursor, *backlog_after_ms, kv));
+            Query::Moved { account, cursor, backlog, .. } => {
+                return Ok(chats.moved(account, *cursor, backlog.as_ref(), kv));
             }
             Query::Check { account, chat, checkpoints, .. } => {
                 return Ok(Work::Job(chats.check(account, chat, checkpoints.clone(), kv)));

@@ -72,6 +72,17 @@ pub enum Notice {
     /// This session's device has been barred, or its bar lifted: sign in again.
     #[n(8)]
     Role,
+    /// A call waits for its turn, which may take long. It will be answered, so there is no need to
+    /// repeat it or to doubt the node.
+    #[n(20)]
+    Queued {
+        /// Its id.
+        #[n(0)]
+        call: u64,
+    },
+    /// This node leads the account's shard again. The device should move there once it is idle.
+    #[n(21)]
+    Home(#[n(0)] NodeId),
     /// A notice of a newer version, which is passed over.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),

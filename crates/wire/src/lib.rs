@@ -4,6 +4,7 @@
 //! going up, or a [`FromNode`] coming down. See [`encode`] for the bytes.
 
 mod answer;
+mod backlog;
 mod ballot;
 mod cluster;
 mod encoded_facts;
@@ -28,6 +29,7 @@ mod tests;
 mod version;
 
 pub use answer::*;
+pub use backlog::*;
 pub use ballot::*;
 pub use cluster::*;
 pub use encoded_facts::*;

@@ -35,6 +35,8 @@ pub const PAGE_ENTRIES: u32 = 4096;
 pub const PIPELINE_WINDOW: usize = 256;
 /// The most checkpoints that one call asks about.
 pub const MAX_CHECKPOINTS: usize = 64;
+/// The most places that a question of what has moved names.
+pub const MAX_BACKLOG_PLACES: usize = 512;
 /// The most unanswered calls on one connection.
 pub const MAX_CALLS_IN_FLIGHT: usize = 1024;
 /// A call whose id is this far below the connection's highest is dropped like a duplicate.

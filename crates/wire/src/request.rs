@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cast, ChainPlace, ChatId, Checkpoint, Entry, FactCursor, HeldBallot, HeldFact, Hint, LogHash,
-    LostFact, NodeId, OfferId, Run, Stance,
+    LostFact, NodeId, OfferId, Run, Stance, WantedBacklog,
 };
 
 /// A frame from a device.
@@ -142,10 +142,9 @@ pub enum Request {
         /// From an earlier answer.
         #[cbor(n(0), with = "cbor::bytes")]
         cursor: Bytes,
-        /// Asks for a short backlog too: the entries that the store took after this time. A
-        /// suspended account is answered only if it asks for none.
+        /// Asks for their new entries too. A suspended account is answered only if it does not.
         #[n(1)]
-        backlog_after_ms: Option<u64>,
+        backlog: Option<WantedBacklog>,
     },
     /// Asks to be told at once if that node should be shunned. It is open to guests, and answered
     /// `Done`, behind any notice of nodes to shun.
@@ -426,6 +425,9 @@ pub struct Read {
     /// The most entries wanted.
     #[n(5)]
     pub limit: u32,
+    /// The page ends with the entry that brings it to about this size, if it is not full before.
+    #[n(6)]
+    pub bytes: Option<u32>,
 }
 
 impl Read {

@@ -65,6 +65,7 @@ fn a_call_with_an_unknown_variant_anywhere_keeps_its_id() {
         from: End::Oldest,
         filter: Filter::All,
         limit: 1,
+        bytes: None,
     };
     let known = cbor::to_vec(&Request::Read(read));
     let tag = Unknown::read(&mut minicbor::Decoder::new(&known)).unwrap().tag();

@@ -66,7 +66,7 @@ fn find_heads(
     silent_calls: u32,
     then: impl FnOnce(BTreeMap<ChatId, Head>, Vec<Head>) -> Flow + Send + 'static,
 ) -> Flow {
-    call(Request::Moved { cursor, backlog_after_ms: None }, move |env, answer| {
+    call(Request::Moved { cursor, backlog: None }, move |env, answer| {
         let Answer::Moved(moved) = answer else { return Err(unexpected()) };
         *env.at_deadline = Err(if moved.complete { Error::Unreachable } else { out_of_reach() });
         let pause_ms = if moved.heads.is_empty() && !moved.complete { PAUSE_MS } else { 0 };

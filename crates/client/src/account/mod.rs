@@ -221,6 +221,8 @@ impl Account {
             }
             Notice::Entry(_)
             | Notice::Shun(_)
+            | Notice::Queued { .. }
+            | Notice::Home(_)
             | Notice::Closing(_)
             | Notice::Active(_)
             | Notice::Unknown(_) => {}

@@ -134,7 +134,9 @@ impl Checkpoints {
             || self.see_head(page.end());
         if is_linked {
             let entries = page.entries.iter().filter(|stored| stored.seq < page.head);
-            self.link(entries.map(Stored::checkpoint).chain([page.end()]));
+            // Pushes that follow the page are linked before its head passes them.
+            self.link(entries.map(Stored::checkpoint));
+            self.link([page.end()]);
         }
         is_linked
     }

@@ -251,7 +251,6 @@ impl Chats {
             return;
         }
         self.heads.note_era(cx, &mut self.scheduler);
-        self.heads.latest_ms = stored.at_ms;
         self.scheduler.update(cx, stored.entry.chat, |cx, conversation, around| {
             // This process has not sent it, so another copy of the home may be running.
             if stored.entry.device == cx.me().device && !conversation.has_sent(&stored.entry) {
@@ -319,7 +318,10 @@ impl Chats {
         self.scheduler.receive(cx, last_lane);
         self.retry_commands(cx);
         self.open_gates(cx);
-        self.scheduler.step_due(cx);
+        // The turn that the device waits for will bring what it lacks, but a caller can't wait for that.
+        let may_ask =
+            !cx.session.is_in_line() || self.own_sends.needs_backlog || self.own_chat.is_awaited();
+        self.scheduler.step_due(cx, may_ask);
         let last_lane = self.last_lane(cx);
         if cx.online() {
             self.heads.ask(cx, &mut self.scheduler, &mut self.alarm);
@@ -327,7 +329,9 @@ impl Chats {
             let allows_long = self.own_sends.needs_backlog
                 || self.scheduler.load().outboxes == 0
                 || self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
-            self.scheduler.start_reads(cx, last_lane, allows_long);
+            if may_ask {
+                self.scheduler.start_reads(cx, last_lane, allows_long);
+            }
         }
         if self.is_caught_up() {
             self.scheduler.shared.has_caught_up = true;

@@ -39,7 +39,15 @@ pub fn are_few(rungs: &[Rung]) -> bool {
 
 pub fn request(head: &Head, count: usize) -> Request {
     let (from, filter, limit) = (End::Newest, Filter::Rungs, count as u32);
-    Request::Read(Read { chat: head.chat, after: 0, until: head.seq, from, filter, limit })
+    Request::Read(Read {
+        chat: head.chat,
+        after: 0,
+        until: head.seq,
+        from,
+        filter,
+        limit,
+        bytes: None,
+    })
 }
 
 /// Keeps `rungs`, unless they are of another log than the one whose history ends at `end`.

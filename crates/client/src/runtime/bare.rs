@@ -120,6 +120,16 @@ impl<T> Connection<'_, T> {
         self.session.call(self.dialler.now_ms(), purpose, request);
     }
 
+    /// Whether the device waits for its turn to catch up, and so is to read nothing.
+    pub fn is_in_line(&self) -> bool {
+        self.session.is_in_line()
+    }
+
+    /// How long a push that is missing may still be on its way, if that is over `least_ms`.
+    pub fn patience_ms(&self, least_ms: u64) -> u64 {
+        self.session.patience_ms(least_ms)
+    }
+
     /// Gives up the present node for another.
     pub fn move_on(&mut self) {
         self.session.reject_node(self.dialler.now_ms());

@@ -39,13 +39,23 @@ pub(super) struct Calls<T> {
     last_id: u64,
     /// By id: what each call was for, and when it left.
     sent: BTreeMap<u64, (T, u64)>,
+    /// The same for those that the node has said wait for their turn, and when it did.
+    in_line: BTreeMap<u64, (T, u64)>,
+    /// About how long the last few answers took.
+    pub(super) lag_ms: u64,
     /// Waiting for room in the node's windows.
     queued: VecDeque<(T, Request)>,
 }
 
 impl<T> Calls<T> {
     pub(super) fn new() -> Self {
-        Self { last_id: 0, sent: BTreeMap::new(), queued: VecDeque::new() }
+        Self {
+            last_id: 0,
+            sent: BTreeMap::new(),
+            in_line: BTreeMap::new(),
+            lag_ms: 0,
+            queued: VecDeque::new(),
+        }
     }
 
     pub(super) fn push(&mut self, tag: T, request: Request) {
@@ -73,8 +83,22 @@ impl<T> Calls<T> {
     }
 
     /// `None` for a repeated answer.
-    pub(super) fn answered(&mut self, id: u64) -> Option<T> {
-        self.sent.remove(&id).map(|(tag, ..)| tag)
+    pub(super) fn answered(&mut self, id: u64, now_ms: u64) -> Option<T> {
+        let Some((tag, sent_ms)) = self.sent.remove(&id) else {
+            return self.in_line.remove(&id).map(|(tag, _)| tag);
+        };
+        self.lag_ms = (self.lag_ms + now_ms - sent_ms) / 2;
+        Some(tag)
+    }
+
+    /// The call waits for its turn at the node, so its being late says nothing of the link.
+    pub(super) fn put_in_line(&mut self, id: u64, now_ms: u64) {
+        self.in_line.extend(self.sent.remove(&id).map(|(tag, _)| (id, (tag, now_ms))));
+    }
+
+    /// Since when a call has waited for its turn.
+    pub(super) fn in_line_ms(&self) -> Option<u64> {
+        self.in_line.values().next().map(|(_, since_ms)| *since_ms)
     }
 
     /// When the longest-waiting call left.
@@ -84,6 +108,7 @@ impl<T> Calls<T> {
 
     /// Ends every call, oldest first.
     pub(super) fn abandon(&mut self) -> impl Iterator<Item = (T, Lost)> + use<T> {
+        self.sent.append(&mut self.in_line);
         let sent = mem::take(&mut self.sent).into_values().map(|(tag, ..)| (tag, Lost::Link));
         sent.chain(mem::take(&mut self.queued).into_iter().map(|(tag, _)| (tag, Lost::NotSent)))
     }

@@ -91,7 +91,9 @@ impl<T> Session<T> {
     fn standby_due_ms(&self) -> Option<u64> {
         let Member { standby_ms, sign_in_ms, .. } =
             self.member.filter(|_| self.spares.is_empty() && self.wants_spare())?;
-        let active = self.active.as_ref()?;
+        // A node that has a line has no time for more handshakes, and nor have its peers.
+        let active =
+            self.active.as_ref().filter(|it| !self.is_in_line() || it.pinged_ms.is_some())?;
         // A late answer is no proof of silence, but a standby would know.
         let asked = self.calls.oldest_ms().into_iter().chain(active.pinged_ms);
         let asked = asked.filter(|asked_ms| *asked_ms > self.spare_sought_ms);

@@ -2,12 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_wire::{Answer, Call, End, Failure, Filter, Request};
+use lanternpost_wire::{Answer, Call, End, Failure, Filter, Moved, Page, Request};
 
 /// What a new link may have on its way. TCP needs several round trips to send this much anyway.
 const FIRST_WINDOW_BYTES: u64 = 128 << 10;
-/// What an entry is taken to weigh until a page has come.
-const FIRST_ENTRY_BYTES: u64 = 1 << 10;
 /// Less than this says nothing of a line's rate, and is never worth holding back.
 const BURST_BYTES: u64 = 16 << 10;
 
@@ -15,7 +13,6 @@ const BURST_BYTES: u64 = 16 << 10;
 pub(super) struct Line {
     /// What all open reads may ask for together: about a second of the line.
     window_bytes: u64,
-    entry_bytes: u64,
     received_bytes: u64,
     /// For each open read, when it left and what had been received by then.
     open: BTreeMap<u64, (u64, u64)>,
@@ -23,30 +20,29 @@ pub(super) struct Line {
 
 impl Line {
     pub(super) fn new() -> Self {
-        Self {
-            window_bytes: FIRST_WINDOW_BYTES,
-            entry_bytes: FIRST_ENTRY_BYTES,
-            received_bytes: 0,
-            open: BTreeMap::new(),
-        }
+        Self { window_bytes: FIRST_WINDOW_BYTES, received_bytes: 0, open: BTreeMap::new() }
     }
 
-    /// Limits each read of a backlog among `calls` to its share of the window.
+    /// Limits each backlog that `calls` ask for to its share of the window.
     pub(super) fn fit(&mut self, now_ms: u64, calls: &mut [Call]) {
-        let mut reads = Vec::new();
+        let mut limits = Vec::new();
         for Call { id, request } in calls {
-            if let Request::Read(read) = request
-                && (read.filter, read.from) == (Filter::All, End::Oldest)
-                && !read.is_short()
-            {
-                self.open.insert(*id, (now_ms, self.received_bytes));
-                reads.push(read);
-            }
+            limits.push(match request {
+                Request::Moved { backlog: Some(backlog), .. } => &mut backlog.bytes,
+                Request::Read(read)
+                    if (read.filter, read.from) == (Filter::All, End::Oldest)
+                        && !read.is_short() =>
+                {
+                    read.bytes.get_or_insert(u32::MAX)
+                }
+                _ => continue,
+            });
+            self.open.insert(*id, (now_ms, self.received_bytes));
         }
         // A lone read leaves room for those that follow.
-        let share = self.window_bytes / self.open.len().max(2) as u64 / self.entry_bytes;
-        for read in reads {
-            read.limit = share.max(1).min(read.limit.into()) as u32;
+        let share_bytes = self.window_bytes / self.open.len().max(2) as u64;
+        for bytes in limits {
+            *bytes = share_bytes.min((*bytes).into()) as u32;
         }
     }
 
@@ -58,21 +54,23 @@ impl Line {
         trickled_ms: Option<u64>,
     ) {
         let Some(asked) = self.open.remove(&id) else { return };
-        let Ok(Answer::Page(page)) = result else { return };
-        let bytes = lanternpost_wire::cbor::encoded_len(&page.entries) as u64;
-        self.note_page(now_ms, asked, (page.entries.len() as u64, bytes), trickled_ms);
+        if let Ok(
+            Answer::Page(Page { entries, .. }) | Answer::Moved(Moved { backlog: entries, .. }),
+        ) = result
+            && !entries.is_empty()
+        {
+            let bytes = lanternpost_wire::cbor::encoded_len(entries) as u64;
+            self.note_page(now_ms, asked, bytes, trickled_ms);
+        }
     }
 
     fn note_page(
         &mut self,
         now_ms: u64,
         (sent_ms, before_bytes): (u64, u64),
-        (entries, bytes): (u64, u64),
+        bytes: u64,
         trickled_ms: Option<u64>,
     ) {
-        let Some(entry_bytes) = bytes.checked_div(entries) else { return };
-        // Other conversations may still have the long messages that were seen before.
-        self.entry_bytes = entry_bytes.max(self.entry_bytes / 2);
         self.received_bytes += bytes;
         let meanwhile_bytes = self.received_bytes - before_bytes;
         let per_s = meanwhile_bytes * 1_000 / now_ms.saturating_sub(sent_ms).max(1);
@@ -93,7 +91,7 @@ mod tests {
     fn the_window_follows_the_line_but_does_not_shrink_for_a_busy_node() {
         let window_after = |took_ms, trickled_ms| {
             let mut line = Line::new();
-            line.note_page(took_ms, (0, 0), (60, 60_000), trickled_ms);
+            line.note_page(took_ms, (0, 0), 60_000, trickled_ms);
             line.window_bytes
         };
         assert_eq!(window_after(2_000, Some(1_900)), 30_000);

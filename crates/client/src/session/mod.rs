@@ -39,6 +39,10 @@ const FIRST_DOUBT_MS: u64 = 250;
 const DEAD_MS: u64 = 6_000;
 /// A node answers every call, so one that waits this long shows a broken link.
 const CALL_MS: u64 = 30_000;
+/// The same for a call that waits for its turn.
+const LINE_MS: u64 = 300_000;
+/// The longest that a device waits for what may be on its way, before it asks.
+const LONGEST_LAG_MS: u64 = 2_000;
 /// An idle link is pinged this often, which bounds how long a dead one goes unnoticed.
 const IDLE_PING_MS: u64 = 15_000;
 /// A standby link is pinged less often: it only has to outlast middleboxes.
@@ -124,7 +128,7 @@ pub(crate) struct Session<T> {
     patience: u64,
     idle_ping_ms: u64,
     member: Option<Member>,
-    /// Whether to move to the home node once no call is open. Done once, to settle a new device.
+    /// Whether to move to the home node once no call is open. That settles a new device, or one that is invited.
     homing: bool,
     /// Until when to look for no successor to a doubted link, because no node was fit.
     rest_until_ms: u64,
@@ -218,6 +222,17 @@ impl<T> Session<T> {
         self.overloads[Lane::Live as usize].is_recent(now_ms)
     }
 
+    /// Whether the device waits for its turn to catch up.
+    pub(crate) fn is_in_line(&self) -> bool {
+        self.calls.in_line_ms().is_some()
+    }
+
+    /// How long something that is missing may still be on its way. Asking a slow node for it sooner
+    /// would only make that node slower.
+    pub(crate) fn patience_ms(&self, least_ms: u64) -> u64 {
+        (2 * self.calls.lag_ms).clamp(least_ms, LONGEST_LAG_MS)
+    }
+
     /// Ends a call without sending it.
     pub(crate) fn refuse(&mut self, tag: T) {
         self.happenings.push_back(Happening::Answer(tag, Err(Lost::NotSent)));
@@ -265,7 +280,7 @@ impl<T> Session<T> {
             Input::Frame(_, FromNode::Answer { id, result }) => {
                 link.is_signing_in = false;
                 link.line.note(now_ms, (id, &result), link.trickled_ms);
-                let (tag, lane) = self.calls.answered(id).unzip();
+                let (tag, lane) = self.calls.answered(id, now_ms).unzip();
                 match (&result, lane.flatten()) {
                     (Err(Failure::Unavailable { why: Outage::NoMajority, .. }), _) => {
                         self.refusals.note(now_ms)
@@ -289,6 +304,10 @@ impl<T> Session<T> {
             }
             Input::Frame(_, FromNode::Notice(Notice::Shun(nodes))) => {
                 self.shun_as_told(now_ms, nodes)
+            }
+            Input::Frame(_, FromNode::Notice(Notice::Home(home))) => self.go_home(home),
+            Input::Frame(_, FromNode::Notice(Notice::Queued { call })) => {
+                self.calls.put_in_line(call, now_ms)
             }
             Input::Frame(_, FromNode::Notice(notice)) => {
                 self.sent_away |= notice == Notice::GoAway;
@@ -416,7 +435,8 @@ impl<T> Session<T> {
                 progress_ms.unwrap_or(0).clamp(sent_ms, sent_ms + CALL_MS * MAX_PATIENCE);
             moving_ms + CALL_MS * self.patience
         });
-        if dead_ms.into_iter().chain(stuck_ms).any(|at_ms| self.due(now_ms, at_ms)) {
+        let line_ms = self.calls.in_line_ms().map(|since_ms| since_ms + LINE_MS);
+        if [dead_ms, stuck_ms, line_ms].into_iter().flatten().any(|at_ms| self.due(now_ms, at_ms)) {
             self.reject_node(now_ms);
         }
     }
@@ -441,7 +461,7 @@ impl<T> Session<T> {
     /// Makes an open spare the active link, if there is reason to.
     fn promote(&mut self, now_ms: u64) {
         let (leaving, unanswered) = (self.is_leaving(), self.unanswered(now_ms));
-        let idle = self.calls.oldest_ms().is_none();
+        let idle = self.calls.oldest_ms().is_none() && !self.is_in_line();
         // A call that is cut off may yet take effect, so a send could no longer be called refused.
         let refused = idle && self.refusals.suggest_moving(now_ms);
         let better = |spare: &Link| {

@@ -66,6 +66,16 @@ impl<T> Session<T> {
         self.member = Some(Member { standby_ms: now_ms + wait_ms, sign_in_ms, failed_standbys: 0 });
     }
 
+    /// Moves to `home` once no call is open. A standby elsewhere makes way for the link there.
+    pub(super) fn go_home(&mut self, home: NodeId) {
+        (self.nodes.home, self.homing) = (Some(home), true);
+        self.nodes.acquit(|node| node == home);
+        if self.is_homeward() && self.spares.iter().all(|spare| spare.node.id != home) {
+            self.close_spares();
+        }
+        self.homing &= self.is_homeward();
+    }
+
     /// The device has yet to become a member. Someone waits for that, so it needs a standby too.
     pub(crate) fn awaits_approval(&mut self, now_ms: u64) {
         if self.member.is_none() {
@@ -171,6 +181,9 @@ impl<T> Session<T> {
 
     pub(super) fn is_unguarded(&self) -> bool {
         let standing_by = self.spares.iter().any(|spare| spare.watch != Watch::Unasked);
-        self.failover == Failover::Standby && self.wants_spare() && !standing_by
+        self.failover == Failover::Standby
+            && self.wants_spare()
+            && !standing_by
+            && !self.is_in_line()
     }
 }

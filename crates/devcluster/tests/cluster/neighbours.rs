@@ -173,7 +173,8 @@ async fn latency_beside_a_busy_account() {
         reader.client.send(ChatRef::Id(chat), text).await.unwrap();
     }
     let (from, filter, limit) = (End::Oldest, Filter::All, PAGE_ENTRIES);
-    let read = Request::Read(Read { chat, after: 0, until: u64::MAX, from, filter, limit });
+    let read =
+        Request::Read(Read { chat, after: 0, until: u64::MAX, from, filter, limit, bytes: None });
     bystander.measure("full pages", &reader, vec![read]).await;
 
     let account = crowded.journal.account();

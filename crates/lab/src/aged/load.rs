@@ -109,7 +109,7 @@ impl Pager {
             tokio::task::spawn_blocking(move || histories.iter().for_each(|it| uncache(it)))
                 .await?;
             let (from, filter, limit) = (End::Newest, Filter::All, PAGE_ENTRIES as u32);
-            let read = Read { chat, after: 0, until, from, filter, limit };
+            let read = Read { chat, after: 0, until, from, filter, limit, bytes: None };
             let began_us = clock.now_us();
             let answer = holders[reader].ask(Request::Read(read)).await?;
             times_us.push(clock.now_us() - began_us);

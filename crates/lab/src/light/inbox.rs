@@ -14,8 +14,8 @@ use super::device::Device;
 use crate::dormant::Founder;
 use crate::{ChatNo, Micros, NEVER};
 
-/// How long a push has to fill a gap before the device reads.
-pub(super) const GAP_US: Micros = 20_000;
+/// The least that a push has to fill a gap before the device reads.
+pub(super) const GAP_MS: u64 = 20;
 /// A real device fetches the facts of all members of a conversation this small.
 const PREFETCH_ACCOUNTS: usize = 32;
 
@@ -37,6 +37,8 @@ pub(super) struct Known {
 #[derive(Clone, Default)]
 pub(super) struct Log {
     pub end: Checkpoint,
+    /// How far the cursor covers it.
+    pub listed: u64,
     pub generation: Option<Arc<Generation>>,
     /// The last entry since that key record to have changed the group.
     change: Option<Arc<Entry>>,
@@ -61,6 +63,12 @@ pub(super) fn row<K: Ord + Copy, V: Default>(sorted: &mut Vec<(K, V)>, key: K) -
 impl Known {
     pub fn log(&mut self, chat: ChatNo) -> &mut Log {
         row(&mut self.logs, chat)
+    }
+
+    /// The conversations that it has read past the cursor, and how far.
+    pub fn unlisted(&self) -> impl Iterator<Item = (ChatNo, u64)> {
+        let logs = self.logs.iter().filter(|(_, log)| log.end.seq > log.listed);
+        logs.map(|(chat, log)| (*chat, log.end.seq))
     }
 
     pub fn facts(&mut self, account: AccountId) -> &mut u32 {
@@ -96,11 +104,13 @@ pub(super) struct Inbox<'a> {
     me: &'a Founder,
     pub behind: BTreeMap<ChatNo, Arrears>,
     pub wants: Vec<Want>,
+    /// How long a push has to fill a gap now.
+    pub gap_us: Micros,
 }
 
 impl<'a> Inbox<'a> {
     pub fn new(ledger: &'a Ledger, me: &'a Founder) -> Self {
-        Self { ledger, me, behind: BTreeMap::new(), wants: Vec::new() }
+        Self { ledger, me, behind: BTreeMap::new(), wants: Vec::new(), gap_us: 0 }
     }
 
     /// Notes that a log reaches `seq`, and is to be read that far after `patience_us`.
@@ -118,14 +128,14 @@ impl<'a> Inbox<'a> {
     pub fn take(&mut self, device: &mut Device, stored: Stored) {
         match self.ledger.chats.get(&stored.entry.chat) {
             Some(&chat) => {
-                _ = self.raise(chat, stored.seq, GAP_US).waiting.insert(stored.seq, stored)
+                _ = self.raise(chat, stored.seq, self.gap_us).waiting.insert(stored.seq, stored)
             }
             None => self.show(device, &stored.entry, false),
         }
     }
 
     pub fn take_page(&mut self, device: &mut Device, chat: ChatNo, page: Page) {
-        let arrears = self.raise(chat, page.head, GAP_US);
+        let arrears = self.raise(chat, page.head, self.gap_us);
         arrears.covered = arrears.covered.max(page.until.min(page.head));
         page.entries.into_iter().for_each(|stored| self.take(device, stored));
     }
@@ -175,7 +185,7 @@ impl<'a> Inbox<'a> {
                 && other != chat
                 && device.known.log(other).end.seq < hint.seq
             {
-                self.raise(other, hint.seq, GAP_US);
+                self.raise(other, hint.seq, self.gap_us);
                 is_ready = false;
             }
         }

@@ -11,7 +11,7 @@ use lanternpost_wire::{
 };
 
 use super::commons::Generation;
-use super::inbox::{GAP_US, row};
+use super::inbox::row;
 use super::visit::{Purpose, Visit};
 use crate::dormant::Seating;
 use crate::driver::{Stage, plaintext};
@@ -209,7 +209,7 @@ impl Visit<'_> {
             }
         }
         // If an earlier copy was the one saved, it is read like any other entry.
-        self.inbox.raise(chat, seq, GAP_US);
+        self.inbox.raise(chat, seq, self.inbox.gap_us);
         if tip == sent_tip {
             let (prev_seq, hints, seal) = Default::default();
             self.inbox

@@ -7,11 +7,11 @@ use lanternpost_client::Shaping;
 use lanternpost_client::bare::{Connection, Heard};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::limits::PAGE_ENTRIES;
-use lanternpost_wire::{Answer, End, Failure, Filter, Moved, Notice, Read, Request};
+use lanternpost_wire::{Answer, End, Failure, Filter, Moved, Notice, Read, Request, WantedBacklog};
 
 use super::commons::Commons;
 use super::device::Device;
-use super::inbox::{Inbox, Want};
+use super::inbox::{GAP_MS, Inbox, Want};
 use super::sending::Offer;
 use crate::dormant::Founder;
 use crate::driver::Stage;
@@ -103,6 +103,7 @@ impl<'a> Visit<'a> {
             self.connection.shape(Shaping { delay, ..self.commons.shaping });
         }
         loop {
+            self.inbox.gap_us = self.connection.patience_ms(GAP_MS) as Micros * 1_000;
             while let Some(heard) = self.connection.poll() {
                 self.hear(heard);
             }
@@ -150,12 +151,19 @@ impl<'a> Visit<'a> {
         *setbacks += 1;
     }
 
+    /// As a real device's.
+    fn wanted_backlog(&self) -> WantedBacklog {
+        let behind = self.inbox.behind.keys().map(|chat| (*chat, u64::MAX));
+        let places = self.device.known.unlisted().chain(behind);
+        let places = places.map(|(chat, seq)| (self.stage.chat(chat), seq)).collect();
+        WantedBacklog::with_places(self.device.known.latest_ms, places)
+    }
+
     fn fetch(&mut self) {
         if self.doubts_heads && self.may_call(Purpose::Moved) {
             self.doubts_heads = false;
-            let (cursor, latest_ms) =
-                (self.device.known.cursor.clone(), self.device.known.latest_ms);
-            self.call(Purpose::Moved, Request::Moved { cursor, backlog_after_ms: Some(latest_ms) });
+            let (cursor, backlog) = (self.device.known.cursor.clone(), Some(self.wanted_backlog()));
+            self.call(Purpose::Moved, Request::Moved { cursor, backlog });
         }
         for want in std::mem::take(&mut self.inbox.wants) {
             let (purpose, request) = match want {
@@ -172,13 +180,17 @@ impl<'a> Visit<'a> {
                 self.call(purpose, request);
             }
         }
+        if self.connection.is_in_line() {
+            return;
+        }
         for number in Vec::from_iter(self.inbox.behind.keys().copied()) {
             let (after, arrears) =
                 (self.device.known.log(number).end.seq, &self.inbox.behind[&number]);
             let (until, read_us, purpose) = (arrears.head, arrears.read_us, Purpose::Read(number));
             if arrears.lacks_next(after) && self.may_call(purpose) && self.is_due(read_us) {
                 let (chat, from, filter) = (self.stage.chat(number), End::Oldest, Filter::All);
-                let read = Read { chat, after, until, from, filter, limit: PAGE_ENTRIES };
+                let read =
+                    Read { chat, after, until, from, filter, limit: PAGE_ENTRIES, bytes: None };
                 self.call(purpose, Request::Read(read));
             }
         }
@@ -187,10 +199,7 @@ impl<'a> Visit<'a> {
     fn hear(&mut self, heard: Heard<Purpose>) {
         match heard {
             Heard::Down => (self.is_signed_in, self.doubts_heads) = (false, true),
-            Heard::Notice(Notice::Entry(stored)) => {
-                self.device.known.latest_ms = stored.at_ms;
-                self.inbox.take(&mut self.device, stored);
-            }
+            Heard::Notice(Notice::Entry(stored)) => self.inbox.take(&mut self.device, stored),
             Heard::Notice(notice @ (Notice::Resync | Notice::GoAway)) => {
                 self.doubts_heads |= notice == Notice::Resync;
                 self.inbox.wants.push(Want::Facts(self.me.account));
@@ -255,12 +264,14 @@ impl<'a> Visit<'a> {
     fn on_moved(&mut self, Moved { heads, cursor, complete, backlog, .. }: Moved) -> bool {
         for head in &heads {
             if let Some(&chat) = self.commons.ledger.chats.get(&head.chat) {
-                self.inbox.raise(chat, head.seq, 0);
+                self.inbox.raise(chat, head.seq, 0).read_us = 0;
+                self.device.known.log(chat).listed = head.seq;
             }
         }
         backlog.into_iter().for_each(|stored| self.inbox.take(&mut self.device, stored));
         let known = &mut self.device.known;
-        known.latest_ms = heads.first().map_or(known.latest_ms, |head| head.at_ms);
+        known.latest_ms =
+            heads.first().filter(|_| complete).map_or(known.latest_ms, |head| head.at_ms);
         known.cursor = cursor;
         self.doubts_heads |= !complete;
         complete || !heads.is_empty()

@@ -87,6 +87,7 @@ impl Holder {
                 from: End::Oldest,
                 filter: Filter::All,
                 limit: PAGE_ENTRIES,
+                bytes: None,
             };
             let Answer::Page(page) = self.ask(Request::Read(read)).await? else {
                 bail!("not a page")

@@ -94,8 +94,9 @@ impl Gateway {
         saved.bars.iter().for_each(|bar| self.heed(cx, bar));
         let (mut pushes, mut doubted) = (Pushes::default(), Vec::new());
         for reader in readers {
-            let wanted =
-                |(conn, user): &(ConnId, &User)| user.takes_pushes() && told != Some(*conn);
+            let wanted = |(conn, user): &(ConnId, &User)| {
+                user.takes_pushes() && !user.is_in_line && told != Some(*conn)
+            };
             let mut conns = self.sessions.of(reader).filter(wanted).peekable();
             if conns.peek().is_none() || self.is_suspended(reader) {
                 continue;

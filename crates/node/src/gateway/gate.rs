@@ -133,6 +133,11 @@ impl Gate {
             Request::Secrets(epochs) | Request::SecretsFor { epochs, .. } => {
                 Denial::check_limit("the number of epochs", epochs.len(), MAX_SECRETS_ASKED)
             }
+            Request::Moved { backlog: Some(backlog), .. } => Denial::check_limit(
+                "the number of places",
+                backlog.places.len(),
+                MAX_BACKLOG_PLACES,
+            ),
             Request::Check { checkpoints, .. } => {
                 Denial::check_limit("the number of checkpoints", checkpoints.len(), MAX_CHECKPOINTS)
             }
@@ -190,11 +195,6 @@ impl Parsed {
     /// Whether this appends a message. Nothing that a removal needs does.
     pub fn is_message(&self) -> bool {
         self.append().is_some_and(|append| matches!(append.entry.body, Body::Message { .. }))
-    }
-
-    /// Whether this starts catching up, which leads to more work than any other call.
-    pub fn is_catch_up(&self) -> bool {
-        matches!(self.call.request, Ok(Request::Moved { .. }))
     }
 
     /// Whether this only asks for a sign of life, which a runtime may give by itself.

@@ -12,6 +12,7 @@ mod calls;
 mod deliver;
 mod follow;
 mod gate;
+mod homes;
 mod operate;
 mod plan;
 mod rate;
@@ -35,8 +36,12 @@ pub use self::{
 };
 use self::{
     allowance::Allowances,
-    calls::{AfterRound, AwaitingBackup, Journals, Lanes, Meter, Owner, Running, Waiter, Withheld},
+    calls::{
+        AfterRound, AwaitingBackup, Journals, Lanes, Meter, Owner, Returns, Running, Waiter,
+        Withheld,
+    },
     follow::{Follower, Heard},
+    homes::Homes,
     rounds::Rounds,
     router::Router,
     sessions::{Session, Sessions},
@@ -71,9 +76,11 @@ pub(crate) struct Gateway {
     rounds: Rounds<AfterRound>,
     sessions: Sessions,
     shun: Shun,
+    homes: Homes,
     allowances: Allowances,
     meter: Meter,
     lanes: Lanes,
+    returns: Returns,
     journals: Journals,
     plans: BTreeMap<u64, Running>,
     last_plan: u64,
@@ -104,9 +111,11 @@ impl Gateway {
             rounds: Rounds::new(config.limits.round_questions_per_s),
             sessions: Sessions::default(),
             shun: Shun::default(),
+            homes: Homes::default(),
             allowances: Allowances::default(),
             meter: Meter::default(),
             lanes: Lanes::default(),
+            returns: Returns::new(),
             journals: Journals::default(),
             plans: BTreeMap::new(),
             last_plan: 0,
@@ -195,6 +204,7 @@ impl Gateway {
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
         self.follower.align(shard, cx.cluster, cx.links);
         self.router.leader_changed(shard, leader, cx.now_ms);
+        self.homes.leader_changed(cx.now_ms);
     }
 
     pub fn liveness_changed(&mut self, node: NodeId, liveness: Liveness, now_ms: u64) {
@@ -253,6 +263,7 @@ impl Gateway {
             connections: self.sessions.by_conn.len() as u64,
             accounts_online: self.sessions.accounts_online() as u64,
             open_calls: (scheduler.open() + scheduler.waiting() + self.rounds.waiting()) as u64,
+            in_line: self.returns.turns.waiting() as u64,
             ..self.stats
         }
     }
@@ -267,12 +278,14 @@ impl Gateway {
 
     /// The housekeeping of what it tells devices.
     pub fn sweep_sessions(&mut self, cx: &mut Context) {
+        self.sweep_returns(cx);
         self.send_resyncs(cx);
         self.check_doubted(cx);
         self.tell_addresses(cx);
         self.announce_version(cx);
         self.close_idle_guests(cx);
         self.sweep_shunned(cx);
+        self.sweep_homes(cx);
     }
 
     fn announce_version(&mut self, cx: &mut Context) {

@@ -107,7 +107,7 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
         Ok(Plan::AwaitBackup(shards, then)) => {
             return Ok(Plan::AwaitBackup(shards, Box::new(|it| finally(then(it), reply))));
         }
-        Ok(Plan::AwaitRound(_) | Plan::Consult(_) | Plan::Charge(..)) => {
+        Ok(Plan::AwaitRound(_) | Plan::Consult(_) | Plan::Charge(..) | Plan::Frame(_)) => {
             unreachable!("only devices' calls need these")
         }
         Ok(Plan::Answer(answer)) => reply(Ok(answer)),

@@ -326,8 +326,7 @@ impl Task {
     fn class(&self) -> Class {
         match &self.work {
             Work::Query(Query::SignIn { .. }, _) => Class::SignIn,
-            Work::Query(Query::Moved { .. }, _) => Class::Heads,
-            Work::Query(Query::Shards { .. }, _) => Class::Shards,
+            Work::Query(Query::Moved { .. } | Query::Shards { .. }, _) => Class::Return,
             _ => Class::Live,
         }
     }

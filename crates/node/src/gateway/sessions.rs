@@ -22,6 +22,8 @@ pub(crate) struct Session {
     /// Calls that wait for a check on the session.
     pub waiting: VecDeque<Checked>,
     pub open_calls: usize,
+    /// How many of those wait for a turn to catch up.
+    pub calls_in_line: u8,
     pub guest_rate: Bucket,
     pub guest_changes: Bucket,
     pub last_call_ms: u64,
@@ -55,6 +57,11 @@ pub(crate) struct User {
     pub checking_epoch: bool,
     /// Whether the device counts on pushes of entries since some answer.
     pub expects_pushes: bool,
+    /// Whether it has been told to wait for its turn to catch up. That turn brings all that is saved
+    /// meanwhile, for less than pushes would cost.
+    pub is_in_line: bool,
+    /// The node that it was last told leads its account's shard.
+    pub home: Option<NodeId>,
 }
 
 impl User {

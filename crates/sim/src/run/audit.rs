@@ -120,12 +120,7 @@ pub(super) fn logs_of(
     keys: &HolderKeys,
 ) -> Checked<BTreeMap<ChatId, Vec<Stored>>> {
     let node = any_node(world);
-    match world.ask(
-        node,
-        account,
-        keys,
-        Request::Moved { cursor: Bytes::new(), backlog_after_ms: None },
-    ) {
+    match world.ask(node, account, keys, Request::Moved { cursor: Bytes::new(), backlog: None }) {
         Ok(Answer::Moved(moved)) if moved.complete => {
             let read = |head: &Head| Ok((head.chat, read_log(world, account, keys, head)?));
             moved.heads.iter().map(read).collect()
@@ -143,7 +138,15 @@ fn read_log(
     let (node, mut entries, mut after) = (any_node(world), Vec::new(), 0);
     loop {
         let (from, filter) = (End::Oldest, Filter::All);
-        let read = Read { chat: head.chat, after, until: u64::MAX, from, filter, limit: 1_000 };
+        let read = Read {
+            chat: head.chat,
+            after,
+            until: u64::MAX,
+            from,
+            filter,
+            limit: 1_000,
+            bytes: None,
+        };
         match world.ask(node, account, keys, Request::Read(read)) {
             // A replica that is behind will have caught up in a moment.
             Ok(Answer::Page(page)) if page.head < head.seq => world.run_for(10),

@@ -204,7 +204,7 @@ impl Story {
     fn has_stored(&mut self, who: Who, chat: ChatId, seq: u64) -> bool {
         use lanternpost_wire::{End, Filter, Read};
         let (from, filter) = (End::Oldest, Filter::Control);
-        let read = Read { chat, after: seq - 1, until: seq, from, filter, limit: 1 };
+        let read = Read { chat, after: seq - 1, until: seq, from, filter, limit: 1, bytes: None };
         let (account, keys) = self.world.keys(who);
         let page = self.world.ask(1, account, &keys, Request::Read(read));
         matches!(page, Ok(Answer::Page(page)) if !page.entries.is_empty())

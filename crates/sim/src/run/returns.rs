@@ -117,7 +117,10 @@ impl Story {
         let passed_over = |world: &World| world.node(node).map(|it| it.stats().shards_passed_over);
         let before = passed_over(&self.world);
         let Person { who, account, keys, cursor, listed, due } = &mut self.people[person];
-        let request = Request::Moved { cursor: cursor.clone(), backlog_after_ms: Some(0) };
+        let request = Request::Moved {
+            cursor: cursor.clone(),
+            backlog: Some(lanternpost_wire::WantedBacklog::after(0)),
+        };
         let Ok(Answer::Moved(moved)) = self.world.ask(node, *account, keys, request) else {
             self.mark("a return got no answer");
             return Ok(());

@@ -295,7 +295,10 @@ impl Story {
     }
 
     fn check_shut_out(&mut self) -> Checked {
-        let moved = Request::Moved { cursor: Default::default(), backlog_after_ms: Some(0) };
+        let moved = Request::Moved {
+            cursor: Default::default(),
+            backlog: Some(lanternpost_wire::WantedBacklog::after(0)),
+        };
         let answer = self.world.ask(1, self.account, self.burglar.keys(), moved);
         let has_read = self.world.shown(self.stolen.0).iter().any(|text| text == "secret");
         let has_sent = self.world.is_up(self.stolen.0)

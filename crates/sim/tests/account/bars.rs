@@ -133,7 +133,15 @@ fn a_sign_in_at_a_stale_replica_lets_a_barred_device_read_nothing() {
     let (device, (account, keys)) = (id(&mut world, owner), world.keys(stolen));
     let (from, filter) = (End::Newest, Filter::All);
     for request in [
-        Request::Read(Read { chat, after: 0, until: u64::MAX, from, filter, limit: 9 }),
+        Request::Read(Read {
+            chat,
+            after: 0,
+            until: u64::MAX,
+            from,
+            filter,
+            limit: 9,
+            bytes: None,
+        }),
         Request::Open(chat),
         Request::Fence { chat, attempt: 9 },
         Request::Proof { chat, device, after_n: 0, until: None },

@@ -267,8 +267,7 @@ fn a_removal_does_not_queue_behind_a_backlog_on_a_slow_line() {
 }
 
 #[test]
-#[should_panic(expected = "a short answer waits behind")]
-fn known_issue_a_removal_does_not_queue_behind_long_messages_on_a_slow_line() {
+fn a_removal_does_not_queue_behind_long_messages_on_a_slow_line() {
     remove_behind_messages_of(8_000);
 }
 

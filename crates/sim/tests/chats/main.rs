@@ -101,6 +101,7 @@ fn log(world: &mut World, who: Who, chat: ChatId) -> Vec<Stored> {
         from: End::Oldest,
         filter: Filter::All,
         limit: 4096,
+        bytes: None,
     };
     let Answer::Page(page) = ask_as(world, who, Request::Read(read)) else { panic!("not a page") };
     page.entries

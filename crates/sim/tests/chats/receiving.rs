@@ -339,8 +339,15 @@ fn shown_after_skipping(count: usize) -> Vec<String> {
     withhold(&mut world, laptop, move |it| it.entry.device == sender && it.prev_seq != 1);
     say_all(&mut world, cyd, "club", &numbered(count));
     world.say(cyd, "club", "later");
-    let read =
-        Read { chat, after: 0, until: u64::MAX, from: End::Newest, filter: Filter::All, limit: 1 };
+    let read = Read {
+        chat,
+        after: 0,
+        until: u64::MAX,
+        from: End::Newest,
+        filter: Filter::All,
+        limit: 1,
+        bytes: None,
+    };
     let Answer::Page(page) = ask_as(&mut world, cyd, Request::Read(read)) else {
         panic!("not a page")
     };

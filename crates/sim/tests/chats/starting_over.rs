@@ -59,8 +59,15 @@ fn a_message_that_the_store_passed_off_as_history_is_no_news_after_a_false_resto
     });
     world.say(cyd, "club", "first");
     world.say(cyd, "club", "second");
-    let read =
-        Read { chat, after: 0, until: u64::MAX, from: End::Newest, filter: Filter::All, limit: 1 };
+    let read = Read {
+        chat,
+        after: 0,
+        until: u64::MAX,
+        from: End::Newest,
+        filter: Filter::All,
+        limit: 1,
+        bytes: None,
+    };
     let Answer::Page(page) = ask_as(&mut world, cyd, Request::Read(read)) else {
         panic!("not a page")
     };

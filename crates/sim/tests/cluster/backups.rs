@@ -443,7 +443,7 @@ fn a_replacement_of_the_shares_ends_only_once_the_backup_has_it() {
 /// The conversations that the hints of the last entry in `chat` lead to.
 fn hinted(world: &mut World, reader: Who, chat: ChatId) -> Vec<ChatId> {
     let (from, filter) = (End::Oldest, Filter::All);
-    let read = Read { chat, after: 0, until: u64::MAX, from, filter, limit: 100 };
+    let read = Read { chat, after: 0, until: u64::MAX, from, filter, limit: 100, bytes: None };
     let account = world.keys(reader).0;
     let Some(Ok(Outcome::Answer(Answer::Page(page)))) =
         world.query(&Query::Read { asker: Default::default(), account, read })

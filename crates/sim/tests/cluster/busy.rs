@@ -82,8 +82,15 @@ fn a_long_line_of_reads_is_answered_before_a_device_would_give_up_on_its_link() 
     let chat = world.create_group(ada, "long", &["bob"]);
     (0..9).for_each(|_| drop(world.say(ada, "long", &"x".repeat(60_000))));
     let (account, keys) = world.keys(ada);
-    let read =
-        Read { chat, after: 0, until: 99, from: End::Oldest, filter: Filter::All, limit: 99 };
+    let read = Read {
+        chat,
+        after: 0,
+        until: 99,
+        from: End::Oldest,
+        filter: Filter::All,
+        limit: 99,
+        bytes: None,
+    };
     let read_all = |world: &mut World, count| {
         world.ask_all(1, (account, &keys), vec![Request::Read(read); count], 25_000)
     };

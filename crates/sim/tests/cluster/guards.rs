@@ -50,7 +50,15 @@ fn a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked() {
         let (from, filter) = (End::Oldest, Filter::All);
         [
             Request::Open(chat),
-            Request::Read(Read { chat, after: 0, until: u64::MAX, from, filter, limit: 1 }),
+            Request::Read(Read {
+                chat,
+                after: 0,
+                until: u64::MAX,
+                from,
+                filter,
+                limit: 1,
+                bytes: None,
+            }),
             Request::Proof { chat, device: DeviceId::default(), after_n: 0, until: None },
             Request::Check { chat, checkpoints: Vec::new() },
             append(Body::Leave),
@@ -185,7 +193,8 @@ fn a_removed_device_gets_no_entries_at_a_node_that_is_cut_off_from_its_account()
         let [of_phone, of_tablet] = [phone, tablet].map(|who| {
             let (account, keys) = world.keys(who);
             let (from, filter) = (End::Oldest, Filter::All);
-            let read = Read { chat, after: 0, until: u64::MAX, from, filter, limit: 9 };
+            let read =
+                Read { chat, after: 0, until: u64::MAX, from, filter, limit: 9, bytes: None };
             world.ask(gateway, account, &keys, Request::Read(read))
         });
         assert_eq!(of_phone, Err(lanternpost_wire::Denial::Removed.into()), "seed {seed}");

@@ -4,11 +4,13 @@
 //! that entry stands, so do all the account's earlier ones. Checking it seldom costs a read.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use lanternpost_cbor as cbor;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
-use lanternpost_wire::{ChatId, Head, LogHash};
+use lanternpost_wire::limits::PAGE_BYTES;
+use lanternpost_wire::{ChatId, EncodedBacklog, Head, LogHash, WantedBacklog};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +25,8 @@ const MAX_HEADS: usize = 2048;
 /// A cursor rests on a muted conversation only to get past more than these. So few are given again
 /// that those of all shards fit in one answer.
 const REPEATED_MUTED: usize = 3;
-/// About the most backlog in one shard's answer. More is left to reads, which are paced.
-const BACKLOG_BYTES: usize = 16 << 10;
-/// The most conversations that it is taken from.
-const BACKLOG_CHATS: usize = 8;
+/// The most conversations that one shard's backlog is taken from. More is left to reads.
+const BACKLOG_CHATS: usize = 64;
 /// How many of the latest entries [`Growth`] remembers.
 const GROWTH_ENTRIES: usize = 2048;
 
@@ -124,7 +124,7 @@ impl Chats {
         &self,
         account: &AccountId,
         cursor: ShardCursor,
-        backlog_after_ms: Option<u64>,
+        wanted: Option<&WantedBacklog>,
         kv: &Kv,
     ) -> Work {
         let listing = Listing::load(account, kv);
@@ -153,16 +153,11 @@ impl Chats {
                 let news_index = access.later.wishes.muted_at.map_or(index, |at| at.min(index));
                 let is_muted = news_index <= since;
                 found.extend((index > since).then_some((commit, head, is_muted)));
-                let is_unread = |after_ms: &u64| news_index > since && head.at_ms > *after_ms;
-                if let Some(after_ms) = backlog_after_ms.filter(is_unread)
-                    && let Some((first, last)) = access.ranges(&log).pop().map(|it| it.into_inner())
-                    && unread.len() < BACKLOG_CHATS
+                if let Some(wanted) = wanted.filter(|_| !is_muted && unread.len() < BACKLOG_CHATS)
+                    && let Some(readable) = access.ranges(&log).pop()
+                    && let Some(lack) = Lack::of(wanted, cursor, head, readable)
                 {
-                    let listed = cursor.listed.filter(|it| it.chat == chat);
-                    let places =
-                        listed.map_or(first, |it| first.max(it.seq.saturating_add(1)))..=last;
-                    let reader = Reader::new(kv, &self.authors, chat, log.shelf, *account);
-                    unread.push((reader, places, after_ms));
+                    unread.push((Reader::new(kv, &self.authors, chat, log.shelf, *account), lack));
                 }
             }
         }
@@ -193,20 +188,43 @@ impl Chats {
             (listed, Reader::new(kv, &self.authors, listed.chat, shelf, *account))
         });
         if unproved.is_none() && unread.is_empty() {
-            return Work::Ready(moved(Vec::new()));
+            return Work::Ready(moved(EncodedBacklog::default()));
         }
+        let mut room_bytes = wanted.map_or(0, |wanted| PAGE_BYTES.min(wanted.bytes as usize));
         Work::Job(ReadJob::new(move || {
             if let Some((listed, reader)) = unproved
                 && reader.hash(listed.seq)? != Some(listed.commit.hash)
             {
                 return Ok(Ok(Outcome::Forked));
             }
-            let (mut backlog, mut room_bytes) = (Vec::new(), BACKLOG_BYTES);
-            for (mut reader, places, after_ms) in unread {
+            let mut backlog = Vec::new();
+            for (mut reader, Lack { places, after_ms }) in unread {
                 backlog.extend(reader.latest(places, after_ms, &mut room_bytes)?);
             }
-            Ok(moved(backlog))
+            Ok(moved(EncodedBacklog::of(&backlog)))
         }))
+    }
+}
+
+/// The entries of a conversation that a device lacks: all of `places`, or those after a time.
+struct Lack {
+    places: RangeInclusive<u64>,
+    after_ms: Option<u64>,
+}
+
+impl Lack {
+    fn of(
+        wanted: &WantedBacklog,
+        cursor: ShardCursor,
+        head: Head,
+        readable: RangeInclusive<u64>,
+    ) -> Option<Self> {
+        let listed = cursor.listed.filter(|it| it.chat == head.chat).map(|it| it.seq);
+        let place = wanted.place_in(head.chat).or(listed);
+        let first = place.map_or(0, |seq| seq.saturating_add(1)).max(*readable.start());
+        let after_ms = place.is_none().then_some(wanted.after_ms);
+        let places = first..=*readable.end();
+        (!places.is_empty() && Some(head.at_ms) > after_ms).then_some(Self { places, after_ms })
     }
 }
 

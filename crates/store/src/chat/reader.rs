@@ -21,6 +21,8 @@ use crate::keys::decode;
 
 /// What an entry takes in a frame beyond its record: the fields that the record leaves out.
 const ELIDED_BYTES: usize = 128;
+/// No entry takes less.
+const LEAST_ENTRY_BYTES: usize = 2 * ELIDED_BYTES;
 /// The most history that one page of a line of admins is picked from.
 const SUCCESSION_SCAN_BYTES: usize = 8 << 20;
 
@@ -70,7 +72,7 @@ impl Reader {
     /// The generation that was current at `seq`.
     pub fn generation_at(&self, seq: u64) -> Result<u64, HistoryError> {
         let (chat, from, filter) = (self.chat, End::Newest, Filter::Control);
-        let read = Read { chat, after: 0, until: seq, from, filter, limit: 1 };
+        let read = Read { chat, after: 0, until: seq, from, filter, limit: 1, bytes: None };
         let (mut span, mut width) = ((0, seq), 1);
         while span.0 < span.1 {
             for (_, record) in self.next_run(&read, &mut span, &mut width)? {
@@ -93,17 +95,21 @@ impl Reader {
         Ok(None)
     }
 
-    /// The entries at the end of `places` that were taken after `after_ms`, if they fit in `room_bytes`.
-    /// Whatever is read is taken off that.
+    /// The entries at the end of `places` that were taken after `after_ms`, if any, and if they fit in
+    /// `room_bytes`. Whatever is read is taken off that.
     pub fn latest(
         &mut self,
         places: RangeInclusive<u64>,
-        after_ms: u64,
+        after_ms: Option<u64>,
         room_bytes: &mut usize,
     ) -> Result<Vec<Stored>, HistoryError> {
         let mut entries = Vec::new();
+        let (first, mut end) = (*places.start(), places.end().saturating_add(1));
         // Each look into history costs more than a record, so they take twice as many each time.
-        let (first, mut end, mut width) = (*places.start(), places.end().saturating_add(1), 2);
+        let mut width = if after_ms.is_some() { 2 } else { end - first };
+        if width > (*room_bytes / LEAST_ENTRY_BYTES) as u64 {
+            return Ok(entries);
+        }
         'older: while end > first {
             let window = end.saturating_sub(width).max(first)..end;
             let mut records =
@@ -112,7 +118,7 @@ impl Reader {
                 // A restore leaves a gap, and a full page leaves off the newest.
                 let Some((_, record)) = records.pop_if(|(at, _)| *at == seq) else { break 'older };
                 let stored = self.parse(seq, &record, Filter::All)?;
-                if stored.at_ms <= after_ms {
+                if Some(stored.at_ms) <= after_ms {
                     break 'older;
                 }
                 *room_bytes = room_bytes.saturating_sub(std::mem::take(&mut self.read_bytes));
@@ -141,6 +147,7 @@ impl Reader {
             return self.succession(read, page);
         }
         let limit = read.limit.clamp(1, PAGE_ENTRIES) as usize;
+        let most_bytes = read.bytes.map_or(PAGE_BYTES, |bytes| PAGE_BYTES.min(bytes as usize));
         let clip = |range: &RangeInclusive<u64>| {
             (read.after.max(range.start() - 1), until.min(*range.end()))
         };
@@ -149,11 +156,11 @@ impl Reader {
             spans.reverse();
         }
         'full: for mut span in spans {
-            let mut width = limit as u64;
+            let mut width = limit.min(most_bytes / LEAST_ENTRY_BYTES + 1) as u64;
             while span.0 < span.1 {
                 for (seq, record) in self.next_run(read, &mut span, &mut width)? {
                     page.entries.push(self.parse(seq, &record, read.filter)?);
-                    if page.entries.len() == limit || self.read_bytes >= PAGE_BYTES {
+                    if page.entries.len() == limit || self.read_bytes >= most_bytes {
                         match read.from {
                             End::Oldest => page.until = seq,
                             End::Newest => page.after = seq - 1,

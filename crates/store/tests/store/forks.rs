@@ -42,7 +42,7 @@ fn is_forked(world: &mut World, pen: &Pen, cursor: ShardCursor) -> bool {
         shard: 0,
         account: pen.caller.account,
         cursor,
-        backlog_after_ms: None,
+        backlog: None,
     };
     world.query(query) == Ok(Outcome::Forked)
 }

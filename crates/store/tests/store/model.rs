@@ -131,8 +131,9 @@ impl Run {
                 let from = *[End::Oldest, End::Newest].choose(&mut w.rng).unwrap();
                 let filter = *[Filter::All, Filter::Control].choose(&mut w.rng).unwrap();
                 let limit = 1 << w.rng.random_range(0..8);
-                let page =
-                    w.read(*account, Read { chat, after, until, from, filter, limit }).unwrap();
+                let page = w
+                    .read(*account, Read { chat, after, until, from, filter, limit, bytes: None })
+                    .unwrap();
                 let matching = |after, until| {
                     let is_message = |s: &Stored| matches!(s.entry.body, Body::Message { .. });
                     let wanted = pushed.iter().filter(|s| filter == Filter::All || !is_message(s));

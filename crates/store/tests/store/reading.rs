@@ -50,7 +50,7 @@ fn an_account_with_very_many_conversations_learns_of_each_in_turn() {
         shard: 0,
         account: ann.id,
         cursor: Default::default(),
-        backlog_after_ms: None,
+        backlog: None,
     });
     let Ok(Outcome::Moved { mut heads, cursor, more: true, .. }) = first else {
         panic!("one page")

@@ -209,7 +209,7 @@ impl World {
             shard,
             account,
             cursor,
-            backlog_after_ms: None,
+            backlog: None,
         }) {
             Ok(Outcome::Moved { heads, cursor, .. }) => (heads, cursor),
             other => panic!("not what moved: {other:?}"),
@@ -218,7 +218,15 @@ impl World {
 }
 
 pub fn everything(chat: ChatId) -> Read {
-    Read { chat, after: 0, until: u64::MAX, from: End::Oldest, filter: Filter::All, limit: 4096 }
+    Read {
+        chat,
+        after: 0,
+        until: u64::MAX,
+        from: End::Oldest,
+        filter: Filter::All,
+        limit: 4096,
+        bytes: None,
+    }
 }
 
 fn answer(outcome: Outcome) -> Answer {

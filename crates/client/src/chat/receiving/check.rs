@@ -44,7 +44,8 @@ impl Check {
         self.stuck_ms = (is_stuck && !seen.are_sure()).then(|| self.stuck_ms.unwrap_or(cx.now_ms));
         self.is_awaited &= !seen.are_sure();
         let is_urgent = seen.are_doubted() || self.is_awaited;
-        let due_ms = if is_urgent { Some(0) } else { self.stuck_ms.map(|it| it + PATIENCE_MS) };
+        let patient_ms = self.stuck_ms.map(|it| it + cx.session.patience_ms(PATIENCE_MS));
+        let due_ms = if is_urgent { Some(0) } else { patient_ms };
         if !self.is_asking && due_ms.is_some_and(|it| alarm.is_due(cx, it.max(self.retry.due_ms))) {
             (self.is_asking, self.is_awaited) = (true, false);
             let question = log.checkpoints.question();

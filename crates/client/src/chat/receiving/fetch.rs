@@ -172,7 +172,15 @@ impl Fetch {
 
     fn ask(&mut self, cx: &mut Ctx, log: &Log) {
         let read = |after, until, filter, limit| {
-            Request::Read(Read { chat: log.chat, after, until, from: End::Oldest, filter, limit })
+            Request::Read(Read {
+                chat: log.chat,
+                after,
+                until,
+                from: End::Oldest,
+                filter,
+                limit,
+                bytes: None,
+            })
         };
         if let Control::Due { after } = self.control {
             self.control = Control::Asked { skips_to: 0 };
@@ -273,5 +281,5 @@ impl Fetch {
 /// A short read of the entries that end at `until`, for something that was missed.
 pub fn newest(chat: ChatId, until: u64) -> Read {
     let limit = SHORT_RANGE as u32;
-    Read { chat, after: 0, until, from: End::Newest, filter: Filter::All, limit }
+    Read { chat, after: 0, until, from: End::Newest, filter: Filter::All, limit, bytes: None }
 }

@@ -186,7 +186,8 @@ impl Holds {
         let hold = self.all.entry(waiter).or_insert_with(|| Hold::new(wait));
         if is_new || (hold.wait, hold.n) != (wait, n) {
             let never_comes_unasked = matches!(wait, Wait::Succession | Wait::Departure { .. });
-            let patience_ms = if never_comes_unasked { 0 } else { PATIENCE_MS };
+            let patience_ms =
+                if never_comes_unasked { 0 } else { cx.session.patience_ms(PATIENCE_MS) };
             hold.retry = Retry { tries: 2, due_ms: cx.now_ms + patience_ms };
             (hold.answers, hold.refetch) = (0, Refetch::No);
             (hold.since_ms, hold.is_reported) = (cx.now_ms, false);

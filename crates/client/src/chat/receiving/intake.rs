@@ -177,7 +177,7 @@ impl Receiver<'_> {
             return false;
         }
         if self.log.head > 0 && !self.fetch.is_reading(self.log) {
-            self.fetch.start_at(cx.now_ms + GAP_PATIENCE_MS);
+            self.fetch.start_at(cx.now_ms + cx.session.patience_ms(GAP_PATIENCE_MS));
         }
         self.log.reach(stored.seq, stored.at_ms);
         if self.log.boundary.is_some() {

@@ -211,18 +211,19 @@ impl Scheduler {
     }
 
     /// Has each conversation take a step if something has happened to it, or its time has come.
-    pub fn step_due(&mut self, cx: &mut Ctx) {
+    pub fn step_due(&mut self, cx: &mut Ctx, may_probe: bool) {
+        let most_probes = if may_probe { MAX_PROBES } else { 0 };
         if self.load().reading == 0 {
             self.notify(cx, Topic::AllRead);
         }
         for chat in self.agenda.take_due(cx.now_ms) {
-            self.step(cx, chat);
+            self.step(cx, chat, most_probes);
         }
         while cx.online()
-            && self.load().probes < MAX_PROBES
+            && self.load().probes < most_probes
             && let Some(chat) = self.agenda.next_prober()
         {
-            self.step(cx, chat);
+            self.step(cx, chat, most_probes);
         }
     }
 
@@ -250,8 +251,8 @@ impl Scheduler {
         self.shared.history.save(db);
     }
 
-    fn step(&mut self, cx: &mut Ctx, chat: ChatId) {
-        let probe_room = MAX_PROBES.saturating_sub(self.load().probes);
+    fn step(&mut self, cx: &mut Ctx, chat: ChatId, most_probes: usize) {
+        let probe_room = most_probes.saturating_sub(self.load().probes);
         self.turn(cx, chat, |cx, it, around| {
             if it.repair.missed.must_read_again(cx, &it.members.roster) {
                 it.log.wants_rewind = true;

@@ -224,8 +224,13 @@ impl Sender<'_> {
             return Err(Stop::Rekey);
         }
         // The store would refuse a message under a replaced key, but a node's log would keep it.
-        let is_doubted =
-            self.shared.doubts_keys_until_ms > Some(cx.now_ms) && !facts::plays_thief(cx);
+        let is_current = self.shared.knows_heads
+            && self.log.is_caught_up()
+            && self.log.checkpoints.are_sure()
+            && !self.holds.contains(Waiter::Roster(self.chat));
+        let is_doubted = self.shared.doubts_keys_until_ms > Some(cx.now_ms)
+            && !is_current
+            && !facts::plays_thief(cx);
         if is_doubted && !self.outbox.store.opened {
             return Err(self.ask(cx, Question::State));
         }

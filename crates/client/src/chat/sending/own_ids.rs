@@ -235,7 +235,15 @@ impl Sender<'_> {
         if !search.asking && self.alarm.is_due(cx, search.retry.due_ms) {
             search.asking = true;
             let (until, from, filter) = (search.until, End::Newest, Filter::All);
-            let read = Read { chat: self.chat, after: 0, until, from, filter, limit: PAGE_ENTRIES };
+            let read = Read {
+                chat: self.chat,
+                after: 0,
+                until,
+                from,
+                filter,
+                limit: PAGE_ENTRIES,
+                bytes: None,
+            };
             calls::call(cx, self.log, Purpose::OwnIds { until }, Request::Read(read));
         }
         Err(Stop::Wait)

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_wire::{Answer, ChatId, Denial, Limit, Moved, Request};
+use lanternpost_wire::{Answer, ChatId, Denial, Limit, Moved, Request, WantedBacklog};
 use serde::{Deserialize, Serialize};
 
 use super::boundary::FirstHeads;
@@ -14,7 +14,7 @@ use crate::chat::calls::{self, Tag};
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::conversation::Baseline;
-use crate::chat::log::Log;
+use crate::chat::log::{Lane, Log};
 
 use crate::chat::schedule::Scheduler;
 use crate::ctx::NotedHead;
@@ -32,8 +32,8 @@ pub struct Heads {
     rollbacks: u64,
     /// False in a new or rebuilt cache, until it has been found where history ends.
     pub knows_boundary: bool,
-    /// When the store took the latest entry that was heard of. It only guesses where a backlog begins.
-    pub latest_ms: u64,
+    /// When the store took the latest entry that the cursor covers. It only guesses where a backlog begins.
+    latest_ms: u64,
     /// A time that is after all that the store had when the device first looked for the end of history.
     began_ms: Option<u64>,
     /// Whether that search has met a shard that is out of reach, or has been interrupted.
@@ -174,12 +174,25 @@ impl Heads {
             };
             self.expected = unlisted.into_iter().filter_map(seen).collect();
             scheduler.unlisted = self.expected.keys().copied().collect();
-            let after_ms = if self.cursor.is_empty() { u64::MAX } else { self.latest_ms };
-            let backlog_after_ms = self.knows_boundary.then_some(after_ms);
-            let request = Request::Moved { cursor: self.cursor.clone(), backlog_after_ms };
+            let backlog = self.knows_boundary.then(|| self.wanted_backlog(cx, scheduler));
+            let request = Request::Moved { cursor: self.cursor.clone(), backlog };
             scheduler.shared.questions.asked += 1;
             cx.request(Tag::Moved { resets: self.resets }, request);
         }
+    }
+
+    /// The cursor's time says where a conversation's backlog begins, unless the device has seen more
+    /// of it since. One that is behind is being read, and wants none.
+    fn wanted_backlog(&self, cx: &Ctx, scheduler: &mut Scheduler) -> WantedBacklog {
+        if self.cursor.is_empty() {
+            return WantedBacklog::after(u64::MAX);
+        }
+        let behind = scheduler.active().filter(|(it, _)| !it.log.is_read(Lane::Live));
+        let mut places = BTreeMap::from_iter(behind.map(|(it, _)| (it.chat, u64::MAX)));
+        for &chat in self.expected.keys() {
+            places.entry(chat).or_insert(scheduler.get(&cx.db, chat).log.head);
+        }
+        WantedBacklog::with_places(self.latest_ms, places)
     }
 
     pub fn on_moved(
@@ -253,7 +266,9 @@ impl Heads {
                 conversation.log.listed = seen.min(conversation.log.checkpoints.reach());
             });
         }
-        self.latest_ms = heads.first().map_or(self.latest_ms, |head| head.at_ms);
+        if let Some(latest) = heads.first().filter(|_| complete) {
+            self.latest_ms = latest.at_ms;
+        }
         for entries in backlog.chunk_by(|a, b| a.entry.chat == b.entry.chat) {
             scheduler.update(cx, entries[0].entry.chat, |cx, conversation, around| {
                 conversation.receiver(around).on_backlog(cx, entries.to_vec());

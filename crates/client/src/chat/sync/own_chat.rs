@@ -43,6 +43,10 @@ impl OwnChat {
         (self.outdated, self.retry) = (self.asked, Retry::default());
     }
 
+    pub fn is_awaited(&self) -> bool {
+        !self.callers.is_empty()
+    }
+
     pub fn wait(&mut self, cx: &Ctx, inbox: u64, (id, deadline_ms): (CommandId, u64), anew: bool) {
         let too_early = if anew { self.asked } else { self.outdated };
         let silent_ms = deadline_ms.min(cx.now_ms + PATIENCE_MS);

@@ -7,11 +7,8 @@ use crate::gateway::Parsed;
 
 /// How long a call may wait to be read. As in CoDel, only longer waits that last a period count.
 const TARGET_MS: u64 = 100;
-/// An overload ends once no message has been refused for this long, and is lasting after as long.
+/// An overload ends once no message has been refused for this long.
 const MEMORY_MS: u64 = 1_000;
-/// In a lasting overload one device in so long may start catching up, and the others try again.
-const CATCH_UP_GAP_MS: u64 = 200;
-const CATCH_UP_RETRY_MS: u64 = 500;
 /// Refused devices are told to come back this far apart, after a period at least and this at most.
 const RETURN_GAP_MS: u64 = 2;
 const LATEST_RETURN_MS: u64 = 4_000;
@@ -20,9 +17,8 @@ const LATEST_RETURN_MS: u64 = 4_000;
 #[derive(Debug, Default)]
 pub struct Door {
     late_since_ms: Option<u64>,
-    /// When the present overload's first message was refused, and its latest.
-    overload_ms: Option<(u64, u64)>,
-    next_catch_up_ms: u64,
+    /// When a message was last refused, in the present overload.
+    refused_ms: Option<u64>,
     /// When the device that was last refused is to come back.
     return_at_ms: u64,
 }
@@ -39,9 +35,9 @@ pub struct Visit<'a> {
 impl Door {
     /// For calls that have waited this long to be read, at a node that [is full](crate::Node::is_full) or not.
     pub fn visit(&mut self, now_ms: u64, waited_ms: u64, is_full: bool) -> Visit<'_> {
-        self.overload_ms.take_if(|(_, last_ms)| now_ms >= *last_ms + MEMORY_MS);
+        self.refused_ms.take_if(|last_ms| now_ms >= *last_ms + MEMORY_MS);
         self.late_since_ms = self.late_since_ms.or(Some(now_ms)).filter(|_| waited_ms > TARGET_MS);
-        let stands = |since_ms| now_ms >= since_ms + PERIOD_MS || self.overload_ms.is_some();
+        let stands = |since_ms| now_ms >= since_ms + PERIOD_MS || self.refused_ms.is_some();
         let is_shut = is_full || self.late_since_ms.is_some_and(stands);
         Visit { door: self, now_ms, is_shut, retry_ms: None }
     }
@@ -50,33 +46,19 @@ impl Door {
 impl Visit<'_> {
     /// The answer to give at once, if the call is refused. Nothing that a removal needs is.
     pub fn refusal(&mut self, call: &Parsed) -> Option<Failure> {
-        let retry_ms = match (call.is_message(), call.is_catch_up()) {
-            (true, _) => self.put_off_message(),
-            (_, true) => self.put_off_catch_up(),
-            _ => None,
-        };
-        Some(Failure::Unavailable { why: Outage::Overloaded, retry_ms: retry_ms? as u32 })
+        let retry_ms = call.is_message().then(|| self.put_off_message())?? as u32;
+        Some(Failure::Unavailable { why: Outage::Overloaded, retry_ms })
     }
 
     /// A device waits until those refused before it have come back, so waits shrink as the crowd does.
     pub(super) fn put_off_message(&mut self) -> Option<u64> {
         let (door, now_ms) = (&mut *self.door, self.now_ms);
         if self.is_shut && self.retry_ms.is_none() {
-            door.overload_ms.get_or_insert((now_ms, now_ms)).1 = now_ms;
+            door.refused_ms = Some(now_ms);
             door.return_at_ms = (door.return_at_ms + RETURN_GAP_MS)
                 .clamp(now_ms + PERIOD_MS, now_ms + LATEST_RETURN_MS);
             self.retry_ms = Some(door.return_at_ms - now_ms);
         }
         self.retry_ms
-    }
-
-    /// Catching up costs as much as dozens of messages, so it would crowd them out.
-    pub(super) fn put_off_catch_up(&mut self) -> Option<u64> {
-        let lasts = self.door.overload_ms.is_some_and(|(first, last)| last >= first + MEMORY_MS);
-        if lasts && self.now_ms < self.door.next_catch_up_ms {
-            return Some(CATCH_UP_RETRY_MS);
-        }
-        self.door.next_catch_up_ms = self.now_ms + CATCH_UP_GAP_MS;
-        None
     }
 }

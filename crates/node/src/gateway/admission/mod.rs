@@ -3,20 +3,23 @@
 //! 1. The *window* is as much work as has lately ended in [`PERIOD_MS`]. By Little's law, that is
 //!    about how long work then waits.
 //! 2. Live work never queues. Once the window is full, the [`Door`] refuses messages unchecked.
-//! 3. Other work queues by [`Class`]. It starts in that order while the window is under half full,
-//!    and past that each class keeps a small share. A queue that has stood too long takes no more.
-//! 4. History also has a budget of bytes, which shrinks while messages are slow to be saved.
+//! 3. Returning devices take [`Turns`]. What one asks once it has had its turn waits behind no newcomer.
+//! 4. Other work queues by [`Class`]. It starts in that order while the window is under half full,
+//!    and past that each class keeps a small share.
+//! 5. History also has a budget of bytes, which shrinks while messages are slow to be saved.
 
 mod door;
 mod readers;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::VecDeque;
 
 pub use door::{Door, Visit};
 pub(crate) use readers::Reader;
 use readers::Readers;
+pub(crate) use turns::{Turn, Turns};
 
 use crate::ConnId;
 
@@ -43,18 +46,16 @@ const CREEP_US: u64 = 125;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
     Live,
+    /// A step of "what moved". It has had its turn already, and takes no part of the window.
+    Return,
     /// A send may be waiting for it.
     SignIn,
-    /// The second step of "what moved", so that work once begun is finished, and then its first.
-    Heads,
-    Shards,
     /// A page for a reader that has had little, and for any other.
     Read,
     Bulk,
 }
 
-const CLASSES: [Class; 6] =
-    [Class::Live, Class::SignIn, Class::Heads, Class::Shards, Class::Read, Class::Bulk];
+const CLASSES: [Class; 5] = [Class::Live, Class::Return, Class::SignIn, Class::Read, Class::Bulk];
 
 /// Open work, to be given back to [`Scheduler::ended`].
 #[derive(Clone, Copy, Debug)]
@@ -125,33 +126,33 @@ impl<T> Scheduler<T> {
         self.queues.iter().map(|queue| queue.open).sum()
     }
 
+    pub fn open_live(&self) -> usize {
+        self.queues[Class::Live as usize].open
+    }
+
+    fn open_in_window(&self) -> usize {
+        self.open() - self.queues[Class::Return as usize].open
+    }
+
     pub fn waiting(&self) -> usize {
         self.queues.iter().map(|queue| queue.waiting.len()).sum::<usize>() + self.readers.held()
     }
 
     pub fn is_full(&self) -> bool {
-        self.open() >= self.window
+        self.open_in_window() >= self.window
     }
 
     /// Whether to take a new call that begins with work of this class.
-    pub fn admits(&self, class: Class, now_ms: u64) -> bool {
-        let patience_ms = match class {
+    /// A refused call comes back, so a queue takes all that it has the memory for.
+    pub fn admits(&self, class: Class) -> bool {
+        match class {
             // Messages that got past the door have been paid for, and refusing one would void the
             // rest of its chain.
-            Class::Live => return self.open() < self.most_open.min(2 * self.window),
-            Class::Heads | Class::Shards => 500,
-            Class::SignIn | Class::Read | Class::Bulk => 2_000,
-        };
-        // A call that is admitted as `Shards` goes on as `Heads`.
-        let next = if class == Class::Shards { Class::Heads } else { class };
-        // Reads are counted apart, so that a flood of them keeps no one from signing in.
-        let [_, sign_ins, heads, shards, ..] = self.queues.each_ref().map(|it| it.waiting.len());
-        let waiting = match class {
-            Class::Read | Class::Bulk => self.waiting(),
-            _ => sign_ins + heads + shards,
-        };
-        self.stood_ms(class, now_ms).max(self.stood_ms(next, now_ms)) < patience_ms
-            && waiting < 4 * self.most_open
+            Class::Live => self.open_in_window() < self.most_open.min(2 * self.window),
+            Class::Read | Class::Bulk => self.waiting() < 4 * self.most_open,
+            // Reads are counted apart, so that a flood of them keeps no one from signing in.
+            _ => self.queues[class as usize].waiting.len() < 4 * self.most_open,
+        }
     }
 
     fn stood_ms(&self, class: Class, now_ms: u64) -> u64 {
@@ -165,7 +166,7 @@ impl<T> Scheduler<T> {
 
     /// The same for a page, whose class depends on its reader. False if it is refused.
     pub fn join_read(&mut self, reader: Reader, now_ms: u64, work: T) -> bool {
-        let is_admitted = self.admits(self.readers.class(reader), now_ms);
+        let is_admitted = self.admits(Class::Read);
         if is_admitted {
             self.readers.hold(reader, now_ms, work);
             self.release(reader, now_ms);
@@ -201,14 +202,14 @@ impl<T> Scheduler<T> {
     fn may_start(&self, class: Class, now_ms: u64) -> bool {
         let Queue { waiting, open, usual_bytes } = &self.queues[class as usize];
         let budget_bytes = match class {
-            Class::Live => return !waiting.is_empty(),
+            Class::Live | Class::Return => return !waiting.is_empty(),
             Class::Bulk if now_ms < self.rest_until_ms => 0,
             Class::Bulk => self.budget_bytes,
             _ => MOST_BYTES,
         };
         !waiting.is_empty()
             && open * usual_bytes < budget_bytes
-            && (self.open() < self.window / 2 || *open < self.window.div_ceil(SHARES))
+            && (self.open_in_window() < self.window / 2 || *open < self.window.div_ceil(SHARES))
     }
 
     /// Takes out work that has queued for too long, if there is any.
@@ -223,7 +224,7 @@ impl<T> Scheduler<T> {
     pub fn ended(&mut self, permit: Permit, now_ms: u64, yielded: Yield) {
         let (queue, took_ms) = (&mut self.queues[permit.class as usize], now_ms - permit.began_ms);
         queue.open -= 1;
-        self.period.ended += 1;
+        self.period.ended += usize::from(permit.class != Class::Return);
         let mut bytes = 0;
         match yielded {
             Yield::Saved => {
@@ -250,7 +251,7 @@ impl<T> Scheduler<T> {
 
     /// Sets the window and the budget, once a period has passed.
     pub fn advance(&mut self, now_ms: u64) {
-        let open = self.open();
+        let open = self.open_in_window();
         self.period.least_open = self.period.least_open.min(open);
         let passed_ms = now_ms.saturating_sub(self.period.began_ms);
         if passed_ms < PERIOD_MS {

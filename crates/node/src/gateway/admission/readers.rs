@@ -51,7 +51,7 @@ impl<T> Readers<T> {
         self.records.contains_key(&reader)
     }
 
-    pub fn class(&self, reader: Reader) -> Class {
+    fn class(&self, reader: Reader) -> Class {
         let is_heavy = self.records.get(&reader).is_some_and(|it| it.bytes >= LIGHT_BYTES);
         if is_heavy { Class::Bulk } else { Class::Read }
     }

@@ -59,7 +59,7 @@ fn the_floor_outlasts_a_failover_but_not_a_standing_queue() {
     save(&mut it, 3, 300, 5);
     assert!(!it.is_full());
     save(&mut it, 9, 300, 5);
-    assert!(it.window == 300 && it.is_full() && !it.admits(Class::Live, 3_000));
+    assert!(it.window == 300 && it.is_full() && !it.admits(Class::Live));
     stuck.into_iter().for_each(|permit| it.ended(permit, 3_000, Yield::Other));
     save(&mut it, 28, 300, 5);
     assert_eq!(it.window, FIRST_FLOOR);
@@ -68,33 +68,26 @@ fn the_floor_outlasts_a_failover_but_not_a_standing_queue() {
 #[test]
 fn a_crowd_leaves_half_the_window_to_messages_and_a_flood_starves_no_class() {
     let mut it = Tested::new(64);
-    (0..100).for_each(|_| it.join(Class::Shards, 0, ()));
-    let started = start(&mut it, Class::SignIn, 100, 0);
-    let count = |class| started.iter().filter(|permit| permit.class == class).count();
-    assert_eq!([Class::SignIn, Class::Shards].map(count), [32, 2]);
+    assert_eq!(start(&mut it, Class::Return, 100, 0).len(), 100);
+    assert_eq!(start(&mut it, Class::SignIn, 100, 0).len(), 32);
+    assert!(!it.is_full());
     assert_eq!(start(&mut it, Class::Live, 500, 0).len(), 500);
-    assert_eq!(start(&mut it, Class::Heads, 100, 0).len(), 2);
+    assert_eq!(start(&mut it, Class::Read, 100, 0).len(), 2);
 }
 
 #[test]
-fn a_queue_that_stands_takes_no_more_and_is_emptied_in_the_end() {
+fn a_queue_takes_all_that_it_has_room_for_and_is_emptied_in_the_end() {
     let mut it = Tested::new(64);
-    it.join(Class::Heads, 100, ());
-    assert_eq!([599, 600].map(|now_ms| it.admits(Class::Shards, now_ms)), [true, false]);
-    assert!(it.admits(Class::SignIn, 9_000));
+    it.join(Class::SignIn, 100, ());
+    assert!(it.admits(Class::SignIn));
     assert_eq!([10_099, 10_100].map(|now_ms| it.next_overdue(now_ms)), [None, Some(())]);
-    assert!(it.admits(Class::Shards, 10_100));
     assert_eq!(read(&mut it, OTHER, 1_000, 10_100), 4 * 64);
+    assert!(it.admits(Class::SignIn));
 }
 
 #[test]
 fn few_large_pages_are_open_at_once_and_many_small_ones() {
-    let open_after = |bytes| {
-        let (mut it, open) = busy(bytes);
-        (open.len(), [1_999, 2_000].map(|now_ms| read(&mut it, SLEEPER, 1, now_ms)))
-    };
-    assert_eq!(open_after(LARGE), (7, [1, 0]));
-    assert_eq!(open_after(2_000), (800, [1, 1]));
+    assert_eq!([LARGE, 2_000].map(|bytes| busy(bytes).1.len()), [7, 800]);
 }
 
 #[test]
@@ -174,18 +167,4 @@ fn a_refused_device_waits_for_those_that_were_refused_before_it() {
     };
     let waits = [(0, 1), (0, 500), (0, 9_000), (3_000, 1), (9_000, 1)].map(last_wait_ms);
     assert_eq!(waits, [250, 1_250, 4_000, 1_002, 250].map(Some));
-}
-
-#[test]
-fn catching_up_slows_to_a_trickle_only_while_an_overload_lasts() {
-    let mut door = Door::default();
-    let admitted_in_second = |(second, is_full): (u64, bool)| {
-        let admits = |step: &u64| {
-            let mut visit = door.visit(second * 1_000 + step * 10, 0, is_full);
-            visit.put_off_message();
-            visit.put_off_catch_up().is_none()
-        };
-        (0..100).filter(admits).count()
-    };
-    assert_eq!([(0, true), (1, true), (3, false)].map(admitted_in_second), [100, 5, 100]);
 }

@@ -1,7 +1,7 @@
 //! Takes the results of shards' work to whoever waits for them.
 
 use lanternpost_store::{Outcome, Query};
-use lanternpost_wire::{BackedUp, Denial, EncodedFacts, Failure, Outage};
+use lanternpost_wire::{Answer, BackedUp, Denial, EncodedFacts, Failure, Outage};
 
 use super::{Caller, Owner, Waiter};
 use crate::{
@@ -63,7 +63,7 @@ pub(crate) enum AfterRound {
 impl Gateway {
     pub(crate) fn finish_done(&mut self, cx: &mut Context) {
         self.finish_routed(cx);
-        while self.give_turn(cx) {
+        while self.give_turn(cx) || self.call_next_return(cx) {
             self.finish_routed(cx);
         }
     }
@@ -131,6 +131,7 @@ impl Gateway {
 
     pub(crate) fn run_plan(&mut self, cx: &mut Context, owner: Owner, planned: Planned) {
         let result = match (planned, cx.cluster.shards()) {
+            _ if self.is_abandoned(owner) => Ok(Answer::Done),
             (Ok(Plan::Steps(steps, then)), Ok(shards)) => {
                 self.last_plan += 1;
                 let plan = self.last_plan;
@@ -166,6 +167,10 @@ impl Gateway {
                 Err(unavailable(Outage::RateLimited))
             }
             (Ok(Plan::Answer(answer)), _) => Ok(answer),
+            (Ok(Plan::Frame(frame)), _) => match owner {
+                Owner::Call(caller) => return self.answer_with_frame(cx, caller, frame(caller.id)),
+                _ => unexpected(),
+            },
             (Err(failure), _) | (_, Err(failure)) => Err(failure),
         };
         match owner {
@@ -173,6 +178,12 @@ impl Gateway {
             Owner::Nobody => {}
             Owner::Errand(errand) => self.ended_errands.push_back((errand, result.is_ok())),
         }
+    }
+
+    /// Whether the plan only reads, for a device that has gone.
+    fn is_abandoned(&self, owner: Owner) -> bool {
+        matches!(owner, Owner::Call(Caller { conn, turn: Some(_), .. })
+            if !self.sessions.by_conn.contains_key(&conn))
     }
 
     pub(crate) fn resume_backed_up(&mut self, cx: &mut Context) {

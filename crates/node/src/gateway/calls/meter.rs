@@ -127,7 +127,7 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
             (Class::Limited, Usage { bytes: 4 * bytes, ..stores(0) })
         }
         // A new device must learn where its history ends, or later messages would count as old.
-        Request::Moved { backlog_after_ms: None, .. } => (Class::Vital, Usage::default()),
+        Request::Moved { backlog: None, .. } => (Class::Vital, Usage::default()),
         Request::Register { .. } | Request::Open(_) | Request::Read(_) | Request::Moved { .. } => {
             (Class::Exempt, Usage::default())
         }

@@ -4,6 +4,7 @@ mod finish;
 mod journals;
 mod lanes;
 mod meter;
+mod returns;
 mod sign_in;
 mod start;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use lanternpost_wire::{
     limits::MAX_CALLS_IN_FLIGHT,
 };
 pub(crate) use meter::{Known, Meter};
+pub(crate) use returns::Returns;
 pub(crate) use withhold::Withheld;
 
 use crate::{
@@ -27,7 +29,7 @@ use crate::{
     errand::ErrandId,
     gateway::{
         Checked, Context, Gateway,
-        admission::Class,
+        admission::{Class, Turn},
         sessions::{Session, Trust},
     },
     outage::unavailable,
@@ -43,11 +45,12 @@ pub(crate) struct Caller {
     id: u64,
     bill: Option<meter::Bill>,
     cost: Option<lanes::Cost>,
+    turn: Option<Turn>,
 }
 
 impl Caller {
     fn of(conn: ConnId, call: &Checked) -> Self {
-        Self { conn, id: call.id, bill: None, cost: None }
+        Self { conn, id: call.id, bill: None, cost: None, turn: None }
     }
 }
 
@@ -140,7 +143,9 @@ impl Gateway {
             || (!session.waiting.iter().any(goes_first)
                 && self.session_allows(cx, conn, kind, &call)
                 && !self.outruns_reports(conn, &call));
-        if ready {
+        if ready && matches!(call.request, Ok(Request::Moved { .. })) {
+            self.start_return(cx, conn, call);
+        } else if ready {
             self.start_in_turn(cx, conn, call);
         } else if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
             session.waiting.push_back(call);
@@ -245,8 +250,7 @@ impl Gateway {
         let signed_in = user.as_ref().filter(|user| !user.is_shut_out());
         let Some(user) = signed_in else {
             let fits = guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
-            let room =
-                scheduler.open() < limits.open_calls && scheduler.admits(Class::SignIn, now_ms);
+            let room = scheduler.open() < limits.open_calls && scheduler.admits(Class::SignIn);
             return if !fits {
                 Err(Outage::RateLimited)
             } else if room {
@@ -268,13 +272,9 @@ impl Gateway {
                 return Ok(());
             }
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
-            // A read's class depends on its reader, so it is judged as it joins the queue.
-            Ok(Request::Read(_)) => true,
-            Ok(Request::Moved { .. }) => {
-                scheduler.admits(Class::Shards, now_ms)
-                    && self.rounds.waiting() < 4 * limits.open_calls
-            }
-            _ => scheduler.admits(Class::Live, now_ms),
+            // These wait for their turns.
+            Ok(Request::Read(_) | Request::Moved { .. }) => true,
+            _ => scheduler.admits(Class::Live),
         };
         if !fits || self.router.command_bytes() >= limits.open_bytes {
             return Err(Outage::Overloaded);
@@ -314,11 +314,14 @@ impl Gateway {
     fn answer_with_frame(
         &mut self,
         cx: &mut Context,
-        Caller { conn, cost, .. }: Caller,
+        Caller { conn, cost, turn, .. }: Caller,
         frame: bytes::Bytes,
     ) {
         if let Some(cost) = cost {
             self.lanes.end(cost);
+        }
+        if let Some(turn) = turn {
+            self.returns.turns.end(turn, cx.now_ms);
         }
         if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
             session.open_calls -= 1;

@@ -46,6 +46,8 @@ impl Gateway {
             epochs: Vec::new(),
             checking_epoch: false,
             expects_pushes: false,
+            is_in_line: false,
+            home: None,
         };
         self.sessions.by_conn.entry(caller.conn).and_modify(|session| session.watches = None);
         self.advise(cx, caller.conn);
@@ -76,6 +78,7 @@ impl Gateway {
             .and_then(|session| self.welcome(cx, conn, &session, nodes_version, current))
         {
             Ok(welcome) => {
+                self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
                 self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
                 self.tell_if_overtaken(cx, conn);
                 self.close_surplus(cx, conn);

@@ -287,9 +287,9 @@ impl Gateway {
                 let adder = Adder { account, chat, at_ms };
                 return Ok(Start::Plan(plan::register(adder, chat.shard(shards), accounts)));
             }
-            Request::Moved { cursor, backlog_after_ms } => {
+            Request::Moved { cursor, backlog } => {
                 user.expects_pushes = true;
-                return Ok(Start::Plan(plan::moved((account, asker), &cursor, backlog_after_ms)));
+                return Ok(Start::Plan(plan::moved((account, asker), &cursor, backlog)));
             }
             _ => {
                 return Err(Denial::Malformed(

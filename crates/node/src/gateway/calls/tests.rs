@@ -78,6 +78,8 @@ fn connect(
         epochs: Vec::new(),
         checking_epoch: false,
         expects_pushes: true,
+        is_in_line: false,
+        home: None,
     };
     gateway.connected(cx, conn);
     gateway.sessions.set_user(conn, Some(user), cx.links);

@@ -47,6 +47,8 @@ pub(crate) type Planned = Result<Plan, Failure>;
 
 pub(crate) enum Plan {
     Answer(Answer),
+    /// The same, as the frame for the call with a given id.
+    Frame(Box<dyn FnOnce(u64) -> bytes::Bytes + Send>),
     /// Steps to take side by side, and what follows from their results, in the same order.
     Steps(Vec<Step>, Then),
     /// Waits until a following backup holds all that earlier steps saw of these shards.

@@ -5,11 +5,13 @@
 use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Asker, Commit, Outcome, Query, ShardCursor};
-use lanternpost_wire::{Answer, Moved, to_bytes};
+use lanternpost_store::{Asker, Commit, Outcome, Placed, Query, ShardCursor};
+use lanternpost_wire::{
+    Answer, EncodedBacklog, Moved, WantedBacklog, limits::PAGE_BYTES, to_bytes,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{Plan, Planned, Step, StepResult, each, unexpected};
+use super::{Plan, Planned, StepResult, each, unexpected};
 use crate::{
     gateway::{follow::Follower, rounds::Leaders, router::Freshness},
     summary::Tag,
@@ -17,8 +19,10 @@ use crate::{
 
 /// The most heads in one answer, with the muted ones, give or take one shard's.
 const MOST_HEADS: usize = 16_384;
-/// The most shards that add a backlog to one answer.
-const MOST_BACKLOGS: usize = 32;
+/// A few shards have most of an account's news, so each may bring this many times its share of the
+/// backlog, within these bounds. What then doesn't fit in the answer is left to reads.
+const SHARES: usize = 4;
+const SHARD_BYTES: (usize, usize) = (4 << 10, 64 << 10);
 const CURSOR_VERSION: u8 = 3;
 
 /// How far one shard's conversations have been listed. A cursor has these in rising order.
@@ -36,13 +40,15 @@ struct Question {
     at: usize,
     /// The period that a whole answer covers.
     period: Option<Commit>,
+    /// How far the shard had come, by its summary.
+    index: Option<u64>,
 }
 
 /// Lists what has grown since `cursor`, at each shard that holds a conversation of the account.
 pub(crate) fn moved(
     (account, asker): (AccountId, Asker),
     cursor: &Bytes,
-    backlog_after_ms: Option<u64>,
+    backlog: Option<WantedBacklog>,
 ) -> Planned {
     let known: Vec<Place> = match postcard::from_bytes(cursor) {
         Ok((CURSOR_VERSION, places)) => places,
@@ -54,11 +60,25 @@ pub(crate) fn moved(
             let Outcome::Shards(shards) = outcome else { return unexpected() };
             let Some(mut places) = places(&shards, known) else { return Ok(forked()) };
             Ok(Plan::Consult(Box::new(move |follower, stats| {
-                let (questions, steps) =
-                    ask((account, asker), &mut places, backlog_after_ms, &leaders, follower);
-                stats.shards_asked += steps.len() as u64;
-                stats.shards_passed_over += (places.len() - steps.len()) as u64;
-                each(steps, move |results| Ok(gather(places, questions, results)))
+                let questions = questions(&account, &mut places, &leaders, follower);
+                stats.shards_asked += questions.len() as u64;
+                stats.shards_passed_over += (places.len() - questions.len()) as u64;
+                let room_bytes = backlog.as_ref().map_or(0, |it| PAGE_BYTES.min(it.bytes as usize));
+                let share_bytes = (SHARES * room_bytes / questions.len().max(1))
+                    .clamp(SHARD_BYTES.0, SHARD_BYTES.1)
+                    .min(room_bytes);
+                let step = |question: &Question| {
+                    let Place { shard, cursor, .. } = places[question.at];
+                    let backlog =
+                        backlog.as_ref().map(|all| part(all, shard, &leaders, share_bytes));
+                    let query = Query::Moved { shard, account, asker, cursor, backlog };
+                    match question.index {
+                        Some(index) => leaders.ask_from(index, query),
+                        None => leaders.ask(query, Freshness::Current),
+                    }
+                };
+                let steps = questions.iter().map(step).collect();
+                each(steps, move |results| Ok(gather(places, questions, results, room_bytes)))
             })))
         })
     })))
@@ -74,42 +94,47 @@ fn places(shards: &[ShardId], known: Vec<Place>) -> Option<Vec<Place>> {
     known.next().is_none().then_some(places)
 }
 
-/// The steps for the shards that may have news. The places of the rest move on to their latest periods.
-fn ask(
-    (account, asker): (AccountId, Asker),
+/// What `shard` is to bring of the backlog.
+fn part(all: &WantedBacklog, shard: ShardId, leaders: &Leaders, bytes: usize) -> WantedBacklog {
+    let places = all.places.iter().filter(|place| place.chat.shard(leaders.shards()) == shard);
+    WantedBacklog { after_ms: all.after_ms, places: places.copied().collect(), bytes: bytes as u32 }
+}
+
+/// The shards that may have news. The places of the rest move on to their latest periods.
+fn questions(
+    account: &AccountId,
     places: &mut [Place],
-    backlog_after_ms: Option<u64>,
     leaders: &Leaders,
     follower: &Follower,
-) -> (Vec<Question>, Vec<Step>) {
-    let (mut questions, mut steps) = (Vec::new(), Vec::new());
+) -> Vec<Question> {
+    let mut questions = Vec::new();
     for (at, place) in places.iter_mut().enumerate() {
         let Place { shard, cursor, period } = *place;
-        let backlog_after_ms = backlog_after_ms.filter(|_| steps.len() < MOST_BACKLOGS);
-        let query = Query::Moved { shard, account, asker, cursor, backlog_after_ms };
         let Some(summary) = leaders.at(shard).and_then(|it| follower.summary(shard, it)) else {
-            questions.push(Question { at, period: None });
-            steps.push(leaders.ask(query, Freshness::Current));
+            questions.push(Question { at, period: None, index: None });
             continue;
         };
         // A period that is in the shard's history vouches for the cursor, as the shard itself would.
-        let is_quiet =
-            |end| cursor.is_within(end) && summary.is_quiet_since(Tag::of(&account), end);
+        let is_quiet = |end| cursor.is_within(end) && summary.is_quiet_since(Tag::of(account), end);
         if period.is_some_and(is_quiet) {
             place.period = summary.latest();
         } else {
-            questions.push(Question { at, period: summary.latest() });
-            let index = summary.index().unwrap_or(u64::MAX);
-            steps.push(leaders.ask_from(index, query));
+            let index = Some(summary.index().unwrap_or(u64::MAX));
+            questions.push(Question { at, period: summary.latest(), index });
         }
     }
-    (questions, steps)
+    questions
 }
 
-fn gather(mut places: Vec<Place>, questions: Vec<Question>, results: Vec<StepResult>) -> Plan {
-    let (mut all_heads, mut whole_backlog, mut complete) = (Vec::new(), Vec::new(), true);
+fn gather(
+    mut places: Vec<Place>,
+    questions: Vec<Question>,
+    results: Vec<StepResult>,
+    mut room_bytes: usize,
+) -> Plan {
+    let (mut all_heads, mut backlogs, mut complete) = (Vec::new(), Vec::new(), true);
     let mut all_muted = Vec::new();
-    for (Question { at, period }, result) in questions.into_iter().zip(results) {
+    for (Question { at, period, .. }, result) in questions.into_iter().zip(results) {
         match result {
             Ok(Outcome::Forked) => return forked(),
             Ok(Outcome::Moved { heads, cursor, more, backlog, muted })
@@ -117,7 +142,10 @@ fn gather(mut places: Vec<Place>, questions: Vec<Question>, results: Vec<StepRes
             {
                 all_muted.extend(muted);
                 all_heads.extend(heads);
-                whole_backlog.extend(backlog);
+                if let Some(left_bytes) = room_bytes.checked_sub(backlog.size()) {
+                    room_bytes = left_bytes;
+                    backlogs.push(backlog);
+                }
                 places[at] = Place { cursor, period: period.filter(|_| !more), ..places[at] };
                 complete &= !more;
             }
@@ -127,13 +155,8 @@ fn gather(mut places: Vec<Place>, questions: Vec<Question>, results: Vec<StepRes
     all_heads.sort_by_key(|head| std::cmp::Reverse(head.at_ms));
     places.retain(|place| place.cursor.has_listed() || place.period.is_some());
     let cursor = to_bytes(&(CURSOR_VERSION, places)).into();
-    Plan::Answer(Answer::Moved(Moved {
-        heads: all_heads,
-        cursor,
-        complete,
-        backlog: whole_backlog,
-        muted: all_muted,
-    }))
+    let moved = Moved { heads: all_heads, cursor, complete, backlog: Vec::new(), muted: all_muted };
+    Plan::Frame(Box::new(move |call| EncodedBacklog::frame(call, moved, &backlogs)))
 }
 
 /// The cursor means nothing here. The empty one that replaces it says so, and lists everything.

@@ -172,7 +172,15 @@ impl MemberState {
         let until = waiting.map(|(_, row)| row.seq).into_iter().chain(self.import_seq).min();
         let (until, filter) = (until.unwrap_or(0), Filter::Succession);
         self.succession = Some(Box::new(self.line_so_far(until)));
-        Read { chat: self.chat, after: 0, until, from: End::Oldest, filter, limit: u32::MAX }
+        Read {
+            chat: self.chat,
+            after: 0,
+            until,
+            from: End::Oldest,
+            filter,
+            limit: u32::MAX,
+            bytes: None,
+        }
     }
 
     /// Takes the answer to `asked`, and returns the next read if there is more.

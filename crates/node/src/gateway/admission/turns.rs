@@ -1,0 +1,112 @@
+//! Returning devices take turns: a few are caught up at once, and the rest wait in line.
+//!
+//! A wait costs nothing, where a refusal would bring the call back. The number of places follows how
+//! promptly turns end. So it settles where a node's queues are short, whatever it is short of.
+
+use std::collections::{BTreeMap, VecDeque};
+
+/// A turn that ends within this time shows room for more, and one that does not shows too many.
+const PROMPT_MS: u64 = 500;
+/// A turn that takes this long is waiting for a shard that is down, and gives its place up.
+const STUCK_MS: u64 = 2_000;
+/// A node that has had no line has this many places beyond twice those that it uses.
+const SPARE_PLACES: usize = 8;
+const LEAST_PLACES: usize = 4;
+/// A device is told that it waits just before it would begin to doubt the node.
+const TELL_AFTER_MS: u64 = 700;
+
+/// A place that is taken, to be given back to [`Turns::end`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Turn(u64);
+
+/// `T` is a call.
+#[derive(Debug)]
+pub(crate) struct Turns<T> {
+    /// Each with when it came. The first `told` know that they wait.
+    line: VecDeque<(u64, T)>,
+    told: usize,
+    /// When each turn under way began, by number. Those up to `last_late` have been counted as late.
+    open: BTreeMap<u64, u64>,
+    last: u64,
+    last_late: u64,
+    /// Twice the number of places, since each turn adds or takes away half of one.
+    halves: usize,
+    /// One for every two messages that are being saved, so that those can't starve the line.
+    least_places: usize,
+}
+
+impl<T> Turns<T> {
+    pub fn new() -> Self {
+        Self {
+            line: VecDeque::new(),
+            told: 0,
+            open: BTreeMap::new(),
+            last: 0,
+            last_late: 0,
+            halves: 2 * SPARE_PLACES,
+            least_places: LEAST_PLACES,
+        }
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.line.len()
+    }
+
+    fn has_place(&self) -> bool {
+        self.open.len() < self.least_places.max(self.halves / 2)
+    }
+
+    /// Whether a newcomer may begin at once.
+    pub fn is_free(&self) -> bool {
+        self.line.is_empty() && self.has_place()
+    }
+
+    pub fn join(&mut self, now_ms: u64, call: T) {
+        self.line.push_back((now_ms, call));
+    }
+
+    /// The first in line, if there is a place for it.
+    pub fn next(&mut self) -> Option<T> {
+        let (_, call) = self.has_place().then(|| self.line.pop_front())??;
+        self.told = self.told.saturating_sub(1);
+        Some(call)
+    }
+
+    pub fn begin(&mut self, now_ms: u64) -> Turn {
+        self.last += 1;
+        self.open.insert(self.last, now_ms);
+        Turn(self.last)
+    }
+
+    pub fn end(&mut self, Turn(number): Turn, now_ms: u64) {
+        self.count_late(now_ms);
+        self.open.remove(&number);
+        if number > self.last_late {
+            let is_needed =
+                !self.line.is_empty() || self.halves / 2 < 2 * self.open.len() + SPARE_PLACES;
+            self.halves = if is_needed { self.halves + 1 } else { self.halves - 1 };
+        }
+    }
+
+    fn count_late(&mut self, now_ms: u64) {
+        let unjudged = self.open.range(self.last_late + 1..);
+        for (&number, _) in unjudged.take_while(|(_, began_ms)| now_ms > **began_ms + PROMPT_MS) {
+            (self.last_late, self.halves) = (number, (self.halves - 1).max(2 * LEAST_PLACES));
+        }
+    }
+
+    /// Lets time pass, while this many messages are being saved.
+    pub fn advance(&mut self, now_ms: u64, messages: usize) {
+        self.least_places = (messages / 2).max(LEAST_PLACES);
+        self.count_late(now_ms);
+        while let Some(stuck) = self.open.first_entry().filter(|it| now_ms >= it.get() + STUCK_MS) {
+            stuck.remove();
+        }
+    }
+
+    /// Those that have waited for long enough to be told so, each once.
+    pub fn take_untold(&mut self, now_ms: u64) -> impl Iterator<Item = &T> {
+        let due = self.line.partition_point(|(came_ms, _)| now_ms >= came_ms + TELL_AFTER_MS);
+        self.line.range(std::mem::replace(&mut self.told, due)..due).map(|(_, call)| call)
+    }
+}

@@ -1,0 +1,58 @@
+//! Invites devices back to a node that has returned, a few at a time.
+//!
+//! A device prefers the node that leads its account's shard, but hears which that is only as it signs
+//! in. So one that has left a failed node would stay away for as long as its connection lasted.
+
+use lanternpost_store::Placed;
+use lanternpost_wire::{NodeId, Notice};
+
+use super::{Context, Gateway, sessions::User};
+use crate::{ConnId, view::ClusterView};
+
+/// How long after a change of leader the first device is invited. A node's shards take 10 s to return.
+const SETTLE_MS: u64 = 15_000;
+/// The invitations are spread over this long, since each move costs a connect.
+const SPREAD_MS: u64 = 60_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Homes {
+    review_at_ms: Option<u64>,
+    /// Connections that may be away from home, each with when to look at it, the earliest last.
+    away: Vec<(u64, ConnId)>,
+}
+
+impl Homes {
+    pub fn leader_changed(&mut self, now_ms: u64) {
+        self.review_at_ms.get_or_insert(now_ms + SETTLE_MS);
+    }
+}
+
+/// The device's home, if that is not the one that it was told. A leader that only stands in is none.
+fn new_home(user: &User, cluster: ClusterView) -> Option<NodeId> {
+    let shard = user.account.shard(cluster.shards().ok()?);
+    let first = *cluster.map()?.placement.get(usize::from(shard))?.first()?;
+    let is_news = user.takes_pushes() && user.home != Some(first);
+    (is_news && cluster.leader(shard) == Some(first)).then_some(first)
+}
+
+impl Gateway {
+    pub(super) fn sweep_homes(&mut self, cx: &mut Context) {
+        while let Some((_, conn)) = self.homes.away.pop_if(|(at_ms, _)| *at_ms <= cx.now_ms) {
+            if let Some(user) = self.sessions.user(conn)
+                && let Some(home) = new_home(user, cx.cluster)
+            {
+                user.home = Some(home);
+                self.notify(cx, conn, Notice::Home(home));
+            }
+        }
+        let is_due = |at_ms: &mut u64| *at_ms <= cx.now_ms && self.homes.away.is_empty();
+        if self.homes.review_at_ms.take_if(is_due).is_some() {
+            let away = self.sessions.matching(|session| {
+                session.user.as_ref().is_some_and(|user| new_home(user, cx.cluster).is_some())
+            });
+            let count = away.len() as u64;
+            let timed = |(nth, conn)| (cx.now_ms + SPREAD_MS * nth / count, conn);
+            self.homes.away = (0..count).rev().zip(away).map(timed).collect();
+        }
+    }
+}
