@@ -13,6 +13,8 @@ use crate::{ConnId, view::ClusterView};
 const SETTLE_MS: u64 = 15_000;
 /// The invitations are spread over this long, since each move costs a connect.
 const SPREAD_MS: u64 = 60_000;
+/// A few devices need not take that long.
+const LONGEST_GAP_MS: u64 = 500;
 
 #[derive(Debug, Default)]
 pub(crate) struct Homes {
@@ -51,7 +53,8 @@ impl Gateway {
                 session.user.as_ref().is_some_and(|user| new_home(user, cx.cluster).is_some())
             });
             let count = away.len() as u64;
-            let timed = |(nth, conn)| (cx.now_ms + SPREAD_MS * nth / count, conn);
+            let spread_ms = SPREAD_MS.min(count * LONGEST_GAP_MS);
+            let timed = |(nth, conn)| (cx.now_ms + spread_ms * nth / count, conn);
             self.homes.away = (0..count).rev().zip(away).map(timed).collect();
         }
     }

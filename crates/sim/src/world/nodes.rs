@@ -372,7 +372,9 @@ impl World {
         if process.skipped_ms < skipped_ms {
             process.node.skip(skipped_ms - std::mem::replace(&mut process.skipped_ms, skipped_ms));
         }
-        process.node.host_mut().set_busy(slot.cpu.is_saturated());
+        if slot.cpu.is_limited() {
+            process.node.host_mut().set_busy(slot.cpu.is_saturated());
+        }
         process.node.advance(Time {
             steady_ms: steady_ms.saturating_add_signed(process.steady_skew_ms),
             unix_ms: unix_ms.saturating_add_signed(slot.clock_skew_ms),

@@ -16,9 +16,9 @@ fn answer_after_a_rewind(world: &mut World, who: Who, backup: &Backup, command: 
             moved.backlog.clear();
             if let Some(head) = true_head {
                 moved.heads = vec![head];
-            } else {
-                true_head = Some(moved.heads[0]);
-                (moved.heads[0].seq, moved.heads[0].hash.0) = (1, [1; 8]);
+            } else if let Some(head) = moved.heads.first_mut() {
+                true_head = Some(*head);
+                (head.seq, head.hash.0) = (1, [1; 8]);
             }
             Verdict::Pass
         }
