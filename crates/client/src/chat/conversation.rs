@@ -490,6 +490,9 @@ impl Conversation {
             return;
         }
         let (me, over) = (cx.me().account, self.members.roster.generation);
+        if std::mem::take(&mut self.members.exchange.wants_cuts) {
+            self.sender(around).repeat_cuts(cx);
+        }
         if self.members.must_leave_again(&cx.db, &self.log) {
             self.sender(around).add_chore(cx, Task::Change(Wish::Leave));
         } else if std::mem::take(&mut self.members.exchange.wants_key) {

@@ -168,10 +168,13 @@ fn a_member_who_builds_on_a_thiefs_facts_vouches_only_for_those_that_would_have_
         let Some(&victim) = early.state().admins().choose(&mut rng) else { return };
         let thief = device(victim, true);
         let is_sound = |it: &Fact| it.signer() != Some(thief.0);
-        let mut shown = early.clone();
-        shown.extend([sign(&thief, early.state().heads(), 20, Change::Add(members(&early)))]).ok();
-        let all = union(&shown, &real);
         for me in members(&early).into_iter().filter(|it| real.state().is_member(it)) {
+            let (mut shown, others) =
+                (early.clone(), early.state().members().filter(|it| *it != me));
+            shown
+                .extend([sign(&thief, early.state().heads(), 20, Change::Add(others.collect()))])
+                .ok();
+            let all = union(&shown, &real);
             assert_eq!(shown.doubtful(&me, is_sound, &[]), [], "seed {seed}");
             let doubts = all.doubtful(&me, is_sound, &[(me, shown.state().heads())]);
             for reader in members(&all).iter().filter(|it| !real.state().is_member(it)) {

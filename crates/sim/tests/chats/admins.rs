@@ -394,7 +394,9 @@ fn someone_whose_account_was_closed_and_who_is_back_takes_the_changes_in_between
 
 #[test]
 fn someone_who_is_back_takes_the_changes_in_between_although_a_restore_has_lost_their_entries() {
-    for (is_group_lost, is_replaced_first) in [(false, false), (true, false), (false, true)] {
+    for (is_group_lost, is_replaced_first) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
         let mut world = World::new(34, 3);
         let [(ada, shares), (eve, _), (bob, _)] = ["ada", "eve", "bob"].map(|it| world.sign_up(it));
         let early = world.back_up();
@@ -405,7 +407,10 @@ fn someone_who_is_back_takes_the_changes_in_between_although_a_restore_has_lost_
         }
         if is_replaced_first {
             world.recover(&shares);
+            // So the removal is finished again before the group's facts are back.
+            refuse_returns(&mut world);
             restore(&mut world, &backup, &[eve, bob]);
+            world.filter(|_, _| Verdict::Pass);
             [eve, bob].into_iter().for_each(|who| wake(&mut world, who));
         } else {
             restore(&mut world, &backup, &[]);
@@ -413,6 +418,23 @@ fn someone_who_is_back_takes_the_changes_in_between_although_a_restore_has_lost_
         }
         return_and_send(&mut world, [eve, bob], chat);
     }
+}
+
+/// A thief and a store that lies could show ada's new device and bob the very same.
+#[test]
+#[should_panic(expected = "a removed device changed this group")]
+fn limit_lost_changes_need_no_voucher_although_their_device_was_removed_before_they_came_back() {
+    let mut world = World::new(34, 3);
+    let [(ada, shares), (eve, _), (bob, _)] = ["ada", "eve", "bob"].map(|it| world.sign_up(it));
+    let chat = world.create_group(ada, "club", &["bob"]);
+    let backup = world.back_up();
+    for change in [remove(chat, "bob"), add(chat, "eve"), leave(chat)] {
+        world.chat(ada, change);
+    }
+    restore(&mut world, &backup, &[ada, eve, bob]);
+    world.recover(&shares);
+    [eve, bob].into_iter().for_each(|who| wake(&mut world, who));
+    return_and_send(&mut world, [eve, bob], chat);
 }
 
 #[test]

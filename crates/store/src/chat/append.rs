@@ -61,10 +61,11 @@ impl Chats {
         let entry = proposed.append.entry.clone();
         let (chat, who) = (entry.chat, Caller { account: entry.account, device: entry.device });
         let target = match &entry.body {
-            Body::Cut { device, .. } => self.writers.load(&(chat, *device), kv),
+            Body::Cut { device, .. } => {
+                self.to_be_cut(&Caller { device: *device, ..who }, chat, kv)
+            }
             _ => None,
         };
-        let target = target.map(|writer| Writer::clone(writer));
         let mut log = self.logs.load(&chat, kv);
         let before = log.as_ref().map_or_else(Log::default, |log| ***log);
         let circle = self.circles.load(&chat, kv).map(|circle| &**circle);
@@ -250,8 +251,12 @@ impl Chats {
 
     fn cut(&mut self, out: &Caller, chat: &ChatId, seq: u64, kv: &mut Kv) {
         writer_key(Space::Uncut, out, chat).delete(kv);
-        if let Some(writer) = self.writers.load(&(*chat, out.device), kv) {
-            writer.edit().status = Status::Cut { seq };
+        match self.writers.load(&(*chat, out.device), kv) {
+            Some(writer) => writer.edit().status = Status::Cut { seq },
+            None => {
+                let writer = Writer::new(out.account, Status::Cut { seq });
+                self.writers.insert((*chat, out.device), writer);
+            }
         }
     }
 }

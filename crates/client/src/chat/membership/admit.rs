@@ -114,6 +114,7 @@ impl MemberState {
         held.group
             .extend(incoming.facts.iter().map(|(fact, ..)| fact.clone()))
             .expect("they have been checked");
+        self.exchange.wants_cuts |= held.group.len() < known + incoming.facts.len();
         let shown = credentials::shown(&incoming.facts);
         for mut listed in incoming.facts {
             let signer = listed.0.signer();

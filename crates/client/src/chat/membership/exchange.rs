@@ -47,6 +47,8 @@ pub struct Exchange {
     rest: Option<Retry>,
     /// Whether facts may have come back after a loss, so that the key may need bringing up to date.
     pub wants_key: bool,
+    /// Whether facts that were held have been listed anew, so that their cuts may be lost.
+    pub wants_cuts: bool,
     /// The latest generation whose record has been searched for a title, and that title.
     pub(super) title_sought: Option<(u64, Hash)>,
     /// What was wrong with the store's last list.

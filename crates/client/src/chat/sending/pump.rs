@@ -1,6 +1,7 @@
 //! Queueing jobs, sending them in rounds, and ending them.
 
-use lanternpost_wire::{Denial, MessageId, MissingCut, Outage, Request};
+use lanternpost_identity::DeviceId;
+use lanternpost_wire::{Denial, GroupFactId, MessageId, MissingCut, Outage, Request, Tip};
 
 use super::compose::{Stop, refusal};
 use super::job::{Draft, Job, Outcome, Task};
@@ -19,6 +20,9 @@ use crate::{CommandId, Ctx, Error, Reply};
 const MAX_JOBS: usize = 100_000;
 /// How long a device persists with an entry that no one is waiting for.
 const CHORE_MS: u64 = 10_000;
+
+/// An out device, and the fact that its first cut named.
+type NamedFact = (DeviceId, GroupFactId);
 
 impl Sender<'_> {
     pub fn enqueue(
@@ -70,14 +74,23 @@ impl Sender<'_> {
         self.log.attempt = self.log.attempt.max(cut.attempt);
         // After a restore the cut may be due again before the group's facts are back.
         let key = ChatTable::CutFacts.of(self.chat).bytes(&cut.device.0);
-        let last_fact = cx.db.get(&key).or(cut.last_fact);
-        last_fact.into_iter().for_each(|fact| cx.db.put(key.clone(), &fact));
+        let last_fact = cx.db.get(&key).map(|(_, fact): NamedFact| fact).or(cut.last_fact);
+        last_fact.into_iter().for_each(|fact| cx.db.put(key.clone(), &(cut.device, fact)));
         let task = Task::Cut { device: cut.device, tip: cut.tip, last_fact };
         if !self.is_queued(&task) {
             (self.outbox.retry, self.outbox.store.wait_until_ms) = (Retry::default(), 0);
             self.outbox.crowded = false;
             let id = self.shared.next_id(cx);
             self.push_front(cx, id, task, cx.now_ms + CHORE_MS);
+        }
+    }
+
+    /// A store that has lost all of an out device's entries asks for no cut, so those that named
+    /// facts are offered again. It turns down any that it does not lack.
+    pub fn repeat_cuts(&mut self, cx: &mut Ctx) {
+        let rows = cx.db.scan::<NamedFact>(&ChatTable::CutFacts.of(self.chat), &[], usize::MAX);
+        for (_, (device, fact)) in rows {
+            self.add_chore(cx, Task::Cut { device, tip: Tip::default(), last_fact: Some(fact) });
         }
     }
 
