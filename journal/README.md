@@ -86,6 +86,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Groups and places after a restore](groups-after-a-restore.md)
 - [A group's facts on the device](groups-on-the-device.md)
 - [A model's test of groups and of closing accounts](testing-groups.md)
+- [What proves a group's signer once a restore has lost it](what-proves-a-signer.md)
 - [A status that can be acted on](true-status.md)
 - [Reaching a node](reaching-a-node.md)
 - [Upgrading from 0.2.0](upgrading.md)

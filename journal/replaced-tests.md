@@ -305,3 +305,8 @@ No second model has read these changes.
 | The mode `aftermath` | Half of its sends have keys, so that messages are still saved again and moved. |
 | `a_contact_that_holds_a_lost_link_and_its_removal_writes_again_once_their_author_is_removed` | It demanded a refusal that is now mended. It spoils the contact's batch to keep that refusal, and no assertion changed. |
 | The stories' replacement of the shares | It may be repeated once if it was unconfirmed and an era began meanwhile. The repeat must succeed, and the later checks use the new shares as before. |
+
+## A lost signer
+
+`no_device_is_given_a_leaving_whose_lost_signer_it_would_wait_for` would pass without reaching its guard, now that [credentials](what-proves-a-signer.md) come with the leaving. Its successor,
+`no_device_is_given_a_fact_whose_lost_signer_it_would_wait_for`, makes the same demand with the credentials left out, and with another account's. No second model has read this change.

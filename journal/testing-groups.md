@@ -32,15 +32,10 @@ advice to appoint someone who was out, and no warning on removing someone who wa
 
 ## What is left
 
-- **Other facts of a lost account still hold back those after them.** That is so for a lost admin's changes, and for a leaving on which no admin has built.
-  `known_issue_a_leaving_comes_back_although_it_follows_that_of_a_lost_account` shows it. If devices took such a fact unchecked, a store could forge it. The cure is to let a member
-  give back enough of a lost account to prove a signer, which has not been tried.
-- **The doubt of someone who returns stays in three cases:** its account was closed, a restore has lost the entries that would end the doubt, or it was removed again by an admin from its first absence.
-  `known_issue_someone_who_is_back_twice_takes_a_new_admin_from_each_absence` shows the last, and the first is from reading. The cure for those two is for the store to prove to the cut an entry from the member's absence, which has not been tried.
+Four more faults were found here: a lost account's facts held back later ones, someone who returned could stay in doubt, a restore from before a closing voided grants, and
+a stolen device could give a group away. [Their own entry](what-proves-a-signer.md) says what became of each.
+
 - **A backup that lacks a change from before the upgrade loses the later ones too,** since they rest on another import.
-- **A restore from before a closing voids what that admin granted since the backup.** The closing is applied to the backup's heads, and so crosses those facts. Letting the first closing's place count
-  would let a store that lies put a closing after a closed admin's forgery, since the operator signs no heads.
-- **A stolen device of an admin can give the group away for good,** also while a restore has lost its removal.
 
 ## A model review of the rule for returns
 
@@ -62,7 +57,7 @@ A member can read the entry that took it out, so the device has that entry prove
 | Someone who was removed and is back sends without a cache | It is refused. | It is read, from a rebuilt device and from a recovered one. |
 
 **The cost.** Someone who really was out is as exposed as a first joiner. A thief and a store that lies can add it to a false list, on a device that holds no real return.
-Reverting would have ended that, but would have stopped honest members for good with no fault at all. The new rule has had no second reader.
+Reverting would have ended that, but would have stopped honest members for good with no fault at all. [A second reader](what-proves-a-signer.md#a-second-reading-of-g8) found no fault in this rule, and two elsewhere in G8.
 
 The doubts are worked out at most twice. Repeating that until nothing changes would cover second removals, but a hostile admin could then cost each member a pass over all facts for each removal.
 
