@@ -62,7 +62,7 @@ impl Chats {
         let (chat, who) = (entry.chat, Caller { account: entry.account, device: entry.device });
         let target = match &entry.body {
             Body::Cut { device, .. } => {
-                self.to_be_cut(&Caller { device: *device, ..who }, chat, kv)
+                self.cut_target(&Caller { device: *device, ..who }, chat, kv)
             }
             _ => None,
         };

@@ -81,7 +81,7 @@ impl Chats {
 
     /// The chain that a cut would end. It is empty if only the device's facts came back after a loss,
     /// when it was out already.
-    pub(super) fn to_be_cut(&mut self, who: &Caller, chat: ChatId, kv: &Kv) -> Option<Writer> {
+    pub(super) fn cut_target(&mut self, who: &Caller, chat: ChatId, kv: &Kv) -> Option<Writer> {
         let known = self.writers.load(&(chat, who.device), kv).map(|it| Writer::clone(it));
         known.or_else(|| {
             last_fact(&who.account, &chat, &who.device, kv)?;
