@@ -49,11 +49,15 @@ Each of these failed in the simulator without its fix:
 A byte in each message's row, a new table in the cache, and a new field in `Message`. A log that is read afresh costs one
 look-up for each message.
 
+## A reply to the old place
+
+Such a reply showed no excerpt. A pointer from the old place would not help a device that never held it, so the app looks for the id among the messages of later eras, and takes the first.
+That is one scan for each view with such a reply, and none in a cluster that has had no restore. The test is `a_reply_to_a_place_that_a_restore_has_lost_quotes_the_message_where_it_was_saved_again`.
+
 ## What is left
 
 - The old place was looked for only among the last 16,384 messages of earlier eras. [That bound is gone](bug-new-two-seqs-from-far-back.md).
 - A message that was printed before a restore, and that its caller then has saved again under its key or id, was printed under its old `seq`. [No design avoids that](#a-send-in-flight-at-a-restore).
-- A reply that quoted the old place shows no excerpt.
 - After disks are put back with no restore, a device may show as new some messages from before it was linked, and the form below stays.
 
 ## A send in flight at a restore

@@ -65,10 +65,22 @@ The leader also decodes each command once more, and reads a key record's standin
 
 The tests are `no_text_under_a_removed_devices_key_is_logged`, `shares_that_are_replaced_under_a_suspension_open_nothing_later_in_the_log` and `a_key_record_that_a_removed_device_could_open_is_logged_without_its_title`.
 
-## Still open
+## Telling the contacts
 
-A contact that stays connected is not told of the change, so it may offer a message under the old key long afterwards. The store could tell it, and that has not been tried.
-`known_issue_a_replacement_under_a_suspension_renews_the_keys` shows such an offer, a minute after the change.
+A contact that stayed connected was not told of the change, so it offered a message under the old key long afterwards. So did one that had been away and had caught up, unless the key had been renewed.
+
+| Option | Outcome |
+|---|---|
+| A notice that is pushed and not stored | Not built. It reaches no one who is away, so every first send of a connection would have to ask. |
+| The store writes a marker into each conversation whose key it makes stale | Chosen. Pushes, catching up and the search for gaps carry it as they are. |
+
+A marker proves nothing, so it only has the device ask before it sends. It has the time of the entry before it, which keeps the order of the list of chats. Commands of earlier versions write none, so their logs replay as they did.
+It costs one entry in each conversation at each new epoch, unless the key is stale already. That was not measured.
+
+We had believed that a process which had just started was safe, from 40 runs. Those had a renewal. Without one the new test failed, so such a process now asks first unless it has heard what has moved and has read that conversation.
+
+The tests are `a_contact_is_told_of_a_stale_key_although_a_suspension_keeps_it_from_being_renewed` and `a_contact_remembers_across_a_restart_that_it_was_told_of_a_stale_key`.
+A conversation that an account has muted is neither pushed nor listed to it, so it may miss the marker, and the leader's redaction is all that protects its next message there.
 
 ## What no design closes
 

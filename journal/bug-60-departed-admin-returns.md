@@ -118,8 +118,8 @@ Any member now gives the admin's leaving back, with all that came before it. Nin
 every member holds the same facts as if the past admin had dated an addition back on purpose, and that one must not count. So the joining is void, and the members and the joiner are told to have it made again
 (`a_joining_that_crosses_its_authors_leaving_is_shown_as_void_with_its_remedy`).
 
-**Changes that 0.2.0 or 0.3.0 wrote don't come back: not reached, on purpose.** They are no facts, and have no receipts. This is worse than 0.3.0, whose admins repeated most of them, but keeping that meant keeping the whole ledger.
-It takes a restore from a backup that is older than the upgrade. Devices that saw someone go still send them nothing, and an admin can make the change again. If the lost change is the leaving of an admin who never connects, the group stays silent
+**A group waits for an admin whose lost leaving is from before 0.4.0: not reached.** [The other old changes are made again](lost-changes-of-old-groups.md), and so is that leaving once the admin connects.
+Members can return it only if 0.3.0 signed it, the group has no facts yet, and the post would not pass to someone who has been removed. No answer is wrong meanwhile, and the refusal names the cause
 (`known_issue_a_group_carries_on_although_its_admins_lost_leaving_was_written_by_0_2_0`).
 
 ## Attempts to break it

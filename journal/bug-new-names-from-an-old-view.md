@@ -54,5 +54,7 @@ That breaks [the promise](../docs/promises.md) that a device sends elsewhere whi
 A device that creates, renames or first writes in a namesake now leaves a hidden note in the account's own conversation. We had guessed that this needed a new call, and it needs none.
 The app's setting stays, since the app also counts a contact's group as accepted. The test has the same name as the app's, in the simulator.
 
+The app at first went by its setting alone, and missed a namesake that only such a program had seen. It now asks the library for those notes too (`a_namesake_that_only_a_program_on_the_library_has_told_of_counts_too`).
+
 ## What is left
-By reading, the app goes by its setting alone, so it misses a namesake that only a program on the library has seen. A device that dies before its note is saved leaves the others nothing to go by. An only device writes no note, since founding that conversation counts against its rate. So one that is linked later, and has never heard from that shard, has none either.
+A device that dies before its note is saved leaves the others nothing to go by. An only device writes no note, since founding that conversation counts against its rate. So one that is linked later, and has never heard from that shard, has none either.

@@ -37,7 +37,7 @@ Groups that began before 0.4.0 don't get this for their old members, whose recor
 A store that lies, with a removed device of the only admin, can make that admin leave, and the next member can then add people. Version 0.3.0 fooled every other member in the same way, but not that admin's own devices, which asked for a proof from the leaving to the device's cut.
 A leaving that was lost and given back is on no chain, and has no such proof. If its device was removed afterwards, a new device holds the same facts as under the forgery. Refusing both would stop an honest group for good. The lie needs a present member's help, who can read the group anyway.
 
-Changes that earlier versions wrote [no longer come back](bug-60-departed-admin-returns.md#what-is-left) after a restore.
+Changes that earlier versions wrote are [made again](lost-changes-of-old-groups.md) after a restore, and not given back.
 
 ## What it costs
 

@@ -32,8 +32,14 @@ The test of a missing proof found a hole. A returned member who had not fetched 
 
 Version 0.3.0 kept no signed entries. So a device looks once through each group's history, and reads the log again if it finds an amendment that someone has missed.
 
+## An unfinished removal
+
+An edit was dropped for good if its device's removal was unfinished when it was passed on, since there was no cut to prove it by. The device now notes that, and reads the log again when the cut comes. It does so once for each removed device,
+so an edit that a thief signed after the cut causes no loop. Keeping the edit aside would save that reading, but needs a second queue with its own proofs and retries, for a rare case.
+The test is `an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_counts_once_that_ends`.
+
 ## What is left
 
-An edit is dropped if its device's removal is unfinished at the moment when it is passed on, since there is no cut to prove it by. A deletion needs no proof, so a thief and a member together can hide that account's old messages from a returned member.
+A deletion needs no proof, so a thief and a member together can hide that account's old messages from a returned member.
 
 The tests are `a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time` and `an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time`. In both, the author never connects again. `crates/sim/tests/chats/missed.rs` has an adder who dies, and false disclosures.

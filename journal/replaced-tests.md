@@ -291,7 +291,7 @@ Five tests that had become `limit_*` are known issues again, since [their argume
 ## An edit that is passed on
 
 `an_edit_that_is_passed_on_is_news_once_and_not_on_a_later_device` demanded a line that [broke the promise of order](missed-edits.md). No release had it. Its successor demands that the
-edit is in both devices' history and in neither's inbox. No second model has read this change.
+edit is in both devices' history and in neither's inbox. A second model has read both. The successor is as strict: it keeps the story, compares both inboxes whole, and adds that the laptop holds the edit, which the first never checked.
 
 ## Sends in flight at a restore, and lost facts
 
@@ -310,3 +310,15 @@ No second model has read these changes.
 
 `no_device_is_given_a_leaving_whose_lost_signer_it_would_wait_for` would pass without reaching its guard, now that [credentials](what-proves-a-signer.md) come with the leaving. Its successor,
 `no_device_is_given_a_fact_whose_lost_signer_it_would_wait_for`, makes the same demand with the credentials left out, and with another account's. No second model has read this change.
+
+## Markers of a stale key
+
+The store now [writes a marker](bug-47-replaced-shares-read-on.md#telling-the-contacts) when a key becomes stale, and lost changes of old groups are made again. No second model has read these changes.
+
+| Test | Change |
+|---|---|
+| `no_text_under_a_removed_devices_key_is_logged` | The marker is kept from the sender, who would otherwise offer nothing under the old key. The assertions are the same. |
+| `nothing_is_saved_past_a_told_removal_and_history_matches_the_pushes` | The model counts markers among the pushes. |
+| `a_device_that_rotates_replaces_its_conversations_keys_before_anyone_needs_them` | Its message is one place later. |
+| `a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down` | It takes the first seed that puts the newer group on a node of its own, where it had asserted that of one seed. |
+| `whoever_saw_an_old_departure_that_a_restore_has_lost_sends_nothing_until_it_is_made_again` | The admin's user no longer repeats the removal. |

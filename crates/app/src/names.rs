@@ -461,7 +461,25 @@ mod tests {
             let Ask::Chat(command) = command else { return Err(Error::NotCurrent) };
             Ok(Reply::Chat(match command {
                 ChatCommand::FindGroups => ChatReply::Done,
+                ChatCommand::Namesakes(_) => ChatReply::Namesakes(Vec::new()),
                 ChatCommand::Recorded { .. } => ChatReply::Recorded(vec![(1, told.clone())]),
+                ChatCommand::List => ChatReply::Chats(vec![book(2, true)]),
+                ChatCommand::Backlogs => ChatReply::Backlogs(Vec::new()),
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        assert_eq!(app.destination("book").await, Err(unread_namesakes("book", vec![newer])));
+    }
+
+    #[tokio::test]
+    async fn a_namesake_that_only_a_program_on_the_library_has_told_of_counts_too() {
+        let newer = ChatId([3; 16]);
+        let app = crate::model::app(Path::new("unused"), move |command| {
+            let Ask::Chat(command) = command else { return Err(Error::NotCurrent) };
+            Ok(Reply::Chat(match command {
+                ChatCommand::FindGroups => ChatReply::Done,
+                ChatCommand::Namesakes(ChatId([2, ..])) => ChatReply::Namesakes(vec![newer]),
+                ChatCommand::Recorded { .. } => ChatReply::Recorded(Vec::new()),
                 ChatCommand::List => ChatReply::Chats(vec![book(2, true)]),
                 ChatCommand::Backlogs => ChatReply::Backlogs(Vec::new()),
                 _ => return Err(Error::Unreachable),
@@ -479,6 +497,7 @@ mod tests {
             let Ask::Chat(command) = command else { return Ok(Reply::Done) };
             Ok(Reply::Chat(match command {
                 ChatCommand::FindGroups => ChatReply::Done,
+                ChatCommand::Namesakes(_) => ChatReply::Namesakes(Vec::new()),
                 ChatCommand::Era => ChatReply::Era(0),
                 ChatCommand::History { .. } => ChatReply::Messages(Vec::new()),
                 ChatCommand::Recorded { .. } => ChatReply::Recorded(Vec::new()),

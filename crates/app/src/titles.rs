@@ -69,8 +69,14 @@ impl App {
 
     /// Refuses a title that, by another device's word, also belongs to a group that this one lacks.
     pub(crate) async fn check_namesakes(&self, title: &str) -> Result<(), Error> {
-        let told = Vec::from_iter(self.settings().await?.titled(Title::of(title)));
-        let all = if told.is_empty() { Vec::new() } else { self.chat_infos().await? };
+        let mut told = BTreeSet::from_iter(self.settings().await?.titled(Title::of(title)));
+        let (all, folded) = (self.chat_infos().await?, fold(title));
+        // A program on the library alone has no settings, and leaves notes of its own.
+        for info in all.iter().filter(|it| it.group && fold(&it.title) == folded) {
+            told.extend(
+                ask_chat!(self.device, ChatCommand::Namesakes(info.chat) => Namesakes).await?,
+            );
+        }
         if told.iter().all(|chat| all.iter().any(|it| it.chat == *chat && !it.title.is_empty())) {
             return Ok(());
         }
@@ -78,7 +84,7 @@ impl App {
         if self.device.call(lanternpost_client::Command::Sync).await.is_ok() {
             return Ok(());
         }
-        Err(unread_namesakes(title, told))
+        Err(unread_namesakes(title, Vec::from_iter(told)))
     }
 }
 

@@ -345,9 +345,18 @@ impl Shard {
             }
             Command::SetStandings { standings, bars, runs, .. } => {
                 runs.iter().for_each(|(who, before)| runs::end(who, *before, kv));
-                let set =
-                    standings.iter().map(|(id, new)| (*id, chats.set_standing(id, new, &bars, kv)));
-                (Answer::Published(set.collect()), Some(Change::Standings(standings)))
+                let mut outdated = Vec::new();
+                let set = |(id, new): &(_, _)| {
+                    (*id, chats.set_standing(id, new, &bars, &mut outdated, kv))
+                };
+                let published = standings.iter().map(set).collect();
+                outdated.retain(|_| version > 3);
+                let markers = chats.mark_stale(outdated, (index, restores), kv);
+                let mut change = Change::Standings(standings);
+                if !markers.is_empty() {
+                    change = Change::Several([change].into_iter().chain(markers).collect());
+                }
+                (Answer::Published(published), Some(change))
             }
             Command::Told { at, accounts: told, .. } => {
                 told.iter().for_each(|(id, index)| accounts.told(at, id, *index, kv));

@@ -14,7 +14,8 @@ id_type! {
 }
 
 impl Entry {
-    /// The entry by which the store tells members of facts that no entry of theirs has brought.
+    /// The entry by which the store tells members of facts that no entry of theirs has brought. With
+    /// no `heads`, it tells them that the conversation's key is stale.
     pub fn marker(chat: ChatId, heads: Vec<GroupFactId>) -> Self {
         let (account, device, epoch, n, prev, id, original, signature) = Default::default();
         let (version, body) = (ENTRY_VERSION, Body::Group { heads });

@@ -17,8 +17,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternpost_client::{ChatCommand, ChatId, Content, Error, Message};
+use lanternpost_client::{ChatCommand, ChatId, Content, Error, Message, MessageId};
 use lanternpost_identity::AccountId;
+use lanternpost_wire::ERA_SHIFT;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
@@ -57,6 +58,14 @@ pub(crate) struct Index {
     /// Counts a long message as several.
     unsaved_weight: usize,
     recent: BTreeMap<(ChatId, u64), Arc<Page>>,
+    later: Option<Arc<Later>>,
+}
+
+/// The first place of each id in one conversation, `from` the start of an era.
+struct Later {
+    chat: ChatId,
+    from: u64,
+    places: BTreeMap<MessageId, u64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -133,6 +142,7 @@ impl Index {
             unsaved,
             unsaved_weight: 0,
             recent,
+            later: None,
         })
     }
 
@@ -258,11 +268,33 @@ impl Index {
 
     /// The start of a message as it now stands. It is blank if the message is not to be seen here.
     pub(crate) async fn quote(&mut self, chat: ChatId, at: Target) -> Result<Quote, Error> {
+        let at = self.follow_move(chat, at).await?;
         let page = self.page(chat, at.seq).await?;
         Ok(page
             .post(at)
             .filter(|post| !self.hides(*post))
             .map_or(at.into(), |post| self.start_of(post)))
+    }
+
+    /// Where the message of `at` is, if a restore has lost that place and it has been saved again.
+    /// A device that never held the old place has only the id to go by.
+    async fn follow_move(&mut self, chat: ChatId, at: Target) -> Result<Target, Error> {
+        if self.page(chat, at.seq).await?.post(at).is_some() {
+            return Ok(at);
+        }
+        let next_era = ((place(at.seq) >> ERA_SHIFT) + 1) << ERA_SHIFT;
+        if self.later.as_ref().is_none_or(|it| (it.chat, it.from) != (chat, next_era)) {
+            let (mut walk, mut places) =
+                (Walk::new(chat, next_era..u64::MAX, false), BTreeMap::new());
+            while let Some(page) = walk.next(self).await? {
+                for Target { seq, id } in page.posts().map(View::at) {
+                    places.entry(id).or_insert(seq);
+                }
+            }
+            self.later = Some(Arc::new(Later { chat, from: next_era, places }));
+        }
+        let seq = self.later.as_ref().and_then(|it| it.places.get(&at.id));
+        Ok(seq.map_or(at, |&seq| Target { seq, ..at }))
     }
 
     pub(crate) fn start_of(&self, post: View<'_>) -> Quote {
@@ -272,6 +304,7 @@ impl Index {
 
     async fn fold(&mut self, mut message: Message) -> Result<(), Error> {
         let (chat, at) = (message.chat, Target { seq: message.seq, id: message.id });
+        self.later = None;
         let awaited = Target { seq: place(at.seq), ..at };
         let has_marks = awaited != at && self.page(chat, awaited.seq).await?.awaits(awaited);
         for &seq in message.former_seqs.iter().chain(has_marks.then_some(&awaited.seq)) {

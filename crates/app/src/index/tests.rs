@@ -51,6 +51,29 @@ async fn a_deletion_and_a_reply_that_come_first_find_their_target_however_rollba
     }
 }
 
+#[tokio::test]
+async fn a_reply_to_a_place_that_a_restore_has_lost_quotes_the_message_where_it_was_saved_again() {
+    let home = tempfile::tempdir().unwrap();
+    let options = Options::home(home.path(), Secret::from_bytes([1; 32]));
+    let app = App::alone(options, Protection::Key).unwrap().0;
+    let device = app.device.with_timeout(Duration::from_secs(600));
+    for (has_held_it, reply_seq) in [(true, 6), (true, 1 << 32 | 1), (false, 1 << 32 | 900)] {
+        let mut index = Index::load(device.clone(), AccountId::default()).await.unwrap();
+        let lost = message(5, Content::Text("at noon?".into()));
+        let (chat, to) = (lost.chat, Target { seq: 5, id: lost.id });
+        let reply = message(reply_seq, Note::Reply { to, text: "yes".into() }.into());
+        let (answer, seq) = (Target { seq: reply.seq, id: reply.id }, 1 << 32 | 2);
+        let former_seqs = Vec::from_iter(has_held_it.then_some(5));
+        let again = Message { seq, former_seqs, ..lost.clone() };
+        for message in has_held_it.then_some(lost).into_iter().chain([reply, again]) {
+            index.fold(message).await.unwrap();
+        }
+        let page = index.page(chat, answer.seq).await.unwrap();
+        let quote = index.show(chat, page.post(answer).unwrap()).await.unwrap().reply_to.unwrap();
+        assert_eq!((quote.seq, quote.excerpt.as_str()), (seq, "at noon?"));
+    }
+}
+
 const ME: AccountId = AccountId([1; 32]);
 const BOB: AccountId = AccountId([2; 32]);
 

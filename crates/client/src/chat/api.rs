@@ -151,6 +151,9 @@ pub enum ChatCommand {
     /// Waits until the device has heard what has moved, and has found out which of that is a group and
     /// what it is called. It reads no backlog for that. Answered `Done`.
     FindGroups,
+    /// The groups that the account's other devices have taken up under this one's title. The device
+    /// may not know them yet.
+    Namesakes(ChatId),
     /// How many milliseconds ago part of a frame last came that takes long to arrive, on the
     /// connection that is in use.
     Trickle,
@@ -196,6 +199,7 @@ pub enum ChatReply {
     SendKeys(SendKeys),
     OwnChat(OwnChatRead),
     Backlogs(Vec<(ChatId, u64)>),
+    Namesakes(Vec<ChatId>),
     Trickle(Option<u64>),
     Unread(bool),
     Received(Received),

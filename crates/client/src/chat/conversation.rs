@@ -13,7 +13,7 @@ use crate::chat::common::tracked::Tracked;
 use crate::chat::common::watchers::Topic;
 use crate::chat::keys::Keys;
 use crate::chat::log::{Lane, Log};
-use crate::chat::membership::MemberState;
+use crate::chat::membership::{MemberState, Repeat};
 
 use crate::chat::receiving::check::Check;
 use crate::chat::receiving::fetch::Fetch;
@@ -33,7 +33,8 @@ use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
 
 /// The tables in which a conversation leaves unfinished work for the next run.
-pub const UNFINISHED_WORK: [Table; 7] = [
+pub const UNFINISHED_WORK: [Table; 8] = [
+    Table::LostChanges,
     Table::OwedSince,
     Table::Held,
     Table::Unsettled,
@@ -482,11 +483,18 @@ impl Conversation {
 
     /// Queues what is due once facts that a group had lost are back, and its log has been read.
     fn mend_group(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
-        if self.members.roster.facts().is_none()
-            || self.members.is_behind()
-            || self.holds.contains(Waiter::Roster(self.chat))
-            || !self.log.has_control(self.log.head.max(self.members.roster.listed_to()))
-        {
+        let is_read = !self.members.is_behind()
+            && !self.holds.contains(Waiter::Roster(self.chat))
+            && self.log.has_control(self.log.head.max(self.members.roster.listed_to()));
+        let is_sure = is_read && self.log.head > 0 && self.log.checkpoints.are_sure();
+        for repeat in self.members.due_repeats(cx, is_sure, &mut self.alarm) {
+            let task = match repeat {
+                Repeat::Change(change) => Task::Change(Wish::Repeat(change)),
+                Repeat::Leaving(leaving) => Task::GiveBack(leaving),
+            };
+            self.sender(around).add_chore(cx, task);
+        }
+        if !is_read || self.members.roster.facts().is_none() {
             return;
         }
         let (me, over) = (cx.me().account, self.members.roster.generation);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lanternpost_crypto::Hash;
 use lanternpost_wire::{ChatId, Stored, Tip};
 use serde::{Deserialize, Serialize};
 
@@ -65,12 +66,17 @@ pub struct Log {
     pub boundary_restores: u64,
     /// Whether version 0.2.0 drew the boundary. It could not have seen an entry that 0.4.0 signed.
     pub is_boundary_old: bool,
+    /// The `seq` of the store's latest marker that the key was stale.
+    pub stale_seq: u64,
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
     overlap: u64,
     /// The place of the first entry that this version neither knows nor may skip.
     #[serde(skip)]
     pub stop: Option<u64>,
+    /// The latest entry of a later version's kind that may not be skipped, if this program knows it.
+    #[serde(skip)]
+    pub understood: Option<(u64, Hash)>,
     /// Entries beyond the live cursor that were pushed.
     #[serde(skip)]
     ahead: BTreeSet<u64>,

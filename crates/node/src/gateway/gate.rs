@@ -233,6 +233,11 @@ impl Parsed {
         {
             self.call.request = Err(denial);
         }
+        if let Some(entry) = self.append().map(|append| &append.entry)
+            && matches!(&entry.body, Body::GivenBack { leaving, .. } if !leaving.is_signed(entry.chat))
+        {
+            self.call.request = Err(Denial::BadSignature);
+        }
         self.call.hash = self.append().map(|append| append.entry.hash()).unwrap_or_default();
     }
 
@@ -276,6 +281,8 @@ fn predates_facts(body: &Body) -> bool {
             record.origin != Origin::Direct && record.heads.is_empty()
                 || !record.restated.is_empty()
         }
+        // Until a group has facts, nothing else brings back the leaving of an admin who stays away.
+        Body::GivenBack { .. } => false,
         _ => body.leaves_by().is_some(),
     }
 }

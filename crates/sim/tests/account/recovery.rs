@@ -248,6 +248,11 @@ fn no_text_under_a_removed_devices_key_is_logged() {
         let offered = Rc::new(RefCell::new(Vec::new()));
         let copy = offered.clone();
         world.filter(move |who, frame| {
+            // Nor has the store's marker reached bob.
+            if matches!(&frame, Frame::Down(lanternpost_wire::FromNode::Notice(lanternpost_wire::Notice::Entry(it)), _) if it.entry.is_marker())
+            {
+                return Verdict::Drop;
+            }
             let Frame::Up(call) = frame else { return Verdict::Pass };
             let Request::Append(append) = &call.request else { return Verdict::Pass };
             if who != bob {
@@ -282,10 +287,23 @@ fn is_logged(log: &[Bytes], part: &[u8]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the old shares open a later message")]
-fn known_issue_a_replacement_under_a_suspension_renews_the_keys() {
-    assert_replaced_shares_open_nothing_later(|world, [ada, _], replace| {
+fn a_contact_is_told_of_a_stale_key_although_a_suspension_keeps_it_from_being_renewed() {
+    let ways: [fn(&mut World, Who); 3] =
+        [|_, _| {}, |world, bob| world.set_online(bob, false), World::stop];
+    for go_away in ways {
+        assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
+            go_away(world, bob);
+            replace_while_suspended(world, ada, replace);
+        });
+    }
+}
+
+#[test]
+fn a_contact_remembers_across_a_restart_that_it_was_told_of_a_stale_key() {
+    assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
         replace_while_suspended(world, ada, replace);
+        world.sync(bob);
+        world.restart(bob);
     });
 }
 

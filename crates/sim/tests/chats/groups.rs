@@ -274,20 +274,30 @@ fn a_running_device_finds_a_group_that_was_made_while_its_connection_was_dead() 
 fn a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down() {
     use lanternpost_store::Placed;
     const SHARDS: u16 = 16;
-    let setup = lanternpost_sim::Setup { nodes: 7, shards: SHARDS, replicas: 1, ..<_>::default() };
-    let mut world = World::with(48, setup);
-    let [phone, bob, _] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
-    let older = world.create_group(phone, "club", &["bob"]);
-    let laptop = world.link(&[phone]);
-    world.stop(laptop);
-    let newer = world.create_group(phone, "club", &["cyd"]);
-    let down = world.leader(newer.shard(SHARDS)).expect("it has a leader");
-    let needed = [older.shard(SHARDS), world.keys(phone).0.shard(SHARDS)];
-    assert!(needed.iter().all(|shard| world.leader(*shard) != Some(down)));
+    let arrange = |seed| {
+        let setup =
+            lanternpost_sim::Setup { nodes: 7, shards: SHARDS, replicas: 1, ..<_>::default() };
+        let mut world = World::with(seed, setup);
+        let [phone, bob, _] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
+        let older = world.create_group(phone, "club", &["bob"]);
+        let laptop = world.link(&[phone]);
+        world.stop(laptop);
+        let newer = world.create_group(phone, "club", &["cyd"]);
+        let down = world.leader(newer.shard(SHARDS)).expect("it has a leader");
+        let me = world.keys(phone).0;
+        let needed =
+            [older.shard(SHARDS), me.shard(SHARDS), ChatId::direct(&me, &me).shard(SHARDS)];
+        let is_apart = needed.iter().all(|shard| world.leader(*shard) != Some(down));
+        is_apart.then_some((world, [laptop, bob], [older, newer], down))
+    };
+    let (mut world, [laptop, bob], [older, newer], down) =
+        (48..).find_map(arrange).expect("some seed puts the newer group on a node of its own");
     world.kill_node(down);
     world.restart(laptop);
     let ticket = world.start_send(laptop, "Club", "not for bob");
     world.finish(ticket).ok();
+    let told = world.chat(laptop, ChatCommand::Namesakes(older));
+    assert!(matches!(told, lanternpost_client::ChatReply::Namesakes(all) if all == [newer]));
     world.start_node(down);
     world.run_for(10_000);
     assert!(world.texts(bob, "club").is_empty(), "the text went to the older group");

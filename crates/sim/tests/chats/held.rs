@@ -31,7 +31,7 @@ fn sync_error(world: &mut World, who: Who) -> Option<Error> {
 }
 
 /// Has `by` remove `target`, and loses every cut.
-fn remove_without_cuts(world: &mut World, by: Who, target: Who) -> Command {
+pub(super) fn remove_without_cuts(world: &mut World, by: Who, target: Who) -> Command {
     on_appends(world, by, Verdict::Drop, |append| matches!(append.entry.body, Body::Cut { .. }));
     let remove = Command::Remove(vec![world.keys(target).1.id()]);
     world.start(by, remove.clone());

@@ -178,7 +178,7 @@ fn a_device_that_rotates_replaces_its_conversations_keys_before_anyone_needs_the
     world.say(bob, "club", "one round trip");
     assert_eq!(calls.get(), 1);
     assert!(matches!(
-        log(&mut world, bob, chat)[2].entry.body,
+        log(&mut world, bob, chat)[3].entry.body,
         Body::Message { generation: 2, .. }
     ));
 }
@@ -344,5 +344,45 @@ fn a_message_waits_for_a_withheld_key_record_with_which_its_readers_stay_began()
         world.filter(|_, _| Verdict::Pass);
         world.run_for(30_000);
         assert_eq!(world.shown(bob), ["first", "second"], "a return: {is_return}");
+    }
+}
+
+#[test]
+fn a_message_cannot_be_passed_off_as_one_from_before_its_reader_joined() {
+    // Who replaces the key between the two messages, and whether the stay's first record is hidden too.
+    for (rotator, is_record_hidden) in
+        [(None, false), (Some(0), false), (Some(1), false), (Some(1), true)]
+    {
+        let (mut world, [ada, bob, cyd]) = people(32);
+        let chat = world.create_group(ada, "club", &["cyd"]);
+        let name = chat.to_string();
+        world.say(cyd, &name, "not for bob");
+        world.stop(bob);
+        world.chat(ada, add(chat, "bob"));
+        let joined = log(&mut world, ada, chat).len() as u64;
+        world.say(cyd, &name, "first");
+        if let Some(who) = rotator.map(|at| [cyd, ada][at]) {
+            world.change(&[who], Command::Rotate);
+            world.run_for(1_000);
+        }
+        world.say(cyd, &name, "second");
+
+        world.filter(move |who, frame| {
+            if let Some(entries) = fetched(frame).filter(|_| who == bob) {
+                entries
+                    .retain(|it| it.seq != joined + 1 && !(is_record_hidden && it.seq == joined));
+                entries
+                    .iter_mut()
+                    .filter(|it| it.prev_seq == joined + 1)
+                    .for_each(|it| it.prev_seq = 1);
+            }
+            Verdict::Pass
+        });
+        world.restart(bob);
+        world.run_for(3_000);
+        assert_eq!(world.shown(bob), [""; 0], "{rotator:?} {is_record_hidden}");
+        world.filter(|_, _| Verdict::Pass);
+        world.run_for(60_000);
+        assert_eq!(world.shown(bob), ["first", "second"], "{rotator:?} {is_record_hidden}");
     }
 }

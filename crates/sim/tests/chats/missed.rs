@@ -133,6 +133,32 @@ fn the_edit_of_a_device_that_has_been_removed_since_counts_if_it_leads_to_its_cu
 }
 
 #[test]
+fn an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_counts_once_that_ends() {
+    let (mut world, [ada, bob, cyd], chat) = club(4);
+    let (old, name) = (world.link(&[bob]), chat.to_string());
+    world.say(old, &name, "at 5");
+    world.sync(cyd);
+    world.chat(ada, remove(chat, "cyd"));
+    let last = edit(&mut world, old, chat, "at 7");
+    world.sync(ada);
+    super::held::remove_without_cuts(&mut world, bob, old);
+    world.crash(bob);
+    world.filter(|_, _| Verdict::Pass);
+    world.chat(ada, add(chat, "cyd"));
+    world.run_for(20_000);
+    world.say(ada, &name, "welcome");
+    world.run_for(1_000);
+    assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), "welcome".into()]);
+    assert_eq!(world.shown(cyd), ["at 5", "welcome"]);
+    world.restart(cyd);
+    world.restart(bob);
+    world.run_for(20_000);
+    assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), last, "welcome".into()]);
+    let inbox = world.chat(cyd, ChatCommand::Inbox { after: 0, limit: 100 });
+    assert!(matches!(inbox, ChatReply::Messages(all) if all.len() == 2));
+}
+
+#[test]
 fn an_edit_that_every_member_read_under_0_3_0_is_passed_on() {
     let (mut world, [ada, bob, cyd], chat) = club(3);
     world.say(bob, &chat.to_string(), "at 5");

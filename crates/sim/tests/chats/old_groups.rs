@@ -79,10 +79,125 @@ fn whoever_saw_an_old_departure_that_a_restore_has_lost_sends_nothing_until_it_i
             world.restart(bob);
         }
         [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
-        world.chat(ada, remove(chat, "cyd"));
         world.say(bob, "club", "after");
         assert!(reads(&mut world, ada, "after") && !reads(&mut world, cyd, "after"));
     }
+}
+
+#[test]
+fn old_changes_that_a_restore_has_lost_are_made_again_with_all_that_followed_them() {
+    for (is_imported, has_sleeper_written) in [(false, false), (true, false), (true, true)] {
+        let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(6);
+        let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
+        let backup = world.back_up();
+        world.set_online(cyd, false);
+        old.remove(&mut world, ada, cyd);
+        old.add(&mut world, ada, dee);
+        old.leave(&mut world, ada);
+        if is_imported {
+            for change in [add(chat, "eve"), appoint(chat, "dee"), rename(chat, "choir")] {
+                world.chat(bob, change);
+            }
+        }
+        let all = [ada, bob, dee, eve];
+        all.into_iter().for_each(|who| world.sync(who));
+        restore(&mut world, &backup, &all);
+        world.set_online(cyd, true);
+        if has_sleeper_written {
+            world.change(&[cyd], lanternpost_client::Command::Rotate);
+            world.say(cyd, "club", "unaware");
+        }
+        [dee, eve, bob, ada].into_iter().for_each(|who| wake(&mut world, who));
+        world.run_for(10_000);
+        world.say(dee, &chat.to_string(), "after");
+        let expected = match is_imported {
+            true => ["bob dee eve", "bob dee", "choir"],
+            false => ["bob dee", "bob", "club"],
+        };
+        for who in [bob, dee, world.link(&[dee])] {
+            let found = [members(&mut world, who, chat), admins(&mut world, who, chat)];
+            assert_eq!([&found[0], &found[1], &info(&mut world, who, chat).title], expected);
+        }
+        for who in [ada, bob, cyd].into_iter().chain(is_imported.then_some(eve)) {
+            let reads = world.texts(who, &chat.to_string()).contains(&"after".to_owned());
+            assert_eq!(reads, who == bob || who == eve);
+        }
+    }
+}
+
+#[test]
+fn an_old_leaving_is_given_back_for_an_admin_who_stays_away_unless_its_heir_has_been_removed() {
+    for is_heir_removed in [false, true] {
+        let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(9);
+        let backup = world.back_up();
+        let (out, heir) = if is_heir_removed { (bob, cyd) } else { (cyd, bob) };
+        old.remove(&mut world, ada, out);
+        old.leave(&mut world, ada);
+        world.chat(heir, appoint(chat, "dee"));
+        restore(&mut world, &backup, &[ada, out]);
+        if is_heir_removed {
+            assert_ne!(world.send(dee, "club", "early").status, SendStatus::Saved);
+            wake(&mut world, ada);
+        }
+        world.run_for(5_000);
+        world.say(dee, "club", "after");
+        let both = if is_heir_removed { "cyd dee" } else { "bob dee" };
+        let laptop = world.link(&[dee]);
+        assert_eq!(
+            [members(&mut world, laptop, chat), admins(&mut world, laptop, chat)],
+            [both; 2]
+        );
+        wake(&mut world, out);
+        assert!(reads(&mut world, heir, "after") && !reads(&mut world, out, "after"));
+    }
+}
+
+#[test]
+fn an_old_joining_that_a_sleeper_makes_again_loses_to_the_removal_that_it_missed() {
+    for is_sleeper_first in [false, true] {
+        let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(7);
+        let ([cyd, dee], laptop) =
+            (["cyd", "dee"].map(|it| world.sign_up(it).0), world.link(&[ada]));
+        let backup = world.back_up();
+        [cyd, dee].into_iter().for_each(|who| old.add(&mut world, ada, who));
+        world.sync(laptop);
+        world.stop(laptop);
+        old.remove(&mut world, ada, cyd);
+        world.sync(bob);
+        restore(&mut world, &backup, &[ada, laptop]);
+        let [first, second] = if is_sleeper_first { [laptop, ada] } else { [ada, laptop] };
+        wake(&mut world, first);
+        world.send(bob, "club", "between");
+        wake(&mut world, second);
+        world.run_for(5_000);
+        world.say(bob, "club", "after");
+        assert_eq!(members(&mut world, laptop, chat), "ada bob dee");
+        assert!(!reads(&mut world, cyd, "between") && !reads(&mut world, cyd, "after"));
+        world.chat(ada, add(chat, "cyd"));
+        world.say(bob, "club", "welcome");
+        assert!(reads(&mut world, cyd, "welcome") && reads(&mut world, dee, "welcome"));
+    }
+}
+
+#[test]
+fn a_device_that_knows_less_of_an_old_group_than_the_backup_makes_nothing_again() {
+    let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(8);
+    let laptop = world.link(&[ada]);
+    world.sync(laptop);
+    world.stop(laptop);
+    old.leave(&mut world, cyd);
+    let mut lie = false_fork();
+    world.filter(move |who, frame| {
+        if let Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) = frame
+            && who == laptop
+        {
+            lie(answer);
+        }
+        Verdict::Pass
+    });
+    wake(&mut world, laptop);
+    world.run_for(5_000);
+    assert_eq!(members(&mut world, bob, chat), "ada bob");
 }
 
 #[test]

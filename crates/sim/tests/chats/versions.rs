@@ -101,6 +101,25 @@ fn any_other_kind_stops_only_its_conversation_until_an_update() {
 }
 
 #[test]
+fn a_device_that_has_yet_to_read_up_to_a_stop_sends_nothing_after_it() {
+    let (mut world, [ada, bob, cyd], chat) = mixed(10);
+    update(&mut world, cyd);
+    world.sync(cyd);
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who != ada => Verdict::Drop,
+        Frame::Down(_, Some(Request::Read(read))) if who != ada && read.filter == Filter::All => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    say_all(&mut world, ada, "club", &["one", "next! two", "three"].map(String::from));
+    assert_eq!(world.send(bob, &chat.to_string(), "no").cause, Some(Error::Upgrade));
+    world.say(cyd, &chat.to_string(), "four");
+    world.filter(|_, _| Verdict::Pass);
+    assert_eq!(world.texts(ada, "club"), ["one", "next! two", "three", "four"]);
+}
+
+#[test]
 fn a_stop_outlasts_a_restore_only_if_its_entry_does() {
     for is_in_backup in [false, true] {
         let (mut world, [ada, bob], chat) = mixed(9);

@@ -16,11 +16,13 @@ const BAR_BATCH: usize = 64;
 
 impl Chats {
     /// Applies `standing` unless a newer one is held, and returns the epoch that is then published.
+    /// Adds the conversations whose keys it makes stale to `outdated`.
     pub(crate) fn set_standing(
         &mut self,
         account: &AccountId,
         standing: &Standing,
         bars: &[Bar],
+        outdated: &mut Vec<ChatId>,
         kv: &mut Kv,
     ) -> EpochId {
         let held = held(account, kv);
@@ -30,21 +32,25 @@ impl Chats {
         Space::Standing.of(account).put(kv, standing);
         self.bars.set(account, bars, kv);
         if held.is_none_or(|held| held.epoch != standing.epoch) {
-            self.outdate_keys(account, kv);
+            outdated.extend(self.outdate_keys(account, kv));
         }
         self.bar_writers(account, standing, kv);
         standing.epoch
     }
 
-    pub(super) fn outdate_keys(&mut self, account: &AccountId, kv: &mut Kv) {
+    /// Returns the conversations whose keys were current until now.
+    pub(super) fn outdate_keys(&mut self, account: &AccountId, kv: &mut Kv) -> Vec<ChatId> {
+        let mut outdated = Vec::new();
         for chat in Listing::load(account, kv).into_chats(account, kv) {
             if Access::key(account, &chat).get(kv).is_some_and(|access: Access| access.is_member())
                 && let Some(log) = self.logs.load(&chat, kv)
                 && log.key != KeyState::Stale
             {
+                outdated.extend((log.key == KeyState::Current).then_some(chat));
                 log.edit().key = KeyState::Stale;
             }
         }
+        outdated
     }
 
     /// The standing names who is left, not who went: a device may have come and gone since the

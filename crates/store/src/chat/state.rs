@@ -36,7 +36,8 @@ pub(super) struct Log {
     /// The running hash.
     #[serde(skip_serializing_if = "is_default")]
     pub hash: LogHash,
-    /// The start of the current key record's entry hash. Zero if it is older than the running hash.
+    /// The start of the entry hash of the current key record, or of a later entry whose kind an
+    /// earlier version may not skip. Zero if it is older than the running hash.
     #[serde(skip_serializing_if = "is_default")]
     pub record: LogHash,
     /// See [`Log::last_by_admin`]. Zeros stand for the current key record.

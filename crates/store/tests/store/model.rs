@@ -72,20 +72,31 @@ impl Run {
     }
 
     fn carry(&mut self) {
-        let w = &mut self.world;
-        if let Some(telling) = w.pending().choose(&mut w.rng).cloned() {
-            w.apply(telling.tell.clone()).unwrap();
+        if let Some(telling) = self.world.pending().choose(&mut self.world.rng).cloned() {
+            self.tell(telling.tell.clone());
             self.network.extend([telling.tell, telling.told.clone()]);
-            if w.rng.random() {
-                w.apply(telling.told).unwrap();
+            if self.world.rng.random() {
+                self.tell(telling.told);
             }
         }
-        if let Some(late) = self.network.choose(&mut w.rng).cloned() {
-            w.apply(late).unwrap();
+        if let Some(late) = self.network.choose(&mut self.world.rng).cloned() {
+            self.tell(late);
         }
+        let w = &mut self.world;
         for (person, told) in self.people.iter().zip(&mut self.told) {
             if person.progress(w).untold == 0 {
                 *told = person.clone();
+            }
+        }
+    }
+
+    /// A standing that makes a key stale is followed by a marker.
+    fn tell(&mut self, command: Command) {
+        self.world.apply(command).unwrap();
+        if let Some(store::Change::Several(all)) = self.world.change.take() {
+            for marker in all.into_iter().skip(1) {
+                self.world.change = Some(marker);
+                self.note_push();
             }
         }
     }

@@ -50,6 +50,10 @@ pub struct Chain {
     pub seq: u64,
     /// The entry before the first one accepted, unless that began the device's chain.
     pub anchor: Option<Tip>,
+    /// That of the last message accepted, or 0.
+    pub generation: u64,
+    /// Whether it began at this account's joining on the store's word, and has had no message since.
+    pub is_unproved: bool,
 }
 
 impl ChainId {

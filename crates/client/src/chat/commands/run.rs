@@ -167,6 +167,7 @@ impl Runner<'_> {
             ChatCommand::ReadOwnChat { .. } | ChatCommand::FindGroups => {
                 unreachable!("it waits elsewhere")
             }
+            ChatCommand::Namesakes(chat) => ChatReply::Namesakes(namesakes::told(cx, *chat)),
             ChatCommand::Backlogs => ChatReply::Backlogs(self.names.scheduler.backlogs().collect()),
             ChatCommand::Trickle => ChatReply::Trickle(
                 cx.session.trickled_ms().map(|at_ms| cx.now_ms.saturating_sub(at_ms)),

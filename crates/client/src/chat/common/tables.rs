@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use crate::storage::{Db, Key, Space};
 
 /// A table. The numbers are part of the stored format. A home may have rows under 54, 56, 57, 61, 64,
-/// 65, 111, 112, 132, 171 and 172, which nothing reads.
+/// 65, 112, 132, 171 and 172, which nothing reads.
 #[derive(Clone, Copy)]
 pub enum Table {
     /// One row: the catch-up cursor and the store's era.
@@ -87,6 +87,8 @@ pub enum Table {
     Moves = 90,
     /// By chat, device and id: a message's `seq`. A row under the chat alone says that all are listed.
     Places = 97,
+    /// By chat and account: the place of its latest leaving from before facts, and that as it was signed.
+    Leavings = 111,
     /// By chat: the checkpoints just below the end of history, as this device's link noted them.
     Rungs = 131,
     /// In the vault, by chat and id: a send has ended with no way to tell whether it was saved.
@@ -117,6 +119,10 @@ pub enum Table {
     OlderRosters = 186,
     /// By chat and device: the fact that this device's first cut of that one named.
     CutFacts = 187,
+    /// By chat: what an old group's changes came to, if the store may have lost some.
+    LostChanges = 220,
+    /// By chat and device: whether an edit that was passed on still waits for that device's cut.
+    Unproved = 221,
 }
 
 impl Table {

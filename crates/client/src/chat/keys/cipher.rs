@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::{CryptoRng, Hash, KemPublic, KemSecret, Seal, Secret};
-use lanternpost_group::Title;
+use lanternpost_group::{FactId, Title};
 use lanternpost_identity::DeviceId;
 use lanternpost_wire::{ChatId, MessageId, Seat, to_bytes};
 
@@ -20,6 +20,42 @@ const RATCHET_KEY: &str = "lanternpost 1 ratchet key";
 /// The first byte of a key record's `info`.
 const PLAIN_TITLE: u8 = 1;
 const SALTED_TITLE: u8 = 2;
+/// The first byte of an envelope, and those that take its place in a message that is a [`Sequel`].
+const ENVELOPE: u8 = 1;
+const IN_GENERATION: u8 = 0x81;
+const AFTER_FACT: u8 = 0x82;
+
+/// When a message's device sent its last one in the group. It shows someone who has joined that
+/// there is an earlier message for them, wherever the store says that is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sequel {
+    /// Under the same key.
+    InGeneration,
+    /// Under a key whose record names this fact.
+    AfterFact(FactId),
+}
+
+impl Sequel {
+    /// What is encrypted in place of `envelope`.
+    pub fn wrap(self, envelope: &[u8]) -> Vec<u8> {
+        match (self, envelope) {
+            (Self::InGeneration, [ENVELOPE, rest @ ..]) => [&[IN_GENERATION], rest].concat(),
+            (Self::AfterFact(fact), _) => [&[AFTER_FACT], &fact.0[..], envelope].concat(),
+            _ => envelope.to_vec(),
+        }
+    }
+
+    fn unwrap(mut plaintext: Vec<u8>) -> (Vec<u8>, Option<Self>) {
+        if plaintext.first() == Some(&IN_GENERATION) {
+            plaintext[0] = ENVELOPE;
+            return (plaintext, Some(Self::InGeneration));
+        }
+        match plaintext.strip_prefix(&[AFTER_FACT]).and_then(<[u8]>::split_first_chunk) {
+            Some((fact, envelope)) => (envelope.to_vec(), Some(Self::AfterFact(FactId(*fact)))),
+            None => (plaintext, None),
+        }
+    }
+}
 
 /// One generation of one conversation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,7 +160,17 @@ impl Channel {
 
     /// The same, with only that message's [ratchet key](Ratchet::key).
     pub fn decrypt_alone(self, key: &Secret, at: &Ratchet, ciphertext: &[u8]) -> Option<Vec<u8>> {
-        key.decrypt(&self.message_label(at), ciphertext)
+        Some(Sequel::unwrap(key.decrypt(&self.message_label(at), ciphertext)?).0)
+    }
+
+    /// As [`decrypt`](Self::decrypt), with what the message says of the one before it.
+    pub fn decrypt_sequel(
+        self,
+        key: &Secret,
+        at: &Ratchet,
+        ciphertext: &[u8],
+    ) -> Option<(Vec<u8>, Option<Sequel>)> {
+        at.key(key).decrypt(&self.message_label(at), ciphertext).map(Sequel::unwrap)
     }
 
     fn encrypt_info(self, key: &Secret, kind: u8, bytes: &[u8], rng: &mut impl CryptoRng) -> Bytes {

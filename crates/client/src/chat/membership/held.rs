@@ -129,6 +129,11 @@ impl HeldFacts {
         &self.at_record.state
     }
 
+    /// The last fact that the entries up to `seq` have brought.
+    pub fn last_listed_by(&self, seq: u64) -> Option<FactId> {
+        Some(self.listed[..self.listed.partition_point(|it| it.0 <= seq)].last()?.1.id())
+    }
+
     /// Where the store's present log has a fact.
     pub fn seq_of(&self, fact: &FactId, listing: &Listing) -> Option<u64> {
         self.rows.get(fact).filter(|row| row.listing == listing.number).map(|row| row.fact.seq)

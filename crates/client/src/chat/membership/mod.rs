@@ -29,11 +29,12 @@ use lanternpost_wire::{ChatId, Members};
 
 use self::exchange::Exchange;
 use self::held::HeldFacts;
-use self::migrate::Succession;
+pub use self::migrate::Repeat;
+use self::migrate::{Repeating, Succession};
 pub use self::ratify::Warrant;
 use self::roster::Roster;
 pub use self::verify::Evidence;
-use self::view::GroupView;
+use self::view::{GroupView, Listing};
 use crate::Ctx;
 use crate::chat::chains::Chains;
 use crate::chat::common::tables::Table;
@@ -58,6 +59,7 @@ pub struct MemberState {
     succession: Option<Box<Succession>>,
     /// The `seq` of an import that waits for that line.
     import_seq: Option<u64>,
+    repeating: Repeating,
 }
 
 /// What has happened to a group that others have yet to hear of.
@@ -84,6 +86,7 @@ impl MemberState {
             held: None,
             succession: None,
             import_seq: None,
+            repeating: Repeating::default(),
         }
     }
 
@@ -91,6 +94,7 @@ impl MemberState {
     pub fn resume(&mut self, cx: &mut Ctx) {
         self.resume_exchange(cx);
         self.take_over_ledger(&mut cx.db);
+        self.resume_repeating(&cx.db);
     }
 
     pub fn save(&mut self, db: &mut Db) {
@@ -106,6 +110,7 @@ impl MemberState {
     /// Forgets all that was read of the log. The facts stay.
     pub fn rewind(&mut self, cx: &mut Ctx, chains: &mut Chains) {
         self.keep_verdicts(cx, chains);
+        self.keep_known(&mut cx.db);
         if self.roster.facts().is_none()
             && let Some(members) = self.roster.members()
         {
@@ -157,7 +162,28 @@ impl MemberState {
         let acquaintances = self.acquaintances(db);
         let members = self.roster.facts().map(|view| view.state.members().collect::<BTreeSet<_>>());
         let sets = [acquaintances, members];
-        accounts.filter(|it| sets.iter().flatten().any(|set| !set.contains(it))).collect()
+        let gone = self.known_to_be_gone(db);
+        let is_unknown = |it: &AccountId| sets.iter().flatten().any(|set| !set.contains(it));
+        accounts.filter(|it| gone.contains(it) || is_unknown(it)).collect()
+    }
+
+    /// Whether `fact` is no earlier than the joining by which this account reads the entry at `seq`.
+    /// The store chooses the places, but can't list a fact before its parents.
+    pub fn is_in_stay(&mut self, db: &Db, fact: &FactId, seq: u64) -> bool {
+        let joined = self.roster.joined_by(seq);
+        let place = self.held(db).and_then(|(held, view)| held.seq_of(fact, &view.listing));
+        place.zip(joined).is_some_and(|(place, joined)| place >= joined)
+    }
+
+    /// The last fact that the verified record of `generation` names.
+    pub fn last_fact_of(&mut self, db: &Db, generation: u64) -> Option<FactId> {
+        let seq = self.record(db, generation).filter(|_| generation <= self.roster.generation)?.seq;
+        match &self.roster.facts()?.listing {
+            Listing { heads, last_seq, .. } if heads.len() == 1 && *last_seq <= seq => {
+                Some(heads[0])
+            }
+            _ => self.held(db)?.0.last_listed_by(seq),
+        }
     }
 
     pub fn holds_any(&mut self, db: &Db, facts: &[FactId]) -> bool {

@@ -184,6 +184,11 @@ impl Roster {
         self.accounts.binary_search(account).is_ok()
     }
 
+    /// Every account that a verified record has seated.
+    pub(super) fn ever_seated(&self) -> impl Iterator<Item = AccountId> {
+        self.accounts.iter().chain(self.former.keys()).copied()
+    }
+
     /// Whether `account` is in the roster of `generation`, which has been verified.
     pub fn had_seat(&self, account: &AccountId, generation: u64) -> bool {
         let it = self.of(generation);

@@ -10,7 +10,7 @@ use crate::chat::chains::{Chain, ChainId};
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::content::Amendment;
 use crate::chat::history::Text;
-use crate::chat::keys::cipher::Ratchet;
+use crate::chat::keys::cipher::{Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
 use crate::chat::log::Lane;
 use crate::chat::repair::missed::Disclosure;
@@ -51,7 +51,15 @@ impl Receiver<'_> {
                 Overtaken::begin(&mut cx.db, stored);
             }
         }
-        let chain = Chain { account: entry.account, tip: signed.tip(), seq: stored.seq, anchor };
+        let message = entry.body.as_message(cx.config.version()).filter(|it| !it.1.is_empty());
+        let chain = Chain {
+            account: entry.account,
+            tip: signed.tip(),
+            seq: stored.seq,
+            anchor,
+            generation: message.as_ref().map_or(chain.generation, |it| it.0),
+            is_unproved: message.is_none() && self.is_first_of_stay(id, &chain, signed),
+        };
         self.chains.set(id.device, id.lane, chain);
         self.announce_advance();
         self.note_chained(cx, signed);
@@ -133,7 +141,8 @@ impl Receiver<'_> {
         // An empty message is a bid to write the next key record.
         let message = entry.body.as_message(cx.config.version());
         if let Some((generation, ciphertext)) = message.filter(|it| !it.1.is_empty()) {
-            return self.read(cx, generation, signed, &ciphertext);
+            let is_first = self.is_first_of_stay(id, chain, signed);
+            return self.read(cx, (generation, is_first), signed, &ciphertext);
         }
         match &entry.body {
             Body::Unknown { skippable: true, payload } => self.skip(cx, signed, payload),
@@ -178,10 +187,19 @@ impl Receiver<'_> {
         })
     }
 
+    /// Whether only the store says that no message of this chain lies between this account's joining
+    /// and `signed`.
+    fn is_first_of_stay(&self, id: ChainId, chain: &Chain, signed: &Signed) -> bool {
+        let joined = || self.members.roster.joined_by(signed.stored.seq);
+        chain.is_unproved
+            || signed.stored.entry.n - 1 > chain.tip.n
+                && joined().is_some_and(|it| self.log.lane_of(it) == id.lane)
+    }
+
     fn read(
         &mut self,
         cx: &mut Ctx,
-        generation: u64,
+        (generation, is_first): (u64, bool),
         signed: &Signed,
         ciphertext: &bytes::Bytes,
     ) -> Result<Fate, Wait> {
@@ -191,8 +209,14 @@ impl Receiver<'_> {
         if verified {
             if [entry.account, me].iter().any(|account| !roster.had_seat(account, generation)) {
                 let channel = self.keys.channel(generation);
-                let is_unknown = roster.has_skipped(&cx.db, &me, channel, stored.seq);
-                return if is_unknown { Err(Wait::Record) } else { Ok(Fate::Pass) };
+                return match self.members.record(&cx.db, generation) {
+                    Some(_) => Ok(Fate::Pass),
+                    None if roster.has_skipped(&cx.db, &me, channel, stored.seq) => {
+                        Err(Wait::Record)
+                    }
+                    // If it is from this account's stay after all, the next message will say so.
+                    None => Ok(Fate::Drop),
+                };
             }
             // Only a store that lies has more from someone who has gone.
             let gone = roster.of(generation).departure(
@@ -234,7 +258,16 @@ impl Receiver<'_> {
             let ciphertext = ciphertext.clone();
             return Ok(Fate::Show(Text::Locked { generation, root, ciphertext }));
         };
-        match self.keys.channel(generation).decrypt(&key, &at, ciphertext) {
+        let (envelope, sequel) =
+            self.keys.channel(generation).decrypt_sequel(&key, &at, ciphertext).unzip();
+        let follows_another = match sequel.flatten().filter(|_| is_first) {
+            Some(Sequel::AfterFact(fact)) => self.members.is_in_stay(&cx.db, &fact, stored.seq),
+            other => other.is_some(),
+        };
+        if follows_another {
+            return Err(Wait::Gap { until: stored.seq });
+        }
+        match envelope {
             // Only the verified roster says who has missed it.
             Some(envelope) if !verified && Amendment::of(&envelope).is_some() => Err(Wait::Record),
             Some(envelope) => {

@@ -1,7 +1,7 @@
 //! Taking in an edit or a deletion that another member has passed on (D12).
 
 use lanternpost_crypto::Secret;
-use lanternpost_identity::AccountId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Body, ChatId, Position, Stored, cbor};
 
 use super::Receiver;
@@ -74,9 +74,30 @@ impl Receiver<'_> {
             && !opened.is_deletion
             && !self.leads_to_cut(cx, missed, carrier)?
         {
+            self.await_cut(cx, Author::of(&entry));
             opened.missed = None;
         }
         Ok(Some(opened))
+    }
+
+    /// Notes that an edit of `author`'s is left out, though its cut may yet prove it.
+    fn await_cut(&mut self, cx: &mut Ctx, Author { account, device, .. }: Author) {
+        let key = Table::Unproved.of(self.chat).bytes(&device.0);
+        if cx.db.get::<bool>(&key).is_none() {
+            cx.db.put(key, &true);
+            if self.chains.cut(&cx.db, account, device).is_some() {
+                self.retry_edits(cx, device);
+            }
+        }
+    }
+
+    /// The cut of `device` has come. If an edit waits for it, the log is read again, but only once.
+    pub(super) fn retry_edits(&mut self, cx: &mut Ctx, device: DeviceId) {
+        let key = Table::Unproved.of(self.chat).bytes(&device.0);
+        if cx.db.get(&key) == Some(true) {
+            cx.db.put(key, &false);
+            self.log.wants_rewind = true;
+        }
     }
 
     /// Whether an out device wrote `missed` before its removal (D2). The carrier's author is not at

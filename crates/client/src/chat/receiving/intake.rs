@@ -139,10 +139,15 @@ impl Receiver<'_> {
         self.note_all(cx, &entries);
     }
 
-    /// An entry that names other heads has the group's facts fetched. That needs no signature, and
-    /// the store's markers have none.
+    /// An entry that names other heads has the group's facts fetched, and a stale key has the store
+    /// asked before a send. Neither needs a signature, and the store's markers have none.
     fn take_cues(&mut self, cx: &mut Ctx, entries: &[Stored]) {
-        entries.iter().for_each(|stored| self.members.cue(stored));
+        for stored in entries {
+            self.members.cue(stored);
+            if stored.entry.is_marker() && stored.entry.body.heads().is_empty() {
+                self.log.stale_seq = self.log.stale_seq.max(stored.seq);
+            }
+        }
         self.await_group_facts(cx);
     }
 
@@ -157,6 +162,7 @@ impl Receiver<'_> {
         if self.chains.note_cut(cx, signed, chained)
             && let Body::Cut { device, .. } = signed.stored.entry.body
         {
+            self.retry_edits(cx, device);
             for lane in Lane::BOTH {
                 self.holds.wake(Waiter::Chain(ChainId { chat: self.chat, device, lane }));
             }

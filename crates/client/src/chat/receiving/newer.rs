@@ -58,6 +58,9 @@ impl Receiver<'_> {
         if stops(cx, body) && !self.log.is_stopped_at(seq) {
             self.log.stop = Some(seq);
         }
+        if matches!(body, Body::Unknown { .. }) && !self.log.is_stopped_at(seq) {
+            self.log.understood = self.log.understood.max(Some((seq, signed.hash)));
+        }
         let is_deferred = self.log.is_stopped_at(seq) && !matches!(body, Body::Cut { .. });
         if is_deferred {
             cx.db.put(Table::Deferred.of(self.chat).u64(seq), signed);

@@ -13,6 +13,9 @@ use crate::chat::log::Lane;
 use crate::chat::wait::{Wait, Waiter};
 use crate::{Ctx, Lost};
 
+/// About ten seconds' worth, so that a store which goes on withholding causes no tight loop.
+const TRIES_BEFORE_REREADING: u32 = 8;
+
 impl Receiver<'_> {
     /// Asks for what is due, in at most `room` calls.
     pub fn probe(&mut self, cx: &mut Ctx, mut room: usize) {
@@ -39,6 +42,13 @@ impl Receiver<'_> {
         };
         match (wait, waiter) {
             (Wait::Gap { until }, Waiter::Chain(id)) if self.log.has_read(until.min(seq)) => {
+                // What is missing may lie before the chain's start, and a chain only moves forward.
+                if hold.answers >= TRIES_BEFORE_REREADING
+                    && self.chains.get(&cx.db, id.device, id.lane).is_unproved
+                {
+                    self.log.wants_rewind = true;
+                    self.alarm.set(cx.now_ms);
+                }
                 self.probe_chain(cx, id, until.min(seq));
             }
             (Wait::Cut { of, by_proof }, Waiter::Chain(id))

@@ -99,6 +99,8 @@ impl Overtaken {
         let (mut began_ms, mut ends) = (BTreeMap::new(), BTreeMap::new());
         let skipped = |(suffix, chain): (Vec<u8>, Chain)| {
             let device = DeviceId(suffix.strip_suffix(&[Lane::Live as u8])?.try_into().ok()?);
+            // No message has been shown ahead of what it skips.
+            let chain = Some(chain).filter(|it| !it.is_unproved)?;
             let older = ChainId { chat, device, lane: Lane::Backfill }.key(Table::Chains);
             let anchor =
                 chain.anchor.filter(|&it| db.get::<Chain>(&older).is_none_or(|c| c.tip != it))?;

@@ -39,14 +39,17 @@ pub fn tell(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, title: &str) 
     });
 }
 
+/// The groups that other devices have taken up under the title of `chat`.
+pub fn told(cx: &Ctx, chat: ChatId) -> Vec<ChatId> {
+    Table::Namesakes.all_of(&cx.db, chat)
+}
+
 /// Whether `title` may also be that of a group on a shard that has not answered.
 pub fn may_lack(cx: &mut Ctx, scheduler: &mut Scheduler, title: &str) -> bool {
     if scheduler.shared.knows_heads {
         return false;
     }
     let titled = scheduler.titled(cx, title);
-    let groups = titled.iter().copied();
-    let told = Vec::from_iter(groups.flat_map(|it| Table::Namesakes.all_of::<ChatId>(&cx.db, it)));
-    told.iter().any(|it| !titled.contains(it))
+    titled.iter().flat_map(|it| told(cx, *it)).any(|it| !titled.contains(&it))
         || !scheduler.get(&cx.db, own_chat(cx)).log.is_caught_up()
 }

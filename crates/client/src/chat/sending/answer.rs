@@ -181,8 +181,9 @@ impl Sender<'_> {
         let is_same_generation =
             job.drafts.last().is_some_and(|it| it.generation == stale.generation);
         if stale.reason == StaleReason::Generation && is_same_generation {
-            // The store has another key record under that number.
+            // The store has another key record under that number, or a later entry that must be read.
             self.log.checkpoints.doubt();
+            self.fetch.want_control(roster.seq);
         }
         let store = &mut outbox.store;
         match stale.reason {

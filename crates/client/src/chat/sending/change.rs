@@ -8,12 +8,17 @@ use super::Sender;
 use super::compose::{Parts, Question, Stop};
 use super::job::{Job, Outcome, Task};
 use crate::Ctx;
+use crate::chat::membership::Repeat;
 use crate::chat::wait::Waiter;
 
 /// What a user wants done to a group.
 #[derive(Clone, PartialEq, Eq)]
 pub enum Wish {
-    Create { nonce: [u8; 16], title: Title, others: Vec<AccountId> },
+    Create {
+        nonce: [u8; 16],
+        title: Title,
+        others: Vec<AccountId>,
+    },
     Add(Vec<AccountId>),
     Remove(Vec<AccountId>),
     Leave,
@@ -21,6 +26,8 @@ pub enum Wish {
     Demote(Vec<AccountId>),
     HandOver(AccountId),
     Rename(Title),
+    /// What the store has lost, and can't be given back.
+    Repeat(Change),
 }
 
 impl Wish {
@@ -35,6 +42,7 @@ impl Wish {
                 vec![Change::Add(accounts)]
             }
             Self::Remove(accounts) => vec![Change::Remove(accounts)],
+            Self::Repeat(change) => vec![change],
             Self::Leave => vec![Change::Leave],
             Self::Appoint(accounts) => accounts.into_iter().map(Change::Appoint).collect(),
             Self::Demote(mut accounts) => {
@@ -63,7 +71,10 @@ impl Sender<'_> {
         facts.extend(root);
         for change in wish.changes(signer.account) {
             let (chat, parents) = (self.chat, state.heads().to_vec());
-            let (era, at_ms) = (cx.standing.cluster_era, cx.now_ms);
+            let (era, at_ms) = match wish {
+                Wish::Repeat(_) => (0, 0),
+                _ => (cx.standing.cluster_era, cx.now_ms),
+            };
             let fact =
                 Fact::sign(Draft { chat, parents, era, at_ms, signer, change }, &cx.me().signing);
             state.push(&fact).map_err(|invalid| self.deny_if_current(cx, invalid.into()))?;
@@ -74,8 +85,9 @@ impl Sender<'_> {
         }
         let heads = state.heads().to_vec();
         let parts = match wish {
-            Wish::Leave => (Body::Group { heads }, Vec::new()),
-            Wish::Appoint(_) | Wish::Demote(_) | Wish::HandOver(_) => {
+            Wish::Leave | Wish::Repeat(Change::Leave) => (Body::Group { heads }, Vec::new()),
+            // A repeat brings no key, since its author may be about to go.
+            Wish::Appoint(_) | Wish::Demote(_) | Wish::HandOver(_) | Wish::Repeat(_) => {
                 self.check_no_doubt(cx, &state)?;
                 (Body::Group { heads }, Vec::new())
             }
@@ -92,7 +104,10 @@ impl Sender<'_> {
     /// The state that new facts build on, and the first fact if that is to go with them.
     fn starting_point(&mut self, cx: &mut Ctx, wish: &Wish) -> Result<(State, Option<Fact>), Stop> {
         let &Wish::Create { nonce, .. } = wish else {
-            self.check_members(cx)?;
+            match wish {
+                Wish::Repeat(change) => self.check_repeat(cx, &Repeat::Change(change.clone()))?,
+                _ => self.check_members(cx)?,
+            }
             return Ok(self.members.store_state(&cx.db).ok_or(Denial::NotAGroup)?);
         };
         if self.members.is_behind() || self.holds.contains(Waiter::Roster(self.chat)) {
@@ -101,6 +116,22 @@ impl Sender<'_> {
         let (mut state, root) = (State::default(), Fact::create(cx.me().account, nonce));
         state.push(&root).map_err(Denial::from)?;
         Ok((state, Some(root)))
+    }
+
+    /// Stops unless `repeat` is still due, by all that the store's facts say.
+    pub(super) fn check_repeat(&mut self, cx: &mut Ctx, repeat: &Repeat) -> Result<(), Stop> {
+        if self.members.is_behind() || self.holds.contains(Waiter::Roster(self.chat)) {
+            return Err(Stop::Wait);
+        }
+        if !self.members.repeats(&cx.db, &cx.me().account).contains(repeat) {
+            return Err(Stop::Needless);
+        }
+        if let Repeat::Change(change) = repeat
+            && change.joiners().iter().any(|it| self.outbox.store.unregistered.contains(it))
+        {
+            return Err(self.ask(cx, Question::Register(change.joiners().to_vec())));
+        }
+        Ok(())
     }
 
     /// No answer that a change is not allowed rests on an old view of the group.

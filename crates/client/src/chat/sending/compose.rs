@@ -16,9 +16,10 @@ use crate::chat::calls::{self, Purpose};
 use crate::chat::chains::proof::ProofStep;
 use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
 use crate::chat::common::watchers::Topic;
-use crate::chat::keys::cipher::{Channel, Ratchet};
+use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
-use crate::chat::membership::Warrant;
+use crate::chat::log::Lane;
+use crate::chat::membership::{Repeat, Warrant};
 use crate::chat::receiving::fetch::newest;
 use crate::chat::repair::keys::{KeyChore, KeyNews, KeyRequest};
 use crate::chat::shared::Mail;
@@ -90,16 +91,25 @@ impl Sender<'_> {
                     draft.append.hints =
                         self.shared.last_sent.hints(cx, &self.members.roster, chat);
                     draft.append.run = run;
+                    if self.log.understood.is_some() {
+                        draft.append.key_record = self.landmark(cx, generation);
+                    }
                     return Ok(draft);
                 }
                 let root = facts::root_at(cx, account, epoch).ok_or(Stop::Wait)?;
                 let (channel, at) = (Channel { chat, generation }, Ratchet { root, device, n, id });
-                let ciphertext = channel.encrypt(&key, &at, &envelope, &mut cx.rng);
+                let sequel = self.sequel(cx, index, after, generation);
+                let plaintext = sequel.map_or(envelope.clone(), |it| it.wrap(&envelope).into());
+                let ciphertext = channel.encrypt(&key, &at, &plaintext, &mut cx.rng);
                 hints = self.shared.last_sent.hints(cx, &self.members.roster, chat);
                 (Body::Message { generation, ciphertext }, Vec::new())
             }
             Task::Cut { device, tip, last_fact } => {
                 (Body::Cut { device, tip, last_fact }, Vec::new())
+            }
+            Task::GiveBack(leaving) => {
+                self.check_repeat(cx, &Repeat::Leaving(leaving.clone()))?;
+                (Body::GivenBack { generation, leaving }, Vec::new())
             }
             Task::Rekey { over } | Task::Renew { over }
                 if self.members.roster.generation > over =>
@@ -133,13 +143,8 @@ impl Sender<'_> {
             original: None,
             signature,
         };
-        // A record that has just been sent is not known yet, but the chain ties its messages to it.
         let is_keyed = matches!(entry.body, Body::Message { .. } | Body::Key(_));
-        let record = is_keyed.then(|| self.members.record(&cx.db, generation)).flatten();
-        let is_verified = generation <= self.members.roster.generation;
-        let key_record = record
-            .filter(|_| is_verified)
-            .map_or_else(LogHash::default, |it| LogHash::of(&it.hash));
+        let key_record = if is_keyed { self.landmark(cx, generation) } else { LogHash::default() };
         if cx.session.versions.agreed() == lanternpost_wire::next::VERSION
             && let Task::Message { envelope, .. } = &self.outbox.jobs[index].task
         {
@@ -149,6 +154,33 @@ impl Sender<'_> {
         let append = Append { attempt: 0, entry: Arc::new(entry), seals, hints, key_record, run };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, facts: group_facts, tip, generation, coverage })
+    }
+
+    /// What a group's message under `generation` says of the one before it. That may be too early,
+    /// and must never be too late.
+    fn sequel(&mut self, cx: &Ctx, index: usize, after: Tip, generation: u64) -> Option<Sequel> {
+        if !self.members.roster.is_group() {
+            return None;
+        }
+        let ahead = self.outbox.jobs.iter().take(index).next_back().filter(|it| it.is_message());
+        let draft = ahead.and_then(|job| job.drafts.iter().find(|it| it.tip == after));
+        let chain = self.chains.get(&cx.db, cx.me().device, Lane::Live);
+        let saved = Some(chain.generation).filter(|_| chain.tip.n < after.n || chain.tip == after);
+        match draft.map(|it| it.generation).or(saved)? {
+            last if last == generation => Some(Sequel::InGeneration),
+            last => self.members.last_fact_of(&cx.db, last).map(Sequel::AfterFact),
+        }
+    }
+
+    /// The last entry that a sender under `generation` must have understood.
+    fn landmark(&self, cx: &Ctx, generation: u64) -> LogHash {
+        // A record that has just been sent is not known yet, but the chain ties its messages to it.
+        let is_verified = generation <= self.members.roster.generation;
+        let record = self.members.record(&cx.db, generation).filter(|_| is_verified);
+        record.map_or_else(LogHash::default, |record| {
+            let later = self.log.understood.filter(|(seq, _)| *seq > record.seq);
+            LogHash::of(&later.map_or(record.hash, |(_, hash)| hash))
+        })
     }
 
     /// The generation and key under which the message at `index` may be sealed now.
@@ -223,15 +255,7 @@ impl Sender<'_> {
         {
             return Err(Stop::Rekey);
         }
-        // The store would refuse a message under a replaced key, but a node's log would keep it.
-        let is_current = self.shared.knows_heads
-            && self.log.is_caught_up()
-            && self.log.checkpoints.are_sure()
-            && !self.holds.contains(Waiter::Roster(self.chat));
-        let is_doubted = self.shared.doubts_keys_until_ms > Some(cx.now_ms)
-            && !is_current
-            && !facts::plays_thief(cx);
-        if is_doubted && !self.outbox.store.opened {
+        if self.may_be_stale(cx) && !self.outbox.store.opened && !facts::plays_thief(cx) {
             return Err(self.ask(cx, Question::State));
         }
         let own_facts = cx.journal(&cx.me().account).map_or(0, |journal| journal.len());
@@ -246,6 +270,19 @@ impl Sender<'_> {
             NoKey::Fact => self.await_facts(cx, cx.me().account),
             NoKey::Record | NoKey::Junk => Stop::Rekey,
         })
+    }
+
+    /// The store would refuse a message under a replaced key, but a node would have seen it.
+    fn may_be_stale(&self, cx: &Ctx) -> bool {
+        let (shared, log) = (&*self.shared, &*self.log);
+        let is_current = shared.knows_heads
+            && log.is_caught_up()
+            && log.checkpoints.are_sure()
+            && !self.holds.contains(Waiter::Roster(self.chat));
+        let is_returning = shared.doubts_keys_until_ms.is_some() || !shared.has_caught_up;
+        log.stale_seq > self.members.roster.seq
+            || shared.doubts_keys_until_ms > Some(cx.now_ms) && !is_current
+            || is_returning && !(shared.has_heard_heads && log.is_read(Lane::Live))
     }
 
     /// Stops if a device that is out may know the current generation's key (D3).

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_group::{Fact, FactId};
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{Append, MessageId, Tip};
+use lanternpost_wire::{Append, MessageId, SignedLeaving, Tip};
 
 use super::Wish;
 use crate::chat::content::{DISCLOSURE, NAMESAKE};
@@ -36,6 +36,8 @@ pub enum Task {
         over: u64,
     },
     Change(Wish),
+    /// Returns an admin's leaving that the store has lost, in a group that has no facts yet.
+    GiveBack(Box<SignedLeaving>),
     /// As `Rekey`, but only if the store says that the generation is stale.
     Renew {
         over: u64,

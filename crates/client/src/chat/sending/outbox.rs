@@ -46,7 +46,7 @@ pub enum RekeyTurn {
 #[derive(Default)]
 pub struct StoreView {
     pub generation: u64,
-    /// The `seq` of the group's last fact at that time.
+    /// The `seq` of the group's last fact at that time, or of a later marker of a stale key.
     pub listed_to: u64,
     pub turn: RekeyTurn,
     /// Whether `Open` has been answered.

@@ -207,7 +207,8 @@ impl Sender<'_> {
 
     /// Sends what the window allows of the jobs that this round has not sent.
     pub(super) fn pump(&mut self, cx: &mut Ctx) {
-        let (generation, listed_to) = (self.generation(cx), self.members.roster.listed_to());
+        let generation = self.generation(cx);
+        let listed_to = self.members.roster.listed_to().max(self.log.stale_seq);
         let outbox = &mut *self.outbox;
         if (generation, listed_to) != (outbox.store.generation, outbox.store.listed_to) {
             outbox.store = StoreView { generation, listed_to, ..StoreView::default() };

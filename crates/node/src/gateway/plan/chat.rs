@@ -20,6 +20,17 @@ pub(crate) fn register(adder: Adder, shard: ShardId, accounts: Vec<AccountId>) -
     })
 }
 
+/// Takes `append`, which gives back a leaving of `account`. The shard must know its author's device,
+/// and is told of no link by itself.
+pub(crate) fn give_back_leaving(shard: ShardId, account: AccountId, append: Step) -> Planned {
+    Step::current(Query::Published { shard, accounts: vec![account] }).then(move |outcome| {
+        match outcome {
+            Outcome::Unregistered(_) => Err(Denial::NotInChat.into()),
+            _ => fetch_standings(shard, vec![account], append),
+        }
+    })
+}
+
 /// Gives `shard` the present standings of `accounts`, and then takes the `last` step.
 pub(super) fn fetch_standings(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Planned {
     let registrations =

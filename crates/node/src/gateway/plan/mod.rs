@@ -13,7 +13,9 @@ pub(crate) use account::{
     get_offer, give_back, give_back_together, removal, revoke, sign_up, submit, submit_as_guest,
 };
 pub(crate) use ballots::{cast, return_ballots};
-pub(crate) use chat::{backed_up, end_runs, fence_if_joined, last_entries, register};
+pub(crate) use chat::{
+    backed_up, end_runs, fence_if_joined, give_back_leaving, last_entries, register,
+};
 pub(crate) use errands::errand;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Placed, Query};

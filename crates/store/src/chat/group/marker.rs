@@ -1,12 +1,13 @@
 //! Facts that come with no member's entry: those that are given back, and closings. The store writes
-//! a marker into the log for them, so that members hear of them as of any entry.
+//! a marker into the log for them, so that members hear of them as of any entry. It writes one
+//! with no facts when an account's change makes a key stale.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_group::{Fact, FactId, Group, Signer};
-use lanternpost_identity::Fact as AccountFact;
+use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{ChatId, Closing, Entry, Origin};
 
@@ -108,7 +109,7 @@ impl Chats {
         kv: &mut Kv,
     ) -> Vec<Change> {
         let accounts = closed.iter().map(|it| &it.account);
-        accounts.clone().for_each(|account| self.outdate_keys(account, kv));
+        accounts.clone().for_each(|account| _ = self.outdate_keys(account, kv));
         let chats = accounts.flat_map(|it| Listing::load(it, kv).into_chats(it, kv));
         let mut marked = Vec::new();
         for chat in BTreeSet::from_iter(chats) {
@@ -124,6 +125,47 @@ impl Chats {
             step.unseat(going, occasion);
             marked.extend(self.mark(step, Some(circle), occasion, kv).map(|it| (it, chat)));
         }
+        self.grow(marked)
+    }
+
+    /// Tells the members of `chats` that their keys are stale, so that they offer nothing under those.
+    /// A marker has the time of the entry before it, since nothing has been said.
+    pub(crate) fn mark_stale(
+        &mut self,
+        chats: Vec<ChatId>,
+        place: (u64, u64),
+        kv: &mut Kv,
+    ) -> Vec<Change> {
+        let mut marked = Vec::new();
+        for chat in chats {
+            let before = self.logs.load(&chat, kv).map(|log| **log);
+            let audience = self.circles.load(&chat, kv).map(|circle| circle.sorted.clone());
+            let Some((before, audience)) = before.zip(audience) else { continue };
+            let entry = Arc::new(Entry::marker(chat, Vec::new()));
+            let log = before.next(&entry, place, before.at_ms);
+            self.logs.insert(chat, log);
+            marked.push((self.write_marker(entry, &log, audience, kv), chat));
+        }
+        self.grow(marked)
+    }
+
+    fn write_marker(
+        &mut self,
+        entry: Arc<Entry>,
+        &Log { shelf, seq, at_ms, index, hash, .. }: &Log,
+        audience: Arc<[AccountId]>,
+        kv: &mut Kv,
+    ) -> (Commit, Change) {
+        let audience = self.screen((&entry, 0), (index, at_ms), audience, kv);
+        let bars = self.bars.among(&audience, index);
+        let (prev_seq, hints, seals) = Default::default();
+        let saved = SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars };
+        record::write(kv, &self.authors, shelf, &mut Writer::default(), &saved);
+        (Commit { index, hash }, Change::Entry { saved, audience })
+    }
+
+    /// Notes the markers that one command has written.
+    fn grow(&mut self, mut marked: Vec<((Commit, Change), ChatId)>) -> Vec<Change> {
         marked.sort_by_key(|((commit, _), _)| *commit);
         marked.iter().for_each(|((commit, _), chat)| self.growth.push(*commit, *chat));
         marked.into_iter().map(|((_, change), _)| change).collect()
@@ -165,14 +207,9 @@ impl Chats {
             });
         }
         let audience = sorted(audience.iter().chain(&*visitors).copied());
-        let audience = self.screen((&entry, 0), (index, at_ms), audience, kv);
-
-        let (Log { seq, hash, .. }, bars) = (log, self.bars.among(&audience, index));
-        let (prev_seq, hints, seals) = Default::default();
-        let saved = SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars };
-        record::write(kv, &self.authors, log.shelf, &mut Writer::default(), &saved);
+        let marked = self.write_marker(entry, &log, audience, kv);
         step.save(&log, kv);
-        Some((Commit { index, hash }, Change::Entry { saved, audience }))
+        Some(marked)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Leavings that are entries of the log, as they were before groups had facts.
 
+use lanternpost_identity::AccountId;
 use lanternpost_wire::SignedLeaving;
 
 use super::succession::is_well_formed;
@@ -7,10 +8,12 @@ use crate::Ctx;
 use crate::chat::chains::Chains;
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
+use crate::chat::common::tables::Table;
 use crate::chat::log::Lane;
 use crate::chat::membership::MemberState;
 use crate::chat::membership::roster::Leaving;
 use crate::chat::wait::Wait;
+use crate::storage::Db;
 
 impl MemberState {
     /// Keeps a leaving until its turn to be verified.
@@ -60,12 +63,33 @@ impl MemberState {
             }
             if counts && given.map_or(Ok(true), |it| self.may_come_back(cx, &it, &author))? {
                 self.roster.leavings.insert(seq, Leaving { checked: true, ..leaving });
+                if given.is_none() {
+                    self.see_old_change(&mut cx.db, seq);
+                    self.keep_leaving(&mut cx.db, seq, signed);
+                }
             } else {
                 self.roster.leavings.remove(&seq);
                 self.roster.signed.remove(&seq);
             }
         }
         Ok(())
+    }
+
+    /// The latest leaving of `account` that this device could give back.
+    pub(super) fn signed_leaving(
+        &self,
+        db: &Db,
+        account: &AccountId,
+    ) -> Option<(u64, SignedLeaving)> {
+        db.get(&Table::Leavings.of(self.chat).bytes(&account.0))
+    }
+
+    fn keep_leaving(&self, db: &mut Db, seq: u64, leaving: Option<SignedLeaving>) {
+        if let Some(it) = leaving
+            && self.signed_leaving(db, &it.account).is_none_or(|(kept, _)| kept < seq)
+        {
+            db.put(Table::Leavings.of(self.chat).bytes(&it.account.0), &(seq, it));
+        }
     }
 
     /// Whether a leaving that `by` gives back is from its account's present stay (D7). It is on no

@@ -2,17 +2,20 @@
 //!
 //! A member follows them in order, with `leavings`. A device that joined late has to start
 //! somewhere: `joining` and `succession` say what it may believe. The group's next key or change
-//! turns its members into a first fact, which `import` checks.
+//! turns its members into a first fact, which `import` checks. If the store loses such changes,
+//! `acquaintances` keeps the device safe, and `lost_changes` makes them again.
 
 mod acquaintances;
 mod import;
 mod joining;
 mod leavings;
+mod lost_changes;
 mod ratify;
 mod succession;
 
 use lanternpost_wire::{Members, Origin};
 
+pub use self::lost_changes::{Repeat, Repeating};
 pub use self::ratify::ratify;
 pub use self::succession::Succession;
 use crate::Ctx;
@@ -41,6 +44,7 @@ impl MemberState {
         } else if !is_next {
             return Err(Wait::Record);
         }
+        self.see_old_change(&mut cx.db, row.seq);
         self.introduce(&mut cx.db, candidate, joins);
         Ok(())
     }
