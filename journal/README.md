@@ -85,6 +85,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Groups as signed facts, and closing an account](groups-as-facts.md)
 - [Groups and places after a restore](groups-after-a-restore.md)
 - [A group's facts on the device](groups-on-the-device.md)
+- [Lost changes of groups that are older than facts](lost-changes-of-old-groups.md)
 - [A model's test of groups and of closing accounts](testing-groups.md)
 - [What proves a group's signer once a restore has lost it](what-proves-a-signer.md)
 - [A status that can be acted on](true-status.md)

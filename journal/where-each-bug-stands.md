@@ -19,9 +19,9 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 |---|---|---|---|---|---|---|
 | Known before | 5 | 4 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 52 | 25 | 0 | 0 | 1 | 78 |
-| Found since | 119 | 27 | 0 | 0 | 0 | 146 |
-| Reviews of 0.3.0 and tests of 0.4.0 | 5 | 4 | 0 | 0 | 0 | 9 |
-| All faults of the product | 181 | 60 | 0 | 0 | 1 | 242 |
+| Found since | 120 | 26 | 0 | 0 | 0 | 146 |
+| Reviews of 0.3.0 and tests of 0.4.0 | 6 | 3 | 0 | 0 | 0 | 9 |
+| All faults of the product | 183 | 58 | 0 | 0 | 1 | 242 |
 | Faults of tests and tools, not counted above | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -80,7 +80,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it: *impossible* if the clock is wrong too, and otherwise *not reached*. |
 | 36 | [`block` said "blocked" from an old view, and `export` exited 0 with part of the history](bug-36-done-from-an-old-view.md) | fixed |  |
 | 37 | [One flipped bit in the cache silently dropped messages](bug-37-flipped-bit-in-cache.md) | fixed |  |
-| 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and that its caller has saved again under its key or id, was printed under its old `seq`: *impossible*. A reply that quoted the old place shows no excerpt: *not reached*. |
+| 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and that its caller has saved again under its key or id, was printed under its old `seq`: *impossible*. |
 | 39 | [A free name was called taken, for good](bug-39-free-name-called-taken.md) | fixed |  |
 | 40 | [Text that was edited away or deleted stayed on the screen](bug-40-page-shows-deleted-text.md). [`sync` printed text that had been edited away](bug-40-replaced-edit-printed.md) | fixed |  |
 | 41 | [A UTF-16 file was saved as garbage](bug-41-utf-16-saved-as-garbage.md) | fixed | |
@@ -89,7 +89,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 44 | [A violation of unknown kind under overload](bug-44-violation-under-overload.md) | not reached | The product is unchanged. One `diverged` was reproduced, and traced to a delay under overload. That it was the violation of unknown kind is likely, and not shown. That delay: *not reached*. 0.2.0's `sync` without a saved message did not show again. Tracing it, and the agreement that took 56 s: *not reached*. |
 | 45 | [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md) | fixed |  |
 | 46 | [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md) | fixed |  |
-| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | Nodes see a message that crosses the change: *impossible*. They see a connected contact's later one too: *not reached*. |
+| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | Nodes see a message that crosses the change: *impossible*. They see a later one in a muted conversation too: *not reached*. |
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*, and *impossible* with three replicas under Raft. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
@@ -102,7 +102,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 57 | [A stranger could put an accepted chat in anyone's list](bug-57-stranger-escapes-request.md) | fixed |  |
 | 58 | [A group's name could forge another person's line](bug-58-title-forges-a-line.md) | fixed |  |
 | 59 | [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md) | fixed |  |
-| 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | A departed admin's addition is undone: *impossible*. Lost changes that 0.2.0 or 0.3.0 wrote don't come back: *not reached*. |
+| 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | A departed admin's addition is undone: *impossible*. A group waits for an admin whose lost leaving is from before 0.4.0, if members can't give it back: *not reached*. |
 | 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The last log file of a 0.2.0 that crashed is still open to it: *impossible* if the shard's other replicas crashed too, and otherwise *not reached*. |
 | 62 | [What a lying store can do with old keys](bug-62-a-store-that-lies.md) | partly fixed | Replaced shares void the new ones: *impossible*. A removed device stops sending for as long as the store lies: *impossible*. A past member posts to a device that has not seen it go: *tried and failed*. |
 | 63 | [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md) | fixed |  |
@@ -195,13 +195,13 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A link or policy that is lost before its holder first connects after the upgrade stays lost: *impossible*. |
 | [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | fixed | |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
-| [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | partly fixed | An edit that is passed on while its device's removal is unfinished: *not reached*. |
+| [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | fixed |  |
 | [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md) | fixed |  |
 | [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md) | fixed |  |
 | [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md) | fixed |  |
 | [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md) | fixed |  |
 | [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | fixed |  |
-| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | The app misses a namesake that only a program on the library has seen: *not reached*. |
+| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A namesake of which no note was saved: *not reached*. |
 | [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md) | fixed |  |
 | [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md) | partly fixed | A home that first connects after the restore needs an invitation: *impossible*. |
 | [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
@@ -238,7 +238,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md) | fixed |  |
 | [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md) | fixed |  |
 | [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md) | fixed |  |
-| [A withheld key record made a device pass over messages](bug-new-skipped-key-record.md) | partly fixed | A store can still pass a message off as one from before the reader joined: *not reached*. |
+| [A withheld key record made a device pass over messages](bug-new-skipped-key-record.md) | partly fixed | A store can still pass a message off as one from before the reader joined, if the next is from before 0.4.0 or from a device that has just been rebuilt: *not reached*. |
 | [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md) | fixed |  |
@@ -297,5 +297,5 @@ These are told in the files of the designs that mended them. Those with a file o
 | [A slow name server passed for a dead cluster](name-servers.md) | fixed |  |
 | [Standbys, vanished devices and silent addresses kept devices out](connections-that-give-way.md) | partly fixed | A thousand addresses together can still delay new connections: *not reached*. |
 | [Busy leaders kept their shards, and sound nodes were demoted or replaced](moving-leaders-gently.md) | partly fixed | A node can be demoted while it catches up, and keepers of the map that reach only each other give up the rest: *not reached*. |
-| [Followers, removals, rebuilds and updates](backups-ballots-and-upgrades-tested.md) | partly fixed | An older device can write after an entry that will stop it: *not reached*. |
+| [Followers, removals, rebuilds and updates](backups-ballots-and-upgrades-tested.md) | fixed |  |
 | [Groups after closings, renamings and lost accounts](what-proves-a-signer.md) | partly fixed | An admin's stolen device can give the group away, and a lost addition stays in doubt if its device was removed before it came back: *impossible*. It also stays in doubt while the author of a lost cut is away, and a restore can void a grant that was saved during its author's closing: *not reached*. |
