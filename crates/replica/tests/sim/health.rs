@@ -151,3 +151,54 @@ fn known_issue_a_node_cannot_remove_another_without_the_operator() {
     world.run(3_000);
     assert!(state(&mut world, 1) != NodeState::Removed, "a node's own word removed another");
 }
+
+const SIGNATURE: &[u8] = b"the operator's";
+
+/// All nodes check orders but the fifth, whose key is stolen.
+fn beside_a_thief() -> World {
+    let mut world = World::new(1, 5, 4, 3);
+    (1..=4).for_each(|id| world.node(id).outside.is_signed = Some(|it| it.signature == SIGNATURE));
+    (1..=5).for_each(|id| world.start(id));
+    world.settle();
+    world
+}
+
+fn remove_the_thief(world: &mut World) {
+    let (seen, state) = (world.host(2).map().unwrap().version, NodeState::Removed);
+    let order =
+        lanternpost_replica::SignedOrder { node: 5, state, seen, signature: SIGNATURE.into() };
+    world.host(2).admin(lanternpost_replica::Admin::Ordered(order));
+    world.run(15_000);
+}
+
+fn forge(world: &mut World, state: NodeState, version: u64) {
+    let mut map = world.host(5).map().unwrap().clone();
+    map.version = version;
+    map.nodes.values_mut().filter(|it| it.info.id != 5).for_each(|it| it.state = state);
+    map.placement.iter_mut().chain([&mut map.keepers]).for_each(|homes| *homes = vec![5]);
+    for _ in 0..6_000 {
+        world.host(5).forge_map(map.clone());
+        map.version += 1_000;
+        world.run(5);
+    }
+}
+
+#[test]
+fn signed_orders_refuse_a_nodes_own_word_and_its_forged_removals() {
+    let mut world = beside_a_thief();
+    world.host(5).admin(lanternpost_replica::Admin::Remove(1));
+    world.run(15_000);
+    assert_eq!(state(&mut world, 1), NodeState::Active);
+    forge(&mut world, NodeState::Removed, 1_000);
+    assert_eq!(state(&mut world, 1), NodeState::Active);
+    remove_the_thief(&mut world);
+    assert_eq!(state(&mut world, 5), NodeState::Removed);
+}
+
+#[test]
+fn signed_orders_keep_a_thief_from_emptying_the_other_nodes() {
+    let mut world = beside_a_thief();
+    forge(&mut world, NodeState::Dead, 1_000);
+    let held = [1, 2, 3, 4, 5].map(|id| world.host(id).status().shards.len());
+    assert!(held[..4].iter().all(|it| *it > 0), "replicas by node: {held:?}");
+}
