@@ -71,7 +71,7 @@ pub use host::{DiskProbe, Host};
 pub use ids::{NodeId, ShardId, Version};
 pub use job::{Done, Job, Lane};
 pub use kv::{History, HistoryError, Kv, Load, Loaded};
-pub use map::{Admin, AdminError, ClusterMap, Member, NodeInfo, NodeState, SignedOrder};
+pub use map::{Admin, AdminError, ClusterMap, Member, NodeInfo, NodeState};
 pub use outside::{Counter, OpenError, Outside};
 pub use preload::{Preload, Preloading};
 pub use rafts::{Confirmed, Terms};

@@ -85,27 +85,6 @@ pub struct ClusterMap {
     /// The nodes that should hold the map group itself.
     #[n(5)]
     pub keepers: Vec<NodeId>,
-    /// The operator's last order for each node.
-    #[cbor(n(6), default)]
-    #[serde(default)]
-    pub orders: BTreeMap<NodeId, SignedOrder>,
-}
-
-/// An operator's order, which every node can check.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct SignedOrder {
-    /// The node.
-    #[n(0)]
-    pub node: NodeId,
-    /// What it is to be.
-    #[n(1)]
-    pub state: NodeState,
-    /// The map's version, so that the order can't be used again later.
-    #[n(2)]
-    pub seen: u64,
-    /// On all of that.
-    #[n(3)]
-    pub signature: Vec<u8>,
 }
 
 impl ClusterMap {
@@ -115,16 +94,7 @@ impl ClusterMap {
             |info: &NodeInfo| (info.id, Member { info: info.clone(), state: NodeState::Active });
         let nodes = founders.iter().map(member).collect();
         let placement = vec![Vec::new(); shards.into()];
-        Self {
-            version: 0,
-            era,
-            replicas,
-            nodes,
-            placement,
-            keepers: Vec::new(),
-            orders: BTreeMap::new(),
-        }
-        .rebalanced()
+        Self { version: 0, era, replicas, nodes, placement, keepers: Vec::new() }.rebalanced()
     }
 
     pub(crate) fn homes(&self, shard: ShardId) -> &[NodeId] {
@@ -164,31 +134,11 @@ impl ClusterMap {
                     _ => Err(AdminError::Overtaken),
                 };
             }
-            Admin::Ordered(order) => {
-                let SignedOrder { node, state, seen, .. } = *order;
-                let mut next = self.after(&Admin::Set { node, state, seen })?;
-                next.iter_mut().for_each(|map| drop(map.orders.insert(node, order.clone())));
-                return Ok(next);
-            }
             Admin::Drain(id) => (id, NodeState::Draining),
             Admin::Resume(id) => (id, NodeState::Active),
             Admin::Remove(id) => (id, NodeState::Removed),
         };
         self.with(Member { state, ..self.nodes.get(id).ok_or(AdminError::NoSuchNode)?.clone() })
-    }
-
-    /// Whether each node that `next` drains, removes or leaves out has an order for that.
-    pub(crate) fn may_precede(&self, next: &Self, is_signed: fn(&SignedOrder) -> bool) -> bool {
-        self.nodes.iter().all(|(id, before)| {
-            let Some(state) = next.nodes.get(id).map(|member| member.state) else { return false };
-            let is_ordered = |it: &SignedOrder| {
-                (it.node, it.state) == (*id, state) && it.seen >= self.version && is_signed(it)
-            };
-            state == before.state
-                || before.state != NodeState::Removed
-                    && (matches!(state, NodeState::Active | NodeState::Dead)
-                        || next.orders.get(id).is_some_and(is_ordered))
-        })
     }
 
     fn at(&self, version: u64) -> Self {
@@ -274,9 +224,6 @@ pub enum Admin {
         #[n(2)]
         seen: u64,
     },
-    /// The same, with the operator's signature.
-    #[n(6)]
-    Ordered(#[n(0)] SignedOrder),
 }
 
 /// Why an [`Admin`] request failed.

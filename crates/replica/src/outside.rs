@@ -27,8 +27,6 @@ pub struct Outside {
     pub needs_backup: bool,
     /// It founds a cluster only by [`Host::found`](crate::Host::found), and not as soon as it can.
     pub awaits_order: bool,
-    /// Checks an order against the operator's key. With none, any node's word will do.
-    pub is_signed: Option<fn(&crate::SignedOrder) -> bool>,
 }
 
 impl Outside {
@@ -50,7 +48,6 @@ impl Default for Outside {
             meetings: 0,
             needs_backup: false,
             awaits_order: false,
-            is_signed: None,
         }
     }
 }

@@ -107,7 +107,6 @@ pub fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outsi
         meetings,
         needs_backup,
         awaits_order: true,
-        is_signed: None,
         counter: Arc::new(SharedMemory {
             file: file.ok(),
             joined,

@@ -246,15 +246,8 @@ mod tests {
             let nodes =
                 [(info.id, lanternpost_replica::Member { info: info.clone(), state })].into();
             let (keepers, placement) = (vec![info.id], vec![Vec::new()]);
-            let map = Some(ClusterMap {
-                version: 1,
-                era: 0,
-                replicas: 1,
-                nodes,
-                placement,
-                keepers,
-                orders: [].into(),
-            });
+            let map =
+                Some(ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers });
             let contact = Contact { answers: Answers::new(), map, cluster: None };
             assert_eq!(contact.unasked(&roster).count(), asked);
         }

@@ -269,15 +269,7 @@ mod tests {
         let plan = Plan { shards: 1, replicas: 1, invitations: false };
         let mut roster = Roster::new(plan, &["a=127.0.0.1:1".parse().unwrap()]).unwrap();
         let (nodes, keepers, placement) = (Default::default(), Vec::new(), vec![Vec::new(); 4]);
-        let map = ClusterMap {
-            version: 1,
-            era: 0,
-            replicas: 1,
-            nodes,
-            placement,
-            keepers,
-            orders: [].into(),
-        };
+        let map = ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers };
         roster.follow(&map, &[]);
         assert_eq!(roster.plan.shards, 4);
     }
@@ -298,15 +290,7 @@ mod tests {
             let nodes =
                 [(info.id, lanternpost_replica::Member { info: info.clone(), state })].into();
             let (keepers, placement) = (vec![2, 3, 4], vec![Vec::new()]);
-            let map = ClusterMap {
-                version: 1,
-                era: 0,
-                replicas: 1,
-                nodes,
-                placement,
-                keepers,
-                orders: [].into(),
-            };
+            let map = ClusterMap { version: 1, era: 0, replicas: 1, nodes, placement, keepers };
             roster.follow(&map, heard);
             assert_eq!(roster.listed().count(), listed, "{state:?}, by {heard:?}");
         }

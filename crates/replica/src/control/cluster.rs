@@ -171,9 +171,6 @@ impl NodeControl {
 
     /// Only committed maps are ever passed on, so the newest is right whoever it comes from.
     pub fn adopt_map(&mut self, cx: &mut Context<impl Machine>, map: ClusterMap) {
-        if !self.admits(&map) {
-            return;
-        }
         let Some(cluster) = self.cluster.as_mut().filter(|(_, known)| known.version < map.version)
         else {
             return;
@@ -208,7 +205,6 @@ impl NodeControl {
         }
         let result = match self.map_to_change(cx).map(|map| map.after(request)) {
             None => return,
-            Some(Ok(Some(next))) if !self.admits(&next) => return,
             Some(Ok(Some(next))) => return self.propose_map(cx, &next),
             Some(outcome) => outcome.map(|_| ()),
         };
@@ -228,11 +224,6 @@ impl NodeControl {
         if self.wishes.remove(&token).is_some() {
             cx.shared.events.push_back(Event::AdminDone { token: Token(token), result });
         }
-    }
-
-    fn admits(&self, next: &ClusterMap) -> bool {
-        let check = self.identity.outside.is_signed.zip(self.map());
-        check.is_none_or(|(is_signed, map)| map.may_precede(next, is_signed))
     }
 
     fn propose_map(&mut self, cx: &mut Context<impl Machine>, map: &ClusterMap) {

@@ -210,12 +210,6 @@ impl<M: Machine> Host<M> {
         self.control(|it, cx| it.admin(cx, request))
     }
 
-    /// What a thief's program could do, for tests.
-    #[doc(hidden)]
-    pub fn forge_map(&mut self, map: crate::ClusterMap) {
-        self.control(|it, cx| it.adopt_map(cx, map));
-    }
-
     /// The number that was drawn when its cluster was founded.
     pub fn cluster_id(&self) -> Option<u32> {
         self.control.cluster_id()
