@@ -72,12 +72,6 @@ pub fn era_rank(era: u64) -> u64 {
     era.rotate_right(crate::ERA_SHIFT)
 }
 
-/// The place above which a log goes on after so many restores: two more for each second since 2020.
-pub fn floor_of(restores: u64, at_s: u64) -> u64 {
-    let by_clock = (2 * at_s.saturating_sub(1_577_836_800)).min(u32::MAX.into());
-    if restores == 0 { 0 } else { restores << crate::ERA_SHIFT | by_clock }
-}
-
 /// The time of the restore that began `era`, or 0 if none did. It sorts as [`era_rank`] does, because
 /// the count stands in for the milliseconds.
 pub fn restored_ms(era: u64) -> u64 {

@@ -441,12 +441,7 @@ impl Conversation {
         let was_split = !self.log.is_read(Lane::Backfill);
         // Only after a restore is no `seq` used again.
         let restores = lost.unwrap_or(self.log.head) >> ERA_SHIFT;
-        let is_rollback = lost.is_some_and(|seq| {
-            seq >= lanternpost_wire::floor_of(
-                cx.restores(),
-                u64::from(cx.standing.cluster_era as u32),
-            )
-        });
+        let is_rollback = lost.is_some() && restores >= cx.restores();
         self.save(&mut cx.db);
         let is_line_lost = self.log.boundary > Some(common);
         let ends_at_rung = rungs::on_fork(&mut cx.db, self.chat, common) && is_line_lost;

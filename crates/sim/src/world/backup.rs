@@ -175,11 +175,6 @@ impl World {
         self.restore(backup);
     }
 
-    /// Goes back to an operator's folder that knows of no restore.
-    pub fn forget_restores(&mut self) {
-        self.present_era = 0;
-    }
-
     /// Loses every node, and founds the cluster from `backup` in a new era. No time passes.
     pub fn restore(&mut self, backup: &Backup) {
         let restores = (self.present_era >> lanternpost_wire::ERA_SHIFT) + 1;

@@ -827,36 +827,3 @@ fn a_message_that_was_saved_in_three_eras_follows_each_backup_in_turn() {
         assert_eq!(world.shown(bob), ["before", "keyed"]);
     }
 }
-
-/// The last restore comes a minute after `missed` others that it knows nothing of.
-fn assert_one_seq_after_missed_restores(missed: usize, messages: usize) {
-    let (mut world, [ada, bob], _) = club(9);
-    world.say(ada, "club", "kept");
-    let backup = world.back_up();
-    for _ in 0..missed {
-        restore(&mut world, &backup, &[]);
-        (0..messages).for_each(|_| drop(world.say(ada, "club", "lost")));
-    }
-    world.run_for(60_000);
-    world.forget_restores();
-    restore(&mut world, &backup, &[]);
-    world.say(ada, "club", "after");
-    let laptop = world.link(&[bob]);
-    let seqs = [bob, laptop].map(|who| world.history(who, "club").last().unwrap().seq);
-    assert_eq!(seqs[0], seqs[1], "the message has two seqs");
-}
-
-#[test]
-fn a_missed_restore_leaves_one_seq_in_a_quiet_chat() {
-    assert_one_seq_after_missed_restores(1, 3);
-}
-
-#[test]
-fn a_missed_restore_leaves_one_seq_in_a_busy_chat() {
-    assert_one_seq_after_missed_restores(1, 300);
-}
-
-#[test]
-fn a_missed_restore_leaves_one_seq_after_another() {
-    assert_one_seq_after_missed_restores(2, 3);
-}

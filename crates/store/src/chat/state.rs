@@ -72,10 +72,7 @@ impl Log {
     pub fn next(self, entry: &Entry, (index, restores): (u64, u64), at_ms: u64) -> Self {
         let shelf = if self.seq == 0 { Shelf(index) } else { self.shelf };
         // Devices may hold entries that a restore lost, so their places are skipped.
-        let is_first = self.seq >> ERA_SHIFT < restores;
-        let seq =
-            if is_first { lanternpost_wire::floor_of(restores, at_ms / 1000) } else { self.seq }
-                + 1;
+        let seq = self.seq.max(restores << ERA_SHIFT) + 1;
         let hash = self.end().next(seq, LogHash::step(at_ms, &entry.signature)).hash;
         Self { shelf, seq, at_ms, index, hash, ..self }
     }
