@@ -206,9 +206,12 @@ fn members_that_settle_at_once_stop_after_one_round() {
         other => panic!("{other:?}"),
     };
     let facts_before = facts(&mut world);
+    world.filter(move |who, frame| match frame {
+        Frame::Up(call) if who != d && matches!(call.request, Request::Submit(_)) => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
     let ticket = world.start(d, leave);
     world.finish(ticket).unwrap();
-    hold_submissions(&mut world);
     world.run_for(1_000);
     world.release();
     let settled = assert_agree(&mut world, &[a, b, c]);

@@ -160,11 +160,16 @@ fn a_removed_device_gets_no_entries_at_a_node_that_is_cut_off_from_its_account()
         let (account, shards) = (world.keys(laptop).0, Setup::default().shards);
         let placement = world.node(1).unwrap().host().map().unwrap().placement.clone();
         let replicas = |shard: u16| &placement[usize::from(shard)];
-        let own = replicas(account.shard(shards));
+        // The nodes that the sender prefers must not be cut off.
+        world.run_for(10_000);
+        let (mut own, preferred) =
+            (replicas(account.shard(shards)).clone(), world.nodes_of(laptop));
+        own.sort_by_key(|node| !preferred.contains(node));
         let mut chats = (0..30).map(|n| world.create_group(bo, &format!("group-{n}"), &["ada"]));
         let chat = chats.find(|chat| !own.contains(&replicas(chat.shard(shards))[0])).unwrap();
         let leader = replicas(chat.shard(shards))[0];
-        let gateway = (1..=7).find(|node| !own.contains(node) && *node != leader).unwrap();
+        let is_apart = |node: &u16| !own.contains(node) && !preferred.contains(node);
+        let gateway = (1..=7).find(|node| is_apart(node) && *node != leader).unwrap();
         let pushed = only_listen(&mut world, devices);
         move_to(&mut world, devices, gateway, [laptop, bo]);
         for node in [gateway, own[2]] {
