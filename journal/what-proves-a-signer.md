@@ -69,6 +69,8 @@ Each part was switched off in turn, in one build.
 | Looking again at signers | That story |
 | The narrower exemption | One scripted set |
 
+At `7f2d8d55`, 1,000 seeds each of `restores` and `rollbacks` passed, and 300 each of `aftermath` and `liar`. Only the scripted stories are known to reach the new parts.
+
 Two tests first passed with their fix off. The random attack named its own victim in the addition, who can never vouch for that. In the story of the restore, the facts were back before the cut.
 
 ## What is left
