@@ -32,6 +32,15 @@ and the dev profile, on a machine with a load average of 50 to 80.
 ## Cost
 A sender past its limit is slowed or refused, and [the manual](../docs/limits.md) has the figures. What metering costs a send was not measured.
 
+## Finished connections
+One address could hold every seat of a node. Any fixed share would refuse an office behind one address, or the lab on loopback, while seats were empty. So there is none.
+A full node that has no standby to close takes the latest seat of the busiest address, if that has at least two more than the newcomer's. With a margin of one, two addresses would evict each other for ever.
+
+Closing guests first was the other option, but an account costs an attacker nothing where sign-up is open. A connection through a front counts under its caller's address.
+The cost is a lock at each connect and close, and by estimate 100 bytes for each connection. When a node is full, an office can lose connections to other nodes.
+
+`an_address_that_holds_every_seat_gives_way_to_others` uses real sockets, and `addresses_that_all_want_more_end_with_equal_shares_and_then_evict_no_one` shows that it comes to rest.
+
 ## What is left
 Eight addresses together could still take every place for a handshake. [It now takes a thousand](connections-that-give-way.md).
-One address can hold any number of finished connections. That has no test, since a connection's place is taken only on a real socket.
+Someone with as many addresses as a node has seats looks like that many users.

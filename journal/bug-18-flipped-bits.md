@@ -63,14 +63,33 @@ We had feared a read that misses the gap, and takes a lost key for an absent one
 
 That test still failed once the copy was whole. A damaged voter came back, replayed its log from a time when the shard had three voters, found all three in reach, and gave up its vote again, for ever. It now first applies every change of members in its log.
 
+## A command that needs a damaged key
+
+The shard still stayed down if a command that was already committed needed a damaged key. The two replicas then stop at different commands, and each has the other's missing keys only as of its own.
+
+The one that is stuck now asks its fellows what that command reads. A fellow opens a second instance of the shard on what it has flushed, replays its log up to the command, and *lends* the key or the scan. Both then reach the same command, and the copy is pieced together as before.
+Only a replica that has come back for its vote asks, so no healthy shard pays for this. The lender's core waits for the disk during the replay, which we did not time.
+
+| Option | Verdict |
+|---|---|
+| Lend the present value. | Wrong if a later command has written it, and most commands write what they read. |
+| Lend the flushed value, with no replay. | Right only if the lender's flush falls between the asker's flush and the command. |
+| Take the lender back to the asker's command. | It would lose the changes of members that the copy needs. |
+| **Replay in a second instance.** | Built. It is exact whenever the lender has not flushed past the command. |
+
+We had judged that this would help for at most 30 s, until the next flush. But a replica can simply not flush while a fellow is missing and the shard does not serve, since nothing new is applied then. Two things failed on the way.
+
+- **The two kept missing each other.** The asker gave up after 2 s and was set aside for 3 s, while the lender did the same after each failed copy. The asker now stays for as long as the shard does not serve, and stands in no election.
+- **The asker did not know that it was stuck.** It came back without the commit index, an idle leader never sent that, and the lender flushed meanwhile. One story in twelve showed it. The leader now tells it.
+
+Our first story on memory disks passed with the lending taken out, since their damage reached only copies. It now reaches every read.
+`a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key` was expected to fail until then, on real trees. `a_fellow_lends_a_damaged_key_whenever_its_flush_is_due` and `random_faults_while_a_key_is_lent_lose_nothing` are new.
+All three use the toy machine. The store's own commands were not replayed for a loan in any test.
+
 ## What is left
 
-The shard stays down if a command that is already committed needs a damaged key, which
-`known_issue_a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key` shows. The two replicas then stop at
-different commands, and each has the other's missing keys only as of its own. Neither the piecing together nor the gap reaches that form.
-
-Once the one that is ahead has flushed and compacted, no design can always mend it. The command may have overwritten the key that it read, and have put its result into that replica's bad block. Then no disk holds either.
-Before that flush, it could replay its log up to the command and supply the key. That takes new messages and a second instance of the shard, helps for at most 30 s, and needs a fault on all three disks, so it was not built.
+If the one that is ahead has flushed past the command before the other meets its damage, no design can always mend it. The command may have overwritten the key that it read, and have put its result into that replica's bad block. Then no disk holds either.
+`limit_a_key_is_lent_by_a_replica_that_has_flushed_past_the_command` shows the stop. Where the key has not been overwritten, a version on every key could still prove that. The same key on both disks is gone in any case, and a replica that can't even be opened asks for nothing.
 
 ## Attempts to break it
 

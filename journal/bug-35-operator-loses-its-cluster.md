@@ -54,7 +54,22 @@ clock, and it has 255 values, since stored read marks hold it in one byte. A wid
 by [the argument for rollbacks](bug-38-two-seqs.md#what-no-design-can-do). Refusing would refuse every restore in which no old node
 answers, which is all of them.
 
-So only the case with a wrong clock is beyond any design. With a right one, a wider count would close this. That changes a stored format, and has not been tried.
+So only the case with a wrong clock is beyond any design. With a right one, a wider count would close this.
 
 A second look found two ideas that the argument leaves room for, and both only narrow the bug. A count that also rises each month would last 21 years, but the likely case is two restores within hours,
 and a clock that is far ahead would use up every count at once. A random step would have to be large to make a repeat rare, which leaves a handful of restores, and half the time the later restore would get the lower count. Neither was built.
+
+**The attempt** is commit `c10cf11a`. It keeps the count, and has a log's first place after a restore start from the clock, at two places a second, which fills the 32 bits in 68 years. A device adds its 2^40 only if it has lost a place at or above that floor.
+In the simulator, the last restore came a minute after those that it had missed.
+
+| What the restore missed | Result |
+|---|---|
+| One restore, and 3 messages | One `seq` |
+| One restore, and 300 messages | **Two `seq`s.** The log had outrun the clock. |
+| Two restores, and 3 messages after each | **Two `seq`s.** The missed count was higher than any floor within the new one. |
+
+It was taken out, since it would have changed every `seq` after every restore, and mended only the first row.
+
+The third row shows the bound. A restore that knows of the one before it must not trust the clock, so it has to step over all the N places that an era may use. One that has missed k of those must therefore be k steps further by the clock alone.
+So a `seq` needs the bits of N, and those of the cluster's life divided by the least time between two restores. With today's N of 2^32, a minute and 30 years, that is 56 bits. Edits and read marks name a message by 40, and a JSON number has 53.
+An N of 2^28 would just fit into JSON, with nothing left for rollbacks. That changes messages, caches and accounts' indexes, and was not built, so this is not shown to be impossible.

@@ -64,6 +64,16 @@ No check at the receiver can close that. Take three keepers of the map, A, B and
 Let B's key be stolen, and the link between A and C be slow. A then sees just what it would see if C were dead and B honest, so it must agree to give C up. C sees the same of A, and the thief has two maps, each without an honest node.
 To tolerate one liar takes four replicas and another consensus, for every shard. An operator's signature on removals alone would only change the word in the map from `removed` to `dead`.
 
+**The attempt with signed orders** is commit `4c56165d`, in the replica's simulator, with a stand-in for the signature. The map kept the operator's last order for each node. Every node refused a map that drained, removed or left out a node with no such order, or with an old one.
+
+| The thief, one node of five | Result |
+|---|---|
+| It asks for a removal, or passes on a map with one. | Refused. The operator's order then removes the thief. |
+| It passes on a map that calls the others dead, every 500 ms. | No node is emptied. |
+| It does so every 5 ms. | **After 30 s it holds every replica, and the other four hold none.** |
+
+That is worse than a drain, and no operator's signature can cover a death. By reading, the same key can also tell a peer or a device directly that a node is removed. So the orders would have cost a format and a migration, and denied a thief nothing. They were taken out.
+
 The authority and the operator's credentials can't be replaced.
 
 A device that has not connected since a removal can't know of it.

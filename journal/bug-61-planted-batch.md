@@ -48,7 +48,13 @@ was really cast. Whatever follows is a user's choice in both. In the second run 
 | Dropping the last file, and catching up from peers | The upgrade from 0.2.0 stops every node, so all may have such a file, and a cluster may have one node. That would lose saved messages to prevent a forgery. |
 | Comparing with the other replicas | The message is in their old files as well. |
 
-The last two fail only if the other replicas crashed too, or there are none. If they all stopped cleanly, the crashed node could drop its data and copy theirs. It does not do that by itself, so the upgrade steps ask the operator to replace it.
+We then believed that one crashed node beside two that had stopped cleanly could drop its data and copy theirs. But a clean stop does not show that a disk is current, and 0.2.0 counted no writes.
+
+1. Nodes A and B stop cleanly. C crashes, with a planted write behind its last.
+2. A and B stop cleanly, and A's disk is copied. A starts again, and saves that very write together with C, which confirms it. C crashes, and the copy is put back on A.
+
+The three disks are the same in both runs. The first needs the write dropped, and the second needs it kept, since one old disk must lose nothing. `what_only_a_crashed_node_holds_is_kept_since_another_disk_may_be_an_old_one` is the second run, on today's logs.
+Only the operator knows that no disk was put back, so the upgrade steps ask the operator to replace the node.
 
 ## Attempts to break it
 A model review found that the fix had brought a race. A survey could open a spare just as the log took it, read the new header, take the

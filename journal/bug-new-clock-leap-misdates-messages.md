@@ -33,8 +33,17 @@ Trusting the clock that has moved less would mend only the first form.
 ## What it cost
 After such a leap, calls wait until most nodes have been heard. That takes up to 100 ms, 400 ms if the node's own clock is ahead, and 2 s if the node is cut off.
 
+## Readings that are all late
+A reading carried no proof of its age, so readings that were all over 2 s late still set a node back. The 300 ms above were only a guess at how long they could wait.
+
+Each reading now gives back the receiver's last steady time, and how long the sender has held that, as NTP does. The round trip bounds its age, so it stands for a span of time, and counts as the point of that span that is nearest to the node's own clock.
+Lateness alone then moves no clock, and a wrong clock is off by at most a round trip. A reading that answers a stamp from before a leap is dropped, which replaces the 300 ms. A peer's voted time travels in the same message, under the same rule.
+
+Dropping late readings outright was the other option. A cluster on a slow link would then have had no vote at all. `readings_that_are_all_late_set_no_clock_back` fails if the age is ignored.
+A reading is about 20 bytes longer, and a link's first one is answered at once. That shifted the simulator's dice, and [two stories](replaced-tests.md#two-stories-that-depended-on-the-dice) had depended on them.
+
 ## What is left
-These are from reading. A reading carries no proof of its age, so readings that are all more than 2 s late still set a node back. So may clocks that leap on all the nodes in reach at once, and disagree.
+If the clocks of all the nodes in reach leap at once, and disagree, none of them knows the time.
 
 ## Attempts to break it
 An independent model tester found that a node whose clock was behind dated sends 2 s early after a freeze, since readings that had waited were set aside only if they put it ahead.

@@ -22,7 +22,8 @@ Two older tests had a stranger take a lost account's name with that account's ow
 ## What it cost
 After a restore, people who have not yet used their invitations need new ones. `cluster invite` asks the nodes for the era, which takes up to 2 s if one is silent. With none in reach it goes by the folder,
 unless a restore is waiting for its nodes. Disks that are put back with no restore keep their era, so a code that was used since is open again until its account returns.
-The cluster is then in the state of one where the code was never used, so no check can tell. `known_issue_an_invitation_stays_used_after_all_disks_are_put_back` shows it.
+The cluster is then in the state of one where the code was never used, so no check can tell. `limit_an_invitation_stays_used_after_all_disks_are_put_back` shows it, and `an_invitation_outlasts_a_reboot_of_every_node` is the other run.
+No one answer suits both, since refusing a good code after a power cut is a wrong answer too.
 
 ## A second look at rollbacks
 We looked for anything outside the disks that could tell the two states apart, and built none of these.

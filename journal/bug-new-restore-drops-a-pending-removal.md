@@ -28,8 +28,14 @@ That fix left the targets free while the device that asked was away, if it was o
 ## What remains
 If every device that saw the vote is away, nothing holds it (`limit_a_bar_outlasts_a_restore_while_all_who_saw_it_are_away`).
 
-A vote whose answer never came is on no ballot until its device connects again, though its command ended as unconfirmed (`known_issue_a_device_asks_again_for_a_lost_removal_whose_answer_never_came`). We had the device note each vote before it left.
+## A vote whose answer never came
+Such a vote is on no ballot until its device connects again, though its command ended as unconfirmed. We first had the device note each vote before it left.
 That mended the test, but a removal that had failed for certain then took effect after a restore (`a_removal_that_failed_for_certain_is_not_asked_for_after_a_restore`). [A ballot that goes ahead](ballots.md#what-failed) was taken out too.
+
+The device can't tell a lost vote from one that never arrived, but it need not. "Unconfirmed" allows both, so asking again is right in both. The note is now made when the command *ends* that way, and holds the era and the number of the device's ballot.
+The next list of votes ends it. In the same era that list is the truth. In another, the device votes again, unless a later ballot has had its say. A command that is killed before it ends has promised nothing, and leaves no note.
+
+`a_device_asks_again_for_a_lost_removal_whose_answer_never_came` was expected to fail until then. `an_unconfirmed_removal_that_was_seen_not_to_have_arrived_is_not_asked_for_after_a_restore` shows the note end.
 
 ## Attempts to break the first fix
 An independent model tester found two bugs in this fix, on real processes.

@@ -21,14 +21,20 @@ Another independent model tester broke the fix with a snapshot that 0.2.0 had wr
 `a_lone_disk_of_the_earlier_format_waits_if_its_node_has_had_fellows` shows that it now waits too. With one replica, that tester also saw an old disk serve alone after the cluster had shrunk to one node and grown again, or had grown and shrunk under 0.2.0.
 Those were not fixed. Only the counter protects a shard with one replica.
 
+## A disk that had been trusted
+The note exempted any disk that had once been found old, or else an operator who had trusted it would have had to do so after every reboot. So a disk that was trusted while its cluster had one node later served alone.
+
+A flag on the disk, for having seen the note, would fail again at the next growth. The note is now a count of *meetings*, which rises whenever the disk first hears of a node. A lone disk with a lower count is an old one, and then counts on from the note.
+So it is caught once, and every earlier copy of it is caught too. By reading, that also covers a cluster that shrinks to one node and then gets a new one.
+`a_lone_disk_that_was_once_trusted_waits_if_its_cluster_has_grown_since` fails with the exemption put back. A lone disk that 0.3.0 caught by the note needs the word once more, if its machine reboots during the upgrade.
+
 ## What it cost
-Each node writes one more small file, once. The counter in shared memory has one more byte.
+Each node writes one more small file, whenever it meets a new node. The counter in shared memory has one more byte.
 
 ## What is left
 If the whole machine is put back, it holds exactly what a cluster of one holds after a power cut, and that must serve without an operator. So no fix is possible for that form.
 `limit_a_sole_founder_whose_whole_machine_is_from_before_it_had_fellows_waits` shows it.
 
-The note also does not help a disk that was already found to be old while its cluster had one node. Otherwise an operator who had trusted it would have to do so after every reboot.
 
 ## With a follower
 Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

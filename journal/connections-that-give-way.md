@@ -28,7 +28,7 @@ We weighed three designs, and built the last.
 
 The lines of waiting connections had the second design's flaw with descriptors, so their bound now covers all lines together.
 At first that made a node with 256 open files refuse a device that used to wait, which an existing test caught.
-One address can still hold any number of finished connections.
+Finished connections [give way too](bug-00-limits-for-accounts-and-input.md#finished-connections).
 
 ## Both links in one zone
 A node that a device has left can't take back its report of a zone. So the device judged its standby misplaced by fresh reports, chose the next by stale ones, and kept that for a minute.

@@ -322,3 +322,12 @@ The store now [writes a marker](bug-47-replaced-shares-read-on.md#telling-the-co
 | `a_device_that_rotates_replaces_its_conversations_keys_before_anyone_needs_them` | Its message is one place later. |
 | `a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down` | It takes the first seed that puts the newer group on a node of its own, where it had asserted that of one seed. |
 | `whoever_saw_an_old_departure_that_a_restore_has_lost_sends_nothing_until_it_is_made_again` | The admin's user no longer repeats the removal. |
+
+## Two stories that depended on the dice
+
+A change to the messages about clocks shifted the simulator's dice. Each of these then failed while it was being staged. Their assertions and seeds are unchanged, and no second model has read the changes.
+
+| Test | What changed |
+|---|---|
+| `members_that_settle_at_once_stop_after_one_round` | It held the rotations back only once the leaving had ended, so one could slip through first. It now holds them from the start. |
+| `a_removed_device_gets_no_entries_at_a_node_that_is_cut_off_from_its_account` | Its sender could prefer a node that the story cuts off, where a send is refused. It now cuts off nodes that the sender does not prefer. |

@@ -24,7 +24,9 @@ could tell the runs apart. A third also asked whether one answer would be right 
 | A lost bar or decline is missing while every device that saw it is away. | It was never made. | Holds. [Ballots](ballots.md) bring it back from any one of them. |
 | A lost fact of 0.2.0 with no receipt misses today's threshold, or waits. | A thief signed it today, or kept one that was declined. | Holds for the fact's effect. [Two attempts](bug-new-lost-policy-has-no-receipt.md) let that thief in. One sign-in after the upgrade fetches the receipts. **Too wide** for a policy that a later one outranks: both runs end with the same policy, and its holder now gives the fact up. |
 | A lying store and a removed device make the only admin leave. | That device left in time, a restore lost it, and it was given back after the removal. | Holds for a device that did not see the log in between. [Version 0.3.0 refused both](groups-on-the-device.md#what-is-weaker) on the admin's own devices. |
-| A message passes for a write in a log that 0.2.0 left in a crash. | That write was made, and confirmed. | Holds where the other replicas crashed too, or there are none, since [the files are the same](bug-61-planted-batch.md#the-file-that-020-was-writing). **Too wide** for one crashed node beside clean ones, which could copy theirs. That is a known issue. |
+| A message passes for a write in a log that 0.2.0 left in a crash. | That write was made, and confirmed. | Holds, since [the files are the same](bug-61-planted-batch.md#the-file-that-020-was-writing). We once thought it too wide for one crashed node beside clean ones, but one of those may be an old disk. |
+| A used invitation works after a rollback with no follower. | It was never used, and there was a power cut. | Holds. [Refusing it is wrong in that run](bug-new-invitation-open-after-a-restore.md). |
+| A shard stops when a command needs a damaged key that its only fellow has flushed past. | None is needed: no disk holds the value. | Holds if the command overwrote the key. [Before that flush, the fellow lends it](bug-18-flipped-bits.md#what-is-left). |
 | A node sees a refused message under an old key. | No change was made. | Holds for a message that crosses the change. It was **too wide** for a connected contact who sends later, and [the store now tells it](bug-47-replaced-shares-read-on.md#telling-the-contacts). |
 | A device that 0.2.0 linked takes news for history after a rollback and a restore. | There was no rollback, and those messages are history. | **Too wide** for messages of 0.4.0, whose format shows them to be later. Those are now news. For older ones it holds while the approver, which saw the rollback, is away. |
 | A node's key has a peer given up. | An honest voter has a dead peer. | Holds while dead nodes are replaced with no operator. Maps that the operator signs would end that, and the key would still lead shards: no protocol of three replicas survives a liar. |

@@ -17,11 +17,11 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 
 | Rows | fixed | partly fixed | tried and failed | impossible | not reached | All |
 |---|---|---|---|---|---|---|
-| Known before | 5 | 4 | 0 | 0 | 0 | 9 |
+| Known before | 6 | 3 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 52 | 25 | 0 | 0 | 1 | 78 |
-| Found since | 120 | 26 | 0 | 0 | 0 | 146 |
+| Found since | 121 | 25 | 0 | 0 | 0 | 146 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 6 | 3 | 0 | 0 | 0 | 9 |
-| All faults of the product | 183 | 58 | 0 | 0 | 1 | 242 |
+| All faults of the product | 185 | 56 | 0 | 0 | 1 | 242 |
 | Faults of tests and tools, not counted above | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -34,7 +34,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | "Current" and "saved" | ["Current" is said while a saved message is held back](bug-00-current-while-holding.md). ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md). [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md). [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md) | partly fixed | After a deep rollback that takes the clocks and the sender back too, [a new message can be filed as history](log-hashes.md#history-that-a-device-never-saw): *not reached*. The two `seq`s are bug 38. |
 | Names, thieves and the page | [A name sent text to a stranger's group](bug-00-name-means-a-strangers-group.md). [One stolen device took the account](bug-00-one-thief-takes-the-account.md). [The only device removed itself, and a link that lost the last place was told nothing](bug-00-last-device-and-twelfth-place.md). [The page lost shares, unsent texts and drafts](bug-00-page-loses-shares-and-texts.md) | fixed |  |
 | What was kept for 0.1 | [A removed member could borrow a key that version 0.1 had made](bug-00-weaker-key-commitment.md) | fixed |  |
-| Limits | [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md) | partly fixed | One address can hold any number of finished connections: *not reached*. |
+| Limits | [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md) | fixed | A full node makes room at the cost of the busiest address. |
 | Everyday use | [Three everyday things did not work](bug-00-search-sockets-and-proxies.md) | fixed |  |
 | Libraries and tools | [Five wrong assumptions about libraries and standard tools](bug-00-what-libraries-and-tools-expect.md) | fixed |  |
 | Tests | [Tests that failed only now and then](bug-00-flaky-cluster-tests.md). [A browser test failed now and then on a locator that matched twice](bug-00-browser-locator.md) | partly fixed † | `check local` and `check restore` still miss their limit of 2 s on a starved machine: *not reached*. Three of the causes were in the product, and are fixed. |
@@ -60,7 +60,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 15 | [A past member's new device could not read a long group](bug-15-long-proof.md) | fixed |  |
 | 16 | [`node join` and `cluster init` overwrote keys that can't be replaced](bug-16-keys-overwritten.md) | fixed |  |
 | 17 | [One account could write a value too large to copy](bug-17-value-too-large-to-copy.md) | fixed |  |
-| 18 | [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md) | partly fixed | No copy is pieced together if a committed command needs a damaged key: *impossible* in general once the other replica has flushed, and *not reached* before. |
+| 18 | [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md) | partly fixed | No copy is pieced together if a committed command needs a damaged key, and the other replica has already flushed past it: *impossible* in general. |
 | 19 | [New folders and a node's first log file were never synced](bug-19-unsynced-folders.md) | fixed |  |
 | 20 | [A removal is called confirmed from a count of facts](bug-20-confirmed-from-a-count.md) | fixed |  |
 | 21 | [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md) | partly fixed | A removal from 0.2.0 stays lost if it misses today's threshold, and waits if only its author has it: *impossible*. A late removal that would only void a policy stays lost, and stops no one: *impossible*. |
@@ -77,7 +77,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 32 | [Send order broke once a device had written in 1,024 conversations](bug-32-order-past-1024-chats.md) | fixed |  |
 | 33 | [One key in two chats gave two messages one id](bug-33-one-key-two-chats.md) | fixed |  |
 | 34 | [A restarted node was called caught up while it lacked the data](bug-34-wait-returns-early.md) | fixed |  |
-| 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it: *impossible* if the clock is wrong too, and otherwise *not reached*. |
+| 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it: *impossible* if the clock is wrong too, and otherwise *tried and failed*. |
 | 36 | [`block` said "blocked" from an old view, and `export` exited 0 with part of the history](bug-36-done-from-an-old-view.md) | fixed |  |
 | 37 | [One flipped bit in the cache silently dropped messages](bug-37-flipped-bit-in-cache.md) | fixed |  |
 | 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and that its caller has saved again under its key or id, was printed under its old `seq`: *impossible*. |
@@ -103,7 +103,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 58 | [A group's name could forge another person's line](bug-58-title-forges-a-line.md) | fixed |  |
 | 59 | [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md) | fixed |  |
 | 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | A departed admin's addition is undone: *impossible*. A group waits for an admin whose lost leaving is from before 0.4.0, if members can't give it back: *not reached*. |
-| 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The last log file of a 0.2.0 that crashed is still open to it: *impossible* if the shard's other replicas crashed too, and otherwise *not reached*. |
+| 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The last log file of a 0.2.0 that crashed is still open to it: *impossible*. |
 | 62 | [What a lying store can do with old keys](bug-62-a-store-that-lies.md) | partly fixed | Replaced shares void the new ones: *impossible*. A removed device stops sending for as long as the store lies: *impossible*. A past member posts to a device that has not seen it go: *tried and failed*. |
 | 63 | [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md) | fixed |  |
 | 64 | [Full disks could not be cured by adding nodes](bug-64-full-disks-cannot-be-cured.md) | partly fixed | With one node dead and one full and far behind, a busy shard serves no reads: *impossible*. |
@@ -146,7 +146,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [The example bots skipped messages](bug-new-bot-gives-up-in-a-suspension.md) | fixed |  |
 | [A device can never send again in a conversation, after several restores](bug-new-chain-ends-in-a-lost-log.md) | fixed |  |
 | [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md) | fixed † |  |
-| [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md) | partly fixed | Readings that are all over 2 s late can still set a node back: *not reached*. |
+| [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md) | fixed | Each reading now proves its age. |
 | [A machine that was paused with its clocks acted on what it knew before](bug-new-paused-machines.md) | partly fixed | It serves until a link breaks or a dial is answered: *impossible*. |
 | [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md) | fixed |  |
 | [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md) | fixed | |
@@ -242,14 +242,14 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md) | fixed |  |
-| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until a device that saw the vote connects: *impossible*. No one holds a vote whose device never heard that it had arrived: *tried and failed*. |
+| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until a device that cast or saw the vote connects: *impossible*. |
 | [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | fixed | |
 | [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | fixed | After a rollback, [a used invitation counts as unused](bug-new-invitation-open-after-a-restore.md), which has its own row. |
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | fixed | |
 | [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *impossible*, unless it may have two `seq`s. |
-| [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, and no follower reaches it, it serves alone until a peer calls, and what it saves is lost: *impossible*. So does a data folder that was already found to be old while its cluster had one node: *not reached*. |
+| [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, and no follower reaches it, it serves alone until a peer calls, and what it saves is lost: *impossible*. |
 | [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md) | fixed |  |
 | [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md) | fixed |  |
 | [A node that had lost its history was called whole](bug-new-node-without-history-called-whole.md) | fixed |  |
