@@ -224,7 +224,7 @@ pub(crate) enum Delivery {
         saved: SavedEntry,
         #[n(1)]
         readers: Vec<AccountId>,
-        /// The author sent it through this node, which has just been answered.
+        /// The author sent it through this node, which has been answered.
         #[n(2)]
         answered: bool,
     },

@@ -87,10 +87,10 @@ impl Gateway {
         readers: &[AccountId],
         answered: bool,
     ) {
-        // The answer came just before, unless it was lost with its link. Any other connection of the
+        // The answer has come before, unless it was lost with its link. Any other connection of the
         // author still needs the push.
         let place = Checkpoint { seq: saved.seq, hash: saved.hash };
-        let told = self.just_saved.take().filter(|it| answered && it.1 == place).map(|it| it.0);
+        let told = answered.then(|| self.told.take(&place)).flatten();
         saved.bars.iter().for_each(|bar| self.heed(cx, bar));
         let (mut pushes, mut doubted) = (Pushes::default(), Vec::new());
         for reader in readers {

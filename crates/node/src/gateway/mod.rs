@@ -22,11 +22,12 @@ mod router;
 mod sessions;
 mod shun;
 mod summary;
+mod told;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternpost_replica::{Liveness, ShardId, Terms};
-use lanternpost_wire::{Checkpoint, NodeId, Notice, Request, Version};
+use lanternpost_wire::{NodeId, Notice, Request, Version};
 
 pub(crate) use self::addresses::{Addresses, retired};
 pub use self::{
@@ -46,6 +47,7 @@ use self::{
     router::Router,
     sessions::{Session, Sessions},
     shun::Shun,
+    told::Told,
 };
 use crate::{
     Config, ConnId, Output, Stats,
@@ -88,8 +90,7 @@ pub(crate) struct Gateway {
     /// With whether each succeeded.
     ended_errands: VecDeque<(ErrandId, bool)>,
     resyncs: BTreeSet<ConnId>,
-    /// The connection that a shard's latest answer told of a saved entry, and that entry's place.
-    just_saved: Option<(ConnId, Checkpoint)>,
+    told: Told,
     /// Connections whose keys' roles are to be asked again, since no current answer has come.
     doubted: BTreeSet<ConnId>,
     withheld: Withheld,
@@ -122,7 +123,7 @@ impl Gateway {
             awaiting_backup: AwaitingBackup::default(),
             ended_errands: VecDeque::new(),
             resyncs: BTreeSet::new(),
-            just_saved: None,
+            told: Told::default(),
             doubted: BTreeSet::new(),
             withheld: Withheld::default(),
             lost_track: false,
@@ -179,7 +180,6 @@ impl Gateway {
     }
 
     pub fn hear_answer(&mut self, from: NodeId, ticket: u64, ended: Ended, now_ms: u64) {
-        self.just_saved = None;
         self.router.answered(from, ticket, ended, now_ms);
     }
 
@@ -272,6 +272,7 @@ impl Gateway {
     pub fn sweep_shards(&mut self, cx: &mut Context) {
         self.follower.sweep(cx.cluster, cx.links);
         self.allowances.sweep(cx.now_ms);
+        self.told.sweep();
         self.sweep_meter(cx);
         self.awaiting_backup.is_due = true;
     }

@@ -299,8 +299,7 @@ impl Gateway {
         match &result {
             Ok(Answer::Saved(saved)) => {
                 self.stats.saved += 1;
-                self.just_saved =
-                    Some((caller.conn, Checkpoint { seq: saved.seq, hash: saved.hash }));
+                self.told.note(Checkpoint { seq: saved.seq, hash: saved.hash }, caller.conn);
             }
             Ok(Answer::Stale(_)) => self.stats.stale += 1,
             Ok(_) => {}

@@ -165,6 +165,28 @@ fn an_answer_stands_in_for_the_push_of_its_own_entry_only() {
 }
 
 #[test]
+fn other_answers_may_come_between_an_answer_and_its_delivery_but_not_two_sweeps() {
+    serving().gateway(|gateway, cx| {
+        connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
+        let (at_ms, hash, tip) = Default::default();
+        for seq in 1..=3 {
+            gateway.sessions.by_conn.get_mut(&1).unwrap().open_calls += 1;
+            let answer = Answer::Saved(Saved { seq, at_ms, hash, tip });
+            gateway.answer(cx, Caller::of(1, &call(Request::Ping, 0)), Ok(answer));
+        }
+        let pushes_then_sweep = |seq| {
+            let (entry, (seals, hints, bars)) = (entry().into(), Default::default());
+            let saved = SavedEntry { seq, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
+            let delivery = Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true };
+            gateway.deliver(cx, (0, 0), delivery);
+            gateway.sweep_shards(cx);
+            std::mem::take(&mut gateway.stats.pushes)
+        };
+        assert_eq!([1, 2, 3].map(pushes_then_sweep), [0, 0, 1]);
+    });
+}
+
+#[test]
 fn the_calls_that_wait_for_a_sign_in_are_bounded_in_bytes() {
     serving().gateway(|gateway, cx| {
         connect(gateway, cx, 1, None, Trust::Asking);
