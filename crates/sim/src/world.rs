@@ -23,6 +23,7 @@ pub use devices::{Ticket, Who};
 pub use drag::Drag;
 use lanternpost_replica::Tuning;
 use lanternpost_wire::{ChatId, NodeId};
+pub use peers::Straggler;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -16,9 +16,12 @@ const REDIAL_MS: u64 = 100;
 /// How long a link may stay silent before its ends give it up.
 const LINK_TIMEOUT_MS: u64 = 5_000;
 
-/// By sender and receiver.
 #[derive(Default)]
-pub(super) struct Peers(BTreeMap<(NodeId, NodeId), Route>);
+pub(super) struct Peers {
+    /// By sender and receiver.
+    routes: BTreeMap<(NodeId, NodeId), Route>,
+    straggler: Option<(Straggler, u64)>,
+}
 
 #[derive(Default)]
 struct Route {
@@ -36,6 +39,33 @@ struct Pipe {
     /// The frames on their way, each with its link, and how many have come before them.
     flying: VecDeque<(u64, Channel, Bytes)>,
     landed: usize,
+}
+
+/// A kind of message that nodes rely on to come before what is sent after it. Each has its tag.
+#[derive(Clone, Copy, Debug)]
+pub enum Straggler {
+    /// A shard's answer to a gateway.
+    Answer = 1,
+    /// Word that an account is connected to a gateway, or no longer is.
+    Presence = 2,
+    /// A backup's marker.
+    Marker = 8,
+}
+
+impl Straggler {
+    /// The other messages of a frame, and those of this kind.
+    fn split(self, frame: &[u8]) -> [Bytes; 2] {
+        let (mut parts, mut from) = ([Vec::new(), Vec::new()], minicbor::Decoder::new(frame));
+        while let start = from.position()
+            && start < frame.len()
+        {
+            let mut head = from.probe();
+            let tag = head.array().and_then(|_| head.u32()).expect("a message begins with its tag");
+            from.skip().expect("a node sends whole messages");
+            parts[usize::from(tag == self as u32)].extend(&frame[start..from.position()]);
+        }
+        parts.map(Bytes::from)
+    }
 }
 
 const LIVE: usize = 0;
@@ -68,7 +98,13 @@ impl World {
 
     /// How many frames between nodes have been worth a packet of their own.
     pub fn urgent_frames(&self) -> u64 {
-        self.peers.0.values().map(|route| route.urgent_frames).sum()
+        self.peers.routes.values().map(|route| route.urgent_frames).sum()
+    }
+
+    /// Breaks the order of every link, as no real one does: what follows a message of this kind
+    /// overtakes it by so many milliseconds. That shows what rests on the order.
+    pub fn set_straggler(&mut self, straggler: Option<(Straggler, u64)>) {
+        self.peers.straggler = straggler;
     }
 
     /// Resets the link between two nodes. They soon dial again.
@@ -148,12 +184,17 @@ impl World {
         &mut self,
         (from, to): (NodeId, NodeId),
         channel: Channel,
-        frame: Bytes,
+        mut frame: Bytes,
         priority: Priority,
     ) {
         let to = self.far_end(from, to).unwrap_or(to);
         let Some(link) = self.link_at(from, to) else { return };
         self.witness(&frame);
+        if let (Channel::Gateway, Some((kind, delay_ms))) = (channel, self.peers.straggler) {
+            let late;
+            [frame, late] = kind.split(&frame);
+            self.after(delay_ms, move |world| world.arrive(from, to, link, channel, late));
+        }
         let (now_ms, latency_ms) = (self.now_ms, self.latency_ms(self.weather.late_inside));
         let (which, drag_ms) = match priority {
             Priority::Bulk => (BULK, self.bulk_drag_ms(from, frame.len())),
@@ -219,7 +260,7 @@ impl World {
     }
 
     fn route(&mut self, from: NodeId, to: NodeId) -> &mut Route {
-        self.peers.0.entry((from, to)).or_default()
+        self.peers.routes.entry((from, to)).or_default()
     }
 
     fn pairs(&self) -> Vec<(NodeId, NodeId)> {

@@ -13,6 +13,7 @@ mod guards;
 mod guests;
 mod invitations;
 mod limits;
+mod link_order;
 mod overload;
 mod peak;
 mod requests;
