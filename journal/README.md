@@ -112,6 +112,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [What more cores buy one node](splitting-the-core.md)
 - [Which thread does what in a node](threads-and-sockets.md)
 - [Keeping a beat under load](keeping-a-beat.md)
+- [Splitting the node's state, and a design for several cores](splitting-the-node.md)
 - [Cheaper connections](cheaper-connections.md)
 
 ## Checking

@@ -97,7 +97,7 @@ fn cuts_with_an_effect_but_not_its_cause(straggler: Option<Straggler>) -> usize 
         let Apart { mut world, ada, name, chat, .. } = apart(1);
         let (account, shard) = (world.keys(ada).0, chat.shard(SHARDS));
         world.follow();
-        world.delay_backups(world.leader(shard).unwrap(), 250);
+        world.delay_backups(world.leader(shard).expect("it has a leader"), 250);
         world.set_straggler(straggler.map(|it| (it, LATE_MS)));
         world.run_for(1_000 + offset_ms);
         world.say(ada, &name, "hello");
