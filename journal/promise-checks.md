@@ -313,3 +313,18 @@ Of the seven modes, only `restores` and `rollbacks` were swept again after the l
 
 **What the sweeps missed.** At `f558a38`, 40,000 stories of groups passed while rule G8 [let a forged leaving seat a reader](testing-groups.md), and while passed-on edits came out of order.
 A second reader found the first, and real processes found the second.
+
+## After a send in flight was no longer saved again
+
+The author of [that change](bug-38-two-seqs.md#a-send-in-flight-at-a-restore) ran these on a development build, at a load average of 25 to 100. It had the fixes of `37da2387`, and those for [a lost link's keys](bug-new-lost-link-catches-up-slowly.md#the-100-s-reproduced).
+
+| Run | Result |
+|---|---|
+| Five nodes, `all`, seed 92705, which had broken C6 | All 52 promises held with the mended judge. The unmended one called A1 broken, on edits and deletions. |
+| Three nodes, three kinds of restore with churn, seed 92711 | 43 held, C6 among them, and 9 were not exercised. |
+| 250 seeds from 5,100,000 of `aftermath`, `restores`, `rollbacks` and `cluster`, at `0b53bfce` | None failed. |
+
+C6 had broken in only some runs, so two clean ones prove little by themselves. The scripted test is the evidence.
+
+`37da2387` added a field to a conversation's row and did not list it among the added fields, so homes of earlier releases did not open until `d90f9fe3`. Its author had run only the simulator's tests, which open no such home.
+At `0b53bfce`, two of the six tests of released data failed once, on a very busy machine, and their output was not kept. All six passed in the next three runs, which does not explain it.
