@@ -137,21 +137,21 @@ impl<M: Machine> Host<M> {
         self.shared.log.mark.writes > probe.0 || self.control.disk_hung || self.control.disk_full
     }
 
-    /// Proposes a command. Its token ends in [`Event::Applied`] or [`Event::Failed`].
+    /// Proposes a command. Its token ends in [`Event::Applied`](crate::Event::Applied) or [`Event::Failed`](crate::Event::Failed).
     ///
     /// Commands proposed here to one shard are applied in that order, if at all.
     pub fn propose(&mut self, shard: ShardId, command: Bytes) -> Result<Token, Refusal> {
         self.rafts(|it, cx| it.propose(cx, shard, command))
     }
 
-    /// Asks, on the leader, for a linearizable read. Its token ends in [`Event::Readable`] or
-    /// [`Event::Failed`].
+    /// Asks, on the leader, for a linearizable read. Its token ends in [`Event::Readable`](crate::Event::Readable) or
+    /// [`Event::Failed`](crate::Event::Failed).
     pub fn read_barrier(&mut self, shard: ShardId) -> Result<Token, Refusal> {
         self.rafts(|it, cx| it.read_barrier(cx, shard))
     }
 
     /// Looks at the local replica, which may be behind. `None` if there is none, or it is damaged,
-    /// or its disk may be an old one. [`Event::Reset`] says when that changes.
+    /// or its disk may be an old one. [`Event::Reset`](crate::Event::Reset) says when that changes.
     ///
     /// Reading the [`Kv`] may wait for the disk, so a node does that through [`Host::try_read`].
     pub fn read<R>(&mut self, shard: ShardId, look: impl FnOnce(&mut M, &Kv) -> R) -> Option<R> {
@@ -205,7 +205,7 @@ impl<M: Machine> Host<M> {
         self.control.peers()
     }
 
-    /// Asks, from any node, for a change to the list of nodes. It ends in [`Event::AdminDone`].
+    /// Asks, from any node, for a change to the list of nodes. It ends in [`Event::AdminDone`](crate::Event::AdminDone).
     pub fn admin(&mut self, request: Admin) -> Token {
         self.control(|it, cx| it.admin(cx, request))
     }
