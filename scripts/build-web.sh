@@ -22,9 +22,18 @@ for part in BYTECODE_VTAB COLUMN_METADATA DBPAGE_VTAB DBSTAT_VTAB FTS5 MATH_FUNC
   SQLITE_WASM_RS_FLAGS+=" -USQLITE_ENABLE_$part"
 done
 cargo build "${module[@]}" --target-dir "$target" --profile web
-wasm-bindgen --target web --omit-default-module-path --remove-name-section --remove-producers-section \
-  --out-name core --out-dir "$target/bound" "$target/wasm32-unknown-unknown/web/lanternpost_web.wasm"
 mkdir -p "$out"
-cp "$target"/bound/core.{js,d.ts} "$out"
+bind() {
+  wasm-bindgen --target web --omit-default-module-path --remove-name-section --remove-producers-section \
+    --out-name "$1" --out-dir "$target/bound" "$target/wasm32-unknown-unknown/web/lanternpost_$2.wasm"
+  cp "$target/bound/$1".{js,d.ts} "$out"
+}
+bind core web
 gzip -9n <"$target/bound/core_bg.wasm" >"$out/core.wasm.gz"
 wc -c "$out/core.wasm.gz"
+
+# QR codes are a module of their own, which the page loads when it needs one.
+cargo rustc --locked -p lanternpost-qr --crate-type cdylib --target wasm32-unknown-unknown \
+  --target-dir "$target" --profile web
+bind qr qr
+cp "$target/bound/qr_bg.wasm" "$out/qr.wasm"

@@ -89,12 +89,7 @@ async function request(path, init = {}) {
 export async function about() {
   if (!inBrowser) return (await request("/api/about")).json();
   const label = matchMedia("(pointer: coarse)").matches ? "phone" : "browser";
-  return {
-    cluster: location.hash.includes("key=") ? location.href : null,
-    command: "",
-    protect: "",
-    label,
-  };
+  return { cluster: null, command: "", protect: "", label };
 }
 
 /**

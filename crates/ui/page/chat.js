@@ -8,20 +8,24 @@ import { changeGroup, groupDetails } from "./group.js";
 import { canWriteIn, chatNamed, loadChats, model } from "./model.js";
 import { outbox } from "./outbox.js";
 import { Timeline } from "./timeline.js";
+import { backToList, isTouch } from "./touch.js";
 
 /** A read mark is a message to the account's other devices, so a busy chat sends few of them. */
 const READ_EVERY_MS = 1500;
 
 /** The link that leads back to the list, where there is no room for both. */
 export function backLink() {
-  return h("a", { href: "#/", className: "back", ariaLabel: "Back to chats" }, "‹");
+  const onclick = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    backToList();
+  };
+  return h("a", { href: "#/", className: "back", ariaLabel: "Back to chats", onclick }, "‹");
 }
 
 /** @param {import("./types").Chat} chat */
 function requestBar({ chat, title, group }) {
-  const close = () => {
-    location.hash = "#/";
-  };
+  const open = model.open;
+  const close = () => model.open === open && backToList();
   return [
     h(
       "span",
@@ -87,7 +91,7 @@ export function chatPane(name, seq) {
   );
   const unsent = outbox(name, write.rewrite);
   const latest = button("Latest ↓", () => timeline.toEnd(), "latest");
-  const heading = h("div", "heading");
+  const heading = h("div", { className: "heading", tabIndex: -1 });
   const notice = h("div", "notice");
 
   const markRead = readMarker(name);
@@ -150,7 +154,8 @@ export function chatPane(name, seq) {
 
   return {
     node,
-    focus: () => write.box.focus(),
+    // A keyboard that came up by itself would cover what there is to read.
+    focus: () => (isTouch() ? heading : write.box).focus(),
     async refresh(changed) {
       drawHeading();
       write.draw();

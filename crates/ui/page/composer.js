@@ -3,6 +3,7 @@
 import { Failed } from "./api.js";
 import { button, dialog, fill, form, h } from "./dom.js";
 import { canWriteIn } from "./model.js";
+import { isTouch } from "./touch.js";
 import { drafts, keepDraft, NO_DRAFT, sendDraft, takeBack } from "./unsent.js";
 
 /** @typedef {import("./types").Draft} Draft */
@@ -108,10 +109,12 @@ export function composer(name, onSend, textOf) {
   box.onkeydown = (event) => {
     if (event.isComposing) return;
     if (event.key === "Escape") cancel();
-    else if (event.key === "Enter" && !event.shiftKey) node.requestSubmit();
+    else if (event.key === "Enter" && !event.shiftKey && !isTouch()) node.requestSubmit();
     else return;
     event.preventDefault();
   };
+  // The keyboard would close and open again if the button took the focus.
+  send.onmousedown = (event) => event.preventDefault();
   node.onsubmit = (event) => {
     event.preventDefault();
     if (box.readOnly || box.value.trim() === "") return;

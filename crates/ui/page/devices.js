@@ -1,11 +1,13 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
-import { all, Failed, listProposals, one } from "./api.js";
+import { all, Failed, inBrowser, listProposals, one } from "./api.js";
 import {
   ask,
   button,
   coalesce,
+  copyButton,
   describe,
+  dialog,
   field,
   fill,
   folded,
@@ -14,9 +16,12 @@ import {
   input,
   reconcile,
 } from "./dom.js";
+import { storageState } from "./install.js";
+import { keptLink } from "./link.js";
 import { lockButtons } from "./lock.js";
 import { loadStatus, model } from "./model.js";
 import { page, section } from "./people.js";
+import { qrCode, scanButton } from "./scan.js";
 import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.js";
 import { dayAndTime } from "./time.js";
 
@@ -83,6 +88,16 @@ export function deviceName(id, labels) {
     ([other, it]) => other !== id && folded(it.trim()) === folded(label),
   );
   return isShared ? `${label} (${id.slice(0, 8)})` : label;
+}
+
+/** @param {string} link */
+function showLink(link) {
+  const how = `Scan this with the new device, or open the link there. Choose “Link to my account” and give the name ${model.me.name}. Then enter its code here.`;
+  dialog("On the new device", () => [
+    h("p", "", how),
+    qrCode(link, "The cluster's link as a QR code"),
+    copyButton(link, "Copy the link"),
+  ]);
 }
 
 /** @returns {import("./types").Pane} */
@@ -315,12 +330,22 @@ export function devicesPane() {
     ? "This device's keys and history are encrypted on its disk."
     : `This device's files are not encrypted. To fix that, stop Lanternpost and run: ${model.about.protect}`;
   const hint = "Enter only a code that a device of your own shows. It will read all your history.";
-  const approval = form("Approve", approve, field("Link code", code, hint));
+  const approval = form(
+    "Approve",
+    approve,
+    field("Link code", code, hint),
+    scanButton("Scan the code", code),
+  );
+  const link = keptLink();
   const node = page(
     "Devices",
     toSign,
     section("Your devices", stale, unfinished, progress, list),
-    section("Add a device", approval),
+    section(
+      "Add a device",
+      link && button("Show the link to open on it", () => showLink(link)),
+      approval,
+    ),
     section(
       "Keys and recovery",
       h("p", "muted", atRest),
@@ -334,6 +359,7 @@ export function devicesPane() {
         ...lockButtons(),
       ),
     ),
+    ...(inBrowser ? [section("Storage", storageState())] : []),
     section("Latest changes", log),
   );
   toSign.hidden = entrusted.hidden = true;

@@ -162,6 +162,30 @@ export function button(label, act, className = "") {
 }
 
 /**
+ * @param {string} text
+ * @param {string} [label]
+ * @param {string} [className]
+ */
+export function copyButton(text, label = "Copy", className = "") {
+  return button(
+    label,
+    () => navigator.clipboard.writeText(text).then(() => toast("Copied.")),
+    className,
+  );
+}
+
+/**
+ * Words for screen readers alone.
+ * @param {string} text
+ */
+export function spoken(text) {
+  const node = h("span", "spoken");
+  // As generated content, they stay out of what the user selects and copies.
+  node.dataset.words = text;
+  return node;
+}
+
+/**
  * @param {string} label
  * @param {HTMLElement} input
  * @param {string} [hint]
@@ -183,7 +207,7 @@ export function input(props) {
 
 /** A box for recovery shares, kept from spelling services. */
 export function sharesInput() {
-  return h("textarea", { required: true, rows: 6, spellcheck: false });
+  return h("textarea", { required: true, rows: 6, spellcheck: false, autocapitalize: "off" });
 }
 
 /**

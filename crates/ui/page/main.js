@@ -7,13 +7,17 @@ import { deviceName, devicesPane } from "./devices.js";
 import { button, coalesce, fill, h, toast } from "./dom.js";
 import { follow } from "./follow.js";
 import { drawHeld } from "./held.js";
+import { askToPersist } from "./install.js";
+import { takeLink } from "./link.js";
 import { unlock } from "./lock.js";
 import { linkTo, loadChats, loadStatus, model, modelEvents, nameAt } from "./model.js";
 import { notify } from "./notify.js";
+import { keepOffline } from "./offline.js";
 import { peoplePane } from "./people.js";
 import { showNewShares, unconfirmedShares } from "./shares.js";
 import { sidebar } from "./sidebar.js";
 import { onNewDayOrZone } from "./time.js";
+import { makeRoomForKeyboard, noteArrival } from "./touch.js";
 import { loadUnsent, quotesMessages, unsentEvents } from "./unsent.js";
 import { card, firstShares, welcome } from "./welcome.js";
 
@@ -66,13 +70,18 @@ async function shell(root) {
     if (kind === "chat") pane = chatPane(model.open, seq ? Number(seq) : undefined);
     else if (kind === "devices") pane = devicesPane();
     else pane = kind === "people" ? peoplePane() : emptyPane();
+    noteArrival(kind === "");
     root.dataset.pane = kind;
     fill(main, pane.node);
     side.draw();
     pane.focus();
   };
   fill(root, banner, heldBanner, sharesBanner, h("div", "shell", side.node, main));
-  addEventListener("hashchange", route);
+  addEventListener("hashchange", () => {
+    // Not every phone's back gesture closes a dialog by itself.
+    for (const open of document.querySelectorAll("dialog")) open.close();
+    route();
+  });
   unsentEvents.addEventListener("change", () => {
     side.draw();
     pane.refresh("unsent");
@@ -87,7 +96,7 @@ async function shell(root) {
   let offline = false;
   let removers = "";
   const drawBanner = () => {
-    const removed = `This device was removed by ${removers}. To return, link or recover in a new home folder.`;
+    const removed = `This device was removed by ${removers}. To return, ${inBrowser ? "erase it under Devices, and link or recover" : "link or recover in a new home folder"}.`;
     const barred = `${removers} has asked to remove this device, which can't read or send until that is settled.`;
     const answer = [
       ` If that wasn't you, remove ${removers} here and on your other devices, within three days. `,
@@ -109,7 +118,7 @@ async function shell(root) {
       !location.hash.startsWith(link) &&
       nameAt(location.hash.split("/")[2] ?? "") === model.open
     ) {
-      history.replaceState(null, "", link);
+      history.replaceState(history.state, "", link);
     }
     notify(notified);
     notified = model.chats;
@@ -165,6 +174,7 @@ async function start(root) {
       join = () => resolve(undefined);
     });
     if (!member) await welcome(root, joined);
+    askToPersist();
     await firstShares(root);
     return shell(root);
   };
@@ -177,8 +187,11 @@ async function start(root) {
   throw new Unreachable("Lanternpost has stopped.");
 }
 
-takeToken();
-addEventListener("hashchange", () => takeToken() && location.reload());
+const takeSecrets = inBrowser ? takeLink : takeToken;
+takeSecrets();
+addEventListener("hashchange", () => takeSecrets() && location.reload());
+makeRoomForKeyboard();
+if (inBrowser) keepOffline().catch(() => toast("This browser won't keep the app for use offline."));
 const root = document.getElementById("app") ?? document.body;
 start(root).catch((problem) => {
   const known = problem instanceof Unreachable || !(problem instanceof TypeError);

@@ -1,15 +1,17 @@
 // How one message looks, and what can be done with it.
 
 import { save, sendReaction } from "./api.js";
-import { ask, button, dialog, h, shortcut } from "./dom.js";
+import { ask, button, dialog, h, shortcut, spoken, toast } from "./dom.js";
 import { model } from "./model.js";
 import { isSameEmoji, linked } from "./text.js";
 import { clock, day } from "./time.js";
+import { isTouch, onLongPress } from "./touch.js";
 
 /** @typedef {import("./types").Message} Message */
 /** @typedef {import("./types").GroupChange} GroupChange */
 /** @typedef {{reply(message: Message): void, edit(message: Message): void, jump(seq: number): void}} Actions */
 /** @typedef {{message: Message, time: string, newDay: string | false, opens: boolean, firstNew: boolean, canWrite: boolean, changes: GroupChange[]}} Row */
+/** @typedef {[label: string, key: string, act: () => void]} Tool */
 
 const EMOJI = ["👍", "❤️", "😂", "😮", "😢", "🙏", "🎉"];
 const RUN_MS = 5 * 60_000;
@@ -65,17 +67,54 @@ function react({ chat, id, reactions }, emoji) {
   return sendReaction({ chat, id }, again ? "" : emoji);
 }
 
+/**
+ * @param {Message} message
+ * @param {() => void} close
+ */
+function emojiRow(message, close) {
+  // An open dialog would swallow whatever is typed while the reaction is on its way.
+  const choose = (/** @type {string} */ emoji) => {
+    close();
+    return react(message, emoji);
+  };
+  return h("div", "row emoji", ...EMOJI.map((it) => button(it, () => choose(it), "quiet")));
+}
+
 /** @param {Message} message */
 function pickReaction(message) {
-  dialog("React", (close) => {
-    // An open dialog would swallow whatever is typed while the reaction is on its way.
-    const choose = (/** @type {string} */ emoji) => {
-      close();
-      return react(message, emoji);
+  dialog("React", (close) => [emojiRow(message, close)]);
+}
+
+/**
+ * What a long press offers.
+ * @param {Message} message
+ * @param {Tool[]} offered
+ */
+function showSheet(message, offered) {
+  const { from, text = "" } = message;
+  const copy = () => navigator.clipboard.writeText(text).then(() => toast("Copied."));
+  /** @type {Tool[]} */
+  const tools = [["Copy", "", copy], ...offered.filter(([label]) => label !== "React")];
+  const sheet = dialog("Message", (close) => {
+    const entry = (/** @type {Tool} */ [label, , act]) => {
+      const choose = () => {
+        close();
+        return act();
+      };
+      return button(label, choose, label === "Delete" ? "quiet danger" : "quiet");
     };
-    const choices = EMOJI.map((emoji) => button(emoji, () => choose(emoji), "quiet"));
-    return [h("div", "row emoji", ...choices)];
+    const quote = h(
+      "blockquote",
+      { tabIndex: -1 },
+      h("b", "", from),
+      h("bdi", "preview", text.slice(0, 200)),
+    );
+    return [quote, offered.length > 0 && emojiRow(message, close), ...tools.map(entry)];
   });
+  sheet.className = "sheet";
+  sheet.onclick = ({ target, y }) => {
+    if (target === sheet && y < sheet.getBoundingClientRect().top) sheet.close();
+  };
 }
 
 /** @param {Message} message */
@@ -124,7 +163,7 @@ export function messageNode(row, actions) {
   const { message, time, newDay, opens, firstNew, canWrite, changes } = row;
   const { from, text, event, reply_to: quote } = message;
   const mine = from === model.me.name;
-  /** @type {[label: string, key: string, act: () => void][]} */
+  /** @type {Tool[]} */
   const tools = [
     ["Reply", "r", () => actions.reply(message)],
     ["React", "+", () => pickReaction(message)],
@@ -138,7 +177,7 @@ export function messageNode(row, actions) {
   const bubble = h(
     "div",
     "bubble",
-    opens && !mine && h("b", "from", from),
+    opens && !mine ? h("b", "from", from) : spoken(mine ? "You" : from),
     quoted,
     event
       ? h("i", "text muted", PLACEHOLDERS[event])
@@ -146,6 +185,13 @@ export function messageNode(row, actions) {
     h("small", "meta", message.edited && "edited ", h("time", "", time), saved),
     h("div", "actions", ...offered.map(([label, , act]) => button(label, act, "quiet"))),
   );
+  if (!event) {
+    const more = () => showSheet(message, offered);
+    onLongPress(bubble, more);
+    // A screen reader has no long press.
+    if (isTouch())
+      bubble.append(Object.assign(button("", more, "spoken"), { ariaLabel: "Actions" }));
+  }
   const className = ["message", mine && "mine", opens && "opens"].filter(Boolean).join(" ");
   const dayNode = newDay && h("div", "day", newDay);
   const node = h(

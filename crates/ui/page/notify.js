@@ -2,6 +2,7 @@
 
 import { button, toast } from "./dom.js";
 import { linkTo, model, nameOf } from "./model.js";
+import { serviceWorker } from "./offline.js";
 
 /** @typedef {import("./types").Chat} Chat */
 
@@ -9,7 +10,7 @@ const MUTED = "muted";
 const permission = () => globalThis.Notification?.permission;
 const isOn = () => permission() === "granted" && !localStorage.getItem(MUTED);
 
-/** @type {Map<string, {notification: Notification, of: import("./types").Quote}>} By chat. */
+/** @type {Map<string, {close: () => void, of: import("./types").Quote}>} By chat. */
 const shown = new Map();
 
 /** The switch. A browser asks for permission only after a click. */
@@ -30,6 +31,29 @@ export function notificationsButton() {
 }
 
 /**
+ * Shows a notification that leads to `link`, and returns what closes it.
+ * @type {(title: string, body: string, tag: string, link: string) => () => void}
+ */
+function show(title, body, tag, link) {
+  const options = { body, tag, icon: "/icon-192.png", data: link };
+  // Phones show only a service worker's.
+  const worker = serviceWorker();
+  if (worker) {
+    const showing = worker.showNotification(title, options);
+    return async () => {
+      await showing;
+      for (const notification of await worker.getNotifications({ tag })) notification.close();
+    };
+  }
+  const notification = new Notification(title, options);
+  notification.onclick = () => {
+    window.focus();
+    location.hash = link;
+  };
+  return () => notification.close();
+}
+
+/**
  * Tells of what has come since `before`, and takes back what has been read, edited or deleted.
  * Requests stay silent, so that a stranger can't put words on the screen.
  * @param {Chat[]} before
@@ -37,10 +61,10 @@ export function notificationsButton() {
 export function notify(before) {
   const earlier = new Map(before.map((chat) => [chat.chat, chat]));
   const unread = model.chats.filter((chat) => chat.unread > 0 && !chat.request);
-  for (const [chat, { notification, of }] of shown) {
+  for (const [chat, { close, of }] of shown) {
     const last = unread.find((it) => it.chat === chat)?.last;
     if (last?.id === of.id && last.excerpt === of.excerpt) continue;
-    notification.close();
+    close();
     shown.delete(chat);
   }
   for (const chat of isOn() ? unread : []) {
@@ -54,11 +78,6 @@ export function notify(before) {
     const text = group ? `${last.from}: ${last.excerpt}` : last.excerpt;
     const body = isMine ? `${chat.unread} unread` : text;
     // One tag for the message makes several tabs show it once.
-    const notification = new Notification(title, { body, tag: last.id, icon: "/icon.svg" });
-    notification.onclick = () => {
-      window.focus();
-      location.hash = link;
-    };
-    shown.set(chat.chat, { notification, of: last });
+    shown.set(chat.chat, { close: show(title, body, last.id, link), of: last });
   }
 }

@@ -4,6 +4,7 @@ import { all, one, save, warnings } from "./api.js";
 import {
   ask,
   button,
+  copyButton,
   describe,
   dialog,
   download,
@@ -14,6 +15,7 @@ import {
   notice,
   sharesInput,
 } from "./dom.js";
+import { isTouch } from "./touch.js";
 
 /** @typedef {import("./types").Shares} Shares */
 
@@ -38,6 +40,24 @@ let current = "";
  */
 export async function unconfirmedShares() {
   return /** @type {Shares[]} */ (await all({ shares: "unconfirmed" }))[0];
+}
+
+/**
+ * A share, with a way to put it somewhere by itself, such as a password manager.
+ * @param {string} share
+ * @param {number} at
+ */
+function shareNode(share, at) {
+  const send = () =>
+    navigator.share({ text: share }).catch((error) => {
+      if (error.name !== "AbortError") throw error;
+    });
+  const ways = [
+    copyButton(share, "Copy", "quiet"),
+    "share" in navigator && button("Save to…", send, "quiet"),
+  ];
+  for (const way of ways) if (way) way.ariaLabel = `${way.textContent} share ${at + 1}`;
+  return h("li", "", h("code", "secret", share), ...ways);
 }
 
 /**
@@ -84,7 +104,8 @@ Keep each in its own place. `;
     "div",
     "stack",
     fate,
-    h("ol", "shares", ...shares.map((share) => h("li", "", h("code", "secret", share)))),
+    h("ol", "shares", ...shares.map(shareNode)),
+    isTouch() && h("p", "muted", "A copy that is only on this device is lost with it."),
     h(
       "div",
       "row",

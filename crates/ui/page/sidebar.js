@@ -13,8 +13,10 @@ import {
   input,
   reconcile,
   shortcut,
+  spoken,
 } from "./dom.js";
 import { changeGroup } from "./group.js";
+import { storageWarning } from "./install.js";
 import { chatNamed, linkTo, loadChats, model, names } from "./model.js";
 import { notificationsButton } from "./notify.js";
 import { when } from "./time.js";
@@ -36,7 +38,7 @@ const FLAGS = {
 function entryNode({ href, title, group, line, time, badge, open, flag }) {
   const top = h("span", "line", h("bdi", "title", title), time && h("time", "", time));
   const preview = h("span", "preview", flag && h("b", "danger", `${flag}: `), h("bdi", "", line));
-  const bottom = h("span", "line", preview, badge && h("span", "badge", badge));
+  const bottom = h("span", "line", preview, badge && h("span", "badge", badge, spoken(" unread")));
   const props = { href, className: "entry", ariaCurrent: open ? "page" : null };
   const node = h("a", props, avatar(title, group), h("span", "lines", top, bottom));
   node.dataset.key = href;
@@ -176,6 +178,7 @@ export function sidebar() {
       query,
       h("div", "row", button("New chat", newChat), button("New group", newGroup)),
     ),
+    storageWarning(),
     none,
     list,
     more,

@@ -1,13 +1,40 @@
 // The first run: sign up, link or recover.
 
-import { one, stream } from "./api.js";
-import { button, describe, field, fill, form, h, input, sharesInput, toast } from "./dom.js";
+import { inBrowser, one, stream } from "./api.js";
+import {
+  button,
+  copyButton,
+  describe,
+  field,
+  fill,
+  form,
+  h,
+  input,
+  sharesInput,
+  toast,
+} from "./dom.js";
+import { installSteps, mustInstallFirst } from "./install.js";
+import {
+  checkAllowed,
+  forgetInvitation,
+  givenLink,
+  hostOf,
+  invites,
+  keepLink,
+  offeredLink,
+} from "./link.js";
 import { model } from "./model.js";
+import { qrCode, scanButton } from "./scan.js";
 import { sharesView, unconfirmedShares } from "./shares.js";
+import { isTouch } from "./touch.js";
 
 /** Holds a link that waits for approval, so that a reload goes on with it. */
 const LINKING = "linking";
+/** The state of the history's entry for any step after the first. */
+const STEP = "step";
 const NO_INVITATION = "This cluster needs an invitation. Ask its operator for one.";
+const EVICTED =
+  "Was your account here before? Then the browser has erased its data. Link or recover, and your history comes back.";
 const BAD_INVITATION =
   "This invitation is mistyped, or is for another cluster. Check it, or ask for a new one.";
 
@@ -17,7 +44,11 @@ const BAD_INVITATION =
  */
 export function card(title, ...children) {
   const icon = h("img", { src: "/icon.svg", alt: "", width: 48, height: 48 });
-  return h("main", "welcome", h("div", "card stack", icon, h("h1", "", title), ...children));
+  return h(
+    "main",
+    "welcome",
+    h("div", "card stack", icon, h("h1", { tabIndex: -1 }, title), ...children),
+  );
 }
 
 /**
@@ -41,20 +72,26 @@ export async function firstShares(root) {
  * @returns {Promise<void>}
  */
 export async function welcome(root, joined) {
-  const offered = model.about.cluster;
-  const file = input({ type: "file", accept: ".json,application/json" });
+  const offered = model.about.cluster ?? offeredLink();
+  const host = hostOf(offered);
+  const file = input({ type: "file", accept: ".json,application/json", required: false });
+  const typed = input({ required: inBrowser });
   const label = input({ value: model.about.label, pattern: ".*\\S.*" });
   const name = input();
-  const joining = async () => ({
-    cluster_json: offered || (await file.files?.[0]?.text()),
-    device: label.value,
-  });
+  const joining = async () => {
+    const cluster = offered || (await file.files?.[0]?.text()) || typed.value.trim();
+    if (!cluster) throw new Error("Give the cluster's link, or its file.");
+    checkAllowed(cluster);
+    keepLink(cluster);
+    return { cluster_json: cluster, device: label.value };
+  };
 
   /** @type {typeof card} */
   const show = (title, ...children) => {
     const node = card(title, ...children);
     fill(root, node);
-    /** @type {HTMLElement | null} */ (node.querySelector("input, textarea, button"))?.focus();
+    const first = node.querySelector(isTouch() ? "h1" : "input, textarea, button");
+    /** @type {HTMLElement | null} */ (first)?.focus();
     return node;
   };
 
@@ -69,13 +106,20 @@ export async function welcome(root, joined) {
   /**
    * @param {string} title
    * @param {() => Promise<unknown>} act
-   * @param {...HTMLElement} fields
+   * @param {...import("./dom.js").Child} fields
    */
   const step = (title, act, ...fields) => {
-    const cluster = !offered && field("Cluster file", file, "The cluster.json from its operator.");
-    const rest = [field("This device's name", label), cluster];
-    show(title, form("Continue", act, ...fields, ...rest), button("Back", choose, "quiet"));
+    const cluster = [
+      field("Cluster link", typed, "From its operator, or under Devices on another of yours."),
+      scanButton("Scan the link", typed),
+      !inBrowser && field("Cluster file", file, "Its cluster.json, if you have no link."),
+    ];
+    const rest = [field("This device's name", label), ...(offered ? [] : cluster)];
+    show(title, form("Continue", act, ...fields, ...rest), button("Back", back, "quiet"));
+    // The back gesture then leads to the choice, and not out of the app.
+    history.pushState(STEP, "");
   };
+  const back = () => (history.state === STEP ? history.back() : choose());
 
   const signUp = () => {
     const invitation = input({ required: false });
@@ -85,10 +129,23 @@ export async function welcome(root, joined) {
       }).catch((error) => {
         // The device's own words name an option of the command line.
         if (!describe(error).includes("--invitation")) throw error;
-        throw new Error(invitation.value.trim() ? BAD_INVITATION : NO_INVITATION);
+        throw new Error(
+          invitation.value.trim() || invites(offered ?? typed.value)
+            ? BAD_INVITATION
+            : NO_INVITATION,
+        );
       });
-    const invited = field("Invitation", invitation, "Only if the cluster asks for one.");
-    step("Create an account", act, field("Your name", name, "People write to you by it."), invited);
+    const invited = [
+      field("Invitation", invitation, "Its link or code, if the cluster asks for one."),
+      scanButton("Scan an invitation", invitation),
+    ];
+    const own = field("Your name", name, "People write to you by it.");
+    step(
+      "Create an account",
+      act,
+      own,
+      ...(invites(offered) || (inBrowser && !offered) ? [] : invited),
+    );
   };
 
   /** @type {AbortController | undefined} */
@@ -105,13 +162,14 @@ export async function welcome(root, joined) {
       sessionStorage.setItem(LINKING, JSON.stringify(link));
       show(
         "Approve this device",
-        h("p", "", "On a device that is already linked, open Devices and enter this code."),
+        h("p", "", "On a device that is already linked, open Devices, and scan or type this code."),
+        qrCode(code, "The link code as a QR code"),
         h("code", "secret", code),
-        button("Copy", () => navigator.clipboard.writeText(code)),
+        copyButton(code),
         h("p", { className: "waiting", role: "status" }, "Waiting for approval…"),
         problem,
         h("small", "", "An account holds twelve devices. If yours is full, remove one first."),
-        button("Back", choose, "quiet"),
+        button("Back", back, "quiet"),
       );
     };
     await stream({ link }, onLine, cancel.signal).catch((error) => {
@@ -120,7 +178,7 @@ export async function welcome(root, joined) {
       // A reload ends the stream with a TypeError, and the link must outlast that.
       if (error instanceof TypeError || hasJoined) return;
       sessionStorage.removeItem(LINKING);
-      show("Not linked", h("p", "problem", describe(error)), button("Back", choose));
+      show("Not linked", h("p", "problem", describe(error)), button("Back", back));
     });
   };
 
@@ -144,18 +202,30 @@ export async function welcome(root, joined) {
     show(
       "Lanternpost",
       h("p", "muted", "Private messages, on all of your devices. Your keys stay on them."),
+      host && h("p", "", invites(offered) ? "You are invited to " : "On ", h("b", "", host), "."),
       button("Create an account", signUp, "primary"),
       button("Link to my account", link),
       button("Recover my account", recover),
+      inBrowser && h("small", "", EVICTED),
     );
+  };
+
+  const install = () => {
+    const steps = installSteps(givenLink());
+    show("First, install the app", ...steps, button("Stay in the browser", choose, "quiet"));
   };
 
   let hasJoined = false;
   const waiting = sessionStorage.getItem(LINKING);
-  choose();
+  if (mustInstallFirst() && !waiting) install();
+  else choose();
+  addEventListener("popstate", choose);
   if (waiting) awaitApproval(JSON.parse(waiting));
   await joined;
   hasJoined = true;
+  removeEventListener("popstate", choose);
+  if (history.state === STEP) history.back();
+  forgetInvitation();
   sessionStorage.removeItem(LINKING);
   await working.catch(toast);
 }

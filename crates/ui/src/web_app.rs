@@ -1,9 +1,17 @@
 //! The web app: the same page, as static files that make the browser itself the device.
 
+use std::collections::BTreeMap;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
 use lanternpost_wire::{AuthorityKey, JoinLink};
 use sha2::{Digest, Sha256};
 
 use crate::assets::FILES;
+
+const PAGE: &str = "index.html";
+const SERVICE_WORKER: &str = "sw.js";
+
+type Files = Vec<(&'static str, Vec<u8>)>;
 
 /// The cluster that the app offers to someone who opens it without a link.
 #[derive(Clone, Debug)]
@@ -19,13 +27,13 @@ pub enum Offer {
 /// The files of the web app, and the headers to serve them with.
 pub struct WebApp {
     /// Each file's name and contents.
-    pub files: Vec<(&'static str, Vec<u8>)>,
+    pub files: Files,
     /// The same for every file.
     pub headers: Vec<(&'static str, String)>,
 }
 
 impl WebApp {
-    /// Only `index.html` and the headers depend on `offer`.
+    /// Only `index.html`, its hash in `sw.js` and the headers depend on `offer`.
     pub fn new(offer: &Offer) -> Self {
         let (fronts, link) = match offer {
             Offer::None => (" wss: ws://localhost:* ws://127.0.0.1:*".into(), String::new()),
@@ -43,24 +51,30 @@ impl WebApp {
         );
         // The page has the policy too, for hosts that can't be told to send headers.
         let head = format!(
-            "<html lang=\"en\" data-device=\"browser\">\n  <head>\n    \
-             <meta http-equiv=\"Content-Security-Policy\" content=\"{policy}\">\n    \
-             <meta name=\"cluster\" content=\"{link}\">"
+            r#"<html lang="en" data-device="browser">
+  <head>
+    <meta charset="utf-8">
+    <meta http-equiv="Content-Security-Policy" content="{policy}">
+    <meta name="cluster" content="{link}">
+    <link rel="manifest" href="/manifest.json">
+    <link rel="apple-touch-icon" href="/icon-192.png">"#
         );
-        let files = FILES.iter().map(|&(name, bytes)| match name {
-            "index.html" => {
-                let page = String::from_utf8_lossy(bytes);
-                (name, page.replacen("<html lang=\"en\">\n  <head>", &head, 1).into())
-            }
-            _ => (name, bytes.into()),
-        });
+        let mut files: Files = FILES.iter().map(|&(name, bytes)| (name, bytes.into())).collect();
+        fill_in(
+            &mut files,
+            PAGE,
+            "<html lang=\"en\">\n  <head>\n    <meta charset=\"utf-8\">",
+            &head,
+        );
+        let kept = kept_offline(&files);
+        fill_in(&mut files, SERVICE_WORKER, r#"{ version: "", files: {} }"#, &kept);
         let headers = vec![
             ("Content-Security-Policy", format!("{policy}; frame-ancestors 'none'")),
             ("Cross-Origin-Opener-Policy", "same-origin".into()),
             ("Referrer-Policy", "no-referrer".into()),
             ("X-Content-Type-Options", "nosniff".into()),
         ];
-        Self { files: files.collect(), headers }
+        Self { files, headers }
     }
 
     /// The files' hashes, as `sha256sum` writes them.
@@ -70,4 +84,20 @@ impl WebApp {
         };
         self.files.iter().map(line).collect()
     }
+}
+
+fn fill_in(files: &mut Files, name: &str, blank: &str, text: &str) {
+    for (_, bytes) in files.iter_mut().filter(|(it, _)| *it == name) {
+        *bytes = String::from_utf8_lossy(bytes).replacen(blank, text, 1).into();
+    }
+}
+
+/// The service worker's list. Any change to a file changes it, which is how a browser learns of one.
+fn kept_offline(files: &Files) -> String {
+    let hash = |bytes: &[u8]| format!("sha256-{}", BASE64_STANDARD.encode(Sha256::digest(bytes)));
+    let path = |name| if name == PAGE { "/".into() } else { format!("/{name}") };
+    let kept = files.iter().filter(|(name, _)| *name != SERVICE_WORKER);
+    let kept: BTreeMap<String, _> = kept.map(|(name, bytes)| (path(*name), hash(bytes))).collect();
+    let version = hash(kept.values().cloned().collect::<String>().as_bytes());
+    format!("{:#}", serde_json::json!({"version": version, "files": kept}))
 }

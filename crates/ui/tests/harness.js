@@ -224,7 +224,9 @@ export function message(page, text) {
  */
 export async function type(page, text) {
   await box(page).fill(text);
-  await box(page).press("Enter");
+  // On a touch screen, Enter starts a new line.
+  const isTouch = await page.evaluate(() => matchMedia("(pointer: coarse)").matches);
+  await (isTouch ? press(page, "Send") : box(page).press("Enter"));
 }
 
 /**

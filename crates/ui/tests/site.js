@@ -1,8 +1,9 @@
 // The web app as it is deployed: static files on an origin of their own, and fronts behind a balancer.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { cpSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { connect, createServer as createBalancer } from "node:net";
@@ -18,6 +19,8 @@ const TYPES = {
   ".css": "text/css",
   ".html": "text/html",
   ".js": "text/javascript",
+  ".json": "application/json",
+  ".png": "image/png",
   ".svg": "image/svg+xml",
 };
 
@@ -26,6 +29,25 @@ async function listen(server) {
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
   return `http://127.0.0.1:${port}`;
+}
+
+/** @param {string | Buffer} contents */
+export function hash(contents) {
+  return createHash("sha256").update(contents).digest("base64");
+}
+
+/**
+ * Replaces files of an export, and their hashes in its service worker.
+ * @param {string} module
+ * @param {string} files
+ */
+function swapIn(module, files) {
+  const worker = join(files, "sw.js");
+  for (const name of readdirSync(module).filter((it) => /^(core|qr)\.(js|wasm)/.test(it))) {
+    const [old, fresh] = [readFileSync(join(files, name)), readFileSync(join(module, name))];
+    writeFileSync(join(files, name), fresh);
+    writeFileSync(worker, readFileSync(worker, "utf8").replace(hash(old), hash(fresh)));
+  }
 }
 
 export class Site extends Stage {
@@ -78,7 +100,7 @@ export class Site extends Stage {
 
   /** @param {string} folder Where `scripts/build-web.sh` has put a module. */
   useModule(folder) {
-    cpSync(folder, join(this.folder, "site"), { recursive: true });
+    swapIn(folder, join(this.folder, "site"));
   }
 
   /** @param {Socket} caller */

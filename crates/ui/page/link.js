@@ -1,0 +1,66 @@
+// The link that names a cluster, and perhaps invites to it. The device reads its terms.
+
+import { inBrowser } from "./api.js";
+
+const LINK = "link";
+
+/** @type {(link: string) => URLSearchParams} */
+const termsOf = (link) => new URLSearchParams(link.split("#")[1]);
+
+/** The link that the app was published with. */
+function ownLink() {
+  const link = document.querySelector("meta[name=cluster]")?.getAttribute("content");
+  return link ? new URL(link, location.origin).href : null;
+}
+
+/** Moves a link out of the address bar, whose history the browser keeps. True if there was one. */
+export function takeLink() {
+  if (!termsOf(location.href).has("key")) return false;
+  sessionStorage.setItem(LINK, location.href);
+  history.replaceState(null, "", "/#/");
+  return true;
+}
+
+/** The link that this tab was opened with. */
+export function givenLink() {
+  return sessionStorage.getItem(LINK);
+}
+
+export function offeredLink() {
+  return givenLink() ?? ownLink();
+}
+
+/** @param {string | null | undefined} link */
+export function invites(link) {
+  return termsOf(link ?? "").has("invitation");
+}
+
+/** The host that a link's device would connect to. Nothing if it is a cluster file. */
+export function hostOf(/** @type {string | null} */ link) {
+  return /^https?:\/\/([^/#?]+)/.exec(termsOf(link ?? "").get("front") ?? link ?? "")?.[1];
+}
+
+/**
+ * Fails if the app may not connect to where `link` leads, which would look like an outage.
+ * @param {string} link
+ */
+export function checkAllowed(link) {
+  const [own, other] = [hostOf(ownLink()), hostOf(link)];
+  if (own && other && own !== other) throw new Error(`This app connects only to ${own}.`);
+}
+
+/**
+ * Keeps the cluster's link, without the invitation, to show to the account's next device.
+ * @param {string} link
+ */
+export function keepLink(link) {
+  if (inBrowser) localStorage.setItem(LINK, link.replace(/&invitation=[^&]*/, ""));
+}
+
+export function keptLink() {
+  return localStorage.getItem(LINK) ?? ownLink();
+}
+
+export function forgetInvitation() {
+  sessionStorage.removeItem(LINK);
+}

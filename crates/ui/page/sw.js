@@ -1,0 +1,46 @@
+// The service worker. It keeps one whole version of the app's files, so that the app opens offline.
+// It never runs the device.
+
+const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
+
+/** @type {{version: string, files: Record<string, string>}} Each path and its hash. An export fills it in. */
+const APP = { version: "", files: {} };
+
+// The hashes keep a host that is being updated from leaving a mix of two versions here.
+scope.addEventListener("install", (event) => {
+  const requests = Object.entries(APP.files).map(
+    ([path, integrity]) => new Request(path, { integrity, cache: "no-cache" }),
+  );
+  event.waitUntil(caches.open(APP.version).then((cache) => cache.addAll(requests)));
+});
+
+scope.addEventListener("activate", (event) => {
+  const takeOver = async () => {
+    for (const name of await caches.keys()) if (name !== APP.version) await caches.delete(name);
+    await scope.clients.claim();
+  };
+  event.waitUntil(takeOver());
+});
+
+scope.addEventListener("fetch", (event) => {
+  const { origin, pathname } = new URL(event.request.url);
+  if (origin !== location.origin || !(pathname in APP.files)) return;
+  const held = caches.match(pathname, { cacheName: APP.version, ignoreVary: true });
+  event.respondWith(held.then((response) => response ?? fetch(event.request)));
+});
+
+scope.addEventListener("message", (event) => {
+  if (event.data === "take over") event.waitUntil(scope.skipWaiting());
+});
+
+// A notification's data is the address of what it is about, such as `#/chat/ID`.
+scope.addEventListener("notificationclick", (event) => {
+  const { notification } = event;
+  const show = async () => {
+    const [open] = await scope.clients.matchAll({ type: "window" });
+    open?.postMessage({ show: notification.data });
+    await (open ? open.focus() : scope.clients.openWindow(`/${notification.data}`));
+  };
+  notification.close();
+  event.waitUntil(show());
+});
