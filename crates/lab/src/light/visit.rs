@@ -264,7 +264,7 @@ impl<'a> Visit<'a> {
     fn on_moved(&mut self, Moved { heads, cursor, complete, backlog, .. }: Moved) -> bool {
         for head in &heads {
             if let Some(&chat) = self.commons.ledger.chats.get(&head.chat) {
-                self.inbox.raise(chat, head.seq, 0).read_us = 0;
+                self.inbox.raise(chat, head.seq, 0).read_us = -NEVER;
                 self.device.known.log(chat).listed = head.seq;
             }
         }
