@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use lanternpost_wire::{MAX_TUNNEL_MESSAGE_BYTES, UntrustedFront};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{ClientConfig, NamedGroup, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -27,9 +28,7 @@ const STALL: Duration = Duration::from_secs(120);
 static WEB: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
-    let provider = rustls::crypto::ring::default_provider();
-    ClientConfig::builder_with_provider(provider.into())
+    ClientConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()
         .expect("the provider has the default versions")
         .with_root_certificates(roots)
@@ -37,7 +36,16 @@ static WEB: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
         .into()
 });
 
-/// The settings of both ends.
+/// The cryptography of the outer TLS, at both ends.
+pub fn provider() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A device would choose it first, and it costs far more than the others.
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+    provider.into()
+}
+
+/// The WebSocket's settings, at both ends.
 pub fn config() -> WebSocketConfig {
     WebSocketConfig::default()
         .read_buffer_size(BUFFER_BYTES)

@@ -51,9 +51,7 @@ impl Certificate {
 fn acceptor(pem: &[u8], chain: &Path, key: &Path) -> Result<TlsAcceptor> {
     let build = || {
         let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
-        #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
-        let provider = rustls::crypto::ring::default_provider();
-        let mut config = ServerConfig::builder_with_provider(provider.into())
+        let mut config = ServerConfig::builder_with_provider(lanternpost_dial::tunnel::provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, PrivateKeyDer::from_pem_file(key)?)?;

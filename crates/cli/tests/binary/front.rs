@@ -4,11 +4,16 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost::stage::{Home, Ran, Running, Stage};
 use lanternpost_devcluster::{LocalOptions, Ports};
+use lanternpost_dial::{Proxies, tunnel};
+use lanternpost_wire::{JoinLink, NODE_LIST_PATH, TLS_SERVER_NAME};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::TlsConnector;
 
 use crate::PROGRAM;
 
@@ -154,6 +159,25 @@ fn a_caller_names_a_node_only_by_its_number() -> Result<()> {
         assert_eq!(public.upgrade(path, "192.0.2.1")?.0, "404", "{path}");
     }
     Ok(())
+}
+
+#[test]
+fn a_tunnel_reaches_nothing_of_a_node_but_its_door_for_devices() -> Result<()> {
+    let public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let _front = public.start_front(&[])?;
+    let link: JoinLink = public.link.parse()?;
+    let tls = TlsConnector::from(Arc::new(lanternpost_pin::trust(link.key, &[b"http/1.1"])));
+    tokio::runtime::Runtime::new()?.block_on(async {
+        for path in [NODE_LIST_PATH, "/health/alive"] {
+            let tunnel = tunnel::open(Proxies::from_env(), &link.front.tunnel_to(1).addr).await?;
+            let mut node = tls.connect(TLS_SERVER_NAME.try_into()?, tunnel).await?;
+            let (request, mut answer) = (format!("GET {path} HTTP/1.1\r\n\r\n"), String::new());
+            node.write_all(request.as_bytes()).await.ok();
+            node.read_to_string(&mut answer).await.ok();
+            assert_eq!(answer, "", "{path}");
+        }
+        Ok(())
+    })
 }
 
 #[test]
