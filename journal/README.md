@@ -33,6 +33,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A home that is a copy, and a key that is used again](copies-of-a-home.md)
 
 ## The device and the app
+- [The front, the link, and the page on a phone](front.md)
 - [Nothing leaves a device before its commit](device-commits.md)
 - [Encrypting a home](encryption-at-rest.md)
 - [Several processes on one home](sharing-a-home.md)
