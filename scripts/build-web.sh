@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the browser's module into crates/ui/page, where it is committed, or into the folder $1.
-# With `--lint`, it runs Clippy for that target instead. docs/testing.md lists the tools.
+# With `--lint`, it runs Clippy for that target instead. .ci/run installs the tools.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 target=$PWD/target/web
@@ -29,7 +29,7 @@ bind() {
   cp "$target/bound/$1".{js,d.ts} "$out"
 }
 bind core web
-gzip -9n <"$target/bound/core_bg.wasm" >"$out/core.wasm.gz"
+zopfli -c "$target/bound/core_bg.wasm" >"$out/core.wasm.gz"
 wc -c "$out/core.wasm.gz"
 
 # QR codes are a module of their own, which the page loads when it needs one.

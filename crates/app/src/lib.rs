@@ -73,6 +73,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 pub use lanternpost_client::Error;
 use lanternpost_client::{Command as Ask, Membership, Reply};
 use tokio::sync::OnceCell;
@@ -169,7 +170,7 @@ impl App {
                 self.change(Ask::SetPolicy { grant, revoke }, out).await
             }
             Command::Shares(command) => self.manage_shares(command, out).await,
-            Command::Send(send) => self.send(send, out).await,
+            Command::Send(send) => for_scripts(|| self.send(send, out)).await,
             Command::Reply { to, text } => self.amend(to, sending::Amend::Reply(text), out).await,
             Command::React { to, emoji } => self.amend(to, sending::Amend::React(emoji), out).await,
             Command::Edit { to, text } => self.amend(to, sending::Amend::Edit(text), out).await,
@@ -183,8 +184,8 @@ impl App {
             }
             Command::KeepDraft { chat, draft } => self.keep_draft(&chat, draft).await,
             Command::Drafts => self.list_drafts(out).await,
-            Command::Sync(from) => self.sync(from, out).await,
-            Command::Watch(from) => self.join_and_watch(from, out).await,
+            Command::Sync(from) => for_scripts(|| self.sync(from, out)).await,
+            Command::Watch(from) => for_scripts(|| self.join_and_watch(from, out)).await,
             Command::Follow => self.follow(out).await,
             Command::CatchUp => {
                 held::despite_held(self.catch_up(out).await).map(|()| Outcome::Done)
@@ -257,6 +258,17 @@ impl From<&Error> for Outcome {
             _ => Self::Failed,
         }
     }
+}
+
+/// Starts a command that no page uses. Behind a pointer, its code stays out of a browser's module.
+fn for_scripts<'a, F>(start: impl FnOnce() -> F) -> BoxFuture<'a, Result<Outcome, Error>>
+where
+    F: Future<Output = Result<Outcome, Error>> + std::marker::Send + 'a,
+{
+    if cfg!(target_family = "wasm") {
+        return Box::pin(async { Err(invalid("only the command line has this command")) });
+    }
+    Box::pin(start())
 }
 
 fn invalid(cause: impl Display) -> Error {

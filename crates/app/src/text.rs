@@ -64,8 +64,23 @@ impl Display for Short {
 impl Display for Time {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let at = self.0.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-        at.unwrap_or_default().to_zoned(TimeZone::system()).strftime("%F %R%:z").fmt(f)
+        let at = at.unwrap_or_default();
+        at.to_zoned(zone_at(at)).strftime("%F %R%:z").fmt(f)
     }
+}
+
+#[cfg(not(target_family = "wasm"))]
+fn zone_at(_: Timestamp) -> TimeZone {
+    TimeZone::system()
+}
+
+/// A browser has the zones' rules, so the module need not carry them.
+#[cfg(target_family = "wasm")]
+fn zone_at(at: Timestamp) -> TimeZone {
+    let minutes_behind =
+        js_sys::Date::new(&(at.as_millisecond() as f64).into()).get_timezone_offset();
+    jiff::tz::Offset::from_seconds((minutes_behind * -60.0) as i32)
+        .map_or(TimeZone::UTC, TimeZone::fixed)
 }
 
 impl Display for Line {

@@ -27,6 +27,12 @@ pub fn trust(key: AuthorityKey, protocols: &[&[u8]]) -> ClientConfig {
     provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
     // Nor does AES-256, whose handshake uses a hash that few processors have instructions for.
     provider.cipher_suites.retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
+    // WebAssembly has no instructions for AES at all.
+    if cfg!(target_family = "wasm") {
+        provider
+            .cipher_suites
+            .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_CHACHA20_POLY1305_SHA256);
+    }
     let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("what is left of the provider speaks TLS 1.3")

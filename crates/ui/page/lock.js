@@ -17,6 +17,7 @@ function erase() {
  */
 export async function unlock(root) {
   if (!inBrowser) return;
+  if (!isSecureContext) throw new Unreachable("The app works only at an https address.");
   const isLocked = async () => {
     const phase = await browser()
       .settled()

@@ -20,6 +20,8 @@
 /** A phone suspends a hidden tab with little warning, so its device stops this long after it is hidden. */
 const REST_AFTER_MS = 2000;
 const SILENT_OWNER_MS = 15_000;
+const SILENT_OWNER =
+  "Another tab has this device, and does not answer. Close it, and reload this one.";
 const MAX_CRASHES = 3;
 /** Crashes count as a series while each comes within this time of the worker's start. */
 const STEADY_MS = 60_000;
@@ -40,6 +42,7 @@ export class Tab {
   #isFrozen = false;
   #isResting = false;
   #crashes = 0;
+  #silence = 0;
   /** @type {AbortController | undefined} Set while this tab has the lock, or waits for it. */
   #bid;
   /** @type {{worker: Worker, end: () => void} | undefined} */
@@ -53,12 +56,9 @@ export class Tab {
     this.#replies.onmessage = ({ data }) => this.#calls.get(data.id)?.take(data);
     navigator.locks.request(this.#name, () => {
       this.#isNamed = true;
-      this.#requests.postMessage("hello");
+      this.#greet();
       return new Promise(() => {});
     });
-    const error =
-      "Another tab has this device, and does not answer. Close it, and reload this one.";
-    setTimeout(() => this.#state || this.#owned || this.#fail(error), SILENT_OWNER_MS);
     addEventListener("online", () => this.tell({ kind: "reconnect" }));
     this.#followLifecycle();
     this.#volunteer();
@@ -148,8 +148,17 @@ export class Tab {
     }
   }
 
+  /** Asks the worker for its state. A browser may suspend its tab without any event. */
+  #greet() {
+    this.#requests.postMessage("hello");
+    clearTimeout(this.#silence);
+    const giveUp = () => this.#owned || document.hidden || this.#fail(SILENT_OWNER);
+    this.#silence = window.setTimeout(giveUp, SILENT_OWNER_MS);
+  }
+
   /** @param {State} state */
   #hear(state) {
+    clearTimeout(this.#silence);
     // What the page shows is no longer the device's, or is no longer this tab's to show.
     const hasRun = [...this.#calls.values()].some((it) => it.order.kind === "run" && it.sentTo);
     if (state.phase === "erased" || (state.phase === "locked" && hasRun && !state.key)) {
@@ -196,7 +205,7 @@ export class Tab {
       else this.#owned?.worker.postMessage("stop");
       return;
     }
-    this.#requests.postMessage("hello");
+    this.#greet();
     if (this.#bid) return;
     this.#bid = new AbortController();
     const { signal } = this.#bid;

@@ -26,6 +26,9 @@ function announce(change) {
 
 /** @param {Uint8Array} [key] */
 async function start(key) {
+  await navigator.storage.getDirectory().catch(() => {
+    throw new Error("This window gives the app no storage. If it is a private one, use another.");
+  });
   // The file is packed by the build, since a static host may not compress it.
   const { ok, body } = await fetch(new URL("core.wasm.gz", import.meta.url));
   if (!ok) throw new Error("The app could not be downloaded. Reload the page.");

@@ -38,7 +38,7 @@ async function pair(me, other, options) {
 }
 
 /**
- * Headless Chromium never hides or freezes a tab by itself.
+ * Playwright keeps every tab visible.
  * @param {Page} page
  * @param {boolean} value
  */
@@ -69,17 +69,18 @@ test("two tabs share one device, and the second takes it over", async () => {
 });
 
 test("a frozen tab leaves the device to another, and follows again when it resumes", async () => {
-  const { page, tell } = await pair("cal", "dee");
+  const { page: first, tell } = await pair("cal", "dee");
+  await first.context().close();
+  const page = await site.browsePlainly("cal");
+  await entry(page, "@dee").click();
   const second = await anotherTab(page);
   await message(second, "hello").waitFor();
-  await page.evaluate(() => document.dispatchEvent(new Event("freeze")));
   const debug = await page.context().newCDPSession(page);
-  await debug.send("Debugger.enable");
-  await debug.send("Debugger.pause");
+  await debug.send("Page.setWebLifecycleState", { state: "frozen" });
   await until(() => runsDevice(second));
   await say(second, "meanwhile");
-  await debug.send("Debugger.disable");
-  await page.evaluate(() => document.dispatchEvent(new Event("resume")));
+  await debug.send("Page.setWebLifecycleState", { state: "active" });
+  await page.bringToFront();
   tell("awake?");
   await message(page, "meanwhile").waitFor();
   await message(page, "awake?").waitFor();
@@ -184,4 +185,35 @@ test("erasing the device takes every tab back to the start", async () => {
   await press(second, "Erase this device");
   await press(second, "Erase");
   for (const tab of [page, second]) await tab.getByText("Create an account").waitFor();
+});
+
+test("a worker that fails is replaced, and the page goes on", async () => {
+  const { page, tell } = await pair("quin", "ros");
+  const replaced = page.waitForEvent("worker");
+  await page.workers()[0]?.evaluate(() => void Promise.reject(new Error("planted")));
+  await replaced;
+  tell("and again");
+  await message(page, "and again").waitFor();
+  site.faults = site.faults.filter((fault) => !fault.includes("planted"));
+});
+
+test("a full disk is named, and loses nothing once there is room", async () => {
+  const { page, saved } = await pair("sam", "tia");
+  const [debug, { origin }] = [await page.context().newCDPSession(page), new URL(site.url)];
+  await debug.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
+  const lines = Array.from({ length: 100 }, (_, number) => `${number} ${"x".repeat(30_000)}`);
+  site.run("tia", ["send", "@sam", "--lines"], lines.join("\n"));
+  await page.getByText("disk is full").first().waitFor();
+  await debug.send("Storage.overrideQuotaForOrigin", { origin });
+  await page.reload();
+  await say(page, "room again");
+  const held = await page.evaluate(async () => {
+    const { all } = await import(`${location.origin}/api.js`);
+    return all({ history: { chat: "@tia" } });
+  });
+  assert.deepEqual(
+    held.map((/** @type {{text: string}} */ it) => it.text),
+    saved(),
+  );
+  assert.equal(held.length, lines.length + 2);
 });

@@ -107,3 +107,14 @@ test("the committed module signs up and sends", async (context) => {
   await say(page, "from the release");
   assert.match(released.run("dan", ["history", "@cyd"]), /from the release/);
 });
+
+test("a browser opens more epochs at once than a process would without threads", async () => {
+  const shares = site.signUp("eli");
+  site.signUp("fox");
+  site.run("eli", ["send", "@fox", "long ago"]);
+  for (let epoch = 0; epoch < 70; epoch++) site.run("eli", ["rotate"]);
+  const page = await site.browse("eli");
+  await firstRun(page, "Recover my account", { "Recovery shares": shares.join("\n") });
+  await entry(page, "@fox").click();
+  await message(page, "long ago").waitFor();
+});

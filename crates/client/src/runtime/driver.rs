@@ -170,6 +170,8 @@ impl Driver {
                 control = controls.recv() => open = self.control(control.unwrap_or(Control::Close)),
                 Some(input) = inputs.recv() => self.arrive(input, &mut inputs),
                 () = &mut timer => {}
+                // A browser's timer takes 4 ms even if it is due, and a backlog has a turn for each batch.
+                () = async {}, if cfg!(target_family = "wasm") && wake <= Instant::now() => {}
             }
             let started = Instant::now();
             for _ in 0..BATCH_INPUTS {
