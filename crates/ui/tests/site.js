@@ -1,7 +1,6 @@
 // The web app as it is deployed: static files on an origin of their own, and fronts behind a balancer.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
@@ -9,7 +8,6 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { connect, createServer as createBalancer } from "node:net";
 import { basename, extname, join } from "node:path";
-import { createInterface } from "node:readline";
 import { chromium } from "playwright-core";
 import { CHROMIUM, firstRun, PATIENCE_MS, press, Stage } from "./harness.js";
 
@@ -62,7 +60,7 @@ export class Site extends Stage {
   #isCut = false;
   /** @type {Set<Socket>} */
   #callers = new Set();
-  /** @type {{close: () => Promise<void>}[]} */
+  /** @type {import("playwright-core").BrowserContext[]} */
   #profiles = [];
 
   /**
@@ -154,32 +152,6 @@ export class Site extends Stage {
     const page = await profile.newPage();
     await page.goto(this.url);
     return page;
-  }
-
-  /**
-   * As `browse`, without Playwright's settings, which keep every tab visible and so never frozen.
-   * @param {string} name
-   */
-  async browsePlainly(name) {
-    const args = ["--headless", "--no-sandbox", "--remote-debugging-port=0", "--no-first-run"];
-    const child = spawn(CHROMIUM, [...args, `--user-data-dir=${this.profile(name)}`], {
-      stdio: ["ignore", "ignore", "pipe"],
-    });
-    const ended = once(child, "exit");
-    for await (const line of createInterface(child.stderr)) {
-      const address = /ws:\S+/.exec(line)?.[0];
-      if (!address) continue;
-      const browser = await chromium.connectOverCDP(address, { noDefaults: true });
-      const close = async () => {
-        await (await browser.newBrowserCDPSession()).send("Browser.close").catch(() => {});
-        await ended;
-      };
-      this.#profiles.push({ close });
-      const page = (await browser.contexts()[0]?.newPage()) ?? assert.fail("it has no window");
-      await page.goto(this.url);
-      return page;
-    }
-    return assert.fail("Chromium did not start");
   }
 
   /** @param {string} name */

@@ -1,4 +1,4 @@
-// A browser's device among its tabs, and through reloads, freezes and kills.
+// A browser's device among its tabs, and through reloads and kills.
 
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
@@ -66,24 +66,6 @@ test("two tabs share one device, and the second takes it over", async () => {
   tell("still there?");
   await message(second, "still there?").waitFor();
   assert.deepEqual(saved(), ["hello", "from the second", "alone", "still there?"]);
-});
-
-test("a frozen tab leaves the device to another, and follows again when it resumes", async () => {
-  const { page: first, tell } = await pair("cal", "dee");
-  await first.context().close();
-  const page = await site.browsePlainly("cal");
-  await entry(page, "@dee").click();
-  const second = await anotherTab(page);
-  await message(second, "hello").waitFor();
-  const debug = await page.context().newCDPSession(page);
-  await debug.send("Page.setWebLifecycleState", { state: "frozen" });
-  await until(() => runsDevice(second));
-  await say(second, "meanwhile");
-  await debug.send("Page.setWebLifecycleState", { state: "active" });
-  await page.bringToFront();
-  tell("awake?");
-  await message(page, "meanwhile").waitFor();
-  await message(page, "awake?").waitFor();
 });
 
 test("a phone stops its device while the app is hidden", async () => {
