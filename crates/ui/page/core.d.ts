@@ -102,10 +102,10 @@ export interface InitOutput {
     readonly rust_sqlite_wasm_realloc: (a: number, b: number) => number;
     readonly sqlite3_os_end: () => number;
     readonly sqlite3_os_init: () => number;
-    readonly wasm_bindgen__convert__closures_____invoke__h54336015539a74b6: (a: number, b: number, c: any, d: any) => void;
-    readonly wasm_bindgen__convert__closures_____invoke__hfb899a01907c666e: (a: number, b: number, c: any) => [number, number];
-    readonly wasm_bindgen__convert__closures_____invoke__hab1004f1253da094: (a: number, b: number, c: any) => void;
-    readonly wasm_bindgen__convert__closures_____invoke__h59076e9f109089c5: (a: number, b: number) => void;
+    readonly wasm_bindgen__convert__closures_____invoke__h1c7ee2a94b9d533d: (a: number, b: number, c: any, d: any) => void;
+    readonly wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959: (a: number, b: number, c: any) => [number, number];
+    readonly wasm_bindgen__convert__closures_____invoke__hb21dafa70d67ceff: (a: number, b: number, c: any) => void;
+    readonly wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412: (a: number, b: number) => void;
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;
     readonly __wbindgen_free: (a: number, b: number, c: number) => void;

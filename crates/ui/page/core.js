@@ -433,10 +433,6 @@ function __wbg_get_imports() {
             const ret = new Date();
             return ret;
         },
-        __wbg_new_1d79bc1ca1b5d13f: function(arg0, arg1) {
-            const ret = new Intl.DateTimeFormat(arg0, arg1);
-            return ret;
-        },
         __wbg_new_5089343ca03027d8: function(arg0, arg1) {
             try {
                 var state0 = {a: arg0, b: arg1};
@@ -444,7 +440,7 @@ function __wbg_get_imports() {
                     const a = state0.a;
                     state0.a = 0;
                     try {
-                        return wasm_bindgen__convert__closures_____invoke__h54336015539a74b6(a, state0.b, arg0, arg1);
+                        return wasm_bindgen__convert__closures_____invoke__h1c7ee2a94b9d533d(a, state0.b, arg0, arg1);
                     } finally {
                         state0.a = a;
                     }
@@ -461,10 +457,6 @@ function __wbg_get_imports() {
         },
         __wbg_new_5c129466051b228f: function() {
             const ret = new Object();
-            return ret;
-        },
-        __wbg_new_60348465cee0d6ac: function() {
-            const ret = new Array();
             return ret;
         },
         __wbg_new_6989c7768634f674: function(arg0) {
@@ -494,7 +486,7 @@ function __wbg_get_imports() {
                     const a = state0.a;
                     state0.a = 0;
                     try {
-                        return wasm_bindgen__convert__closures_____invoke__h54336015539a74b6(a, state0.b, arg0, arg1);
+                        return wasm_bindgen__convert__closures_____invoke__h1c7ee2a94b9d533d(a, state0.b, arg0, arg1);
                     } finally {
                         state0.a = a;
                     }
@@ -595,10 +587,6 @@ function __wbg_get_imports() {
         }, arguments); },
         __wbg_resolve_d51a0e2292cabc19: function(arg0) {
             const ret = Promise.resolve(arg0);
-            return ret;
-        },
-        __wbg_resolvedOptions_bc905a89651438e9: function(arg0) {
-            const ret = arg0.resolvedOptions();
             return ret;
         },
         __wbg_salt_c14bf0ba3d3398a8: function(arg0) {
@@ -726,18 +714,18 @@ function __wbg_get_imports() {
             return ret;
         }, arguments); },
         __wbindgen_generic_0000000000000001: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 106, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hfb899a01907c666e);
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 112, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959);
             return ret;
         },
         __wbindgen_generic_0000000000000002: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [NamedExternref("MessageEvent")], shim_idx: 1, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hab1004f1253da094);
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [NamedExternref("MessageEvent")], shim_idx: 2, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hb21dafa70d67ceff);
             return ret;
         },
         __wbindgen_generic_0000000000000003: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 247, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h59076e9f109089c5);
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 276, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412);
             return ret;
         },
         __wbindgen_generic_0000000000000004: function(arg0) {
@@ -790,23 +778,23 @@ function __wbg_get_imports() {
     };
 }
 
-function wasm_bindgen__convert__closures_____invoke__h59076e9f109089c5(arg0, arg1) {
-    wasm.wasm_bindgen__convert__closures_____invoke__h59076e9f109089c5(arg0, arg1);
+function wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg1) {
+    wasm.wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg1);
 }
 
-function wasm_bindgen__convert__closures_____invoke__hab1004f1253da094(arg0, arg1, arg2) {
-    wasm.wasm_bindgen__convert__closures_____invoke__hab1004f1253da094(arg0, arg1, arg2);
+function wasm_bindgen__convert__closures_____invoke__hb21dafa70d67ceff(arg0, arg1, arg2) {
+    wasm.wasm_bindgen__convert__closures_____invoke__hb21dafa70d67ceff(arg0, arg1, arg2);
 }
 
-function wasm_bindgen__convert__closures_____invoke__hfb899a01907c666e(arg0, arg1, arg2) {
-    const ret = wasm.wasm_bindgen__convert__closures_____invoke__hfb899a01907c666e(arg0, arg1, arg2);
+function wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959(arg0, arg1, arg2) {
+    const ret = wasm.wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959(arg0, arg1, arg2);
     if (ret[1]) {
         throw takeFromExternrefTable0(ret[0]);
     }
 }
 
-function wasm_bindgen__convert__closures_____invoke__h54336015539a74b6(arg0, arg1, arg2, arg3) {
-    wasm.wasm_bindgen__convert__closures_____invoke__h54336015539a74b6(arg0, arg1, arg2, arg3);
+function wasm_bindgen__convert__closures_____invoke__h1c7ee2a94b9d533d(arg0, arg1, arg2, arg3) {
+    wasm.wasm_bindgen__convert__closures_____invoke__h1c7ee2a94b9d533d(arg0, arg1, arg2, arg3);
 }
 
 
