@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_crypto::{BatchVerifier, CryptoRng, Hash, OperatorKey, Signature, SigningKey};
-use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact as AccountFact, Journal, MemoryKv};
+use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact as AccountFact};
 use lanternpost_wire::limits::{MAX_GROUP_ACCOUNTS, MAX_GROUP_FACT_BYTES};
 use lanternpost_wire::{ChatId, Closing, Members, Origin, cbor};
 use minicbor::{Decode, Encode};
@@ -35,15 +35,35 @@ pub struct Signer {
 }
 
 impl Signer {
-    /// Whether `credentials` are all facts of its account, and show that its device has joined that.
-    /// They can't show that the device is still in.
-    pub fn is_shown_by(&self, credentials: &[AccountFact]) -> bool {
-        let mut journal = Journal::new(self.account);
-        journal.insert(&mut MemoryKv::new(), credentials.iter().cloned());
-        !journal.is_empty()
-            && journal.len() == credentials.len()
-            && journal.device(self.device).is_some()
+    /// The grants that lead from its account's first fact to its device, out of that account's
+    /// `facts`, which come latest first. Each brings in the key that signs the next.
+    pub fn credentials(&self, facts: impl Iterator<Item = AccountFact>) -> Vec<AccountFact> {
+        let mut wanted = self.device;
+        let mut line = Vec::from_iter(facts.filter(|fact| {
+            let is_next = grants(fact, wanted);
+            wanted = if is_next { fact.author() } else { wanted };
+            is_next
+        }));
+        line.reverse();
+        line
     }
+
+    /// Whether these are such [`credentials`](Self::credentials). They can't show that the device is
+    /// still in, or that enough devices agreed to it. But only someone who has had one of the
+    /// account's keys can make them, and could sign the group's fact with that.
+    pub fn is_shown_by(&self, credentials: &[AccountFact]) -> bool {
+        credentials.first().is_some_and(|first| first.parents().is_empty())
+            && credentials.windows(2).all(|pair| grants(&pair[0], pair[1].author()))
+            && credentials.last().and_then(|it| it.change()?.device()).map(|it| it.id)
+                == Some(self.device)
+            && credentials.iter().all(|it| it.account() == self.account && it.check().is_ok())
+    }
+}
+
+/// Whether `fact` brings in `key`, as a device or as the recovery key.
+fn grants(fact: &AccountFact, key: DeviceId) -> bool {
+    let brought = fact.change().into_iter().flat_map(|it| [it.device(), it.recovery()]);
+    brought.flatten().any(|it| it.id == key)
 }
 
 /// A fact that is yet to be signed.

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use lanternpost_identity::AccountId;
 
 use crate::graph::{Graph, Index, Node};
-use crate::state::Crossing;
+use crate::state::{Crossing, find};
 use crate::{Change, Effect, Event, FactId, State};
 
 /// The state and the log of `heads` and all their past.
@@ -65,6 +65,12 @@ impl<'a> Reducer<'a> {
         let mut void_grants = HashSet::new();
         for &at in &self.order {
             let Node { fact, basis, .. } = &self.graph.nodes[at];
+            let seats = fact.losers().iter().filter_map(|it| find(&state.seats, it));
+            if matches!(fact.change(), Change::Close(_))
+                && seats.filter_map(|it| self.graph.index(&it.fact)).any(|it| self.is_spent(at, it))
+            {
+                continue;
+            }
             let is_overtaken = fact.acting_admin().is_some_and(|author| {
                 let is_void = |it| overtaken.contains(&it) || void_grants.contains(&(it, author));
                 self.forfeited.contains(&at)
@@ -120,8 +126,22 @@ impl<'a> Reducer<'a> {
         closing.last_facts.iter().filter_map(held).any(|last| self.graph.includes(last, at))
     }
 
+    /// Whether `loss` crosses the fact `at` only because a restore has repeated a closing, which that
+    /// fact builds on already.
+    fn is_spent(&self, loss: Index, at: Index) -> bool {
+        let change = |it: Index| self.graph.nodes[it].fact.change();
+        let Change::Close(closing) = change(loss) else { return false };
+        let is_same = |it| matches!(change(it), Change::Close(it) if it.number >= closing.number);
+        self.graph.cross(loss, at)
+            && self.losses[&closing.account]
+                .iter()
+                .any(|&it| is_same(it) && self.graph.includes(at, it))
+    }
+
     fn crossing_losses(&self, at: Index, account: &AccountId) -> impl Iterator<Item = &Node> {
         let losses = self.losses.get(account).into_iter().flatten();
-        losses.filter(move |&&loss| self.graph.cross(at, loss)).map(|&loss| &self.graph.nodes[loss])
+        losses
+            .filter(move |&&loss| self.graph.cross(at, loss) && !self.is_spent(loss, at))
+            .map(|&loss| &self.graph.nodes[loss])
     }
 }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::{self, Tagged};
+use lanternpost_wire::limits::MAX_CLOSING_FACTS;
 use lanternpost_wire::{Closing, Denial, GroupFactId};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,24 @@ impl Closure {
         let tell = move |some: &[Self], shard| Command::Close { shard, closures: some.into(), era };
         let batches = all.chunks(BATCH);
         batches.flat_map(move |some| (0..shards).map(move |shard| tell(some, shard))).chain(names)
+    }
+
+    /// The facts that the next closing of `account` is to name, given those just `found`. If the last
+    /// of `all` decisions on it is a closing, the next takes its place and its facts. A restore would
+    /// otherwise apply the one that names less.
+    pub fn replace_closing(
+        all: &mut Vec<Self>,
+        account: &AccountId,
+        mut found: Vec<GroupFactId>,
+    ) -> Vec<GroupFactId> {
+        let last = all.iter().rposition(|it| it.account == *account);
+        if let Some(at) = last.filter(|&at| all[at].signature.is_some()) {
+            let mut named = all.remove(at).last_facts;
+            named.retain(|it| !found.contains(it));
+            found.extend(named);
+        }
+        found.truncate(MAX_CLOSING_FACTS);
+        found
     }
 
     pub(crate) fn load(account: &AccountId, kv: &Kv) -> Option<Self> {

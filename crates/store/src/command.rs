@@ -431,6 +431,9 @@ pub enum Command {
         /// For the other signers that it has lost.
         #[n(5)]
         credentials: Vec<(lanternpost_group::Signer, Vec<Fact>)>,
+        /// Cuts that name its facts, whose signatures the gateway has checked.
+        #[n(6)]
+        cuts: Vec<lanternpost_wire::Entry>,
     },
     /// Closes and opens accounts at `shard`, oldest decision first. Safe to repeat.
     #[n(82)]

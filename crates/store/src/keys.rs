@@ -105,6 +105,8 @@ pub(crate) enum Space {
     Recovering = 84,
     /// Account, group, device: the last fact that it has signed there as an admin.
     LastFact = 180,
+    /// Group, device: a cut of it that the log has lost, and that has been given back.
+    LostCut = 181,
 }
 
 /// A key, or a prefix of keys.

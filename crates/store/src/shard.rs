@@ -219,10 +219,12 @@ impl Shard {
                 Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
                 kv,
             )?,
-            Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials } => {
+            Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } => {
                 let lost = chat::LostSigners { credentials, unproven };
                 let occasion = Occasion { index, restores, era, at_ms };
-                (Answer::Done, chats.return_facts(chat, facts, lost, occasion, kv))
+                let marker = chats.return_facts(chat, facts, lost, occasion, kv);
+                cuts.iter().for_each(|cut| chat::keep_lost_cut(&chat, cut, kv));
+                (Answer::Done, marker)
             }
             Command::Close { closures, era, .. } => (Answer::Done, self.close(&closures, era, kv)),
             Command::Fence { chat, caller, voucher, attempt } => {

@@ -45,7 +45,7 @@ pub struct HeldFact {
     /// The place of the entry that brought it into the log.
     #[n(2)]
     pub seq: u64,
-    /// The facts of its signer's account, up to the one that added that device. They stand in for an
+    /// The grants that lead from the first fact of its signer's account to that device. They stand in for an
     /// account that the store has lost, and come with only one of the signer's facts in a call.
     #[n(3)]
     pub credentials: Vec<Fact>,

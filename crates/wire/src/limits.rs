@@ -14,6 +14,8 @@ pub const MAX_GROUP_FACT_BYTES: usize = 96 * 1024;
 pub const MAX_NEW_GROUP_FACTS: usize = 16;
 /// The most facts of a group that one call gives back.
 pub const MAX_RETURNED_FACTS: usize = 256;
+/// The most cuts that one call gives back to a group.
+pub const MAX_RETURNED_CUTS: usize = 64;
 /// The most facts of accounts that may come with those, as their signers' credentials.
 pub const MAX_CREDENTIALS: usize = 64;
 /// The most facts of groups that an account's closing names.

@@ -262,6 +262,9 @@ pub enum Request {
         /// Parents first.
         #[n(1)]
         facts: Vec<HeldFact>,
+        /// Cuts that name facts of the group. Their authors may be away.
+        #[n(2)]
+        cuts: Vec<crate::Entry>,
     },
     /// Replaces the caller's ballot. Safe to repeat. Answered `Pending`, with the ballot that stands.
     #[n(50)]

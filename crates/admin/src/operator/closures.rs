@@ -20,12 +20,20 @@ const AT_ONCE: usize = 128;
 impl Operator {
     /// Shuts an account's devices out, and takes it out of its groups. It erases nothing.
     pub fn close_account(&self, name: &str) -> Result<(AccountInfo, BackedUp)> {
-        self.decide(name, true)
+        let mut desk = self.desk()?;
+        let account = desk.named(name)?.account;
+        let named = last_facts(&mut desk, account)
+            .context("not every shard answers, so the account has not been closed")?;
+        let closed = self.decide(&mut desk, name, Some(named.clone()))?;
+        // The account may have changed a group meanwhile, and now no longer can.
+        let found = last_facts(&mut desk, account)
+            .context("the account is closed, but not every shard answers; repeat the command")?;
+        if found == named { Ok(closed) } else { self.decide(&mut desk, name, Some(found)) }
     }
 
     /// Undoes a closing. The account has its history again, but is in none of its groups.
     pub fn reopen_account(&self, name: &str) -> Result<(AccountInfo, BackedUp)> {
-        self.decide(name, false)
+        self.decide(&mut self.desk()?, name, None)
     }
 
     /// Every decision, oldest first.
@@ -40,18 +48,25 @@ impl Operator {
         all.chunks(AT_ONCE).try_for_each(|some| tell(&mut self.desk()?, some.into()).map(drop))
     }
 
-    fn decide(&self, name: &str, closes: bool) -> Result<(AccountInfo, BackedUp)> {
-        let mut desk = self.desk()?;
+    /// Closes an account whose last facts have been `found`, or with `None` opens it.
+    fn decide(
+        &self,
+        desk: &mut Desk,
+        name: &str,
+        found: Option<Vec<GroupFactId>>,
+    ) -> Result<(AccountInfo, BackedUp)> {
         let AccountInfo { account, name, .. } = desk.named(name)?;
         let Outcome::Profile { closure: held, .. } = desk.ask(Inquiry::Profile(account))?? else {
             bail!("the node's answer does not fit the question");
         };
-        let last_facts = if closes { last_facts(&mut desk, account)? } else { Vec::new() };
         let lock = lock(&self.dir)?;
         let mut all = self.closures()?;
         let earlier = all.iter().chain(held.as_deref()).filter(|it| it.account == account);
         let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let at_ms = earlier.map(|it| it.at_ms.saturating_add(1)).fold(now_ms, u64::max);
+        let closes = found.is_some();
+        let last_facts =
+            found.map(|it| Closure::replace_closing(&mut all, &account, it)).unwrap_or_default();
         let sign =
             || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms, &last_facts));
         let signature = closes.then(sign).transpose()?.map(Into::into);
@@ -59,15 +74,14 @@ impl Operator {
         all.push(closure.clone());
         files::write_json(&self.dir.join(CLOSURES), &all)?;
         drop(lock);
-        let backed_up = tell(&mut desk, vec![closure])?;
+        let backed_up = tell(desk, vec![closure])?;
         Ok((desk.named(&name)?, backed_up))
     }
 }
 
 /// A closing names these, so that they still count if a restore repeats it on older heads.
 fn last_facts(desk: &mut Desk, account: AccountId) -> Result<Vec<GroupFactId>> {
-    let told = desk.ask(Inquiry::LastFacts(account));
-    match told.context("not every shard answers, so the account has not been closed")?? {
+    match desk.ask(Inquiry::LastFacts(account))?? {
         Outcome::GroupFactIds(facts) => Ok(facts),
         _ => bail!("the node's answer does not fit the question"),
     }

@@ -114,7 +114,19 @@ fn pass(all: &[&Known], marked: &[&Known]) -> Outcome {
     let has = |table: &Table, account| table.iter().any(|it| it.0 == account);
     for known in all {
         let id = known.fact.id();
-        let crossing = || all.iter().filter(|other| known.crosses(other));
+        let repeats = |loss: &Known, at: &Known| {
+            let Change::Close(this) = loss.fact.change() else { return false };
+            let mut past = all.iter().filter(|it| at.past.contains(&it.fact.id()));
+            loss.crosses(at)
+                && past.any(|it| {
+                    matches!(it.fact.change(), Change::Close(it) if it.account == this.account && it.number >= this.number)
+                })
+        };
+        let mut seats = now.seats.iter().filter(|it| known.ends_seat_of(it.0));
+        if seats.any(|seat| all.iter().any(|it| it.fact.id() == seat.1 && repeats(known, it))) {
+            continue;
+        }
+        let crossing = || all.iter().filter(|other| known.crosses(other) && !repeats(other, known));
         let is_overtaken = known.acting_admin().is_some_and(|by| {
             let taints = |it: &&Known| {
                 it.fact.author() == Some(by) && !it.past.contains(&id) && it.fact != known.fact

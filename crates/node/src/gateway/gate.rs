@@ -154,7 +154,8 @@ impl Gate {
             Request::Register { accounts, .. } if accounts.len() > MAX_GROUP_ACCOUNTS => {
                 Err(Denial::GroupFull)
             }
-            Request::ReturnFacts { facts, .. } => {
+            Request::ReturnFacts { facts, cuts, .. } => {
+                Denial::check_limit("the number of cuts", cuts.len(), MAX_RETURNED_CUTS)?;
                 let credentials = facts.iter().flat_map(|it| &it.credentials);
                 let bytes = credentials.clone().map(|it| it.bytes().len()).sum();
                 Denial::check_limit(
@@ -238,6 +239,11 @@ impl Parsed {
         {
             self.call.request = Err(Denial::BadSignature);
         }
+        if let Ok(Request::ReturnFacts { cuts, .. }) = &self.call.request
+            && !cuts.iter().all(is_signed_cut)
+        {
+            self.call.request = Err(Denial::BadSignature);
+        }
         self.call.hash = self.append().map(|append| append.entry.hash()).unwrap_or_default();
     }
 
@@ -253,6 +259,13 @@ impl Parsed {
 fn well_signed(fact: &Fact) -> Result<(), Denial> {
     Denial::check_limit("a fact's bytes", fact.bytes().len(), MAX_FACT_BYTES)?;
     fact.check().map_err(|invalid| Denial::Fact(invalid.to_string()))
+}
+
+/// One with fields that this version lacks could be of any size.
+fn is_signed_cut(cut: &lanternpost_wire::Entry) -> bool {
+    matches!(cut.body, Body::Cut { .. })
+        && cut.original.is_none()
+        && cut.device.key().verify(ENTRY_CONTEXT, &cut.hash().0, &cut.signature)
 }
 
 fn group_facts(request: &Request) -> Vec<&Bytes> {

@@ -112,7 +112,7 @@ impl Deeds {
                     (Answer::GroupFacts(page), _) => {
                         page.facts.iter().for_each(|it| self.see_saved(&parse(&it.bytes), it.seq))
                     }
-                    (_, Request::ReturnFacts { chat, facts }) => {
+                    (_, Request::ReturnFacts { chat, facts, .. }) => {
                         self.returners.insert((who, *chat));
                         self.returned.extend(facts.iter().map(|it| parse(&it.bytes).id()));
                     }

@@ -6,7 +6,7 @@ use lanternpost_crypto::OperatorKey;
 use lanternpost_identity::AccountId;
 use lanternpost_node::Inquiry;
 use lanternpost_store::{Closure, Outcome};
-use lanternpost_wire::Closing;
+use lanternpost_wire::{Closing, GroupFactId};
 
 use super::World;
 use super::nodes::operator;
@@ -14,13 +14,38 @@ use super::nodes::operator;
 impl World {
     /// Closes an account, or opens it again. Says whether every shard has been told.
     pub fn set_closed(&mut self, account: AccountId, name: &str, is_closed: bool) -> bool {
+        match is_closed {
+            true => self.close_despite(account, name, |_| {}),
+            false => self.decide(account, name, None),
+        }
+    }
+
+    /// Closes an account as the operator's command does. `meanwhile` runs after its first question.
+    pub fn close_despite(
+        &mut self,
+        account: AccountId,
+        name: &str,
+        meanwhile: impl FnOnce(&mut Self),
+    ) -> bool {
+        let Some(named) = self.last_facts(account) else { return false };
+        meanwhile(self);
+        self.decide(account, name, Some(named.clone()))
+            && self
+                .last_facts(account)
+                .is_some_and(|it| it == named || self.decide(account, name, Some(it)))
+    }
+
+    fn last_facts(&mut self, account: AccountId) -> Option<Vec<GroupFactId>> {
+        let answer = self.ask_as_operator(Inquiry::LastFacts(account))?;
+        if let Outcome::GroupFactIds(facts) = answer { Some(facts) } else { None }
+    }
+
+    fn decide(&mut self, account: AccountId, name: &str, found: Option<Vec<GroupFactId>>) -> bool {
         let at_ms = self.closures.iter().map(|it| it.at_ms + 1).fold(self.unix_ms(), u64::max);
-        let last_facts = match is_closed.then(|| self.ask_as_operator(Inquiry::LastFacts(account)))
-        {
-            None => Vec::new(),
-            Some(Some(Outcome::GroupFactIds(facts))) => facts,
-            Some(_) => return false,
-        };
+        let is_closed = found.is_some();
+        let last_facts = found
+            .map(|it| Closure::replace_closing(&mut self.closures, &account, it))
+            .unwrap_or_default();
         let digest = Closing::digest(&account, at_ms, &last_facts);
         let signed = operator().sign(OperatorKey::CONTEXT, &digest.0);
         let signature = is_closed.then(|| signed.0.to_vec().into());

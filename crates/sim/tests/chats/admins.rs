@@ -420,6 +420,60 @@ fn someone_who_is_back_takes_the_changes_in_between_although_a_restore_has_lost_
     }
 }
 
+#[test]
+fn a_member_gives_back_the_lost_cut_of_an_author_who_stays_away() {
+    for (is_group_lost, is_giver_late) in [(false, false), (true, false), (false, true)] {
+        let mut world = World::new(34, 3);
+        let [(ada, shares), (eve, _), (bob, _), (cyd, _)] =
+            ["ada", "eve", "bob", "cyd"].map(|it| world.sign_up(it));
+        let early = world.back_up();
+        let chat = world.create_group(ada, "club", &["bob"]);
+        let backup = if is_group_lost { early } else { world.back_up() };
+        for change in [remove(chat, "bob"), add(chat, "eve"), add(chat, "cyd"), leave(chat)] {
+            world.chat(ada, change);
+        }
+        world.sync(cyd);
+        world.crash(cyd);
+        let laptop = world.recover(&shares);
+        world.sync(eve);
+        restore(&mut world, &backup, &[ada, laptop, eve, bob]);
+        // Cyd has the facts, and not the cut.
+        let order = if is_giver_late { [cyd, eve, bob] } else { [eve, cyd, bob] };
+        order.into_iter().for_each(|who| wake(&mut world, who));
+        return_and_send(&mut world, [eve, bob], chat);
+    }
+}
+
+/// Ada recovers twice, so the author of the lost cut is out. The restore finds her last device up, or gone for good.
+fn return_after_two_recoveries(is_up: bool) {
+    let mut world = World::new(34, 3);
+    let [(ada, shares), (eve, _), (bob, _)] = ["ada", "eve", "bob"].map(|it| world.sign_up(it));
+    let backup = world.back_up();
+    let chat = world.create_group(ada, "club", &["bob"]);
+    for change in [remove(chat, "bob"), add(chat, "eve"), appoint(chat, "eve")] {
+        world.chat(ada, change);
+    }
+    let [second, third] = [(); 2].map(|()| world.recover(&shares));
+    [third, eve].into_iter().for_each(|who| world.sync(who));
+    refuse_returns(&mut world);
+    restore(&mut world, &backup, &[ada, second, eve, bob]);
+    world.crash(third);
+    world.filter(|_, _| Verdict::Pass);
+    [eve, bob].into_iter().chain(is_up.then_some(third)).for_each(|who| wake(&mut world, who));
+    return_and_send(&mut world, [eve, bob], chat);
+}
+
+#[test]
+fn a_device_repeats_the_lost_cut_of_an_author_that_it_has_replaced() {
+    return_after_two_recoveries(true);
+}
+
+#[test]
+#[should_panic(expected = "a removed device changed this group")]
+fn known_issue_a_lost_cut_serves_although_its_author_is_out_and_its_account_is_away() {
+    return_after_two_recoveries(false);
+}
+
 /// A thief and a store that lies could show ada's new device and bob the very same.
 #[test]
 #[should_panic(expected = "a removed device changed this group")]
@@ -451,6 +505,55 @@ fn a_restore_from_before_an_admins_closing_keeps_what_that_admin_had_granted() {
     world.chat(eve, remove(chat, "bob"));
     assert_eq!(info(&mut world, eve, chat).title, "guild");
     assert_eq!(warnings(&world, bob), [""; 0]);
+}
+
+#[test]
+fn a_restore_keeps_what_an_admin_granted_while_its_account_was_being_closed() {
+    let (mut world, [ada, bob], chat) = club(35);
+    world.sign_up("eve");
+    let (account, backup) = (world.keys(ada).0, world.back_up());
+    assert!(world.close_despite(account, "ada", |world| _ = world.chat(ada, add(chat, "eve"))));
+    restore(&mut world, &backup, &[ada]);
+    assert_eq!(members(&mut world, bob, chat), "bob eve");
+}
+
+/// The closing names the renaming, which only ada has seen.
+#[test]
+#[should_panic(expected = "eve is out")]
+fn known_issue_a_closed_admins_grant_outlasts_a_restore_that_loses_her_last_change_for_good() {
+    let (mut world, [ada, bob], chat) = club(35);
+    let (eve, _) = world.sign_up("eve");
+    let (account, backup) = (world.keys(ada).0, world.back_up());
+    world.chat(ada, add(chat, "eve"));
+    world.sync(bob);
+    [bob, eve].into_iter().for_each(|who| world.crash(who));
+    world.chat(ada, rename(chat, "guild"));
+    assert!(world.set_closed(account, "ada", true));
+    restore(&mut world, &backup, &[ada, eve]);
+    wake(&mut world, bob);
+    assert!(members(&mut world, bob, chat).contains("eve"), "eve is out");
+}
+
+#[test]
+fn a_reopened_account_keeps_its_new_seat_through_a_restore_from_before_its_closing() {
+    let (mut world, [ada, bob], chat) = club(35);
+    let (account, backup) = (world.keys(bob).0, world.back_up());
+    assert!(world.set_closed(account, "bob", true) && world.set_closed(account, "bob", false));
+    world.sign_up("eve");
+    for (who, change) in
+        [(ada, add(chat, "bob")), (ada, appoint(chat, "bob")), (bob, add(chat, "eve"))]
+    {
+        world.chat(who, change);
+    }
+    restore(&mut world, &backup, &[]);
+    assert_eq!(members(&mut world, ada, chat), "ada bob eve");
+    world.say(bob, &chat.to_string(), "back");
+    // A later closing counts, though no device has seen it.
+    [ada, bob, Who(2)].into_iter().for_each(|who| world.crash(who));
+    assert!(world.set_closed(account, "bob", true));
+    restore(&mut world, &backup, &[]);
+    wake(&mut world, ada);
+    assert_eq!(members(&mut world, ada, chat), "ada eve");
 }
 
 /// Removes a device that is switched off, and so does not hear of it.

@@ -8,7 +8,7 @@ use lanternpost_client::cipher::{Channel, commitment, roster_digest};
 use lanternpost_client::{ChatReply, Command, Reply};
 use lanternpost_group::{Change, Draft, Fact, FactId, Signer};
 use lanternpost_identity::sabotage::{self, Rule};
-use lanternpost_identity::{AccountId, HolderKeys, MemoryKv};
+use lanternpost_identity::{AccountId, FACT_VERSION, HolderKeys, MemoryKv};
 use lanternpost_wire::{
     ChatState, ENTRY_VERSION, Failure, GroupFacts, HeldFact, KeyRecord, Members, Origin, Seat, Tip,
 };
@@ -32,6 +32,19 @@ impl Pen {
     pub fn fact(&self, parent: &Fact, change: Change) -> Fact {
         let (chat, parents, signer) = (parent.chat(), vec![parent.id()], self.signer);
         Fact::sign(Draft { chat, parents, era: 0, at_ms: 0, signer, change }, self.keys.signing())
+    }
+
+    /// This device's keys as a device of the account of `host`, and the fact that would let it in.
+    pub fn in_account_of(&self, host: &Self) -> (Self, lanternpost_identity::Fact) {
+        let Signer { account, device, epoch } = host.signer;
+        let enrolment = self.keys.enrol(account);
+        let (header, key) = ((FACT_VERSION, account, vec![epoch], device), enrolment.kem.clone());
+        let change = lanternpost_identity::Change::DeviceAdded(enrolment);
+        let body = (change, Vec::<()>::new(), key, lanternpost_crypto::Hash::default());
+        let bytes = postcard::to_stdvec(&(header, body)).expect("it encodes");
+        let fact = lanternpost_identity::Fact::sign_bytes(bytes, &host.keys).expect("a fact");
+        let signer = Signer { account, device: self.signer.device, epoch: fact.id() };
+        (Self { keys: self.keys.clone(), signer }, fact)
     }
 
     pub fn entry(&self, chat: ChatId, after: Tip, body: Body) -> Entry {
@@ -78,11 +91,13 @@ pub struct Tale {
     chat: ChatId,
     pub facts: Vec<HeldFact>,
     pub log: Vec<Stored>,
+    /// What it answers to every request for a proof.
+    pub cut: Option<Entry>,
 }
 
 impl Tale {
     pub fn begin(world: &mut World, who: Who, chat: ChatId) -> Self {
-        Self { chat, facts: listed(world, who, chat), log: log(world, who, chat) }
+        Self { chat, facts: listed(world, who, chat), log: log(world, who, chat), cut: None }
     }
 
     /// The fact that is `back` before the last.
@@ -123,7 +138,7 @@ impl Tale {
         victim: Who,
         wanted: Vec<Seat>,
     ) -> Rc<RefCell<BTreeSet<AccountId>>> {
-        let (Self { chat, facts, mut log }, sealed) =
+        let (Self { chat, facts, mut log, cut }, sealed) =
             (self.clone(), Rc::<RefCell<BTreeSet<_>>>::default());
         let (end, seen) = (log.last().expect("an entry").seq, sealed.clone());
         log.retain(|it| !matches!(it.entry.body, Body::Cut { .. }));
@@ -163,6 +178,9 @@ impl Tale {
                         (Ok(Answer::Chat(state)), Request::Open(of)) if *of == chat => {
                             (state.key, state.reseat, state.head) =
                                 (None, Some(wanted.clone()), end);
+                        }
+                        (Ok(Answer::Proof(proof)), _) if let Some(cut) = &cut => {
+                            proof.cut = Some(Stored { entry: cut.clone().into(), ..log[0].clone() })
                         }
                         (Ok(Answer::Checked(checked)), _) => checked.held.fill(true),
                         _ => {}

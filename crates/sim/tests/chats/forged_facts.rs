@@ -16,6 +16,7 @@ struct Plot {
     dee: Pen,
     eve: Pen,
     tale: Tale,
+    adas_first_fact: lanternpost_identity::Fact,
 }
 
 impl Plot {
@@ -43,9 +44,12 @@ fn fools(lie: fn(&mut Plot, Change)) -> (bool, bool) {
                 restore(&mut world, &backup, &[]);
             }
             let tale = Tale::begin(&mut world, dee, chat);
+            let request = Request::Facts { account: world.keys(ada).0, after: 0 };
+            let Answer::Facts(mut adas) = ask_as(&mut world, ada, request) else { panic!() };
+            let adas_first_fact = adas.facts.remove(0);
             let mut plot = {
                 let [ada, bob, phone, cyd, dee, eve] = pens;
-                Plot { ada, bob, phone, cyd, dee, eve, tale }
+                Plot { ada, bob, phone, cyd, dee, eve, tale, adas_first_fact }
             };
             let add_eve = plot.add_eve();
             lie(&mut plot, add_eve);
@@ -127,6 +131,23 @@ fn a_removed_device_cannot_appoint_a_member_to_add_its_accomplice() {
         it.tale.then(&it.phone, Change::Appoint(it.cyd.signer.account)).then(&it.cyd, add);
     };
     assert!(!fools(lie).1);
+}
+
+/// Ada takes the stolen key into her own account, and cuts it there.
+#[test]
+fn a_cut_by_another_account_vouches_for_nothing_that_a_removed_device_signs() {
+    let lie = |it: &mut Plot, add| {
+        let (ada, (twin, grant)) = (it.ada.signer.account, it.phone.in_account_of(&it.ada));
+        it.tale.then(&it.phone, Change::Add(vec![ada])).then(&it.phone, Change::Appoint(ada));
+        let adding = twin.fact(&it.tale.fact(0), add);
+        let (device, tip) = (twin.signer.device, Default::default());
+        let cut = Body::Cut { device, tip, last_fact: Some(adding.id()) };
+        it.tale.cut = Some(it.ada.entry(adding.chat(), tip, cut));
+        let listed = it.tale.add(&it.ada, adding).facts.last_mut().expect("that fact");
+        listed.credentials = vec![it.adas_first_fact.clone(), grant];
+        it.tale.then(&it.ada, Change::Leave);
+    };
+    assert_eq!(fools(lie), (true, false));
 }
 
 /// These are also the facts of a true leaving that was lost, and given back after its device's removal.

@@ -5,6 +5,7 @@ use lanternpost_sim::Backup;
 use super::by_hand::{OldGroup, Pen, Tale, listed};
 use super::restores::{leave, members, reads, restore, wake};
 use super::*;
+use lanternpost_wire::limits::MAX_CREDENTIALS;
 
 /// Ada, the admin, leaves after a backup, and all see it. Eve is in no group.
 fn admin_leaves(seed: u64) -> (World, [Who; 4], ChatId, Backup) {
@@ -88,7 +89,11 @@ fn offer_again(
     chat: ChatId,
     leaving: lanternpost_wire::HeldFact,
 ) {
-    ask_as(world, bob, Request::ReturnFacts { chat, facts: vec![leaving.clone()] });
+    ask_as(
+        world,
+        bob,
+        Request::ReturnFacts { chat, facts: vec![leaving.clone()], cuts: Vec::new() },
+    );
     assert_eq!(members(world, ada, chat), "bob ada");
     let leaving = lanternpost_group::Fact::from_trusted(leaving.bytes).expect("a fact");
     let mut tale = Tale::begin(world, bob, chat);
@@ -440,4 +445,47 @@ fn no_device_is_given_a_fact_whose_lost_signer_it_would_wait_for() {
         world.say(bob, &chat.to_string(), "hello");
         assert!(reads(&mut world, ada, "hello"));
     }
+}
+
+/// Eve signs up after a backup, and `ages` into the device that it returns. That one removes cyd, and never
+/// connects again. Whether cyd reads what bob, who slept, sends once ada has connected after a restore.
+fn reads_on_behind(ages: fn(&mut World, Who) -> Who) -> bool {
+    let (mut world, [ada, bob, cyd], chat) = club(44);
+    let backup = world.back_up();
+    let (first, _) = world.sign_up("eve");
+    world.crash(bob);
+    let eve = ages(&mut world, first);
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, super::admins::appoint(chat, "eve"));
+    world.sync(eve);
+    world.chat(eve, remove(chat, "cyd"));
+    world.sync(ada);
+    restore(&mut world, &backup, &[first, eve]);
+    wake(&mut world, bob);
+    world.say(bob, &chat.to_string(), "secret");
+    reads(&mut world, cyd, "secret")
+}
+
+#[test]
+fn a_removal_comes_back_although_its_signers_lost_account_had_a_long_past() {
+    assert!(!reads_on_behind(|world, first| {
+        for _ in 0..MAX_CREDENTIALS {
+            world.change(&[first], lanternpost_client::Command::Rotate);
+        }
+        world.link(&[first])
+    }));
+}
+
+#[test]
+#[should_panic(expected = "cyd reads on")]
+fn known_issue_a_removal_comes_back_although_its_lost_signer_ends_a_line_of_65_devices() {
+    let reads_on = reads_on_behind(|world, first| {
+        (0..MAX_CREDENTIALS).fold(first, |old, _| {
+            let new = world.link(&[old]);
+            world.remove(&[new, old], old);
+            world.crash(old);
+            new
+        })
+    });
+    assert!(!reads_on, "cyd reads on");
 }

@@ -28,7 +28,7 @@ use authors::Authors;
 use bars::Bars;
 pub use bars::{Asker, Bar};
 pub use group::NewFacts;
-pub(crate) use group::{LostSigners, Occasion, lacking, last_facts};
+pub(crate) use group::{LostSigners, Occasion, keep_lost_cut, lacking, last_facts};
 use moved::Growth;
 pub use moved::{Commit, ShardCursor};
 pub use redact::Offered;

@@ -129,6 +129,17 @@ impl Chats {
                 Ok(answer(Answer::Proof(Box::new(Proof { digests: Vec::new(), cut, rest: None }))))
             }));
         }
+        let has_cut = matches!(writer.status, Status::Cut { .. });
+        if after_n == u64::MAX
+            && let Some(cut) = super::group::lost_cut(&chat, &device, has_cut, kv)
+        {
+            // It has no place in this log.
+            let (prev_seq, at_ms, hash, hints, seal) = Default::default();
+            let cut =
+                Stored { seq: u64::MAX, prev_seq, at_ms, hash, entry: cut.into(), hints, seal };
+            let proof = Box::new(Proof { cut: Some(cut), ..Proof::default() });
+            return Ok(ReadJob::new(move || Ok(answer(Answer::Proof(proof)))));
+        }
         let nothing = || answer(Answer::Proof(Box::default()));
         let Status::Cut { seq: cut_seq } = writer.status else {
             return Ok(ReadJob::new(move || Ok(nothing())));

@@ -119,7 +119,8 @@ fn give_back(w: &mut World, lost: &Group, skipped: usize) {
             era: 0,
             at_ms: 1,
             unproven: Vec::new(),
-            credentials: Vec::new()
+            credentials: Vec::new(),
+            cuts: Vec::new()
         }),
         Ok(Answer::Done)
     );

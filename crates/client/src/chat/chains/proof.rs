@@ -202,7 +202,7 @@ impl ProofCache {
         if step.depth > 0 {
             self.remember(&step, cut);
         } else if step.held == cut.at {
-            cx.db.put(cut_key(step.chat, step.device), &(cut.at.hash, cut.last_fact));
+            cx.db.put(cut_key(step.chat, step.account, step.device), &(cut.at.hash, cut.last_fact));
         }
         self.go_on(cx, step, cut)
     }
@@ -258,14 +258,16 @@ pub fn is_proved(db: &Db, chat: ChatId, change: &Hash) -> bool {
     db.get::<()>(&proved_key(chat, change)).is_some()
 }
 
-/// The fact that the cut of `device` names, if any. `None` until that cut has been proved.
-pub fn last_fact(db: &Db, chat: ChatId, device: DeviceId) -> Option<Option<GroupFactId>> {
-    let (cut, fact) = db.get::<(Hash, Option<GroupFactId>)>(&cut_key(chat, device))?;
+/// The fact that the cut of a device names, if any. `None` until that cut has been proved.
+pub fn last_fact(db: &Db, chat: ChatId, of: &Author) -> Option<Option<GroupFactId>> {
+    let (cut, fact) =
+        db.get::<(Hash, Option<GroupFactId>)>(&cut_key(chat, of.account, of.device))?;
     is_proved(db, chat, &cut).then_some(fact)
 }
 
-fn cut_key(chat: ChatId, device: DeviceId) -> Key {
-    Table::Proved.of(chat).bytes(&device.0).u64(0)
+/// A thief can take a stolen key into its own account, and cut it there.
+fn cut_key(chat: ChatId, account: AccountId, device: DeviceId) -> Key {
+    Table::Proved.of(chat).bytes(&account.0).bytes(&device.0)
 }
 
 fn proved_key(chat: ChatId, change: &Hash) -> Key {

@@ -73,7 +73,7 @@ pub enum Table {
     /// By chat: groups that differed from their ledgers when this home was upgraded.
     Replays = 63,
     /// By chat and entry hash: out devices' changes of members that a proof has led to a cut.
-    /// By chat, device and 0: that device's cut, and the fact that it names.
+    /// By chat, account and device: that device's cut, and the fact that it names.
     Proved = 66,
     /// By chat and id: what this device's own messages said.
     OwnTexts = 70,
@@ -117,8 +117,10 @@ pub enum Table {
     Acquaintances = 185,
     /// By chat: who has had the keys whose records were left to the backfill.
     OlderRosters = 186,
-    /// By chat and device: the fact that this device's first cut of that one named.
+    /// By chat and device: the fact that this device's cuts of that one name.
     CutFacts = 187,
+    /// By chat, author and device: the cuts that name facts, as they were signed.
+    NamingCuts = 188,
     /// By chat: what an old group's changes came to, if the store may have lost some.
     LostChanges = 220,
     /// By chat and device: whether an edit that was passed on still waits for that device's cut.

@@ -114,7 +114,7 @@ impl MemberState {
         held.group
             .extend(incoming.facts.iter().map(|(fact, ..)| fact.clone()))
             .expect("they have been checked");
-        self.exchange.wants_cuts |= held.group.len() < known + incoming.facts.len();
+        let is_listed_anew = held.group.len() < known + incoming.facts.len();
         let shown = credentials::shown(&incoming.facts);
         for mut listed in incoming.facts {
             let signer = listed.0.signer();
@@ -145,6 +145,9 @@ impl MemberState {
         if let Some(before) = crossed {
             view.recall_granters(&held.group, before.state());
             self.news.upsets.extend(upsets(&before, &held.group));
+        }
+        if is_listed_anew {
+            self.plan_cuts(&cx.db);
         }
         self.defer_older(log, &changes);
         self.roster.forget_early_departures();

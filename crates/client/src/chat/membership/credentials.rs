@@ -45,11 +45,11 @@ pub fn shown(listed: &[(Fact, HeldFact)]) -> BTreeSet<Signer> {
         .collect()
 }
 
-fn from_journal(cx: &mut Ctx, Signer { account, device, .. }: Signer) -> Option<Vec<AccountFact>> {
-    let journal = facts::journal(cx, account)?;
-    let mut ids = Vec::from_iter(journal.ids().take(MAX_CREDENTIALS));
-    ids.truncate(ids.iter().position(|&id| journal.is_member_at(device, id) == Some(true))? + 1);
-    ids.into_iter().map(|id| cx.journal(&account)?.fact(&cx.db, id)).collect()
+fn from_journal(cx: &mut Ctx, signer: Signer) -> Option<Vec<AccountFact>> {
+    facts::journal(cx, signer.account)?.device(signer.device)?;
+    let journal = cx.journal(&signer.account)?;
+    let line = signer.credentials(journal.ids().rev().filter_map(|id| journal.fact(&cx.db, id)));
+    (line.len() <= MAX_CREDENTIALS).then_some(line)
 }
 
 fn size(credentials: &[AccountFact]) -> usize {

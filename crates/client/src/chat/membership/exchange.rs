@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use lanternpost_crypto::Hash;
 use lanternpost_group::{Fact, FactId, Invalid};
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, FactCursor, GroupFacts, HeldFact, Origin, Request, Stored};
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::limits::MAX_RETURNED_CUTS;
+use lanternpost_wire::{
+    Answer, Body, Entry, FactCursor, GroupFacts, HeldFact, Origin, Request, Stored,
+};
 
 use super::view::GroupView;
 use super::{MemberState, credentials};
@@ -14,6 +18,7 @@ use crate::chat::calls::{self, Purpose};
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::log::Log;
+use crate::storage::Db;
 use crate::{Ctx, Error, Lost};
 
 const MAX_RETRY_MS: u64 = 1_000;
@@ -37,7 +42,9 @@ pub struct Exchange {
     pub(super) incoming: Option<Incoming>,
     /// What is left to give back, parents first.
     lost: Vec<HeldFact>,
-    /// The accounts that signed those, and until when the offer waits for them.
+    /// The cuts that are left to give back, once those facts have gone.
+    lost_cuts: Vec<Entry>,
+    /// The accounts that signed those facts, and until when the offer waits for them.
     signers: (BTreeSet<AccountId>, u64),
     /// Whether that has just been done, so that the next list is the store's answer.
     has_offered: bool,
@@ -73,6 +80,11 @@ impl Exchange {
                 && (cx.contacts.is_fetching(it) || cx.next_lost_fact(it).is_some())
         });
         !accounts.is_empty()
+    }
+
+    /// How many cuts go back with the next `count` facts. The store takes none ahead of its fact.
+    fn cuts_with(&self, count: usize) -> usize {
+        if count == self.lost.len() { self.lost_cuts.len().min(MAX_RETURNED_CUTS) } else { 0 }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -135,6 +147,21 @@ impl MemberState {
         self.exchange.is_due |= self.roster.view.is_some() && self.exchange.lost.is_empty();
     }
 
+    /// Keeps a cut that names a fact, since that fact may need it after a loss.
+    pub fn keep_cut(&self, db: &mut Db, cut: &Entry) {
+        if let (Body::Cut { device, last_fact: Some(_), .. }, None) = (&cut.body, &cut.original) {
+            let key = Table::NamingCuts.of(self.chat).bytes(&cut.device.0).bytes(&device.0);
+            db.put(key, &Tagged(cut));
+        }
+    }
+
+    /// Facts that were held have been listed anew, so the cuts that named them may be lost.
+    pub(super) fn plan_cuts(&mut self, db: &Db) {
+        let kept = Table::NamingCuts.all_of(db, self.chat).into_iter();
+        self.exchange.lost_cuts = kept.map(|Tagged(cut)| cut).collect();
+        self.exchange.wants_cuts = true;
+    }
+
     /// Makes the next call, if one is due.
     pub fn exchange_facts(&mut self, cx: &mut Ctx, log: &Log, alarm: &mut Alarm) {
         let (Some(view), it) = (&self.roster.view, &mut self.exchange) else { return };
@@ -154,7 +181,7 @@ impl MemberState {
             it.lost.clear();
         }
         let chat = self.chat;
-        if it.lost.is_empty() {
+        if it.lost.is_empty() && it.lost_cuts.is_empty() {
             it.cue = None;
             it.incoming.iter_mut().for_each(|incoming| incoming.is_complete = false);
             let after = it.incoming.as_ref().map_or(view.listing.cursor, |incoming| incoming.next);
@@ -162,12 +189,9 @@ impl MemberState {
         }
         let kept = self.held.as_ref().map(|held| held.credentials()).unwrap_or_default();
         let facts = credentials::next_offer(cx, &it.lost, kept);
-        calls::call(
-            cx,
-            log,
-            Purpose::ReturnFacts(facts.len()),
-            Request::ReturnFacts { chat, facts },
-        );
+        let cuts = it.lost_cuts.iter().take(it.cuts_with(facts.len())).cloned().collect();
+        let purpose = Purpose::ReturnFacts(facts.len());
+        calls::call(cx, log, purpose, Request::ReturnFacts { chat, facts, cuts });
     }
 
     pub fn on_facts(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
@@ -208,14 +232,15 @@ impl MemberState {
         it.is_asking = false;
         it.is_accepted = answer.is_ok();
         if answer.is_ok() {
+            it.lost_cuts.drain(..it.cuts_with(count));
             it.lost.drain(..count);
             it.wants_key = true;
         } else if calls::denial(&answer).is_some() {
-            it.lost.clear();
+            (it.lost, it.lost_cuts) = Default::default();
         } else {
             return it.retry.back_off(cx, 1, MAX_RETRY_MS);
         }
-        it.has_offered = it.lost.is_empty() && !it.is_due;
+        it.has_offered = (count > 0 || it.has_offered) && it.lost.is_empty() && !it.is_due;
     }
 
     /// Drops a list that no honest store would give. It may hide a departure, so nothing is sent.
@@ -266,7 +291,10 @@ impl MemberState {
         }
         it.cue.take_if(|(seq, heads)| view.listing.covers(*seq, heads));
         (it.retry, it.fault) = (Retry::default(), None);
-        view.is_behind = view.is_behind && it.is_due || it.cue.is_some() || !it.lost.is_empty();
+        view.is_behind = view.is_behind && it.is_due
+            || it.cue.is_some()
+            || !it.lost.is_empty()
+            || !it.lost_cuts.is_empty();
         it.wants_key |= has_grown && self.roster.awaits_seat(&me);
     }
 

@@ -124,6 +124,7 @@ impl MemberState {
     /// Keeps what cuts have shown of out devices' facts, before the cuts are forgotten.
     pub(super) fn keep_verdicts(&mut self, cx: &mut Ctx, chains: &mut Chains) {
         let chat = self.chat;
+        self.keep_own_cuts(cx, chains);
         if self.has_out_granter(cx)
             && let Some((held, view)) = self.held(&cx.db)
         {
@@ -131,6 +132,21 @@ impl MemberState {
             let verdict = |it: &Fact| (it.id(), judge.is_sound(cx, chains, it, Warrant::OwnSight));
             for (fact, is_sound) in held.group.facts().map(verdict).collect::<Vec<_>>() {
                 held.set_witnessed(&mut cx.db, &fact, is_sound);
+            }
+        }
+    }
+
+    /// A lost cut may have been by a device that is now out itself. So every device notes the last
+    /// fact that it has seen proved for each of its account's out devices, and can name that again.
+    fn keep_own_cuts(&mut self, cx: &mut Ctx, chains: &mut Chains) {
+        let (me, chat) = (cx.me().account, self.chat);
+        let Some((held, view)) = self.held(&cx.db) else { return };
+        let judge = Judge { chat, held, view };
+        for fact in held.group.facts().rev().filter(|it| it.acting_admin() == Some(me)) {
+            let Some(by) = fact.signer().filter(|it| !is_in(cx, *it)) else { continue };
+            let key = Table::CutFacts.of(chat).bytes(&by.device.0);
+            if cx.db.get::<()>(&key).is_none() && judge.is_sound(cx, chains, fact, Warrant::Proof) {
+                cx.db.put(key, &(by.device, fact.id()));
             }
         }
     }
@@ -169,7 +185,7 @@ impl Judge<'_> {
         let Some(author) = fact.signer().filter(|it| !is_in(cx, *it)).map(Author::from) else {
             return true;
         };
-        let last = proof::last_fact(&cx.db, self.chat, author.device).flatten();
+        let last = proof::last_fact(&cx.db, self.chat, &author).flatten();
         if last.is_some_and(|last| self.held.group.includes(&last, &fact.id())) {
             return true;
         }
@@ -183,8 +199,8 @@ impl Judge<'_> {
     /// The cut of a fact's signer, unless it is known what that says. It serves where the fact's own
     /// entry is lost, or is from a time when this account was out.
     fn unproved_cut(&self, db: &Db, fact: &Fact) -> Option<(Author, Tip)> {
-        let by = fact.signer().filter(|it| proof::last_fact(db, self.chat, it.device).is_none())?;
-        Some((by.into(), proof::THE_CUT))
+        let by = Author::from(fact.signer()?);
+        proof::last_fact(db, self.chat, &by).is_none().then_some((by, proof::THE_CUT))
     }
 
     /// The latest entry that took this account out and is not known to be sound. Someone who is back

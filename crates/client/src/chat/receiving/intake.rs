@@ -162,6 +162,7 @@ impl Receiver<'_> {
         if self.chains.note_cut(cx, signed, chained)
             && let Body::Cut { device, .. } = signed.stored.entry.body
         {
+            self.members.keep_cut(&mut cx.db, &signed.stored.entry);
             self.retry_edits(cx, device);
             for lane in Lane::BOTH {
                 self.holds.wake(Waiter::Chain(ChainId { chat: self.chat, device, lane }));

@@ -68,9 +68,9 @@ impl Cost {
             | Request::Check { .. }
             | Request::Fence { .. } => (Kind::Open, 1),
             Request::Register { accounts, .. } => (Kind::Register, accounts.len().max(1) as u16),
-            Request::ReturnFacts { facts, .. } => {
+            Request::ReturnFacts { facts, cuts, .. } => {
                 let credentials = facts.iter().map(|it| it.credentials.len()).sum();
-                (Kind::Register, facts.len().max(credentials).max(1) as u16)
+                (Kind::Register, facts.len().max(credentials).max(cuts.len()).max(1) as u16)
             }
             _ => return None,
         };

@@ -243,9 +243,9 @@ impl Gateway {
                 let query = Query::GroupFacts { account, asker, chat, after };
                 return Ok(Start::Plan(plan::group::list(query, self.config.receipt_key.clone())));
             }
-            Request::ReturnFacts { chat, facts } => {
+            Request::ReturnFacts { chat, facts, cuts } => {
                 let (shard, era) = (chat.shard(shards), cx.cluster.era());
-                let call = plan::group::Return { chat, shard, era, at_ms };
+                let call = plan::group::Return { chat, shard, era, at_ms, cuts };
                 return Ok(Start::Plan(call.plan(facts, &self.config)));
             }
             Request::Fence { chat, attempt } => {

@@ -9,7 +9,7 @@ use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Query};
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
-use lanternpost_wire::{Answer, ChatId, Denial, Failure, HeldFact};
+use lanternpost_wire::{Answer, ChatId, Denial, Entry, Failure, HeldFact};
 
 use super::chat::fetch_standings;
 use super::{Plan, Planned, Step, StepResult, all, each, unexpected};
@@ -42,6 +42,7 @@ pub(crate) struct Return {
     pub shard: ShardId,
     pub era: u64,
     pub at_ms: u64,
+    pub cuts: Vec<Entry>,
 }
 
 impl Return {
@@ -92,16 +93,16 @@ impl Return {
         unproven: Vec<FactId>,
         credentials: Vec<(Signer, Vec<AccountFact>)>,
     ) -> Planned {
-        if facts.is_empty() {
+        if facts.is_empty() && self.cuts.is_empty() {
             return Ok(Plan::Answer(Answer::Done));
         }
-        let Self { chat, shard, era, at_ms } = self;
+        let Self { chat, shard, era, at_ms, cuts } = self;
         let joiners: BTreeSet<_> = facts.iter().flat_map(|it| it.change().joiners()).collect();
         let published =
             Query::Published { shard, accounts: joiners.into_iter().copied().collect() };
         let facts = facts.iter().map(|fact| fact.bytes().clone()).collect();
         let take =
-            Step::Do(Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials });
+            Step::Do(Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts });
         Step::current(published).then(move |outcome| {
             let Outcome::Unregistered(missing) = outcome else { return take.last() };
             let register = |&account| Step::Do(Command::Reregister { account, at: shard });

@@ -4,6 +4,7 @@
 //! to is kept too, so a change costs the same however many came before. A message reads neither.
 
 mod change;
+mod lost_cuts;
 mod marker;
 mod turns;
 
@@ -19,6 +20,8 @@ use lanternpost_wire::{ChatId, FactCursor, GroupFacts, HeldFact, Member, Members
 use minicbor::{Decode, Encode};
 
 pub use change::NewFacts;
+pub(crate) use lost_cuts::keep_lost_cut;
+pub(super) use lost_cuts::lost_cut;
 pub(crate) use marker::{LostSigners, Occasion};
 pub(super) use turns::take_turn;
 
