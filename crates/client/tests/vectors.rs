@@ -76,6 +76,7 @@ fn vectors(version: u8) -> Value {
     let hint = Hint { target: Target::new(group, 300, &tip.hash), audience: Audience::Everyone };
     let append = Append {
         run: None,
+        read_to: None,
         attempt: 0,
         key_record: Default::default(),
         entry: second.clone().into(),

@@ -151,7 +151,15 @@ impl Bench {
         let target = Target::new(ChatId(self.rng.random()), 1_000, &tip.hash);
         let hints = vec![Hint { target, audience: Audience::Only(Vec::new()) }];
         let (append, at_ms) = (
-            Append { run: None, attempt: 0, key_record: Default::default(), entry, seals, hints },
+            Append {
+                run: None,
+                read_to: None,
+                attempt: 0,
+                key_record: Default::default(),
+                entry,
+                seals,
+                hints,
+            },
             1 << 41 | self.now_ms,
         );
         self.propose(Command::Append { append, hash: tip.hash, voucher: 1, at_ms })

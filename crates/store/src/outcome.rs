@@ -279,7 +279,7 @@ pub enum Change {
     },
     /// An account's facts or proposals changed.
     Account(AccountChange),
-    /// A further shard may now hold conversations of the account, or one is muted no longer.
+    /// A further shard may now hold conversations of the account, or a muted one needs a look.
     Registered(AccountId),
     /// An operator has changed what the account may do.
     Restricted(AccountId, Box<Quota>),

@@ -405,6 +405,10 @@ pub struct Append {
     /// Beside a message, the number of the run that chose its hints. `None` is not checked.
     #[n(5)]
     pub run: Option<u64>,
+    /// Beside a change that names no key record, the `seq` up to which its author has read all that
+    /// an earlier version may not skip. `None` is not checked.
+    #[n(6)]
+    pub read_to: Option<u64>,
 }
 
 /// Asks for the entries with `after < seq <= until` that the caller's account may read.

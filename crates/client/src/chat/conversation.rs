@@ -520,7 +520,7 @@ impl Conversation {
     /// Uses the keys that have been repaired, asks for those still missing, and answers others.
     fn repair_keys(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
         for (channel, key) in self.repair.keys.take_repaired(cx, &mut self.keys) {
-            around.shared.history.unlock(cx, channel, &key);
+            self.receiver(around).unlock(cx, channel, &key);
         }
         if self.log.is_read(Lane::Live) {
             for (route, channel) in self.repair.keys.ask(cx, &self.members.roster, &mut self.alarm)

@@ -68,6 +68,8 @@ pub struct Log {
     pub is_boundary_old: bool,
     /// The `seq` of the store's latest marker that the key was stale.
     pub stale_seq: u64,
+    /// The latest head that it was heard to have while it was muted.
+    pub muted_head: u64,
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
     overlap: u64,
@@ -77,6 +79,9 @@ pub struct Log {
     /// The latest entry of a later version's kind that may not be skipped, if this program knows it.
     #[serde(skip)]
     pub understood: Option<(u64, Hash)>,
+    /// The `seq` of the last message that this device remembers sending, if the store still has it.
+    #[serde(skip)]
+    pub last_sent: u64,
     /// Entries beyond the live cursor that were pushed.
     #[serde(skip)]
     ahead: BTreeSet<u64>,
@@ -243,11 +248,15 @@ impl Log {
 
     /// Whether every key record and leaving up to `seq` has been handed over.
     pub fn has_control(&self, seq: u64) -> bool {
+        self.control_reach() >= seq
+    }
+
+    pub fn control_reach(&self) -> u64 {
         let mut covered = self.control_cursor.max(self.cursors[Lane::Backfill as usize]);
         if covered >= self.split {
             covered = covered.max(self.cursors[Lane::Live as usize]);
         }
-        covered >= seq
+        covered
     }
 
     /// Notes that everything in `lane` up to `seq` has come.

@@ -164,6 +164,7 @@ impl Member {
         self.tip = entry.sign(self.keys.signing());
         Append {
             run: None,
+            read_to: None,
             attempt: 0,
             key_record: Default::default(),
             entry: entry.into(),

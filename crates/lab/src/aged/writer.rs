@@ -167,6 +167,7 @@ impl Conversation {
         };
         let append = Append {
             run: None,
+            read_to: None,
             attempt,
             entry: Arc::new(entry),
             seals,

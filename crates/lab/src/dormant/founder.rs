@@ -253,6 +253,17 @@ impl Founder {
         };
         let tip = entry.sign(&self.devices[nth]);
         let (seals, hints, key_record) = Default::default();
-        (Append { run: None, attempt: 0, entry: Arc::new(entry), seals, hints, key_record }, tip)
+        (
+            Append {
+                run: None,
+                read_to: None,
+                attempt: 0,
+                entry: Arc::new(entry),
+                seals,
+                hints,
+                key_record,
+            },
+            tip,
+        )
     }
 }

@@ -299,6 +299,31 @@ fn a_contact_is_told_of_a_stale_key_although_a_suspension_keeps_it_from_being_re
 }
 
 #[test]
+fn a_contact_who_has_muted_the_conversation_is_told_of_a_stale_key_too() {
+    let ways: [fn(&mut World, Who); 3] =
+        [|_, _| {}, |world, bob| world.set_online(bob, false), World::stop];
+    for go_away in ways {
+        assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
+            let (account, stance) = (world.keys(ada).0, lanternpost_wire::Stance::Blocked);
+            world.call(bob, Command::SetStance { account, stance, turn: 1 }).expect("it is taken");
+            world.run_for(1_000);
+            world.restart(bob);
+            world.sync(bob);
+            world.say(ada, "@bob", "muted");
+            go_away(world, bob);
+            world.call(ada, replace).expect("they are in force");
+            if world.is_up(bob) {
+                world.run_for(5_000);
+                assert_eq!(world.shown(bob), [""; 0]);
+            } else {
+                world.restart(bob);
+            }
+            world.set_online(bob, true);
+        });
+    }
+}
+
+#[test]
 fn a_contact_remembers_across_a_restart_that_it_was_told_of_a_stale_key() {
     assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
         replace_while_suspended(world, ada, replace);

@@ -272,6 +272,59 @@ fn a_running_device_finds_a_group_that_was_made_while_its_connection_was_dead() 
 
 #[test]
 fn a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down() {
+    assert_namesake_counts(|world, phone| {
+        let laptop = world.link(&[phone]);
+        world.stop(laptop);
+        (laptop, world.create_group(phone, "club", &["cyd"]))
+    });
+}
+
+#[test]
+fn a_namesake_is_made_only_once_its_note_is_saved_or_seems_out_of_reach() {
+    for is_answered in [true, false] {
+        let (mut world, [ada, _, cyd]) = people(49);
+        world.create_group(ada, "club", &["bob"]);
+        world.link(&[ada]);
+        let me = world.keys(ada).0;
+        on_appends(&mut world, ada, Verdict::Hold, move |it| {
+            it.entry.chat == ChatId::direct(&me, &me)
+        });
+        let (title, people) = ("club".into(), vec![lanternpost_client::Person::Name("cyd".into())]);
+        world.start(ada, Command::Chat(ChatCommand::CreateGroup { title, people }));
+        let is_made = |world: &mut World| matches!(world.chat(cyd, ChatCommand::List), lanternpost_client::ChatReply::Chats(all) if !all.is_empty());
+        world.run_for(1_000);
+        assert!(!is_made(&mut world), "its maker could die with no note saved");
+        if is_answered {
+            world.release();
+        }
+        world.run_for(if is_answered { 300 } else { 1_300 });
+        assert!(is_made(&mut world), "{is_answered}");
+    }
+}
+
+#[test]
+fn a_namesake_that_an_only_device_has_made_counts_on_a_later_one() {
+    assert_namesake_counts(|world, phone| {
+        let newer = world.create_group(phone, "club", &["cyd"]);
+        world.filter(move |who, frame| {
+            if let Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) = frame
+                && who != phone
+            {
+                moved.heads.retain(|head| head.chat != newer);
+                moved.backlog.retain(|it| it.entry.chat != newer);
+            }
+            Verdict::Pass
+        });
+        let laptop = world.link(&[phone]);
+        world.sync(laptop);
+        world.stop(laptop);
+        world.release();
+        (laptop, newer)
+    });
+}
+
+/// `act` makes a second "club", and returns it with a stopped device that has not heard of it.
+fn assert_namesake_counts(act: fn(&mut World, Who) -> (Who, ChatId)) {
     use lanternpost_store::Placed;
     const SHARDS: u16 = 16;
     let arrange = |seed| {
@@ -280,11 +333,9 @@ fn a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down
         let mut world = World::with(seed, setup);
         let [phone, bob, _] = ["ada", "bob", "cyd"].map(|name| world.sign_up(name).0);
         let older = world.create_group(phone, "club", &["bob"]);
-        let laptop = world.link(&[phone]);
-        world.stop(laptop);
-        let newer = world.create_group(phone, "club", &["cyd"]);
-        let down = world.leader(newer.shard(SHARDS)).expect("it has a leader");
         let me = world.keys(phone).0;
+        let (laptop, newer) = act(&mut world, phone);
+        let down = world.leader(newer.shard(SHARDS)).expect("it has a leader");
         let needed =
             [older.shard(SHARDS), me.shard(SHARDS), ChatId::direct(&me, &me).shard(SHARDS)];
         let is_apart = needed.iter().all(|shard| world.leader(*shard) != Some(down));

@@ -386,3 +386,105 @@ fn a_message_cannot_be_passed_off_as_one_from_before_its_reader_joined() {
         assert_eq!(world.shown(bob), ["first", "second"], "{rotator:?} {is_record_hidden}");
     }
 }
+
+/// Leaves out the entry at `seq`, and says that the next of its chain follows one from before.
+fn pass_off(world: &mut World, reader: Who, seq: u64) {
+    world.filter(move |who, frame| {
+        if let Some(entries) = fetched(frame).filter(|_| who == reader) {
+            entries.retain(|it| it.seq != seq);
+            entries.iter_mut().filter(|it| it.prev_seq == seq).for_each(|it| it.prev_seq = 1);
+        }
+        Verdict::Pass
+    });
+}
+
+#[test]
+fn a_rebuilt_sender_says_when_its_last_message_was_although_it_has_not_read_that() {
+    for is_rekeyed in [false, true] {
+        let (mut world, [ada, bob, cyd]) = people(33);
+        let chat = world.create_group(ada, "club", &["cyd"]);
+        let name = chat.to_string();
+        world.say(cyd, &name, "not for bob");
+        world.stop(bob);
+        world.chat(ada, add(chat, "bob"));
+        world.say(cyd, &name, "first");
+        let first = log(&mut world, ada, chat).len() as u64;
+        if is_rekeyed {
+            world.change(&[ada], Command::Rotate);
+            world.run_for(1_000);
+        }
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+                moved.backlog.clear();
+                Verdict::Pass
+            }
+            Frame::Down(_, Some(Request::Read(read)))
+                if who == cyd && read.filter == Filter::All =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        world.rebuild(cyd);
+        world.say(cyd, &name, "second");
+
+        pass_off(&mut world, bob, first);
+        world.restart(bob);
+        world.run_for(3_000);
+        assert_eq!(world.shown(bob), [""; 0], "{is_rekeyed}");
+        world.release();
+        world.run_for(60_000);
+        assert_eq!(world.shown(bob), ["first", "second"], "{is_rekeyed}");
+    }
+}
+
+#[test]
+fn a_message_that_was_passed_off_behind_a_placeholder_is_found_once_that_opens() {
+    let (mut world, [ada, bob, cyd]) = people(34);
+    let chat = world.create_group(ada, "club", &["cyd"]);
+    let name = chat.to_string();
+    world.say(cyd, &name, "not for bob");
+    let (victim, mut rng) = (world.keys(bob).0, world.rng.clone());
+    world.stop(bob);
+    on_appends(&mut world, ada, Verdict::Pass, move |append| {
+        let seals = append.seals.iter_mut().filter(|(account, _)| *account == victim);
+        seals.for_each(|(_, seal)| *seal = lanternpost_crypto::Seal::junk(&mut rng));
+        true
+    });
+    world.chat(ada, add(chat, "bob"));
+    world.say(cyd, &name, "first");
+    let first = log(&mut world, ada, chat).len() as u64;
+    world.say(cyd, &name, "second");
+    [ada, cyd].into_iter().for_each(|who| world.stop(who));
+
+    pass_off(&mut world, bob, first);
+    world.restart(bob);
+    world.run_for(15_000);
+    let history = ChatCommand::History { chat: chat.into(), after: 0, limit: 9 };
+    let held = world.chat(bob, history);
+    assert!(matches!(held, lanternpost_client::ChatReply::Messages(all) if all.len() == 1));
+    world.release();
+    world.restart(ada);
+    world.run_for(60_000);
+    assert_eq!(world.texts(bob, &name), ["first", "second"]);
+    assert!(world.shown(bob).contains(&"first".to_owned()));
+}
+
+#[test]
+#[should_panic(expected = "the first was passed off")]
+fn limit_a_message_from_before_0_4_0_shows_a_joiner_that_another_was_withheld() {
+    let (mut world, [ada, bob, cyd]) = people(35);
+    let chat = world.create_group(ada, "club", &["cyd"]);
+    world.say(cyd, &chat.to_string(), "not for bob");
+    world.stop(bob);
+    world.chat(ada, add(chat, "bob"));
+    world.say(cyd, &chat.to_string(), "first");
+    let entries = log(&mut world, ada, chat);
+    // An envelope with no sequel, as those versions wrote it.
+    let second = super::receiving::seal(&mut world, cyd, &entries, Some(b"\x01\x00second"));
+    super::receiving::save(&mut world, cyd, second);
+    pass_off(&mut world, bob, entries.len() as u64);
+    world.restart(bob);
+    world.run_for(3_000);
+    assert!(world.shown(bob) != ["second"], "the first was passed off");
+}

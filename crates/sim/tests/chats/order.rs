@@ -371,6 +371,7 @@ fn hints_past_their_limits_are_refused() {
         let hints = vec![Hint { target: Target::new(y, 1, &Default::default()), audience }; count];
         let append = Append {
             run: None,
+            read_to: None,
             attempt: 0,
             key_record: Default::default(),
             entry: entry.clone(),

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use lanternpost_client::{ChatReply, Command, Content, Error, HeldFor, Message, Warning};
 use lanternpost_wire::{Denial, OLDEST_VERSION, cbor::Unknown, next};
 
+use super::admins::appoint;
 use super::receiving::seal;
+use super::restores::{leave, members};
 use super::*;
 
 fn update(world: &mut World, who: Who) {
@@ -120,6 +122,30 @@ fn a_device_that_has_yet_to_read_up_to_a_stop_sends_nothing_after_it() {
 }
 
 #[test]
+fn a_device_that_has_yet_to_read_up_to_a_stop_changes_no_member_after_it() {
+    for is_rekeyed in [false, true] {
+        let (mut world, [ada, bob, cyd], chat) = mixed(11);
+        world.chat(ada, appoint(chat, "bob"));
+        update(&mut world, cyd);
+        [bob, cyd].into_iter().for_each(|who| world.sync(who));
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who != ada => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        world.say(ada, "club", "next! one");
+        if is_rekeyed {
+            world.change(&[ada], Command::Rotate);
+            world.say(ada, "club", "two");
+        }
+        let change = if is_rekeyed { appoint(chat, "cyd") } else { leave(chat) };
+        assert_eq!(world.call(bob, Command::Chat(change)).err(), Some(Error::Upgrade));
+        world.chat(cyd, leave(chat));
+        world.release();
+        assert_eq!(members(&mut world, ada, chat), "ada bob");
+    }
+}
+
+#[test]
 fn a_stop_outlasts_a_restore_only_if_its_entry_does() {
     for is_in_backup in [false, true] {
         let (mut world, [ada, bob], chat) = mixed(9);
@@ -180,7 +206,8 @@ fn nodes_refuse_kinds_and_fields_that_are_invented_or_not_yet_active() {
         change(&mut entry);
         entry.sign(keys.signing());
         let (attempt, seals, hints, key_record, run) = Default::default();
-        let append = Append { attempt, entry: entry.into(), seals, hints, key_record, run };
+        let append =
+            Append { attempt, entry: entry.into(), seals, hints, key_record, run, read_to: None };
         world.ask(1, account, &keys, Request::Append(append)).map(drop)
     };
     let unsupported = Err(Denial::Unsupported.into());

@@ -31,7 +31,15 @@ fn a_node_takes_only_facts_that_every_member_can_verify() {
         let mut entry = Entry { n, prev, id, body, ..(*first).clone() };
         entry.sign(keys.signing());
         let (seals, hints, key_record, run) = Default::default();
-        Append { attempt: state.attempt, entry: entry.into(), seals, hints, key_record, run }
+        Append {
+            attempt: state.attempt,
+            entry: entry.into(),
+            seals,
+            hints,
+            key_record,
+            run,
+            read_to: None,
+        }
     };
     let carrier = append(Body::Group { heads: vec![leaving.id()] });
     let change = |facts| Request::ChangeGroup { append: carrier.clone(), facts };

@@ -77,6 +77,7 @@ impl Scene<'_> {
         let is_unnamed = [append.key_record, log.record].contains(&LogHash::default())
             || matches!(entry.body, Body::Group { .. });
         require(is_unnamed || append.key_record == log.record, StaleReason::Generation)?;
+        require(append.read_to.is_none_or(|seq| seq >= log.must_read), StaleReason::Heads)?;
         if let Body::Key(record) = &entry.body {
             require(record.generation == log.generation + 1, StaleReason::Generation)?;
             let effect = match record.heads.is_empty() {

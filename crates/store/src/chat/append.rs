@@ -297,7 +297,9 @@ fn grown(log: Log, proposed: &Proposed) -> Log {
             ..log
         },
         // A sender has to name it, which one that can't understand it never does.
-        Body::Unknown { skippable: false, .. } => Log { record: key_record, ..log },
+        Body::Unknown { skippable: false, .. } => {
+            Log { record: key_record, must_read: log.seq, ..log }
+        }
         body if body.leaves_by().is_some() => Log { key: KeyState::Stale, ..log },
         _ => log,
     }

@@ -81,6 +81,10 @@ pub(super) struct Screen {
 }
 
 impl Screen {
+    pub fn muted(&self) -> &[AccountId] {
+        &self.muted
+    }
+
     pub fn founded_by(founder: AccountId) -> Self {
         Self { muted: Vec::new(), unanswered: Some((founder, Debt::default())) }
     }

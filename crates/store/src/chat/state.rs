@@ -23,7 +23,7 @@ use crate::migrate::v1_rows::{Fields, Row, is_default};
 const FEW_CHATS: usize = 32;
 
 /// The end of a conversation's log. It changes with every entry, so it is small.
-#[derive(Clone, Copy, Default, Serialize)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Log {
     pub shelf: Shelf,
     pub seq: u64,
@@ -34,15 +34,30 @@ pub(super) struct Log {
     pub generation_seq: u64,
     pub key: KeyState,
     /// The running hash.
-    #[serde(skip_serializing_if = "is_default")]
     pub hash: LogHash,
     /// The start of the entry hash of the current key record, or of a later entry whose kind an
     /// earlier version may not skip. Zero if it is older than the running hash.
-    #[serde(skip_serializing_if = "is_default")]
     pub record: LogHash,
     /// See [`Log::last_by_admin`]. Zeros stand for the current key record.
-    #[serde(skip_serializing_if = "is_default")]
     pub by_admin: (u64, u64),
+    /// The `seq` of the last entry whose kind an earlier version may not skip, or zero.
+    pub must_read: u64,
+}
+
+/// A row ends with the last of its added fields that is set.
+impl Serialize for Log {
+    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let &Self { shelf, seq, at_ms, index, generation, generation_seq, key, .. } = self;
+        let &Self { hash, record, by_admin, must_read, .. } = self;
+        let first = (shelf, seq, at_ms, index, generation, generation_seq, key);
+        match () {
+            () if must_read > 0 => (first, hash, record, by_admin, must_read).serialize(out),
+            () if !is_default(&by_admin) => (first, hash, record, by_admin).serialize(out),
+            () if !is_default(&record) => (first, hash, record).serialize(out),
+            () if !is_default(&hash) => (first, hash).serialize(out),
+            () => first.serialize(out),
+        }
+    }
 }
 
 impl Row for Log {
@@ -58,6 +73,7 @@ impl Row for Log {
             hash: fields.added()?,
             record: fields.added()?,
             by_admin: fields.added()?,
+            must_read: fields.added()?,
         })
     }
 }

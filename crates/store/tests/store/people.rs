@@ -160,6 +160,7 @@ impl Pen {
         };
         Append {
             run: None,
+            read_to: None,
             attempt: self.attempt,
             key_record: Default::default(),
             entry: Arc::new(entry),

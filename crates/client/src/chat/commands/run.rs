@@ -313,11 +313,12 @@ impl Runner<'_> {
                     && matches!(task, Task::Message { .. })
             }),
         };
-        if let Some(title) = taken_up.cloned() {
-            namesakes::tell(cx, self.names.scheduler, target.chat, title.trim());
-        }
+        let namesake = taken_up.cloned().and_then(|title| {
+            namesakes::tell(cx, self.names.scheduler, target.chat, title.trim(), open.deadline_ms)
+        });
         self.names.scheduler.update(cx, target.chat, |cx, conversation, around| {
             let mut sender = conversation.sender(around);
+            sender.outbox.namesake = namesake.or(sender.outbox.namesake);
             if let Some(peer) = target.peer {
                 sender.outbox.founding = Some(Founding::direct([cx.me().account, peer]));
             } else if sender.members.roster.generation == 0

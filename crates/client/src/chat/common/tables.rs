@@ -125,6 +125,8 @@ pub enum Table {
     LostChanges = 220,
     /// By chat and device: whether an edit that was passed on still waits for that device's cut.
     Unproved = 221,
+    /// By chat, generation and device: a placeholder that the store says is its sender's first for us.
+    LockedFirsts = 229,
 }
 
 impl Table {

@@ -175,9 +175,8 @@ impl MemberState {
         place.zip(joined).is_some_and(|(place, joined)| place >= joined)
     }
 
-    /// The last fact that the verified record of `generation` names.
-    pub fn last_fact_of(&mut self, db: &Db, generation: u64) -> Option<FactId> {
-        let seq = self.record(db, generation).filter(|_| generation <= self.roster.generation)?.seq;
+    /// The last fact that the entries up to `seq` have brought.
+    pub fn last_fact_by(&mut self, db: &Db, seq: u64) -> Option<FactId> {
         match &self.roster.facts()?.listing {
             Listing { heads, last_seq, .. } if heads.len() == 1 && *last_seq <= seq => {
                 Some(heads[0])

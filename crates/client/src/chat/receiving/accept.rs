@@ -1,6 +1,7 @@
 //! Whether an entry is the next that counts from its device (D1, D2, D4, D5), and what follows.
 
-use lanternpost_wire::{Body, ChatId, Target, Tip};
+use lanternpost_crypto::Secret;
+use lanternpost_wire::{Body, ChatId, Entry, Target, Tip};
 
 use super::Receiver;
 use super::disclosed::{Opened, note_namesakes};
@@ -8,9 +9,10 @@ use crate::Ctx;
 use crate::chat::chains::signed::Signed;
 use crate::chat::chains::{Chain, ChainId};
 use crate::chat::common::facts::{self, Author, AuthorStatus};
+use crate::chat::common::tables::Table;
 use crate::chat::content::Amendment;
 use crate::chat::history::Text;
-use crate::chat::keys::cipher::{Ratchet, Sequel};
+use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
 use crate::chat::log::Lane;
 use crate::chat::repair::missed::Disclosure;
@@ -196,6 +198,39 @@ impl Receiver<'_> {
                 && joined().is_some_and(|it| self.log.lane_of(it) == id.lane)
     }
 
+    /// Whether the message at `seq` says that its sender's last one was for this account too.
+    fn follows_another(&mut self, cx: &Ctx, sequel: Option<Sequel>, seq: u64) -> bool {
+        match sequel {
+            Some(Sequel::AfterFact(fact)) => self.members.is_in_stay(&cx.db, &fact, seq),
+            other => other.is_some(),
+        }
+    }
+
+    /// Opens the placeholders under a key that has been repaired. If one shows that the store has
+    /// withheld a message before it, the log is read again instead.
+    pub fn unlock(&mut self, cx: &mut Ctx, channel: Channel, key: &Secret) {
+        let prefix = Table::LockedFirsts.of(self.chat).u64(channel.generation);
+        for (suffix, Signed { stored, .. }) in cx.db.scan(&prefix, &[], usize::MAX) {
+            cx.db.delete(prefix.clone().bytes(&suffix));
+            let &Entry { account, device, epoch, n, id, ref body, .. } = &*stored.entry;
+            let root = facts::root_at(cx, account, epoch);
+            let opened = root.zip(body.as_message(cx.config.version())).and_then(|(root, it)| {
+                channel.decrypt_sequel(key, &Ratchet { root, device, n, id }, &it.1)
+            });
+            if self.follows_another(cx, opened.and_then(|it| it.1), stored.seq) {
+                let lane = self.log.lane_of(stored.seq);
+                let chain = self.chains.get(&cx.db, device, lane);
+                // No text of that sender's has been shown, unless one was under a later key.
+                let is_unproved = chain.generation == channel.generation;
+                self.chains.set(device, lane, Chain { is_unproved, ..chain });
+                self.log.wants_rewind = true;
+            }
+        }
+        if !self.log.wants_rewind {
+            self.shared.history.unlock(cx, channel, key);
+        }
+    }
+
     fn read(
         &mut self,
         cx: &mut Ctx,
@@ -255,16 +290,16 @@ impl Receiver<'_> {
             facts::root_at(cx, entry.account, entry.epoch).ok_or(Wait::Facts(entry.account))?;
         let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };
         let Some(key) = key else {
+            if is_first {
+                let row = Table::LockedFirsts.of(self.chat).u64(generation).bytes(&entry.device.0);
+                cx.db.put(row, signed);
+            }
             let ciphertext = ciphertext.clone();
             return Ok(Fate::Show(Text::Locked { generation, root, ciphertext }));
         };
         let (envelope, sequel) =
             self.keys.channel(generation).decrypt_sequel(&key, &at, ciphertext).unzip();
-        let follows_another = match sequel.flatten().filter(|_| is_first) {
-            Some(Sequel::AfterFact(fact)) => self.members.is_in_stay(&cx.db, &fact, stored.seq),
-            other => other.is_some(),
-        };
-        if follows_another {
+        if is_first && self.follows_another(cx, sequel.flatten(), stored.seq) {
             return Err(Wait::Gap { until: stored.seq });
         }
         match envelope {

@@ -162,7 +162,13 @@ impl KeyRepair {
 
     pub fn rewind(&mut self, db: &mut Db) {
         *self = Self::new(self.chat);
-        for table in [Table::Requests, Table::Answerers, Table::MissingKeys, Table::Locked] {
+        for table in [
+            Table::Requests,
+            Table::Answerers,
+            Table::MissingKeys,
+            Table::Locked,
+            Table::LockedFirsts,
+        ] {
             table.clear_of(db, self.chat);
         }
     }

@@ -11,32 +11,38 @@ use crate::chat::common::tables::Table;
 use crate::chat::content::NAMESAKE;
 use crate::chat::schedule::Scheduler;
 use crate::chat::sending::job::Task;
-use crate::chat::sending::outbox::Founding;
+use crate::chat::sending::outbox::{Founding, Namesake};
 
 /// The most groups that one note names besides the new one.
 const MAX_OLDER: usize = 64;
+/// A failover takes less.
+const PATIENCE_MS: u64 = 2_000;
 
 fn own_chat(cx: &Ctx) -> ChatId {
     ChatId::direct(&cx.me().account, &cx.me().account)
 }
 
-/// This device is about to create `chat`, rename it or first write in it, under `title`.
-pub fn tell(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, title: &str) {
+/// This device is about to create `chat`, rename it or first write in it, under `title`. That waits
+/// for the note, but not for long, since the note's shard may be down.
+pub fn tell(
+    cx: &mut Ctx,
+    scheduler: &mut Scheduler,
+    chat: ChatId,
+    title: &str,
+    deadline_ms: u64,
+) -> Option<Namesake> {
     let me = cx.me().account;
-    if cx.journal(&me).is_some_and(|it| it.members().len() == 1) {
-        return;
-    }
     let others = scheduler.titled(cx, title).into_iter().filter(|it| *it != chat);
     let older = Vec::from_iter(others.take(MAX_OLDER));
-    if older.is_empty() {
-        return;
-    }
+    let named = *older.first()?;
+    let until_ms = cx.now_ms + PATIENCE_MS.min(deadline_ms.saturating_sub(cx.now_ms) / 2);
     let envelope = Bytes::from([&NAMESAKE[..], &cbor::to_vec(&(chat, older))].concat());
     scheduler.update(cx, own_chat(cx), |cx, conversation, around| {
         let mut sender = conversation.sender(around);
         sender.outbox.founding = Some(Founding::direct([me, me]));
         sender.add_chore(cx, Task::disclosure(envelope));
     });
+    Some(Namesake { older: named, until_ms })
 }
 
 /// The groups that other devices have taken up under the title of `chat`.

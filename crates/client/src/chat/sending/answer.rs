@@ -227,6 +227,11 @@ impl Sender<'_> {
         if let Ok(Answer::Chat(state)) = &answer {
             is_absent = state.key.is_none() && state.reseat.is_none();
             self.take_state(state);
+            let stands = |seq: &u64| state.recent.iter().any(|(_, saved)| saved.seq == *seq);
+            let sent = self.shared.last_sent.latest(&cx.db, self.chat).filter(stands);
+            if let Some(seq) = sent.filter(|seq| *seq != self.log.last_sent) {
+                self.log.last_sent = seq;
+            }
         }
         match answer {
             _ if !is_own_question => {}

@@ -6,15 +6,18 @@ use bytes::Bytes;
 use lanternpost_crypto::{Seal, Secret, Signature};
 use lanternpost_group::Signer;
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Append, Body, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, Tip};
+use lanternpost_wire::{
+    Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, Tip,
+};
 
 use super::Sender;
 use super::job::{Draft, Task};
 use super::key_record::is_unknown;
-use super::outbox::RekeyTurn;
+use super::outbox::{Namesake, RekeyTurn};
 use crate::chat::calls::{self, Purpose};
 use crate::chat::chains::proof::ProofStep;
 use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
+use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
 use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
@@ -73,6 +76,10 @@ impl Sender<'_> {
         if self.log.stop.is_some() && !matches!(job.task, Task::Cut { .. }) {
             return Err(Stop::Denied(Error::Upgrade));
         }
+        if !job.commands.is_empty() && self.awaits_namesake_note(cx) {
+            return Err(Stop::Wait);
+        }
+        let job = &self.outbox.jobs[index];
         let n = after.n.saturating_add(1);
         let epoch = facts::own_epoch(cx).ok_or(Stop::Wait)?;
         let (mut generation, mut hints) = (self.generation(cx), Vec::new());
@@ -151,7 +158,9 @@ impl Sender<'_> {
             lanternpost_wire::next::rewrite(&mut entry, &envelope[Content::OVERHEAD_BYTES..]);
         }
         let tip = entry.sign(&cx.me().signing);
-        let append = Append { attempt: 0, entry: Arc::new(entry), seals, hints, key_record, run };
+        let read_to = matches!(entry.body, Body::Group { .. }).then(|| self.log.control_reach());
+        let (attempt, entry) = (0, Arc::new(entry));
+        let append = Append { attempt, entry, seals, hints, key_record, run, read_to };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, facts: group_facts, tip, generation, coverage })
     }
@@ -164,12 +173,46 @@ impl Sender<'_> {
         }
         let ahead = self.outbox.jobs.iter().take(index).next_back().filter(|it| it.is_message());
         let draft = ahead.and_then(|job| job.drafts.iter().find(|it| it.tip == after));
-        let chain = self.chains.get(&cx.db, cx.me().device, Lane::Live);
-        let saved = Some(chain.generation).filter(|_| chain.tip.n < after.n || chain.tip == after);
-        match draft.map(|it| it.generation).or(saved)? {
-            last if last == generation => Some(Sequel::InGeneration),
-            last => self.members.last_fact_of(&cx.db, last).map(Sequel::AfterFact),
+        let [live, older] = Lane::BOTH.map(|lane| self.chains.get(&cx.db, cx.me().device, lane));
+        let chain = if live.generation > 0 { live } else { older };
+        let last = match draft {
+            Some(draft) => draft.generation,
+            // A rebuilt device may have yet to read its last message.
+            None if self.log.last_sent > chain.seq => match self.members.roster.seq {
+                seq if seq < self.log.last_sent => self.members.roster.generation,
+                _ => {
+                    return self
+                        .members
+                        .last_fact_by(&cx.db, self.log.last_sent)
+                        .map(Sequel::AfterFact);
+                }
+            },
+            None if chain.tip.n < after.n || chain.tip == after => chain.generation,
+            None => return None,
+        };
+        if last == generation {
+            return Some(Sequel::InGeneration);
         }
+        let seq = self
+            .members
+            .record(&cx.db, last)
+            .filter(|_| last <= self.members.roster.generation)?
+            .seq;
+        self.members.last_fact_by(&cx.db, seq).map(Sequel::AfterFact)
+    }
+
+    /// Whether the note that this group shares its title may yet be saved first.
+    fn awaits_namesake_note(&mut self, cx: &Ctx) -> bool {
+        let Some(Namesake { older, until_ms }) = self.outbox.namesake else { return false };
+        let is_saved =
+            cx.db.get::<ChatId>(&Table::Namesakes.of(older).bytes(&self.chat.0)).is_some();
+        if is_saved || self.alarm.is_due(cx, until_ms) {
+            self.outbox.namesake = None;
+            return false;
+        }
+        let me = cx.me().account;
+        self.shared.watchers.watch(self.chat, Topic::Advanced(ChatId::direct(&me, &me)));
+        true
     }
 
     /// The last entry that a sender under `generation` must have understood.
@@ -281,6 +324,7 @@ impl Sender<'_> {
             && !self.holds.contains(Waiter::Roster(self.chat));
         let is_returning = shared.doubts_keys_until_ms.is_some() || !shared.has_caught_up;
         log.stale_seq > self.members.roster.seq
+            || !log.has_control(log.muted_head)
             || shared.doubts_keys_until_ms > Some(cx.now_ms) && !is_current
             || is_returning && !(shared.has_heard_heads && log.is_read(Lane::Live))
     }

@@ -46,7 +46,7 @@ pub enum RekeyTurn {
 #[derive(Default)]
 pub struct StoreView {
     pub generation: u64,
-    /// The `seq` of the group's last fact at that time, or of a later marker of a stale key.
+    /// The `seq` of the group's last fact at that time, or of a later entry that may have made the key stale.
     pub listed_to: u64,
     pub turn: RekeyTurn,
     /// Whether `Open` has been answered.
@@ -75,7 +75,16 @@ impl StoreView {
     }
 }
 
+/// The account's other devices are being told that this group shares a title with an `older` one.
+#[derive(Clone, Copy)]
+pub struct Namesake {
+    pub older: lanternpost_wire::ChatId,
+    /// When the group's entries stop waiting for that.
+    pub until_ms: u64,
+}
+
 pub struct Outbox {
+    pub namesake: Option<Namesake>,
     pub jobs: VecDeque<Job>,
     /// The ids of the queued messages.
     ids: BTreeSet<MessageId>,
@@ -111,6 +120,7 @@ impl Default for Outbox {
             jobs: VecDeque::new(),
             ids: BTreeSet::new(),
             founding: None,
+            namesake: None,
             store: StoreView::default(),
             store_generation: 0,
             awaited: BTreeSet::new(),

@@ -209,6 +209,7 @@ impl Sender<'_> {
     pub(super) fn pump(&mut self, cx: &mut Ctx) {
         let generation = self.generation(cx);
         let listed_to = self.members.roster.listed_to().max(self.log.stale_seq);
+        let listed_to = listed_to.max(self.log.muted_head);
         let outbox = &mut *self.outbox;
         if (generation, listed_to) != (outbox.store.generation, outbox.store.listed_to) {
             outbox.store = StoreView { generation, listed_to, ..StoreView::default() };

@@ -129,24 +129,27 @@ impl Chats {
     }
 
     /// Tells the members of `chats` that their keys are stale, so that they offer nothing under those.
-    /// A marker has the time of the entry before it, since nothing has been said.
+    /// A marker has the time of the entry before it, since nothing has been said. An account that has
+    /// muted one gets no push, so its devices are made to ask what has moved.
     pub(crate) fn mark_stale(
         &mut self,
         chats: Vec<ChatId>,
         place: (u64, u64),
         kv: &mut Kv,
     ) -> Vec<Change> {
-        let mut marked = Vec::new();
+        let (mut marked, mut muted) = (Vec::new(), BTreeSet::new());
         for chat in chats {
             let before = self.logs.load(&chat, kv).map(|log| **log);
-            let audience = self.circles.load(&chat, kv).map(|circle| circle.sorted.clone());
+            let circle = self.circles.load(&chat, kv);
+            muted.extend(circle.iter().flat_map(|it| it.screen.muted()).copied());
+            let audience = circle.map(|circle| circle.sorted.clone());
             let Some((before, audience)) = before.zip(audience) else { continue };
             let entry = Arc::new(Entry::marker(chat, Vec::new()));
             let log = before.next(&entry, place, before.at_ms);
             self.logs.insert(chat, log);
             marked.push((self.write_marker(entry, &log, audience, kv), chat));
         }
-        self.grow(marked)
+        self.grow(marked).into_iter().chain(muted.into_iter().map(Change::Registered)).collect()
     }
 
     fn write_marker(
