@@ -54,5 +54,5 @@ took 1.2, 4.2, 1.6 and 14.3 s of CPU before the change, and 1.2 to 1.3 s after i
 ## Seen and left
 - If a restore loses the giving up of a link, the proposal is listed again, and signing it adds a device whose home has moved on. That has since been [fixed](bug-new-approved-link-dropped.md#a-restore-that-lost-the-withdrawal).
 - An older device that was 3,000 entries behind could write after an entry that would stop it. That is fixed: an `Append` must now name such an entry in place of its key record, which needs no new field.
-  Waiting for the backlog would have held up every send, and a version in each call would not show that an updated device has applied the entry. A leaving or a change of admins names no record, and is checked only against the group's facts.
-  The test is `a_device_that_has_yet_to_read_up_to_a_stop_sends_nothing_after_it`.
+  Waiting for the backlog would have held up every send, and a version in each call would not show that an updated device has applied the entry. A leaving or a change of admins names no record, since a member who kept replacing keys could then hold it off. It says how far its author has read instead.
+  The tests are `a_device_that_has_yet_to_read_up_to_a_stop_sends_nothing_after_it` and `..._changes_no_member_after_it`.

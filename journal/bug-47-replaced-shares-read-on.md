@@ -80,7 +80,9 @@ It costs one entry in each conversation at each new epoch, unless the key is sta
 We had believed that a process which had just started was safe, from 40 runs. Those had a renewal. Without one the new test failed, so such a process now asks first unless it has heard what has moved and has read that conversation.
 
 The tests are `a_contact_is_told_of_a_stale_key_although_a_suspension_keeps_it_from_being_renewed` and `a_contact_remembers_across_a_restart_that_it_was_told_of_a_stale_key`.
-A conversation that an account has muted is neither pushed nor listed to it, so it may miss the marker, and the leader's redaction is all that protects its next message there.
+
+An account that had muted the conversation missed the marker. Pushing it would have had the device fetch all that was muted, to fill the gap before it. So the store only makes that account's devices ask what has moved,
+as it does when a block ends. They keep the muted head, and ask before a send while they have not read that far. The test is `a_contact_who_has_muted_the_conversation_is_told_of_a_stale_key_too`.
 
 ## What no design closes
 

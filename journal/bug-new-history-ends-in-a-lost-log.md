@@ -123,9 +123,13 @@ A link's note now has the time of its latest head, and a muted head's time is ke
 Such a link does have a date of another kind. Programs of 0.2.0 don't speak to nodes of 0.4.0, so its approver can have seen no entry in the new format. Those entries are now news wherever they lie, which needs no clock and no approver.
 `a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_restore` was an expected failure. Its approver is told no times, and is not a real 0.2.0.
 
-What is left is a rollback before the upgrade, whose places older programs filled. Having the approver tell of that was not built.
-The approver could tell the new device, but no design closes that while it is away. A note of 0.2.0 holds a label and each conversation's `seq`, and no date or hash. Take a second run with no rollback: the same 100 messages are written at the same times, a backup is taken,
+What is left is a rollback before the upgrade, whose places older programs filled. No design closes that.
+A note of 0.2.0 holds a label and each conversation's `seq`, and no date or hash. Take a second run with no rollback: the same 100 messages are written at the same times, a backup is taken,
 200 more are written, the link is approved, and the backup is restored. The device gets the same note and the same log in both runs, but the 100 are news in the first and history in the second.
+
+We had thought that a connected approver could tell, since it saw the rollback. But by the source of 0.2.0, an approval stores no time, and the heads that it fetches go into the note and nowhere else. So let the second run have the
+rollback too, before the 100, and let the approver read just what it read in the first: the lost 300 and the 100. It approves after the 200 more, and stops before it has caught up with them. The backup copies the account's shard later than the conversation's, so it has the link if the first run's does.
+The approver then holds the same in both runs, and so does the store. Whatever it would tell the new device is wrong in one of them.
 
 **What is left is order.** A history of over 2,048 entries is split, and its end is read first. Of those 100 messages the last 64 were then shown before the rest
 (`known_issue_a_long_history_keeps_order_after_a_deep_rollback_and_a_restore`). We tried to do without the split whenever no rung stands. The order was then right, but after every plain restore that had lost 300 entries, the new device showed nothing

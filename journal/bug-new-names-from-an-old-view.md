@@ -56,5 +56,11 @@ The app's setting stays, since the app also counts a contact's group as accepted
 
 The app at first went by its setting alone, and missed a namesake that only such a program had seen. It now asks the library for those notes too (`a_namesake_that_only_a_program_on_the_library_has_told_of_counts_too`).
 
+## A note that was never saved
+The note was sent beside the group's first entry, so a device could die with only the group saved. An only device wrote none, to spare its rate of new conversations, and a device that was linked later had nothing to go by.
+Every device now writes the note, and the group's entry waits for it. That costs a namesake one more round trip or two, and an account at most one more conversation.
+The tests are `a_namesake_is_made_only_once_its_note_is_saved_or_seems_out_of_reach` and `a_namesake_that_an_only_device_has_made_counts_on_a_later_one`.
+
 ## What is left
-A device that dies before its note is saved leaves the others nothing to go by. An only device writes no note, since founding that conversation counts against its rate. So one that is linked later, and has never heard from that shard, has none either.
+The wait ends after 2 s, or half of the command's time, since a shard that is down must not stop a send elsewhere. No design closes the rest. Let the newer group's shard be the only one that answers. The write must succeed, and only that shard
+learns of it. The writer dies, that shard goes down, and the others return. Another device then sees just what it would if there were no such group, and in that run it must deliver to the older one.

@@ -41,6 +41,15 @@ Our first version filed the late message as history in that case, since a rewind
 
 The test is `a_message_cannot_be_passed_off_as_one_from_before_its_reader_joined`.
 
+## A rebuilt sender, and a reader with no key
+A rebuilt device sends before it has read its own last message, and so said nothing of it. It remembers that message's place, though, and already asks the store about it. If the store still has it, the place gives the key or the fact.
+Waiting for the backlog would have held up the send. The test is `a_rebuilt_sender_says_when_its_last_message_was_although_it_has_not_read_that`.
+
+A reader with no key shows a placeholder, and can't see what the message says. It now keeps such a first message, and checks it when the key comes. If the store has lied, the log is read again and the placeholder stays shut until the gap is filled.
+The test is `a_message_that_was_passed_off_behind_a_placeholder_is_found_once_that_opens`.
+
 ## What is left
-Messages that 0.2.0 or 0.3.0 signed say nothing of the one before, and nor does one from a rebuilt device that has yet to read its own last message. A reader that has no key for a message can't see what it says.
-In those cases a joiner still has only the store's word. All of this is from reading the code.
+A message that 0.2.0 or 0.3.0 signed says nothing of the one before but its hash, and one that never opens says no more. Take two runs: that earlier message was sent just before the joining, or just after it and is withheld.
+The joiner gets the same in both, but for that hash. The hash is taken over the whole entry, so only the whole entry can tell the runs apart, and an honest store would have to hand it over in the first run. A joiner is
+[shown no earlier entry](../docs/protocol.md), and a key record among them would name past members. So this is closed only by giving that rule up, for every old group, which we did not build.
+The test is `limit_a_message_from_before_0_4_0_shows_a_joiner_that_another_was_withheld`. A store can also tell a rebuilt sender that its last message is lost, which looks like a rollback.

@@ -28,7 +28,9 @@ could tell the runs apart. A third also asked whether one answer would be right 
 | A used invitation works after a rollback with no follower. | It was never used, and there was a power cut. | Holds. [Refusing it is wrong in that run](bug-new-invitation-open-after-a-restore.md). |
 | A shard stops when a command needs a damaged key that its only fellow has flushed past. | None is needed: no disk holds the value. | Holds if the command overwrote the key. [Before that flush, the fellow lends it](bug-18-flipped-bits.md#what-is-left). |
 | A node sees a refused message under an old key. | No change was made. | Holds for a message that crosses the change. It was **too wide** for a connected contact who sends later, and [the store now tells it](bug-47-replaced-shares-read-on.md#telling-the-contacts). |
-| A device that 0.2.0 linked takes news for history after a rollback and a restore. | There was no rollback, and those messages are history. | **Too wide** for messages of 0.4.0, whose format shows them to be later. Those are now news. For older ones it holds while the approver, which saw the rollback, is away. |
+| A device that 0.2.0 linked takes news for history after a rollback and a restore. | There was no rollback, and those messages are history. | **Too wide** for messages of 0.4.0, whose format shows them to be later. Those are now news. For older ones it holds, [even if the approver is connected](bug-new-history-ends-in-a-lost-log.md#a-restore-after-a-rollback-that-leaves-no-rung). That part has had no second reader, and has no test. |
+| A name goes to the older of two groups, when the newer was taken up with its note's shard out of reach. | There is no newer group, and the send must be delivered. | [Holds](bug-new-names-from-an-old-view.md#what-is-left) while shards fail apart. It has had no second reader, and has no test. |
+| A store hides a message from a joiner behind one from before 0.4.0. | That message is from before the joining. | [Holds](bug-new-skipped-key-record.md#what-is-left) while a joiner is shown no entry from before its stay. It has had no second reader. |
 | A node's key has a peer given up. | An honest voter has a dead peer. | Holds while dead nodes are replaced with no operator. Maps that the operator signs would end that, and the key would still lead shards: no protocol of three replicas survives a liar. |
 
 What devices get wrong after a rollback that no follower saw is not impossible to mend case by case. It stays one known issue, which now needs two things to go wrong.

@@ -89,7 +89,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 44 | [A violation of unknown kind under overload](bug-44-violation-under-overload.md) | not reached | The product is unchanged. One `diverged` was reproduced, and traced to a delay under overload. That it was the violation of unknown kind is likely, and not shown. That delay: *not reached*. 0.2.0's `sync` without a saved message did not show again. Tracing it, and the agreement that took 56 s: *not reached*. |
 | 45 | [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md) | fixed |  |
 | 46 | [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md) | fixed |  |
-| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | Nodes see a message that crosses the change: *impossible*. They see a later one in a muted conversation too: *not reached*. |
+| 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | Nodes see a message that crosses the change: *impossible*. |
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*, and *impossible* with three replicas under Raft. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
 | 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
@@ -171,7 +171,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was given up, and reaches no node that was left, goes on saving: *impossible*. |
 | [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md) | fixed |  |
 | [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md) | fixed |  |
-| [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md) | partly fixed | Where no rung stands, history is shown as new: *tried and failed*. After a deep rollback and a restore, a long history is shown out of order: *tried and failed*. A link that 0.2.0 approved can take for history what older programs wrote after a rollback: *impossible* while its approver is away, and otherwise *not reached*. |
+| [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md) | partly fixed | Where no rung stands, history is shown as new: *tried and failed*. After a deep rollback and a restore, a long history is shown out of order: *tried and failed*. A link that 0.2.0 approved can take for history what older programs wrote after a rollback: *impossible*. |
 | [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md) | partly fixed | After a rollback, an invitation that was used since is open until its account returns: *impossible*. |
 | [After a rollback, a new admin forgot a member whom it had added](bug-new-joiner-forgets-after-a-rollback.md) | fixed |  |
 | [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md) | partly fixed | A return that two rollbacks leave in no order with a removal is void: *impossible*. Someone whose removal was lost is seated until a device that holds it connects: *impossible*. |
@@ -201,7 +201,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md) | fixed |  |
 | [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md) | fixed |  |
 | [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md) | fixed |  |
-| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A namesake of which no note was saved: *not reached*. |
+| [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md) | partly fixed | A namesake that was taken up while its note's shard was out of reach, by a device that has not been back: *impossible*. |
 | [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md) | fixed |  |
 | [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md) | partly fixed | A home that first connects after the restore needs an invitation: *impossible*. |
 | [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md) | fixed |  |
@@ -238,7 +238,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md) | fixed |  |
 | [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md) | fixed |  |
 | [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md) | fixed |  |
-| [A withheld key record made a device pass over messages](bug-new-skipped-key-record.md) | partly fixed | A store can still pass a message off as one from before the reader joined, if the next is from before 0.4.0 or from a device that has just been rebuilt: *not reached*. |
+| [A withheld key record made a device pass over messages](bug-new-skipped-key-record.md) | partly fixed | A store can still pass a message off as one from before the reader joined, if the next is from before 0.4.0, or stays a placeholder: *impossible* while a joiner is shown no earlier entry. |
 | [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md) | fixed |  |
