@@ -282,3 +282,35 @@ test("a link to another front is refused with its cause", async () => {
   await firstRun(page, "Link to my account", { "Your name": "ada" });
   await page.getByText("This app connects only to").waitFor();
 });
+
+test("a front serves the app itself, and offers its own cluster", async () => {
+  const link = readFileSync(join(site.folder, "dev", "operator", "link.txt"), "utf8");
+  const page = await site.browse("self-hosted", PHONE);
+  const headers = (await page.goto(new URL(link).origin))?.headers();
+  assert.match(headers?.["content-security-policy"] ?? "", /connect-src 'self';.*frame-ancestors/);
+  await firstRun(page, "Create an account", { "Your name": "hal", Invitation: invite() });
+  await press(page, "I have saved them");
+  await page.getByText("No chats yet.").waitFor();
+  await until(() => page.evaluate(() => navigator.serviceWorker.controller !== null));
+});
+
+test("notifications go through the service worker, as Android needs, and close once read", async () => {
+  const page = await invited("ida", { permissions: ["notifications"] });
+  await until(() => page.evaluate(() => navigator.serviceWorker.controller !== null));
+  site.signUp("ivy", "--invitation", invite());
+  site.run("ivy", ["send", "@ida", "A request is silent"]);
+  await entry(page, "@ivy").tap();
+  await press(page, "Accept");
+  await page.getByText("is not in your contacts").waitFor({ state: "detached" });
+  await page.goBack();
+  const shown = () =>
+    page.evaluate(async () => {
+      const all = await (await navigator.serviceWorker.ready).getNotifications();
+      return all.map((it) => `${it.title}: ${it.body}`).join();
+    });
+  await entry(page, "@ivy").waitFor();
+  site.run("ivy", ["send", "@ida", "Are you there?"]);
+  await until(async () => (await shown()) === "@ivy: Are you there?");
+  await entry(page, "@ivy").tap();
+  await until(async () => (await shown()) === "");
+});
