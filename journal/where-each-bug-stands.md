@@ -31,7 +31,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Twins, old disks and logs | [One node's identity ran twice, or on another's data](bug-00-twins-and-swapped-folders.md). [One old disk and one partition lost a saved message](bug-00-one-old-disk.md). [Empty data folders founded a new cluster](bug-00-empty-folders-found-a-cluster.md). [A flipped bit or a failed fsync silently took back votes and entries](bug-00-log-takes-back-votes.md) | partly fixed | With no [follower](backup-as-witness.md), [three cases](incarnations.md) look just like a power cut, a pause or a first day: *impossible*. No test makes a real disk fail an fsync. |
 | Backups and restores | [A restore undoes removals, and a backup dies with one node](bug-00-restore-undoes-removals.md) | partly fixed | A backup that does not follow lacks later removals until a device that knows connects: *impossible*. |
 | Serving and status | [A majority with sound disks did not serve](bug-00-sound-majority-does-not-serve.md). [Status invited a step that stopped shards, and raised false alarms](bug-00-untrue-status.md). [A removed node was never told so, and slowed devices](bug-00-removed-node-is-not-told.md). [A host name worked only if its first address did](bug-00-one-address-family.md) | fixed |  |
-| "Current" and "saved" | ["Current" is said while a saved message is held back](bug-00-current-while-holding.md). ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md). [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md). [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md) | partly fixed | After a deep rollback that takes the clocks and the sender back too, [a new message can be filed as history](log-hashes.md#history-that-a-device-never-saw): *not reached*. The two `seq`s are bug 38. |
+| "Current" and "saved" | ["Current" is said while a saved message is held back](bug-00-current-while-holding.md). ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md). [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md). [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md) | partly fixed | After a deep rollback that takes the clocks and the sender back too, [a new message can be filed as history](log-hashes.md#history-that-a-device-never-saw): *tried and failed*. The two `seq`s are bug 38. |
 | Names, thieves and the page | [A name sent text to a stranger's group](bug-00-name-means-a-strangers-group.md). [One stolen device took the account](bug-00-one-thief-takes-the-account.md). [The only device removed itself, and a link that lost the last place was told nothing](bug-00-last-device-and-twelfth-place.md). [The page lost shares, unsent texts and drafts](bug-00-page-loses-shares-and-texts.md) | fixed |  |
 | What was kept for 0.1 | [A removed member could borrow a key that version 0.1 had made](bug-00-weaker-key-commitment.md) | fixed |  |
 | Limits | [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md) | fixed | A full node makes room at the cost of the busiest address. |
