@@ -11,8 +11,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
+use crate::Micros;
 use crate::clock::Clock;
-use crate::{Micros, User};
 
 const GREETING: &str = "lanternpost-lab fleet 1";
 const MEET_TIMEOUT: Duration = Duration::from_secs(300);
@@ -108,9 +108,9 @@ impl Fleet {
         self.index == 0
     }
 
-    /// Whether this generator plays a user's devices.
-    pub fn owns(&self, user: User) -> bool {
-        user as usize % self.count == self.index
+    /// Whether this generator is dealt the user or circle with this number.
+    pub fn owns(&self, number: u32) -> bool {
+        number as usize % self.count == self.index
     }
 
     /// Brings every generator's value to the first, in their order. The others get none.

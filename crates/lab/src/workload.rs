@@ -3,6 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use lanternpost_crypto::Hash;
+use lanternpost_wire::{LogHash, to_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::User;
@@ -71,10 +73,25 @@ pub struct Workload {
     pub reorder_ms: f64,
     #[serde(default)]
     pub zones: u8,
+    pub circles: Option<Circles>,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
+}
+
+/// How users form circles, which take turns online.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Circles {
+    /// The users in each.
+    pub users: u32,
+    /// How many have their turn at once.
+    pub awake: u32,
+    /// A device that missed a turn comes within this long of its end.
+    pub away_s: f64,
+    /// How long it then stays.
+    pub visit_s: f64,
 }
 
 /// The weight of each identity or membership operation.
@@ -88,6 +105,23 @@ pub struct ChurnMix {
     pub race: f64,
     pub recover: f64,
     pub regroup: f64,
+}
+
+impl Circles {
+    fn validate(&self, workload: &Workload) -> Result<()> {
+        ensure!(self.users > 1, "`users` must be at least 2");
+        let count = workload.circle_count();
+        ensure!((1..count).contains(&self.awake), "`awake` must be above 0 and below {count}");
+        within("away_s", self.away_s, MAX_SECS)?;
+        within("visit_s", self.visit_s, MAX_SECS)?;
+        ensure!(workload.online_share > 0.0, "circles need an `online_share` above 0");
+        let has_inbox = workload.phases.iter().any(|phase| phase.hot_inbox_share > 0.0);
+        ensure!(
+            workload.hot_size == 0 && workload.sleepers == 0 && !has_inbox,
+            "circles can't have `hot_size`, `hot_inbox_share` or `sleepers`"
+        );
+        Ok(())
+    }
 }
 
 impl ChurnMix {
@@ -239,17 +273,40 @@ impl Workload {
     pub fn dormant_share(&self, owns: impl Fn(User) -> bool) -> Option<Self> {
         let mut own = (0..self.dormant_users).filter(|&user| owns(user));
         let (first, users) = (own.next()?, 1 + own.count() as u32);
-        Some(Self {
-            seed: self.seed.wrapping_add(1 + i64::from(first)),
+        Some(self.part(self.seed.wrapping_add(1 + i64::from(first)), users))
+    }
+
+    /// How many circles there are.
+    pub fn circle_count(&self) -> u32 {
+        self.circles.map_or(0, |circles| self.users.div_ceil(circles.users))
+    }
+
+    /// One circle, as a workload in which nothing happens. Its seed follows from its number and shape alone,
+    /// so workloads with other traffic, or more circles, share it.
+    pub fn circle(&self, number: u32) -> Self {
+        let part = self.part(0, self.circles.map_or(0, |circles| circles.users));
+        let Self { users, devices, contacts, groups, group_size, .. } = &part;
+        let shape = to_bytes(&(number, users, devices, contacts, groups, group_size));
+        let seed =
+            i64::from_le_bytes(LogHash::of(&Hash::of("lanternpost lab circle", &[&shape])).0);
+        Self { seed, ..part }
+    }
+
+    fn part(&self, seed: i64, users: u32) -> Self {
+        let groups = f64::from(self.groups) * f64::from(users) / f64::from(self.users);
+        Self {
+            seed,
             users,
-            groups: (f64::from(self.groups) * f64::from(users) / f64::from(self.users)) as u32,
+            groups: groups.round() as u32,
             online_share: 0.0,
             hot_size: 0,
             sleepers: 0,
+            circles: None,
+            delay_ms: Dist::default(),
             phases: Vec::new(),
             events: Vec::new(),
             ..self.clone()
-        })
+        }
     }
 
     fn apply_scale(&mut self, scale: f64) -> Result<()> {
@@ -259,6 +316,7 @@ impl Workload {
             ("dormant_users", &mut self.dormant_users),
             ("groups", &mut self.groups),
             ("sleepers", &mut self.sleepers),
+            ("awake", self.circles.as_mut().map_or(&mut 0, |circles| &mut circles.awake)),
         ] {
             // 1000 * 0.07 is a hair above 70, and must not round up to 71.
             let scaled = (f64::from(*count) * scale * (1.0 - 1e-12)).ceil();
@@ -313,6 +371,9 @@ impl Workload {
         }
         for (index, event) in self.events.iter().enumerate() {
             event.validate(self).with_context(|| format!("in event {}", index + 1))?;
+        }
+        if let Some(circles) = self.circles {
+            circles.validate(self).context("in `[circles]`")?;
         }
         let people = f64::from(self.users + self.dormant_users);
         let arrivals = |phase: &Phase| phase.rate + self.swaps_per_s(phase) + self.churn_per_s;

@@ -9,10 +9,25 @@ use serde_json::Value;
 const LAB: &str = env!("CARGO_BIN_EXE_lanternpost-lab");
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
 
-fn start(args: &[&str]) -> Child {
+/// Small, with changes of devices and groups, bad links and a storm.
+const LIVELY: &str = "seed = 8\nscale = 1\nonline_share = 0.5\n\
+    devices = [[2, 4, 1]]\ncontacts = [[1, 3, 1]]\ngroup_size = [[3, 8, 1]]\n\
+    group_share = 0.5\nmessage_bytes = [[1, 200, 1]]\nduplicate_share = 0.02\n\
+    reorder_share = 0.02\nreorder_ms = 30\nchurn_per_s = 4\n\
+    churn_mix = { add = 1, remove = 1, rotate = 1, regroup = 1 }\n\
+    [[phase]]\nsecs = 3\nrate = 150\n\
+    [[event]]\nat_s = 0.5\nkind = 'storm'\nshare = 0.2\nfor_s = 0.5\n";
+const THIRTY_USERS: &str = "users = 30\ngroups = 8\nreconnects_per_s = 15\n";
+
+fn command(args: &[&str]) -> Command {
     let mut command = Command::new(LAB);
     command.arg("--json").args(args).env("TOKIO_WORKER_THREADS", "4").stdout(Stdio::piped());
-    command.spawn().expect("the lab starts")
+    command.env_remove("RUST_LOG");
+    command
+}
+
+fn start(args: &[&str]) -> Child {
+    command(args).spawn().expect("the lab starts")
 }
 
 /// Whether it succeeded, and its report.
@@ -45,20 +60,29 @@ fn every_operation_survives_a_kill_and_a_loss_planted_in_the_record_is_caught() 
     assert!(!clean && report["violation_kinds"]["missing"]["count"] == 1, "{report:#}");
 }
 
-#[test]
-fn two_generators_share_a_run() {
-    let nodes = Local::start(Path::new(LAB), None, 3, |_| {}).unwrap();
+/// Plays a workload on two generators, and returns its clean report and what the first has logged.
+fn on_two_generators(nodes: &Local, args: &[&str]) -> (Value, String) {
     let (cluster, operator) = (nodes.cluster.cluster_file(), nodes.cluster.dir().join("operator"));
     let mut ports = lanternpost_devcluster::Ports::default();
     let meet = ports.take().unwrap();
+    let log = tempfile::NamedTempFile::new().unwrap();
     let generator = |index| {
         let place = ["--generators", "2", "--generator", index, "--meet", &meet];
         let target =
             ["--cluster", cluster.to_str().unwrap(), "--operator", operator.to_str().unwrap()];
-        start(&[&["run", SMOKE], &place[..], &target[..]].concat())
+        command(&[&["run"], args, &place[..], &target[..]].concat())
     };
-    let [(second_clean, _), (clean, report)] = [generator("1"), generator("0")].map(finish);
-    assert!(clean && second_clean, "{report:#}");
+    let labs = [generator("1").spawn(), generator("0").stderr(log.reopen().unwrap()).spawn()];
+    let [(second_clean, _), (clean, report)] = labs.map(|lab| finish(lab.unwrap()));
+    let log = std::fs::read_to_string(log.path()).unwrap();
+    assert!(clean && second_clean, "{log}{report:#}");
+    (report, log)
+}
+
+#[test]
+fn two_generators_share_a_run() {
+    let nodes = Local::start(Path::new(LAB), None, 3, |_| {}).unwrap();
+    let (report, _) = on_two_generators(&nodes, &[SMOKE]);
     assert!(
         report["shows"].as_u64().unwrap() > 10_000
             && report["clock_error_ms"].as_f64().unwrap() > 0.0
@@ -85,14 +109,8 @@ fn real_devices_recover_dormant_accounts_with_their_conversations() {
 fn light_and_real_devices_read_each_other_through_changes_a_storm_and_a_kill() {
     let dir = tempfile::tempdir().unwrap();
     let workload = dir.path().join("light.toml");
-    let text = "seed = 8\nscale = 1\nusers = 30\nonline_share = 0.5\nreconnects_per_s = 15\n\
-        devices = [[2, 4, 1]]\ncontacts = [[1, 3, 1]]\ngroups = 8\ngroup_size = [[3, 8, 1]]\n\
-        group_share = 0.5\nmessage_bytes = [[1, 200, 1]]\nduplicate_share = 0.02\n\
-        reorder_share = 0.02\nreorder_ms = 30\nchurn_per_s = 4\n\
-        churn_mix = { add = 1, remove = 1, rotate = 1, regroup = 1 }\n\
-        [[phase]]\nsecs = 3\nrate = 150\n\
-        [[event]]\nat_s = 0.5\nkind = 'storm'\nshare = 0.2\nfor_s = 0.5\n\
-        [[event]]\nat_s = 1.5\nkind = 'kill'\nfor_s = 0.5\n";
+    let text =
+        [THIRTY_USERS, LIVELY, "[[event]]\nat_s = 1.5\nkind = 'kill'\nfor_s = 0.5\n"].concat();
     std::fs::write(&workload, text).unwrap();
     let (clean, report) = finish(start(&["run", workload.to_str().unwrap(), "--real-share", "0"]));
     let count = |key: &str| report[key].as_u64().unwrap();
@@ -100,4 +118,33 @@ fn light_and_real_devices_read_each_other_through_changes_a_storm_and_a_kill() {
     assert_eq!(report["operations"].as_object().unwrap().len(), 4, "{report:#}");
     assert!((30..count("devices") - 10).contains(&count("light_devices")), "{report:#}");
     assert!(count("shows") > 3_000, "{report:#}");
+}
+
+#[test]
+fn light_devices_of_two_generators_read_each_other() {
+    let nodes = Local::start(Path::new(LAB), None, 3, |_| {}).unwrap();
+    let workload = nodes.cluster.dir().join("light.toml");
+    std::fs::write(&workload, [THIRTY_USERS, LIVELY].concat()).unwrap();
+    let (report, _) = on_two_generators(&nodes, &[workload.to_str().unwrap(), "--real-share", "0"]);
+    let count = |key: &str| report[key].as_u64().unwrap();
+    assert!(count("light_devices") > 30 && count("shows") > 3_000, "{report:#}");
+}
+
+#[test]
+fn later_runs_find_the_circles_that_the_first_has_made_and_written_in() {
+    let nodes = Local::start(Path::new(LAB), None, 3, |_| {}).unwrap();
+    let workload = nodes.cluster.dir().join("circles.toml");
+    let size = "users = 120\ngroups = 30\nreconnects_per_s = 80\n\
+        circles = { users = 12, awake = 2, away_s = 0.5, visit_s = 0.3 }\n";
+    std::fs::write(&workload, [size, LIVELY].concat()).unwrap();
+    // The second run has more circles, and other users are real in it.
+    for (scale, real_share, made) in
+        [("1", "0.1", "5 circles made and 0"), ("1.2", "0", "1 circles made and 5")]
+    {
+        let args = [workload.to_str().unwrap(), "--scale", scale, "--real-share", real_share];
+        let (report, log) = on_two_generators(&nodes, &args);
+        let count = |key: &str| report[key].as_u64().unwrap();
+        assert!(log.contains(made), "{log}");
+        assert!(count("light_devices") > 100 && count("shows") > 3_000, "{report:#}");
+    }
 }

@@ -10,7 +10,7 @@ use lanternpost_client::Failover;
 use lanternpost_wire::ClusterFile;
 
 use super::{FailoverArg, Output, cpus, generate};
-use crate::dormant::Dormant;
+use crate::dormant::{Dormant, circles};
 use crate::driver::{self, Crowd};
 use crate::fleet::Fleet;
 use crate::nodes::{Local, Servers, read_cluster_file};
@@ -125,7 +125,11 @@ impl RunArgs {
         let schedule = Schedule::of(workload);
         let failover = self.failover.into();
         let online = schedule.devices.iter().filter(|device| device.start == Start::Online).count();
-        let sockets = online * if failover == Failover::Standby { 2 } else { 1 }
+        let visitors = workload.circles.map_or(0.0, |circles| {
+            workload.reconnects_per_s * (1.0 - workload.online_share) * circles.visit_s
+        });
+        let sockets = (online + visitors as usize)
+            * if failover == Failover::Standby { 2 } else { 1 }
             / self.generators.unwrap_or(1).max(1);
         let limit = lanternpost_server::raise_open_file_limit();
         ensure!(
@@ -138,6 +142,7 @@ impl RunArgs {
             (Some(addr), Some(index), Some(count)) => Fleet::meet(addr, index, count).await?,
             _ => Fleet::solo(),
         };
+        circles::complete(workload, &cluster, &fleet).await?;
         let options = |_| driver::device_options(&cluster, failover);
         let shaping = driver::shaping(workload);
         let crowd = Crowd::mixed(schedule, self.real_share, shaping, &mut fleet, options).await?;

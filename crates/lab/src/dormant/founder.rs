@@ -12,10 +12,15 @@ use lanternpost_identity::{
 };
 use lanternpost_wire::{
     Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, GroupFactId, KeyRecord, MessageId, Origin,
-    Request, Seat, SignUp, Tip,
+    Request, Run, Seat, SignUp, Tip,
 };
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 
 use super::line::{Caller, Line};
+
+/// A device that the lab only pretends to have is never restarted, so it has one run.
+pub(crate) const RUN: Run = Run { number: 1, tag: [1; 8] };
 
 /// What is kept of an account after its enrolment.
 pub(crate) struct Founder {
@@ -62,7 +67,7 @@ struct Epoch {
 }
 
 impl Founder {
-    /// Signs up, and adds the other devices in one batch.
+    /// Signs up, adds the other devices in one batch, and has each begin its run.
     pub async fn enrol(line: &mut Line, name: &str, devices: usize) -> Result<Self> {
         let (founder, FullFact { fact, secrets }, grants) = Self::write_journal(name, devices)?;
         let sign_up = SignUp { fact, secrets, invitation: None };
@@ -73,12 +78,17 @@ impl Founder {
             let answer = answer.context("while adding devices")?;
             ensure!(answer == Answer::Done, "new devices were answered {answer:?}");
         }
+        for key in founder.devices.iter().rev() {
+            let request = Request::BeginRun { after: Run::default(), run: RUN };
+            line.call(Some((founder.account, key)), request).await?;
+        }
         Ok(founder)
     }
 
-    /// The account, its first fact, and a fact for each further device.
+    /// The account, its first fact, and a fact for each further device. All follow from the arguments.
     pub fn write_journal(name: &str, devices: usize) -> Result<(Self, FullFact, Vec<FullFact>)> {
-        let rng = &mut rand::rng();
+        let rng =
+            &mut ChaCha20Rng::from_seed(Hash::of("lanternpost lab keys", &[name.as_bytes()]).0);
         let recovery = RecoverySecret::generate(rng);
         let keys: Vec<_> = (0..devices).map(|_| HolderKeys::generate(rng)).collect();
         let holder = HolderKeys::recovery(&recovery);
@@ -124,17 +134,17 @@ impl Founder {
         Reader { seat, key: self.published.key.clone() }
     }
 
-    /// Registers a new conversation of `accounts`, of which this is the first.
+    /// Registers a new conversation of `accounts`, of which this is the first. A group has a `nonce`.
     pub async fn register(
         &self,
         line: &mut Line,
         accounts: Vec<AccountId>,
-        is_group: bool,
+        nonce: Option<[u8; 16]>,
     ) -> Result<Registered> {
-        let (creator, nonce) = (self.account, rand::random());
-        let (chat, origin) = match is_group {
-            true => (ChatId::group(&creator, &nonce), Origin::Group { creator, nonce }),
-            false => (ChatId::direct(&creator, &accounts[1]), Origin::Direct),
+        let creator = self.account;
+        let (chat, origin) = match nonce {
+            Some(nonce) => (ChatId::group(&creator, &nonce), Origin::Group { creator, nonce }),
+            None => (ChatId::direct(&creator, &accounts[1]), Origin::Direct),
         };
         let answer = line.call(self.caller(), Request::Register { chat, accounts }).await?;
         let Answer::Published(epochs) = answer else { bail!("members were answered {answer:?}") };
@@ -142,7 +152,7 @@ impl Founder {
         Ok(Registered { chat, origin, seats: epochs.into_iter().map(seat).collect() })
     }
 
-    /// Writes that conversation's first key record. A group needs a title.
+    /// Writes that conversation's first key record, unless it has one. A group needs a title.
     pub async fn found(
         &self,
         line: &mut Line,
@@ -167,6 +177,7 @@ impl Founder {
         };
         match line.call(self.caller(), request).await? {
             Answer::Saved(_) => Ok(()),
+            Answer::Stale(stale) if stale.generation > 0 => Ok(()),
             other => bail!("a key record was answered {other:?}"),
         }
     }

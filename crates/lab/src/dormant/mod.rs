@@ -3,6 +3,7 @@
 //! They are made through the nodes' ordinary calls, with real keys and signatures, but by no device. That
 //! takes no lasting memory and few connections. Afterwards real devices recover a sample of them.
 
+pub mod circles;
 mod founder;
 mod line;
 
@@ -16,15 +17,16 @@ use futures_util::future::{BoxFuture, join_all, try_join_all};
 use lanternpost_client::{AccountId, ChatId, Client, Options, SendStatus};
 use lanternpost_wire::ClusterFile;
 
-pub(crate) use self::founder::{Founder, Reader, Seating};
+pub(crate) use self::founder::{Founder, RUN, Reader, Seating};
 pub(crate) use self::line::Line;
 use crate::fleet::Fleet;
 use crate::record::Census;
 use crate::schedule::{Chat, ChatKind, Schedule};
 use crate::workload::Workload;
+use crate::{ChatNo, User};
 
 /// How many connections a generator uses. Each has one call open.
-const LINES: usize = 512;
+pub(crate) const LINES: usize = 512;
 /// How many of a generator's accounts are recovered.
 const SAMPLE: usize = 16;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -44,18 +46,33 @@ struct Expected {
     titles: BTreeSet<String>,
 }
 
+/// What the names of some users, and the ids of their groups, follow from.
+#[derive(Clone, Copy)]
+pub(crate) struct Seed(pub u64);
+
+impl Seed {
+    pub fn name(self, user: User) -> String {
+        format!("lab{:016x}d{user}", self.0)
+    }
+
+    pub fn nonce(self, chat: ChatNo) -> [u8; 16] {
+        (u128::from(self.0) << 64 | u128::from(chat)).to_be_bytes()
+    }
+}
+
 fn title(chat: usize) -> String {
     format!("dormant group {chat}")
 }
 
-/// Does `work` for each of `0..count`, over [`LINES`] connections, and returns the results in order.
+/// Does `work` for each of `0..count`, over up to `lines` connections, and returns the results in order.
 pub(crate) async fn on_lines<T: Send + 'static>(
     cluster: &Arc<ClusterFile>,
+    lines: usize,
     count: usize,
     work: impl Fn(&mut Line, usize) -> BoxFuture<'_, Result<T>> + Clone + Send + 'static,
 ) -> Result<Vec<T>> {
     let next = Arc::new(AtomicUsize::new(0));
-    let lines = (0..LINES.min(count)).map(|_| {
+    let lines = (0..lines.min(count)).map(|_| {
         let (mut line, next, work) = (Line::new(cluster.clone()), next.clone(), work.clone());
         let task = tokio::spawn(async move {
             let mut done = Vec::new();
@@ -76,6 +93,47 @@ pub(crate) async fn on_lines<T: Send + 'static>(
     Ok(done.into_iter().map(|(_, result)| result).collect())
 }
 
+/// Makes the accounts and conversations of `plan`. Whatever of them exists already is left as it is.
+async fn make(
+    cluster: &Arc<ClusterFile>,
+    lines: usize,
+    seed: Seed,
+    plan: Arc<Schedule>,
+) -> Result<Arc<Vec<Founder>>> {
+    let mut counts = vec![0; plan.users as usize];
+    plan.devices.iter().for_each(|device| counts[device.user as usize] += 1);
+    let counts = Arc::new(counts);
+    let founders = on_lines(cluster, lines, counts.len(), move |line, user| {
+        let (name, devices) = (seed.name(user as User), counts[user]);
+        Box::pin(async move { Founder::enrol(line, &name, devices).await })
+    });
+    let founders = Arc::new(founders.await?);
+
+    let mut by_opener = vec![Vec::new(); founders.len()];
+    for (number, chat) in plan.chats.iter().enumerate() {
+        by_opener[chat.users[0] as usize].push(number);
+    }
+    let (by_opener, all) = (Arc::new(by_opener), founders.clone());
+    let opened = on_lines(cluster, lines, founders.len(), move |line, user| {
+        let (all, by_opener, plan) = (all.clone(), by_opener.clone(), plan.clone());
+        Box::pin(async move {
+            for &number in &by_opener[user] {
+                let Chat { kind, users } = &plan.chats[number];
+                let members = || users.iter().map(|&it| &all[it as usize]);
+                let title = (*kind == ChatKind::Group).then(|| title(number));
+                let nonce = title.as_ref().map(|_| seed.nonce(number as ChatNo));
+                let accounts = members().map(|it| it.account).collect();
+                let readers: Vec<_> = members().map(Founder::reader).collect();
+                let registered = all[user].register(line, accounts, nonce).await?;
+                all[user].found(line, &registered, &readers, title.as_deref()).await?;
+            }
+            Ok(())
+        })
+    });
+    opened.await.context("while opening conversations")?;
+    Ok(founders)
+}
+
 impl Dormant {
     /// Makes this generator's share of the workload's dormant accounts, and their conversations with each other.
     pub async fn preload(
@@ -87,47 +145,18 @@ impl Dormant {
             return Ok(Self::default());
         };
         let (began, cluster) = (Instant::now(), Arc::new(cluster.clone()));
-        let Schedule { users, devices, chats, .. } = Schedule::of(&share);
-        let mut counts = vec![0; users as usize];
-        devices.iter().for_each(|device| counts[device.user as usize] += 1);
-        let (counts, nonce) = (Arc::new(counts), rand::random::<u64>());
-        let founders = on_lines(&cluster, users as usize, move |line, user| {
-            let (name, devices) = (format!("lab{nonce:016x}d{user}"), counts[user]);
-            Box::pin(async move { Founder::enrol(line, &name, devices).await })
-        });
-        let founders = Arc::new(founders.await.context("while making dormant accounts")?);
-        tracing::info!("dormant accounts made in {:.1?}", began.elapsed());
-
-        let expect = |user| Expected::of(user, &founders, &chats);
+        let plan = Arc::new(Schedule::of(&share));
+        let founders = make(&cluster, LINES, Seed(rand::random()), plan.clone()).await;
+        let founders = founders.context("while making dormant accounts")?;
+        let expect = |user| Expected::of(user, &founders, &plan.chats);
         let sample = (0..founders.len()).step_by(founders.len().div_ceil(SAMPLE));
         let sample = sample.map(expect).collect::<Result<_>>()?;
         let census = Census {
-            accounts: users.into(),
-            devices: devices.len() as u64,
-            conversations: chats.len() as u64,
+            accounts: plan.users.into(),
+            devices: plan.devices.len() as u64,
+            conversations: plan.chats.len() as u64,
             ..Census::default()
         };
-        let mut by_opener = vec![Vec::new(); users as usize];
-        for (number, chat) in chats.into_iter().enumerate() {
-            by_opener[chat.users[0] as usize].push((number, chat));
-        }
-        let by_opener = Arc::new(by_opener);
-        let opened = on_lines(&cluster, users as usize, move |line, user| {
-            let (founders, by_opener) = (founders.clone(), by_opener.clone());
-            Box::pin(async move {
-                for (number, Chat { kind, users }) in &by_opener[user] {
-                    let members: Vec<_> = users.iter().map(|&it| &founders[it as usize]).collect();
-                    let title = (*kind == ChatKind::Group).then(|| title(*number));
-                    let accounts = members.iter().map(|it| it.account).collect();
-                    let readers: Vec<_> = members.iter().map(|it| it.reader()).collect();
-                    let registered =
-                        founders[user].register(line, accounts, title.is_some()).await?;
-                    founders[user].found(line, &registered, &readers, title.as_deref()).await?;
-                }
-                Ok(())
-            })
-        });
-        opened.await.context("while opening dormant accounts' conversations")?;
         tracing::info!("dormant accounts and conversations made in {:.1?}", began.elapsed());
         Ok(Self { census, sample })
     }

@@ -141,7 +141,9 @@ impl Crowd {
         );
         let stage = Arc::new(Stage::new(schedule, all[0].1));
         let is_light = light::choose(&stage.schedule, real_share);
-        let plays = |user: User, light| fleet.owns(user) && is_light[user as usize] == light;
+        let plays = |user: User, light| {
+            fleet.owns(stage.schedule.lot(user)) && is_light[user as usize] == light
+        };
         let light = is_light
             .contains(&true)
             .then(|| LightCrowd::new(stage.clone(), options(0), shaping, |user| plays(user, true)));

@@ -145,8 +145,8 @@ impl Crowd {
     ) -> Result<()> {
         let chats = &self.stage.schedule.chats;
         let mut by_opener = std::collections::BTreeMap::<User, Vec<ChatNo>>::new();
-        for (chat, planned) in (0..).zip(chats).filter(|(_, planned)| fleet.owns(planned.users[0]))
-        {
+        let owns = |user| fleet.owns(self.stage.schedule.lot(user));
+        for (chat, planned) in (0..).zip(chats).filter(|(_, planned)| owns(planned.users[0])) {
             if self.people.contains_key(&planned.users[0]) {
                 by_opener.entry(planned.users[0]).or_default().push(chat);
             }

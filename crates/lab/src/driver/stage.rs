@@ -25,7 +25,7 @@ pub struct Stage {
     nonce: u32,
     pub(crate) accounts: OnceLock<Vec<AccountId>>,
     pub(crate) chats: OnceLock<Vec<ChatId>>,
-    invited: HashSet<(User, ChatNo)>,
+    pub(crate) invited: HashSet<(User, ChatNo)>,
     pub(super) tally: Tally,
 }
 

@@ -1,6 +1,6 @@
 //! What a generator's light devices hold and work out once for all of them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,7 +13,7 @@ use lanternpost_group::Title;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::{
     ChatId, ENTRY_CONTEXT, Entry, Facts, GroupFactId, KeyRecord, LogHash, Origin, Seat, Stored,
-    account_prefix,
+    account_prefix, to_bytes,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -101,6 +101,10 @@ pub(super) struct Ledger {
     generations: Vec<Mutex<Vec<Arc<Generation>>>>,
     /// By message, the fingerprint of the last copy that is known to be signed.
     signed: Vec<AtomicU64>,
+    /// By message, its log's running hash as the first reader had it, or 0.
+    placed: Vec<AtomicU64>,
+    /// The fingerprints of the seals that have opened, each with its reader and key record.
+    seals: Mutex<HashSet<LogHash>>,
 }
 
 fn fingerprint(entry: &Entry, hash: &Hash) -> u64 {
@@ -115,9 +119,24 @@ impl Ledger {
             chats: numbers.clone().map(|chat| (stage.chat(chat), chat)).collect(),
             generations: numbers.map(|_| Mutex::default()).collect(),
             signed: stage.schedule.messages.iter().map(|_| AtomicU64::default()).collect(),
+            placed: stage.schedule.messages.iter().map(|_| AtomicU64::default()).collect(),
+            seals: Mutex::default(),
             stage,
             accounts,
         }
+    }
+
+    /// Whether setup has met this, and it is no message of this run's.
+    pub fn is_old(&self, entry: &Entry) -> bool {
+        self.stage.clock.now_us() < 0 && self.stage.identify(entry.id).is_none()
+    }
+
+    /// Whether a message is as its author signed it, and follows the same log for every reader.
+    pub fn is_sound(&self, Stored { entry, hash, .. }: &Stored) -> bool {
+        let Some((message, _)) = self.stage.identify(entry.id) else { return self.is_old(entry) };
+        let hash = u64::from_le_bytes(hash.0);
+        let first = self.placed[message as usize].compare_exchange(0, hash, Relaxed, Relaxed);
+        self.is_signed(entry) && first.err().is_none_or(|first| first == hash)
     }
 
     /// Notes that a light device has signed `entry`, so that its readers need only compare.
@@ -146,8 +165,36 @@ impl Ledger {
         opened.iter().filter(|it| it.seq < seq).max_by_key(|it| it.seq).cloned()
     }
 
-    /// Opens a key record as `me`, unless another device has. `None` if it is unsigned or its key is wrong.
+    /// Opens a key record as `me`. `None` if it is unsigned, or its key or the seal for `me` is wrong.
+    /// Setup has too many seals to open each, and only sees that they are there.
     pub fn open(
+        &self,
+        me: &Founder,
+        chat: ChatNo,
+        stored: &Stored,
+        record: &KeyRecord,
+    ) -> Option<Arc<Generation>> {
+        let generation = self.open_once(me, chat, stored, record)?;
+        let Stored { entry, seal, .. } = stored;
+        if entry.account == me.account {
+            return Some(generation);
+        }
+        let seal = seal.as_ref()?;
+        if self.is_old(entry) {
+            return Some(generation);
+        }
+        let parts = [&generation.record.0[..], &entry.signature.0, &me.account.0, &to_bytes(seal)];
+        let print = LogHash::of(&Hash::of("lanternpost lab seal", &parts));
+        if !self.seals.lock().contains(&print) {
+            let channel = Channel { chat: entry.chat, generation: record.generation };
+            (me.unseal(channel, seal)? == generation.key && self.is_signed(entry)).then_some(())?;
+            self.seals.lock().insert(print);
+        }
+        Some(generation)
+    }
+
+    /// The same without regard to the seal, if another device has opened the record.
+    fn open_once(
         &self,
         me: &Founder,
         chat: ChatNo,

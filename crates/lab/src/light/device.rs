@@ -63,6 +63,14 @@ impl Slot {
         self.state.lock().resting.is_some()
     }
 
+    /// Whether it rests, and has sent or shown as many messages as are `expected` of its user.
+    pub fn has_all(&self, expected: &[Option<usize>]) -> bool {
+        self.state.lock().resting.as_ref().is_some_and(|device| {
+            let count = device.log.shows.len() + device.outbox.sends.len();
+            expected[device.log.user as usize] == Some(count)
+        })
+    }
+
     pub fn order(self: &Arc<Self>, commons: &Arc<Commons>, order: Order) {
         let resting = {
             let mut state = self.state.lock();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternpost_identity::{AccountId, EpochId};
+use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_wire::{
     Body, Checkpoint, Entry, GroupFactId, LogHash, NodeId, Page, Stored, Tip, account_prefix,
 };
@@ -27,6 +27,8 @@ pub(super) struct Known {
     pub home: Option<NodeId>,
     /// The heads that it had not read to when it last hung up.
     pub unread: Vec<(ChatNo, u64)>,
+    /// Where the chains of its account's devices ended in setup, which hands each device its own.
+    pub chains: Vec<((ChatNo, DeviceId), Tip)>,
     /// Sorted, as is the next, since a map would take twice the room.
     logs: Vec<(ChatNo, Log)>,
     /// How many facts it has fetched of each account, by prefix.
@@ -124,12 +126,17 @@ impl<'a> Inbox<'a> {
         arrears
     }
 
-    /// Takes an entry, which may be early or a repeat. One of no known conversation is logged as damaged.
+    /// Takes an entry, which may be early or a repeat. One of no known conversation is logged as damaged,
+    /// unless an earlier run has left it.
     pub fn take(&mut self, device: &mut Device, stored: Stored) {
         match self.ledger.chats.get(&stored.entry.chat) {
             Some(&chat) => {
-                _ = self.raise(chat, stored.seq, self.gap_us).waiting.insert(stored.seq, stored)
+                let waiting = &mut self.raise(chat, stored.seq, self.gap_us).waiting;
+                if let Some(copy) = waiting.insert(stored.seq, stored) {
+                    self.check_repeat(device, &copy);
+                }
             }
+            None if self.ledger.is_old(&stored.entry) => {}
             None => self.show(device, &stored.entry, false),
         }
     }
@@ -154,10 +161,14 @@ impl<'a> Inbox<'a> {
     }
 
     fn next(&mut self, device: &mut Device, chat: ChatNo) -> Option<Stored> {
-        let (arrears, end) = (self.behind.get_mut(&chat)?, &mut device.known.log(chat).end);
-        while let Some(repeat) = arrears.waiting.first_entry().filter(|it| *it.key() <= end.seq) {
-            repeat.remove();
+        let seq = device.known.log(chat).end.seq;
+        while let Some(repeat) =
+            self.behind.get_mut(&chat)?.waiting.first_entry().filter(|it| *it.key() <= seq)
+        {
+            let repeat = repeat.remove();
+            self.check_repeat(device, &repeat);
         }
+        let (arrears, end) = (self.behind.get_mut(&chat)?, &mut device.known.log(chat).end);
         let reach = arrears.covered.max(end.seq);
         let Some(first) = arrears.waiting.first_entry().filter(|it| *it.key() <= reach + 1) else {
             if reach > end.seq {
@@ -174,6 +185,13 @@ impl<'a> Inbox<'a> {
         }
         self.behind.get_mut(&chat)?.waiting.insert(stored.seq, stored);
         None
+    }
+
+    /// A copy that is not shown must be right all the same.
+    fn check_repeat(&self, device: &mut Device, copy: &Stored) {
+        if matches!(copy.entry.body, Body::Message { .. }) && !self.ledger.is_sound(copy) {
+            self.show(device, &copy.entry, false);
+        }
     }
 
     /// Whether the device has its author's facts, and has shown the entries that its hints name.
@@ -209,7 +227,12 @@ impl<'a> Inbox<'a> {
     }
 
     fn accept(&mut self, device: &mut Device, chat: ChatNo, stored: &Stored) {
-        let (&Stored { seq, at_ms, hash, ref entry, .. }, log) = (stored, device.known.log(chat));
+        let &Stored { seq, at_ms, hash, ref entry, .. } = stored;
+        if entry.account == self.me.account && entry.n > 0 && self.ledger.is_old(entry) {
+            *row(&mut device.known.chains, (chat, entry.device)) =
+                Tip { n: entry.n, hash: entry.hash() };
+        }
+        let log = device.known.log(chat);
         // A light account never leaves, so its log has no gap after its first key record.
         let follows = log.generation.is_none()
             || log.end.next(seq, LogHash::step(at_ms, &entry.signature)).hash == hash;
@@ -222,19 +245,19 @@ impl<'a> Inbox<'a> {
         let is_sound = if let Body::Key(record) = &entry.body {
             let opened = self.ledger.open(self.me, chat, stored, record);
             let is_sound = opened.is_some();
-            if seq == 1 && entry.device == self.me.device(device.nth) {
-                // Setup wrote it for this device.
-                *row(&mut device.outbox.tips, chat) = Tip { n: entry.n, hash: entry.hash() };
-            }
             (log.generation, log.change) = (opened.or(log.generation.take()), None);
             for seat in record.roster.iter().filter(|_| record.roster.len() <= PREFETCH_ACCOUNTS) {
                 self.knows(device, seat.account, seat.epoch);
             }
             is_sound
+        } else if let Body::Message { generation, .. } = entry.body {
+            log.generation.as_ref().is_some_and(|it| it.number == generation)
+                && self.ledger.is_sound(stored)
         } else {
             entry.is_marker() || self.ledger.is_signed(entry)
         };
         let is_news = matches!(entry.body, Body::Message { .. })
+            && !self.ledger.is_old(entry)
             && entry.device != self.me.device(device.nth);
         if is_news || !(follows && is_sound) {
             self.show(device, entry, follows && is_sound);

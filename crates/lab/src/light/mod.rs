@@ -132,9 +132,23 @@ impl LightCrowd {
         }
     }
 
-    /// Has every device catch up once.
+    /// By user, how many messages the schedule has for each device. It can't say for one who joins a group.
+    fn expected(&self) -> Vec<Option<usize>> {
+        let Schedule { users, chats, messages, .. } = &self.stage.schedule;
+        let (mut counts, mut expected) = (vec![0; chats.len()], vec![0; *users as usize]);
+        messages.iter().for_each(|message| counts[message.chat as usize] += 1);
+        for (chat, count) in chats.iter().zip(counts) {
+            chat.users.iter().for_each(|&user| expected[user as usize] += count);
+        }
+        let mut expected: Vec<_> = expected.into_iter().map(Some).collect();
+        self.stage.invited.iter().for_each(|&(user, _)| expected[user as usize] = None);
+        expected
+    }
+
+    /// Has every device catch up once, but for those at rest that have shown all that they are to.
     pub async fn catch_up(&self) {
-        let slots = stream::iter(self.slots.values());
+        let expected = self.expected();
+        let slots = stream::iter(self.slots.values().filter(|slot| !slot.has_all(&expected)));
         slots.for_each_concurrent(AT_ONCE, |slot| slot.wait(self.commons(), Order::Sync)).await;
     }
 

@@ -6,27 +6,23 @@ use std::sync::Arc;
 use lanternpost_client::cipher::{Channel, Ratchet};
 use lanternpost_client::{Content, bare};
 use lanternpost_wire::{
-    Answer, Append, Audience, Body, Denial, Entry, Hint, Request, Run, Saved, Seat, Stale,
-    StaleReason, Stored, Target, Tip, account_prefix,
+    Answer, Append, Audience, Body, Denial, Entry, Hint, Request, Saved, Seat, Stale, StaleReason,
+    Stored, Target, Tip, account_prefix,
 };
 
 use super::commons::Generation;
 use super::inbox::row;
 use super::visit::{Purpose, Visit};
-use crate::dormant::Seating;
+use crate::dormant::{RUN, Seating};
 use crate::driver::{Stage, plaintext};
 use crate::record::Send;
 use crate::{ChatNo, MessageNo, Micros};
-
-/// A light device is never restarted, so it has one run.
-const RUN: Run = Run { number: 1, tag: [1; 8] };
 
 /// What a device keeps of its sends.
 #[derive(Default)]
 pub(super) struct Outbox {
     pub sends: Vec<Send>,
     pub refusals: Vec<String>,
-    pub has_run: bool,
     /// The places in `sends` of those that are not saved, in order.
     unsaved: Vec<usize>,
     pub tips: Vec<(ChatNo, Tip)>,
@@ -101,12 +97,6 @@ impl Visit<'_> {
     /// Makes the next call for the first unsaved send of each conversation.
     pub fn send(&mut self) {
         let outbox = &self.device.outbox;
-        if !outbox.has_run {
-            if self.may_call(Purpose::Run) {
-                self.call(Purpose::Run, Request::BeginRun { after: Run::default(), run: RUN });
-            }
-            return;
-        }
         for &place in &outbox.unsaved {
             self.offers
                 .entry(outbox.sends[place].chat)

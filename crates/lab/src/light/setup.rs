@@ -7,13 +7,16 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{Answer, ChatId, ClusterFile, Request};
+use rayon::prelude::*;
+use tokio::task::spawn_blocking;
 
 use super::commons::{Accounts, Commons};
 use super::device::{Device, Order};
+use super::inbox::Known;
 use super::{AT_ONCE, LightCrowd};
-use crate::dormant::{Founder, Line, on_lines};
+use crate::dormant::{Founder, LINES, Line, Seed, on_lines};
 use crate::driver::{Stage, in_time};
-use crate::schedule::ChatKind;
+use crate::schedule::{Chat, ChatKind};
 use crate::{ChatNo, User};
 
 impl LightCrowd {
@@ -21,31 +24,61 @@ impl LightCrowd {
         self.options.cluster.clone().map(Arc::new).context("a device needs a cluster")
     }
 
-    /// Signs every user up, with all its devices.
+    /// Signs every user up, with all its devices. A circle's users exist, so their keys are only worked out.
     pub async fn enrol(&self) -> Result<(Vec<(User, AccountId)>, Arc<Accounts>)> {
-        let plans = self.people.iter().map(|(&user, devices)| (user, devices.len()));
-        let (plans, stage) = (Arc::new(Vec::from_iter(plans)), self.stage.clone());
-        let founders = on_lines(&self.cluster()?, plans.len(), move |line, nth| {
-            let (name, devices) = (stage.name(plans[nth].0), plans[nth].1);
-            Box::pin(async move { Founder::enrol(line, &name, devices).await })
-        })
-        .await?;
+        let schedule = &self.stage.schedule;
+        let name = |user| match schedule.circle_of(user) {
+            Some((circle, place)) => Seed(schedule.circles[circle as usize].0).name(place),
+            None => self.stage.name(user),
+        };
+        let plans = self.people.iter().map(|(&user, devices)| (name(user), devices.len()));
+        let plans = Arc::new(Vec::from_iter(plans));
+        let founders: Vec<_> = if schedule.circles.is_empty() {
+            let cluster = self.cluster()?;
+            let enrolled = on_lines(&cluster, LINES, plans.len(), move |line, nth| {
+                let (name, devices) = plans[nth].clone();
+                Box::pin(async move { Founder::enrol(line, &name, devices).await })
+            });
+            enrolled.await?
+        } else {
+            let derive =
+                |(name, devices): &(String, _)| Ok(Founder::write_journal(name, *devices)?.0);
+            spawn_blocking(move || plans.par_iter().map(derive).collect::<Result<_>>()).await??
+        };
         let ids = self.people.keys().copied().zip(founders.iter().map(|it| it.account)).collect();
         let founders = HashMap::from_iter(founders.into_iter().map(|it| (it.account, it)));
         Ok((ids, Arc::new(Accounts::new(founders))))
     }
 
+    /// The id of a conversation that its circle has already. One with a real member is made anew.
+    fn existing(&self, chat: ChatNo) -> Option<ChatId> {
+        let (stage, Chat { kind, users }) =
+            (&self.stage, &self.stage.schedule.chats[chat as usize]);
+        let (circle, _) = stage.schedule.circle_of(users[0])?;
+        let (seed, first) = stage.schedule.circles[circle as usize];
+        users.iter().all(|&user| self.plays(user)).then(|| match kind {
+            ChatKind::Group => {
+                ChatId::group(&stage.account(users[0]), &Seed(seed).nonce(chat - first))
+            }
+            _ => ChatId::direct(&stage.account(users[0]), &stage.account(users[1])),
+        })
+    }
+
     /// Founds the conversations whose first member is light.
     pub async fn open_chats(&self, accounts: &Arc<Accounts>) -> Result<Vec<(ChatNo, ChatId)>> {
-        let mut by_opener = BTreeMap::<User, Vec<ChatNo>>::new();
+        let (mut by_opener, mut ids) = (BTreeMap::<User, Vec<ChatNo>>::new(), Vec::new());
         for (chat, planned) in (0..).zip(&self.stage.schedule.chats) {
-            if self.people.contains_key(&planned.users[0]) {
-                by_opener.entry(planned.users[0]).or_default().push(chat);
+            match self.existing(chat) {
+                Some(id) => ids.push((chat, id)),
+                None if self.plays(planned.users[0]) => {
+                    by_opener.entry(planned.users[0]).or_default().push(chat);
+                }
+                None => {}
             }
         }
         let lists = Arc::new(Vec::from_iter(by_opener.into_values()));
         let (stage, accounts) = (self.stage.clone(), accounts.clone());
-        let opened = on_lines(&self.cluster()?, lists.len(), move |line, nth| {
+        let opened = on_lines(&self.cluster()?, LINES, lists.len(), move |line, nth| {
             let (stage, accounts, lists) = (stage.clone(), accounts.clone(), lists.clone());
             Box::pin(async move {
                 let mut ids = Vec::new();
@@ -56,22 +89,29 @@ impl LightCrowd {
             })
         })
         .await?;
-        Ok(opened.concat())
+        ids.extend(opened.into_iter().flatten());
+        Ok(ids)
     }
 
-    /// Each device connects once. An account's later ones start from a copy of what the first has read.
+    /// One device of each account connects, and all start from what that one has read.
     pub async fn bring_up(&self, accounts: Arc<Accounts>) -> Result<()> {
         let commons = Commons::new(self.stage.clone(), accounts, &self.options, self.shaping)?;
         let commons = self.commons.get_or_init(|| Arc::new(commons));
         let people = stream::iter(&self.people);
         let work = people.map(Ok).try_for_each_concurrent(AT_ONCE, |(&user, devices)| async move {
-            let mut known = Default::default();
-            for (nth, number) in devices.iter().enumerate() {
-                let Some(slot) = self.slots.get(number) else { continue };
-                slot.put(Device::new(*number, user, nth, known));
-                in_time(slot.wait(commons, Order::Sync)).await?;
-                let device = slot.take(commons).await;
-                known = device.known.clone();
+            let slots = devices.iter().enumerate();
+            let slots = slots.filter_map(|(nth, it)| Some((nth, *it, self.slots.get(it)?)));
+            let Some((nth, number, slot)) = slots.clone().next() else { return Ok(()) };
+            slot.put(Device::new(number, user, nth, Known::default()));
+            in_time(slot.wait(commons, Order::Sync)).await?;
+            let mut first = slot.take(commons).await;
+            let mut chains = std::mem::take(&mut first.known.chains);
+            let me = &commons.ledger.accounts.light[&self.stage.account(user)];
+            for (nth, number, slot) in slots {
+                let mut device = Device::new(number, user, nth, first.known.clone());
+                device.log.shows.clone_from(&first.log.shows);
+                let own = chains.extract_if(.., |((_, device), _)| *device == me.device(nth));
+                device.outbox.tips = own.map(|((chat, _), tip)| (chat, tip)).collect();
                 slot.put(device);
             }
             Ok(())
@@ -85,7 +125,7 @@ async fn found(line: &mut Line, stage: &Stage, all: &Accounts, chat: ChatNo) -> 
     let members: Vec<_> = planned.users.iter().map(|&user| stage.account(user)).collect();
     let founder = &all.light[&members[0]];
     let is_group = matches!(planned.kind, ChatKind::Group | ChatKind::HotGroup);
-    let registered = founder.register(line, members, is_group).await?;
+    let registered = founder.register(line, members, is_group.then(rand::random)).await?;
     let mut readers = Vec::new();
     for &seat in &registered.seats {
         let mut after = 0;

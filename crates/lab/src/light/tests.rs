@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use lanternpost_client::cipher::Channel;
+use lanternpost_crypto::Secret;
 use lanternpost_wire::{Body, ChatId, Checkpoint, Entry, LogHash, Origin, Page, Stored, Tip};
 
 use super::commons::{Accounts, Ledger};
@@ -18,6 +19,13 @@ use crate::schedule::ChatKind;
 /// One device writes a key record and three messages. The store applies `mistake` before it numbers and
 /// hashes them, and `damage` afterwards. Another device reads the result.
 fn violations(mistake: fn(&mut Vec<Entry>), damage: fn(&mut Vec<Stored>)) -> Vec<Violation> {
+    violations_in_turn(&[(mistake, damage)])
+}
+
+type Flaws = (fn(&mut Vec<Entry>), fn(&mut Vec<Stored>));
+
+/// The same for several readings of the log, each from its start and with flaws of its own.
+fn violations_in_turn(readings: &[Flaws]) -> Vec<Violation> {
     let mut schedule = Schedule::default();
     let users = [(); 2].map(|()| schedule.add_user(&[Start::Online]).0);
     schedule.add_chat(ChatKind::Contacts, users.into());
@@ -27,6 +35,7 @@ fn violations(mistake: fn(&mut Vec<Entry>), damage: fn(&mut Vec<Stored>)) -> Vec
     let (stage, chat) = (Arc::new(Stage::new(schedule, 1)), ChatId::direct(&ids[0], &ids[1]));
     stage.accounts.set(ids.into()).unwrap();
     stage.chats.set(vec![chat]).unwrap();
+    stage.clock.start_at_age(0);
     let accounts = Accounts::new(HashMap::from_iter(ids.into_iter().zip(founders)));
     let ledger = Ledger::new(stage.clone(), Arc::new(accounts));
     let [writer, reader] = ids.map(|id| &ledger.accounts.light[&id]);
@@ -49,22 +58,27 @@ fn violations(mistake: fn(&mut Vec<Entry>), damage: fn(&mut Vec<Stored>)) -> Vec
             .push(Send { saved_us: Some(9), ..stage.schedule.due(message, message.into()) });
     }
 
-    mistake(&mut entries);
-    let mut end = Checkpoint::default();
-    let store = |entry: Entry| {
-        end = end.next(end.seq + 1, LogHash::step(0, &entry.signature));
-        let (prev_seq, at_ms, hints, seal) = Default::default();
-        Stored { seq: end.seq, hash: end.hash, entry: entry.into(), prev_seq, at_ms, hints, seal }
-    };
-    let mut entries: Vec<_> = entries.into_iter().map(store).collect();
-    damage(&mut entries);
+    for (mistake, damage) in readings {
+        let (mut entries, mut end) = (entries.clone(), Checkpoint::default());
+        mistake(&mut entries);
+        let store = |entry: Entry| {
+            end = end.next(end.seq + 1, LogHash::step(0, &entry.signature));
+            let seal = matches!(entry.body, Body::Key(_)).then(|| first.seals[0].1.clone());
+            let (prev_seq, at_ms, hints) = Default::default();
+            let entry = entry.into();
+            Stored { seq: end.seq, hash: end.hash, entry, prev_seq, at_ms, hints, seal }
+        };
+        let mut entries: Vec<_> = entries.into_iter().map(store).collect();
+        damage(&mut entries);
 
-    let page = Page { after: 0, until: end.seq, head: end.seq, head_hash: end.hash, entries };
-    let (mut device, mut inbox) =
-        (Device::new(1, 1, 0, Default::default()), Inbox::new(&ledger, reader));
-    inbox.take_page(&mut device, 0, page);
-    inbox.advance(&mut device);
-    record.devices.push(device.log);
+        let page = Page { after: 0, until: end.seq, head: end.seq, head_hash: end.hash, entries };
+        let (mut device, mut inbox) =
+            (Device::new(1, 1, 0, Default::default()), Inbox::new(&ledger, reader));
+        *device.known.facts(writer.account) = 1;
+        inbox.take_page(&mut device, 0, page);
+        inbox.advance(&mut device);
+        record.devices.push(device.log);
+    }
     check(&record).0.into_keys().collect()
 }
 
@@ -105,6 +119,41 @@ fn an_altered_entry_is_caught() {
         assert_eq!(violations(mistake, |_| {}), [Unreadable]);
     }
     assert_eq!(violations(|log| log[2].id.0[0] ^= 1, |_| {}), [Missing, Unsent]);
-    assert_eq!(violations(|log| log[0].n += 1, |_| {}), [Unsent]);
+    assert_eq!(violations(|log| log[0].n += 1, |_| {}), [Unreadable, Unsent]);
     assert_eq!(violations(|_| {}, |log| log[2].at_ms += 1), [Unreadable]);
+}
+
+#[test]
+fn a_missing_key_record_is_caught() {
+    assert_eq!(violations(|log| drop(log.remove(0)), |_| {}), [Unreadable]);
+}
+
+#[test]
+fn a_missing_or_wrong_seal_is_caught() {
+    assert_eq!(violations(|_| {}, |log| log[0].seal = None), [Unreadable, Unsent]);
+    let for_another = |log: &mut Vec<Stored>| {
+        let rng = &mut rand::rng();
+        let channel = Channel { chat: log[0].entry.chat, generation: 1 };
+        let key = Founder::write_journal("another", 1).unwrap().0.reader().key;
+        log[0].seal = Some(channel.seal(&Secret::generate(rng), &key, rng));
+    };
+    assert_eq!(violations(|_| {}, for_another), [Unreadable, Unsent]);
+}
+
+#[test]
+fn an_altered_copy_beside_a_sound_one_is_caught() {
+    let damage = |log: &mut Vec<Stored>| {
+        let mut copy = log[2].clone();
+        Arc::make_mut(&mut copy.entry).n += 1;
+        log.insert(0, copy);
+    };
+    assert_eq!(violations(|_| {}, damage), [Unreadable]);
+}
+
+#[test]
+fn two_readers_with_different_logs_are_caught() {
+    let sound: Flaws = (|_| {}, |_| {});
+    let forked: Flaws = (|log| log.insert(1, log[0].clone()), |_| {});
+    assert_eq!(violations_in_turn(&[forked, forked]), []);
+    assert_eq!(violations_in_turn(&[sound, forked]), [Unreadable]);
 }

@@ -30,7 +30,6 @@ pub(super) enum Purpose {
     Read(ChatNo),
     Facts(AccountId),
     GroupFacts(ChatNo),
-    Run,
     Send(ChatNo),
 }
 
@@ -84,10 +83,7 @@ impl<'a> Visit<'a> {
     }
 
     pub fn is_current(&self) -> bool {
-        self.device.outbox.has_run
-            && self.knows_heads()
-            && self.inbox.behind.is_empty()
-            && self.open.is_empty()
+        self.knows_heads() && self.inbox.behind.is_empty() && self.open.is_empty()
     }
 
     /// Waits until there is something for [`Self::step`] to do.
@@ -246,10 +242,6 @@ impl<'a> Visit<'a> {
                 self.commons.ledger.accounts.learn(account, &page);
                 *self.device.known.facts(account) = page.next as u32;
                 !page.facts.is_empty()
-            }
-            (Purpose::Run, _) => {
-                self.device.outbox.has_run = true;
-                true
             }
             (Purpose::Send(chat), answer) => return self.on_send_answer(chat, answer),
             _ => true,

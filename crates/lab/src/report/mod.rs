@@ -9,7 +9,9 @@ pub mod timing;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
+use rayon::prelude::*;
 use serde::Serialize;
 
 use self::faults::Cost;
@@ -18,7 +20,7 @@ pub(crate) use self::timing::Spread;
 use self::timing::{Delivery, Timings, between, worst_window};
 use crate::check::index::Index;
 use crate::check::{Verdict, check};
-use crate::record::{Arrival, Census, Record, Send};
+use crate::record::{Arrival, Census, Device, Record, Send, Show};
 use crate::workload::Churn;
 use crate::{Micros, NEVER, SECOND_US};
 
@@ -112,6 +114,12 @@ pub struct Phase {
     pub saved_per_s: f64,
     /// Messages shown during it, a second.
     pub shows_per_s: f64,
+    /// Messages shown during it, for each send saved.
+    pub deliveries_per_send: f64,
+    /// Those of them that a device showed during the stay in which they fell due.
+    pub live_deliveries_per_send: f64,
+    /// Devices that came online during it, a second.
+    pub connects_per_s: f64,
     /// Delivery times of the sends that fell due in it.
     #[serde(flatten)]
     pub delivery: Spread,
@@ -167,8 +175,25 @@ fn spreads<K: Ord>(times: impl Iterator<Item = (K, Micros)>) -> BTreeMap<K, Spre
     groups.into_iter().map(|(key, times)| (key, Spread::of(times))).collect()
 }
 
+/// How many messages were shown `during` a time, and how many of those were live.
+fn count_shows(record: &Record, index: &Index, during: &Range<Micros>) -> (usize, usize) {
+    let of_device = |device: &Device| {
+        let shows = || device.shows.iter().filter(|show| during.contains(&show.at_us));
+        let is_live = |show: &&Show| {
+            let stay = device.stays.iter().rfind(|stay| stay.from_us <= show.at_us);
+            let send = index.position(show.message).map(|it| &index.sends[it]);
+            stay.zip(send).is_some_and(|(stay, send)| {
+                (stay.from_us..stay.until_us.unwrap_or(NEVER)).contains(&send.due_us)
+            })
+        };
+        (shows().count(), shows().filter(is_live).count())
+    };
+    record.devices.par_iter().map(of_device).reduce(|| (0, 0), |a, b| (a.0 + b.0, a.1 + b.1))
+}
+
 fn phases(
     record: &Record,
+    index: &Index,
     sends: &[&Send],
     [all, ordinary, bystanders]: [&[Delivery]; 3],
     catch_ups: &[(Arrival, Micros, Micros)],
@@ -182,11 +207,8 @@ fn phases(
             .iter()
             .filter(|send| send.saved_us.is_some_and(|at_us| during.contains(&at_us)))
             .count();
-        let shows = record
-            .devices
-            .iter()
-            .flat_map(|device| &device.shows)
-            .filter(|show| during.contains(&show.at_us));
+        let (shows, live) = count_shows(record, index, &during);
+        let stays = record.devices.iter().flat_map(|device| &device.stays);
         let spread = |deliveries| Spread::between(deliveries, from_us, until_us);
         let arrivals = || catch_ups.iter().filter(|(_, from_us, _)| during.contains(from_us));
         let current_us = arrivals().map(|(_, from_us, took)| from_us.saturating_add(*took));
@@ -198,7 +220,10 @@ fn phases(
             saved,
             refused: due().map(|send| u64::from(send.refusals)).sum(),
             saved_per_s: saved as f64 / secs,
-            shows_per_s: shows.count() as f64 / secs,
+            shows_per_s: shows as f64 / secs,
+            deliveries_per_send: shows as f64 / saved as f64,
+            live_deliveries_per_send: live as f64 / saved as f64,
+            connects_per_s: stays.filter(|it| during.contains(&it.from_us)).count() as f64 / secs,
             delivery: spread(all),
             ordinary: spread(ordinary),
             bystanders: spread(bystanders),
@@ -222,7 +247,8 @@ impl Report {
         let warm_ups = usize::from(run.phase_ends_us.len() > 1);
         let from_us = run.phase_ends_us[..warm_ups].last().copied().unwrap_or(0);
         let until_us = run.phase_ends_us.last().copied().unwrap_or(0);
-        let phases = phases(record, &sends, [&deliveries, &ordinary, &bystanders], &catch_ups);
+        let phases =
+            phases(record, &index, &sends, [&deliveries, &ordinary, &bystanders], &catch_ups);
         let lags = sends
             .iter()
             .filter(|send| send.due_us >= from_us)
@@ -307,11 +333,13 @@ impl fmt::Display for Report {
             let Phase { due, refused, saved_per_s, shows_per_s, .. } = phase;
             let note = if phase.warm_up { " (warm-up)" } else { "" };
             write!(f, "phase {}{note}: {due} due, {refused} refused, ", nth + 1)?;
+            writeln!(f, "{saved_per_s:.0} saved/s, {shows_per_s:.0} shows/s")?;
             writeln!(
                 f,
-                "{saved_per_s:.0} saved/s, {shows_per_s:.0} shows/s\n  delivery  {}",
-                phase.delivery
+                "  {:.1} live and {:.1} total deliveries a send, {:.0} connects/s",
+                phase.live_deliveries_per_send, phase.deliveries_per_send, phase.connects_per_s
             )?;
+            writeln!(f, "  delivery  {}", phase.delivery)?;
             writeln!(f, "  bystanders  {}", phase.bystanders)?;
         }
         self.faults.iter().try_for_each(|cost| writeln!(f, "{cost}"))?;

@@ -26,10 +26,8 @@ fn eligible(kind: Churn, person: &Person, now_us: Micros) -> bool {
 impl World<'_> {
     pub fn churn(&mut self) -> Option<()> {
         let kind = draw::weighted(&mut self.rng, self.workload.churn_mix.weights().into_iter())?;
-        let (people, now_us) = (&self.people, self.now_us);
-        let user = self
-            .churn_zipf
-            .pick(&mut self.rng, people.len(), |user| eligible(kind, &people[user], now_us))?;
+        let can = |person: &Person| eligible(kind, person, self.now_us);
+        let user = self.turns.pick(&mut self.churn_zipf, &mut self.rng, &self.people, can)?;
         let user = user as User;
         let mut devices = self.people[user as usize].devices.clone();
         devices.shuffle(&mut self.rng);
@@ -53,7 +51,9 @@ impl World<'_> {
             Churn::Regroup => self.regroup(user)?,
         };
         self.push(Action::Operate(user, Box::new(operation)));
-        self.restore_share();
+        if self.workload.circles.is_none() {
+            self.restore_share();
+        }
         Some(())
     }
 
@@ -91,9 +91,10 @@ impl World<'_> {
         let chat = draw::one(&mut self.rng, &self.people[user as usize].groups)?;
         let roster = self.rosters.get_mut(&chat)?;
         let admin = roster[0];
-        let joiner = Zipf::new(0.0)
-            .pick(&mut self.rng, self.people.len(), |other| !roster.contains(&(other as User)));
-        let joiner = joiner? as User;
+        let size = self.workload.circles.map_or(self.workload.users, |circles| circles.users);
+        let first = user - user % size;
+        let is_outside = |nth| !roster.contains(&(first + nth as User));
+        let joiner = first + Zipf::new(0.0).pick(&mut self.rng, size as usize, is_outside)? as User;
         roster.retain(|&member| member != user);
         roster.push(joiner);
         self.people[user as usize].groups.retain(|&group| group != chat);

@@ -7,6 +7,7 @@ mod population;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod turns;
 
 use rand::SeedableRng;
 
@@ -19,6 +20,8 @@ use crate::{ChatNo, DeviceNo, MessageNo, Micros, NEVER, User};
 pub struct Schedule {
     /// The number of users.
     pub users: u32,
+    /// The circles that those users make up, in order, if any: each one's seed and first conversation.
+    pub circles: Vec<(u64, ChatNo)>,
     /// Every device, including those that join later.
     pub devices: Vec<Device>,
     /// Every conversation.
@@ -264,6 +267,17 @@ impl Schedule {
     /// When the last phase ends.
     pub fn end_us(&self) -> Micros {
         self.phase_ends_us.last().copied().unwrap_or(0)
+    }
+
+    /// A user's circle, as a place in `circles`, and its own place in that circle.
+    pub fn circle_of(&self, user: User) -> Option<(u32, u32)> {
+        let size = self.users.checked_div(self.circles.len() as u32)?;
+        Some((user / size, user % size))
+    }
+
+    /// The number by which a user is dealt to a generator. A circle stays together.
+    pub fn lot(&self, user: User) -> u32 {
+        self.circle_of(user).map_or(user, |(circle, _)| circle)
     }
 
     /// The record of a message that has just fallen due.

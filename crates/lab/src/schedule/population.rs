@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use rand::seq::{SliceRandom, index};
 
 use super::draw::{self, Pool, Rng, Zipf};
+use super::turns::Turns;
 use super::{Backlog, ChatKind, Device, Schedule, Start};
 use crate::workload::{MAX_DEVICES, Workload};
 use crate::{ChatNo, DeviceNo, MessageNo, Micros, User};
@@ -62,16 +63,18 @@ pub(super) struct World<'a> {
     pub sender_zipf: Zipf,
     pub chat_zipf: Zipf,
     pub churn_zipf: Zipf,
+    pub turns: Turns,
 }
 
 impl<'a> World<'a> {
     pub fn new(workload: &'a Workload, rng: Rng) -> Self {
+        let users = if workload.circles.is_some() { 0 } else { workload.users };
         let mut world = Self {
             workload,
             rng,
-            schedule: Schedule { users: workload.users, ..Schedule::default() },
+            schedule: Schedule { users, ..Schedule::default() },
             now_us: 0,
-            people: vec![Person::default(); workload.users as usize],
+            people: vec![Person::default(); users as usize],
             states: Vec::new(),
             online: Pool::default(),
             offline: Pool::default(),
@@ -83,7 +86,12 @@ impl<'a> World<'a> {
             sender_zipf: Zipf::new(workload.sender_zipf),
             chat_zipf: Zipf::new(workload.chat_zipf),
             churn_zipf: Zipf::new(workload.churn_zipf),
+            turns: Turns::default(),
         };
+        if let Some(circles) = workload.circles {
+            world.begin_turns(circles);
+            return world;
+        }
         world.draw_devices();
         world.draw_chats();
         world.draw_sleepers();
@@ -112,10 +120,7 @@ impl<'a> World<'a> {
         for _ in 0..self.workload.groups {
             let size = draw::dist(&mut self.rng, &self.workload.group_size).min(users);
             let drawn = index::sample(&mut self.rng, users as usize, size as usize);
-            let members: Vec<User> = drawn.into_iter().map(|user| user as User).collect();
-            let chat = self.schedule.add_chat(ChatKind::Group, members.clone());
-            members.iter().for_each(|&user| self.people[user as usize].groups.push(chat));
-            self.rosters.insert(chat, members);
+            self.add_group(drawn.into_iter().map(|user| user as User).collect());
         }
         if self.workload.hot_size > 0 {
             self.hot_group = Some(
@@ -123,7 +128,19 @@ impl<'a> World<'a> {
                     .add_chat(ChatKind::HotGroup, (0..self.workload.hot_size.min(users)).collect()),
             );
         }
-        for person in &mut self.people {
+        self.shuffle_chats(0);
+    }
+
+    pub fn add_group(&mut self, members: Vec<User>) -> ChatNo {
+        let chat = self.schedule.add_chat(ChatKind::Group, members.clone());
+        members.iter().for_each(|&user| self.people[user as usize].groups.push(chat));
+        self.rosters.insert(chat, members);
+        chat
+    }
+
+    /// Decides which conversations are the busiest, for the users from `first` on.
+    pub fn shuffle_chats(&mut self, first: User) {
+        for person in &mut self.people[first as usize..] {
             person.contacts.shuffle(&mut self.rng);
             person.groups.shuffle(&mut self.rng);
         }
@@ -217,8 +234,13 @@ impl<'a> World<'a> {
         if let Some(&chat) = self.pairs.get(&key) {
             return chat;
         }
-        let chat = self.schedule.add_chat(kind, vec![user, other]);
+        let chat = self.add_pair(user, other, kind);
         self.pairs.insert(key, chat);
+        chat
+    }
+
+    pub fn add_pair(&mut self, user: User, other: User, kind: ChatKind) -> ChatNo {
+        let chat = self.schedule.add_chat(kind, vec![user, other]);
         if kind == ChatKind::Contacts {
             [user, other]
                 .into_iter()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::population::{State, World};
+use super::population::{Person, State, World};
 use super::{Action, ChatKind, Fault, FaultSize, draw};
 use crate::record::Arrival;
 use crate::workload::{Event, EventKind, Phase};
@@ -177,11 +177,10 @@ impl<'a> World<'a> {
     }
 
     fn ordinary_send(&mut self) -> Option<(DeviceNo, ChatNo)> {
-        let people = &self.people;
-        let user = self
-            .sender_zipf
-            .pick(&mut self.rng, people.len(), |user| !people[user].senders.is_empty())?;
-        let person = &people[user];
+        let is_online = |person: &Person| !person.senders.is_empty();
+        let user =
+            self.turns.pick(&mut self.sender_zipf, &mut self.rng, &self.people, is_online)?;
+        let person = &self.people[user];
         let device = draw::one(&mut self.rng, &person.senders)?;
         let to_group = self.rng.random_bool(self.workload.group_share) && !person.groups.is_empty();
         let chats = if to_group { &person.groups } else { &person.contacts };
@@ -189,6 +188,9 @@ impl<'a> World<'a> {
     }
 
     fn swap(&mut self) -> Option<()> {
+        if let Some(circles) = self.workload.circles {
+            return self.swap_in_turn(circles);
+        }
         let leaver = draw::one(&mut self.rng, self.online.items())?;
         self.connect_any()?;
         self.disconnect(leaver);
@@ -197,12 +199,16 @@ impl<'a> World<'a> {
 
     fn connect_any(&mut self) -> Option<()> {
         let device = draw::one(&mut self.rng, self.offline.items())?;
-        self.set_state(device, State::Online);
-        self.push(Action::Connect(device, Arrival::Swap));
+        self.connect(device);
         Some(())
     }
 
-    fn disconnect(&mut self, device: DeviceNo) {
+    pub fn connect(&mut self, device: DeviceNo) {
+        self.set_state(device, State::Online);
+        self.push(Action::Connect(device, Arrival::Swap));
+    }
+
+    pub fn disconnect(&mut self, device: DeviceNo) {
         self.set_state(device, State::Offline);
         self.push(Action::Disconnect(device));
     }
