@@ -194,6 +194,12 @@ impl<'a> Inbox<'a> {
         }
     }
 
+    /// Whether the device has shown this before, at another place. The checker names that fault better.
+    fn is_duplicate(&self, device: &Device, entry: &Entry) -> bool {
+        let id = self.ledger.stage.identify(entry.id);
+        device.log.shows.iter().any(|show| Some((show.message, show.offer)) == id)
+    }
+
     /// Whether the device has its author's facts, and has shown the entries that its hints name.
     fn is_ready(&mut self, device: &mut Device, chat: ChatNo, stored: &Stored) -> bool {
         let entry = &stored.entry;
@@ -252,7 +258,7 @@ impl<'a> Inbox<'a> {
             is_sound
         } else if let Body::Message { generation, .. } = entry.body {
             log.generation.as_ref().is_some_and(|it| it.number == generation)
-                && self.ledger.is_sound(stored)
+                && (self.ledger.is_sound(stored) || self.is_duplicate(device, entry))
         } else {
             entry.is_marker() || self.ledger.is_signed(entry)
         };

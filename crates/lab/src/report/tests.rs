@@ -92,3 +92,17 @@ fn a_fault_answers_for_its_own_span_and_its_aftermath() {
     let figures = |cost: &Cost| (cost.after_onset.p99_ms, cost.slowest[0].shown_ms);
     assert_eq!(Vec::from_iter(report.faults.iter().map(figures)), [(108.0, 508.0), (0.0, 908.0)]);
 }
+
+#[test]
+fn a_delivery_is_live_if_its_device_was_online_from_when_it_fell_due() {
+    let per_send = |report: Report| {
+        (report.phases[1].live_deliveries_per_send, report.phases[1].deliveries_per_send)
+    };
+    assert_eq!(per_send(report(|_| {})), (2.0, 2.0));
+    let late = report(|r| {
+        r.devices[1].stays =
+            vec![Stay { arrival: Arrival::Swap, from_us: 2_500_000, until_us: None }];
+        r.devices[1].shows.iter_mut().for_each(|show| show.at_us += 2 * SECOND_US);
+    });
+    assert_eq!(per_send(late), (1.5, 2.0));
+}

@@ -12,6 +12,40 @@ fn everyday(seed: i64) -> Workload {
     }
 }
 
+fn in_circles(seed: i64, scale: f64) -> Workload {
+    let text = include_str!("../../../../workloads/tenth.toml");
+    Workload { seed, churn_per_s: 5.0, ..Workload::parse(text, Some(scale)).unwrap() }
+}
+
+#[test]
+fn a_circle_is_the_same_with_other_traffic_and_in_a_larger_population() {
+    let full =
+        Workload::parse(include_str!("../../../../workloads/two-million.toml"), None).unwrap();
+    assert!(Schedule::of(&in_circles(1, 0.1).circle(7)) == Schedule::of(&full.circle(7)));
+    assert!(full.circle(7).seed != full.circle(8).seed);
+}
+
+#[test]
+fn circles_keep_the_rate_of_connects_and_the_number_online() {
+    let workload = in_circles(1, 0.1);
+    let schedule = Schedule::of(&workload);
+    let at_first = schedule.devices.iter().filter(|it| it.start == Start::Online).count() as f64;
+    let (mut online, mut connects) = (at_first, 0.0);
+    for Step { at_us, action } in &schedule.steps {
+        match action {
+            Action::Connect(..) => {
+                online += 1.0;
+                connects += f64::from(*at_us >= schedule.phase_ends_us[0]);
+            }
+            Action::Disconnect(_) => online -= 1.0,
+            _ => {}
+        }
+        assert!((0.9 * at_first..1.7 * at_first).contains(&online), "{online} of {at_first}");
+    }
+    let wanted = workload.reconnects_per_s * (workload.secs() - workload.phases[0].secs);
+    assert!((connects / wanted - 1.0).abs() < 0.1, "{connects} connects, wanted {wanted}");
+}
+
 #[test]
 fn the_seed_alone_fixes_the_schedule() {
     assert!(Schedule::of(&everyday(1)) == Schedule::of(&everyday(1)));
@@ -46,8 +80,8 @@ fn rates_and_shares_follow_the_file() {
 
 #[test]
 fn every_step_is_possible_when_it_falls_due() {
-    for seed in 0..5 {
-        let schedule = Schedule::of(&everyday(seed));
+    for workload in (0..5).map(everyday).chain([in_circles(0, 0.01)]) {
+        let schedule = Schedule::of(&workload);
         let starting = |keep: fn(Start) -> bool| -> BTreeSet<DeviceNo> {
             (0..)
                 .zip(&schedule.devices)
