@@ -64,17 +64,18 @@ fn every_operation_survives_a_kill_and_a_loss_planted_in_the_record_is_caught() 
 fn on_two_generators(nodes: &Local, args: &[&str]) -> (Value, String) {
     let (cluster, operator) = (nodes.cluster.cluster_file(), nodes.cluster.dir().join("operator"));
     let mut ports = lanternpost_devcluster::Ports::default();
-    let meet = ports.take().unwrap();
-    let log = tempfile::NamedTempFile::new().unwrap();
+    let meet = ports.take().expect("a port is free");
+    let log = nodes.cluster.dir().join("first.log");
     let generator = |index| {
         let place = ["--generators", "2", "--generator", index, "--meet", &meet];
-        let target =
-            ["--cluster", cluster.to_str().unwrap(), "--operator", operator.to_str().unwrap()];
-        command(&[&["run"], args, &place[..], &target[..]].concat())
+        let mut command = command(&[&["run"], args, &place[..]].concat());
+        command.arg("--cluster").arg(&cluster).arg("--operator").arg(&operator);
+        command
     };
-    let labs = [generator("1").spawn(), generator("0").stderr(log.reopen().unwrap()).spawn()];
-    let [(second_clean, _), (clean, report)] = labs.map(|lab| finish(lab.unwrap()));
-    let log = std::fs::read_to_string(log.path()).unwrap();
+    let file = std::fs::File::create(&log).expect("the log can be written");
+    let labs = [generator("1").spawn(), generator("0").stderr(file).spawn()];
+    let [(second_clean, _), (clean, report)] = labs.map(|lab| finish(lab.expect("the lab starts")));
+    let log = std::fs::read_to_string(log).expect("the log can be read");
     assert!(clean && second_clean, "{log}{report:#}");
     (report, log)
 }

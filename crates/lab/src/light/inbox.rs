@@ -217,10 +217,12 @@ impl<'a> Inbox<'a> {
     }
 
     /// Whether the device has fetched an epoch's fact. If not, it wants to. Setup spares it the light accounts'.
+    /// So do circles, whose devices are on their first visit of the run but stand for long-standing ones.
     pub fn knows(&mut self, device: &mut Device, account: AccountId, epoch: EpochId) -> bool {
         let (Ledger { accounts, stage, .. }, count) = (self.ledger, device.known.facts(account));
+        let is_spared = || stage.clock.now_us() < 0 || !stage.schedule.circles.is_empty();
         if *count == 0
-            && (account == self.me.account || stage.clock.now_us() < 0)
+            && (account == self.me.account || is_spared())
             && let Some(founder) = accounts.light.get(&account)
         {
             *count = founder.devices.len() as u32;

@@ -17,9 +17,8 @@ use crate::dormant::Founder;
 use crate::driver::Stage;
 use crate::{ChatNo, Micros, NEVER};
 
-/// A call that fails is made again after this long, which doubles up to [`DOUBLINGS`] times.
-const RETRY_US: Micros = 25_000;
-const DOUBLINGS: u32 = 5;
+/// The first wait after a setback, which then doubles.
+const RETRY_US: Micros = 10_000;
 const SIGN_INS_PER_NODE: u32 = 4;
 
 /// What a call is for. Only one for each purpose is open at a time.
@@ -31,6 +30,18 @@ pub(super) enum Purpose {
     Facts(AccountId),
     GroupFacts(ChatNo),
     Send(ChatNo),
+}
+
+impl Purpose {
+    /// As a real device's: how many setbacks in a row cost no wait, and the longest wait.
+    fn patience(self) -> (u32, Micros) {
+        match self {
+            Self::Send(_) => (1, 400_000),
+            Self::Moved => (1, 2_000_000),
+            Self::GroupFacts(_) => (1, 1_000_000),
+            Self::Read(_) | Self::Facts(_) | Self::SignIn => (0, 1_000_000),
+        }
+    }
 }
 
 pub(super) struct Visit<'a> {
@@ -142,8 +153,12 @@ impl<'a> Visit<'a> {
     /// Puts the next call for `purpose` off, by `least_us` or more.
     pub fn back_off(&mut self, purpose: Purpose, least_us: Micros) {
         let (setbacks, at_us) = self.retries.entry(purpose).or_default();
-        let wait_us = RETRY_US << DOUBLINGS.min(*setbacks);
-        *at_us = self.stage.clock.now_us() + least_us.max(rand::random_range(wait_us / 2..wait_us));
+        let (free, most_us) = purpose.patience();
+        let wait_us = setbacks.checked_sub(free).map_or(0, |doublings| {
+            let wait_us = most_us.min(RETRY_US << doublings.min(20));
+            rand::random_range(wait_us / 2..wait_us)
+        });
+        *at_us = self.stage.clock.now_us() + least_us.max(wait_us);
         *setbacks += 1;
     }
 
@@ -215,9 +230,12 @@ impl<'a> Visit<'a> {
         tracing::debug!(self.device.log.device, ?purpose, %failure, "a call is retried");
         let least_us = match (purpose, failure) {
             (Purpose::Send(chat), Failure::Denied(denial)) => self.refuse(chat, &denial),
-            (_, Failure::Unavailable { retry_ms, .. }) => Micros::from(retry_ms) * 1_000,
+            (Purpose::Send(_) | Purpose::SignIn, Failure::Unavailable { retry_ms, .. }) => {
+                Micros::from(retry_ms) * 1_000
+            }
             _ => 0,
         };
+        self.doubts_heads |= purpose == Purpose::Moved;
         self.back_off(purpose, least_us);
         if purpose == Purpose::SignIn && self.retries[&purpose].0.is_multiple_of(SIGN_INS_PER_NODE)
         {

@@ -152,3 +152,48 @@ fn a_lone_user_skips_what_it_cannot_do() {
     let schedule = Schedule::of(&Workload { users: 1, hot_size: 0, ..everyday(3) });
     assert!(schedule.skipped > 0 && schedule.backlogs.is_empty());
 }
+
+/// The live and total deliveries for each send that the schedule asks for in its second phase.
+fn deliveries_per_send(schedule: &Schedule) -> (f64, f64) {
+    let mut owned = vec![Vec::new(); schedule.users as usize];
+    (0..).zip(&schedule.devices).for_each(|(no, it): (usize, _)| owned[it.user as usize].push(no));
+    let mut is_online: Vec<_> =
+        schedule.devices.iter().map(|it| it.start == Start::Online).collect();
+    let (mut missed, during) = (vec![0.0; is_online.len()], &schedule.phase_ends_us[..2]);
+    let (mut sends, mut live, mut caught_up) = (0.0, 0.0, 0.0);
+    for Step { at_us, action } in schedule.steps.iter().take_while(|it| it.at_us < during[1]) {
+        let counts = f64::from(*at_us >= during[0]);
+        match *action {
+            Action::Send(message) => {
+                let Message { device, chat, .. } = schedule.messages[message as usize];
+                sends += counts;
+                let users = schedule.chats[chat as usize].users.iter();
+                for &other in users.flat_map(|&user| &owned[user as usize]) {
+                    match is_online[other] {
+                        true => live += counts * f64::from(other != device as usize),
+                        false => missed[other] += 1.0,
+                    }
+                }
+            }
+            Action::Connect(device, _) => {
+                is_online[device as usize] = true;
+                caught_up += counts * std::mem::take(&mut missed[device as usize]);
+            }
+            Action::Disconnect(device) => is_online[device as usize] = false,
+            _ => {}
+        }
+    }
+    (live / sends, (live + caught_up) / sends)
+}
+
+#[test]
+fn the_large_workloads_keep_the_targets_deliveries() {
+    let tenth = include_str!("../../../../workloads/tenth.toml");
+    for text in [tenth, include_str!("../../../../workloads/two-million.toml")] {
+        let mut workload = Workload::parse(text, None).unwrap();
+        workload.phases.truncate(2);
+        let schedule = Schedule::of(&workload);
+        let (live, total) = deliveries_per_send(&schedule);
+        assert!((4.1..4.7).contains(&live) && (18.0..21.5).contains(&total), "{live}, {total}");
+    }
+}
