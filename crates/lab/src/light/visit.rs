@@ -230,9 +230,8 @@ impl<'a> Visit<'a> {
         tracing::debug!(self.device.log.device, ?purpose, %failure, "a call is retried");
         let least_us = match (purpose, failure) {
             (Purpose::Send(chat), Failure::Denied(denial)) => self.refuse(chat, &denial),
-            (Purpose::Send(_) | Purpose::SignIn, Failure::Unavailable { retry_ms, .. }) => {
-                Micros::from(retry_ms) * 1_000
-            }
+            (Purpose::Moved | Purpose::Read(_) | Purpose::GroupFacts(_), _) => 0,
+            (_, Failure::Unavailable { retry_ms, .. }) => Micros::from(retry_ms) * 1_000,
             _ => 0,
         };
         self.doubts_heads |= purpose == Purpose::Moved;
