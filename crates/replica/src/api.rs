@@ -43,7 +43,8 @@ pub trait Machine: Sized {
 
     /// Writes back all that is held only in memory, so that [`Machine::open`] would find it.
     ///
-    /// Replicas flush at different moments, so a flush must not change any later result.
+    /// Replicas flush at different moments, so a flush must not change any later result. It must
+    /// write a key that has changed since the last flush, even if that has changed back.
     fn flush(&mut self, kv: &mut Kv);
 }
 

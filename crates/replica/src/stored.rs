@@ -46,6 +46,8 @@ pub(crate) const REPLICA_KEY: u8 = b'r';
 pub(crate) const WHOLE_IN_KEY: u8 = b'w';
 /// And whether it may not serve as its shard's only voter.
 pub(crate) const WENT_ALONE_KEY: u8 = b'a';
+/// And which keys each of its latest flushes has written.
+pub(crate) const REWRITES_KEYS: std::ops::Range<u8> = 128..144;
 /// And whether a backup has shown that its shard has lost entries.
 pub(crate) const FORKED_KEY: u8 = b'f';
 

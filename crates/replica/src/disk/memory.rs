@@ -163,7 +163,14 @@ impl MemoryDisk {
         }
     }
 
-    /// The same for each replica's first record. This disk takes no fellow's records in its place.
+    /// The flushed keys of the replica that has the most, damaged or not.
+    pub fn keys(&self) -> BTreeMap<Bytes, Bytes> {
+        let inner = self.lock();
+        let all = inner.contents.states.values().map(|state| &state.keys);
+        all.max_by_key(|keys| keys.len()).cloned().unwrap_or_default()
+    }
+
+    /// Damages each replica's first record. This disk takes no fellow's records in its place.
     pub fn damage_record(&self) {
         for state in self.lock().contents.states.values_mut() {
             state.damaged_record = state.records.keys().next().copied();

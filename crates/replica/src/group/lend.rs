@@ -2,14 +2,17 @@
 //!
 //! A copy is pieced together only from replicas that have applied the same commands. One that is
 //! stuck at a command asks the others what that command reads. A fellow that has gone further works
-//! that out again from what it has flushed, and from its log.
+//! that out again from what it has flushed, and from its log. One that has flushed past the command
+//! lends only what it knows to be [unchanged](super::rewrites).
 
 use raft::Storage;
 use raft::eraftpb::EntryType;
 
 use super::Group;
+use super::rewrites::{self, Rewrites};
 use crate::backup::commands;
 use crate::context::Context;
+use crate::disk::{Keys, LogOp};
 use crate::frame::Item;
 use crate::kv::{KeyRead, Lent, Read};
 use crate::stored::{MAP_GROUP, Position, node_of};
@@ -31,6 +34,17 @@ pub(super) struct Loans {
     /// Until when a fellow that has asked may ask again, and one that is set aside may come back.
     lends_until_ms: u64,
     awaits_until_ms: u64,
+    rewrites: Rewrites,
+    /// The note of the flush under way. It joins the write that trims the log, so no flush waits for it.
+    pub note: Option<LogOp>,
+}
+
+/// A second instance of the shard, which follows a fellow from one loan to the next.
+pub(super) struct Replay<M> {
+    kv: Kv,
+    machine: M,
+    index: u64,
+    commands: u64,
 }
 
 /// A read that the next entry waits for, and that has met damage.
@@ -66,6 +80,9 @@ impl<M: Machine> Group<M> {
     }
 
     pub(crate) fn tick_loans(&mut self, cx: &mut Context<M>) {
+        if cx.now_ms >= self.backlog.loans.lends_until_ms {
+            self.replay = None;
+        }
         if self.missing.is_empty() && !self.backlog.loans.is_borrowing() {
             return;
         }
@@ -104,39 +121,69 @@ impl<M: Machine> Group<M> {
         }
     }
 
+    /// Notes the `keys` of a flush that begins.
+    pub(super) fn note_flush(&mut self, cx: &Context<M>, keys: &Keys) {
+        let (log, span) = (&*cx.shared.disk.log, self.flushed..self.applied.at);
+        let note = self.backlog.loans.rewrites.note(log, self.kv.slot(), span, keys);
+        (self.backlog.loans.note, self.replay) = (Some(note), None);
+    }
+
     /// What `read` found once the log was applied up to `at`, if this replica can still tell.
     ///
-    /// This waits for the disk, and applies up to one flush of commands again. Only a replica that
-    /// its shard can't do without ever asks.
+    /// This waits for the disk, and the loans to one fellow apply up to one flush of commands again
+    /// between them. Only a replica that its shard can't do without ever asks.
     pub(crate) fn lend(&mut self, cx: &Context<M>, at: Position, read: &KeyRead) -> Option<Lent> {
         if !self.doubt.is_cleared()
             || self.shard() == MAP_GROUP
             || self.sealed.is_some()
-            || !(self.flushed.index..=self.durable.min(self.applied.at.index)).contains(&at.index)
-            || self.raft.store().term(at.index) != Ok(at.term)
+            || at.index > self.durable.min(self.applied.at.index)
+            || self.raft.store().term(at.index).is_ok_and(|term| term != at.term)
         {
             return None;
         }
-        let (mut kv, mut count) =
-            (Kv::new(cx.shared.disk.state.clone(), self.kv.slot()), self.flushed_commands);
-        let indexes = self.flushed.index + 1..at.index + 1;
+        let (disk, slot) = (&cx.shared.disk, self.kv.slot());
+        let lent = match at.index < self.flushed.index {
+            true => Kv::new(disk.state.clone(), slot).lend(read).filter(|lent| {
+                rewrites::is_unchanged(&*disk.log, slot, at..self.flushed, read, lent)
+            })?,
+            false => {
+                let replay = self.replay_to(cx, at)?;
+                let lent = replay.kv.lend(read)?;
+                self.replay = Some(replay);
+                lent
+            }
+        };
+        self.backlog.loans.lends_until_ms = cx.now_ms + HOLD_MS;
+        Some(lent)
+    }
+
+    fn replay_to(&mut self, cx: &Context<M>, at: Position) -> Option<Box<Replay<M>>> {
+        if self.raft.store().term(at.index) != Ok(at.term) {
+            return None;
+        }
+        let (disk, slot) = (&cx.shared.disk, self.kv.slot());
+        let mut replay =
+            self.replay.take().filter(|it| it.index <= at.index).unwrap_or_else(|| {
+                let (kv, commands) = (Kv::new(disk.state.clone(), slot), self.flushed_commands);
+                let machine = M::open(&cx.shared.machines, self.shard(), commands, &kv);
+                Box::new(Replay { kv, machine, index: self.flushed.index, commands })
+            });
+        let Replay { kv, machine, index, commands: count } = &mut *replay;
+        let indexes = std::mem::replace(index, at.index) + 1..at.index + 1;
         let entries = match indexes.is_empty() {
             true => Vec::new(),
-            false => cx.shared.disk.log.entries(self.kv.slot(), indexes, usize::MAX).ok()?,
+            false => disk.log.entries(slot, indexes, usize::MAX).ok()?,
         };
-        let mut machine = M::open(&cx.shared.machines, self.shard(), count, &kv);
         let batches = entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
         for command in batches.flat_map(|entry| commands(&entry.data)) {
             if kv.is_lost() {
                 return None;
             }
-            count += 1;
-            kv.change(|kv| machine.apply(count, &command, kv));
-            machine.keep(&mut kv);
+            *count += 1;
+            kv.change(|kv| machine.apply(*count, &command, kv));
+            machine.keep(kv);
         }
         kv.change(|kv| machine.flush(kv));
-        let lent = kv.lend(read)?;
-        self.backlog.loans.lends_until_ms = cx.now_ms + HOLD_MS;
-        Some(lent)
+        Some(replay)
     }
 }

@@ -31,7 +31,21 @@ pub(crate) struct Lent {
     is_all: bool,
 }
 
+impl Lent {
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.pairs.iter().map(|(key, _)| &key.0[..])
+    }
+}
+
 impl KeyRead {
+    /// Whether it could have found `key`.
+    pub(crate) fn covers(&self, key: &[u8]) -> bool {
+        match self {
+            Self::Key(own) => own.0 == key,
+            Self::Scan(prefix, _) => key.starts_with(&prefix.0),
+        }
+    }
+
     pub(crate) fn of(read: &Read) -> Option<Self> {
         match read.clone() {
             Read::Key(key) => Some(Self::Key(Blob(key))),

@@ -561,9 +561,9 @@ impl<M: Machine> RaftHost<M> {
         cx.shared.unflushed_bytes -= self.storage.flushing_bytes;
         let (log_bytes, limit_bytes) =
             (self.storage.log_bytes, cx.control.config.tuning.retain_log_bytes);
+        self.groups.values_mut().for_each(|group| group.flush_done(cx));
         let queued = cx.shared.log.ops.len();
         for group in self.groups.values_mut() {
-            group.flush_done();
             // A replica that has just been sent a copy needs all the log since that began.
             let is_over =
                 log_bytes > limit_bytes.saturating_mul(if group.feeds_laggard(cx) { 8 } else { 1 });

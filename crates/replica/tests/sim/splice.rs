@@ -9,7 +9,10 @@ use tempfile::TempDir;
 
 use crate::chaos;
 use crate::real_disk::{self, files, folder};
-use crate::toy::{COLD_COMMAND_BYTES, LOGS, RECALL_COMMAND_BYTES, RECALLED, cold_key};
+use crate::toy::{
+    COLD_COMMAND_BYTES, DELETE_COMMAND_BYTES, LOGS, OVERWRITE_COMMAND_BYTES, RECALL_COMMAND_BYTES,
+    RECALLED, cold_key,
+};
 use crate::world::World;
 
 /// Stores some megabytes of keys that only a copy or the scrub reads, and comes to rest.
@@ -286,21 +289,47 @@ fn random_faults_while_a_key_is_lent_lose_nothing() {
     });
 }
 
-/// The command may have overwritten the key, so after the flush no disk need hold what it read.
-#[test]
-#[should_panic(expected = "the shard has stopped")]
-fn limit_a_key_is_lent_by_a_replica_that_has_flushed_past_the_command() {
+/// Node 1 misses commands that read its damaged key, and node 2 flushes them `flushes` times.
+fn flushed_past(flushes: u64, bytes: usize) -> World {
     let mut world = World::serving(1, 3, 1, 3);
     fill(&mut world);
     world.kill(1);
-    (world.command_bytes, world.load) = (RECALL_COMMAND_BYTES, 0.01);
-    world.run(5_000);
-    world.load = 0.0;
-    world.run(3_000);
+    world.run_until(5_000, |world| world.host(2).leader(0).is_some_and(|it| it != 1));
+    for bytes in [RECALL_COMMAND_BYTES].into_iter().chain((1..flushes).map(|_| bytes)) {
+        let leader = world.host(2).leader(0).unwrap();
+        world.command_bytes = bytes;
+        world.propose(leader, 0).unwrap();
+        world.run(2 * world.config.tuning.flush_every_ms);
+    }
+    world.command_bytes = 8;
     (1..).zip([RECALLED, 2_000]).for_each(|(id, at)| world.node(id).disk.damage_key(&cold_key(at)));
-    world.kill(3);
+    [2, 3].into_iter().for_each(|id| world.kill(id));
     world.node(3).disk = MemoryDisk::new();
-    [1, 3].into_iter().for_each(|id| world.start(id));
+    (1..=3).for_each(|id| world.start(id));
+    world
+}
+
+#[test]
+fn an_unchanged_key_is_lent_by_a_replica_that_has_flushed_past_the_command_and_restarted() {
+    for flushes in [1, 5, 14] {
+        heal(&mut flushed_past(flushes, RECALL_COMMAND_BYTES));
+    }
+}
+
+/// The checker compares each command's result between the replicas, with the lent keys in it.
+#[test]
+fn a_key_is_not_lent_as_it_is_once_it_has_been_overwritten_or_deleted() {
+    for bytes in [OVERWRITE_COMMAND_BYTES, DELETE_COMMAND_BYTES] {
+        let mut world = flushed_past(2, bytes);
+        world.run(60_000);
+        assert!(world.host(1).applied(0) < Some(world.checker.length(0) as u64));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn known_issue_a_key_is_lent_by_a_replica_that_has_flushed_many_times_since() {
+    let mut world = flushed_past(20, 8);
     world.run(60_000);
     assert!(world.host(3).applied(0).is_some(), "the shard has stopped");
 }

@@ -10,6 +10,9 @@ pub const HUGE_COMMAND_BYTES: usize = 11;
 pub const COLD_COMMAND_BYTES: usize = 999;
 /// One of this length reads the cold key of the command at [`RECALLED`], and scans past it.
 pub const RECALL_COMMAND_BYTES: usize = 13;
+/// Commands of these lengths change that key, and delete one that the scan comes upon.
+pub const OVERWRITE_COMMAND_BYTES: usize = 14;
+pub const DELETE_COMMAND_BYTES: usize = 15;
 pub const RECALLED: u64 = 1_001;
 
 /// Keeps a hash of all commands in memory, and writes it back only on a flush.
@@ -58,8 +61,11 @@ impl Machine for Toy {
         if command.len() == HUGE_COMMAND_BYTES {
             kv.put(b"huge", (0..5_000_000).flat_map(|n| (n ^ id).to_be_bytes()).collect::<Bytes>());
         }
-        if command.len() == COLD_COMMAND_BYTES {
-            kv.put(&cold_key(index), command.clone());
+        match command.len() {
+            COLD_COMMAND_BYTES => kv.put(&cold_key(index), command.clone()),
+            OVERWRITE_COMMAND_BYTES => kv.put(&cold_key(RECALLED), command.clone()),
+            DELETE_COMMAND_BYTES => kv.delete(&cold_key(RECALLED + 1)),
+            _ => {}
         }
         kv.append(index % LOGS, index, command.clone());
         (id, self.chain)

@@ -12,6 +12,7 @@ mod group_guards;
 mod guards;
 mod guests;
 mod invitations;
+mod lending;
 mod limits;
 mod link_order;
 mod overload;
