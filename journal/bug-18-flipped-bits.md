@@ -69,6 +69,7 @@ The shard still stayed down if a command that was already committed needed a dam
 
 The one that is stuck now asks its fellows what that command reads. A fellow opens a second instance of the shard on what it has flushed, replays its log up to the command, and *lends* the key or the scan. Both then reach the same command, and the copy is pieced together as before.
 Only a replica that has come back for its vote asks, so no healthy shard pays for this. The lender's core waits for the disk during the replay, which we did not time.
+At first each loan replayed from the flush again, so a key that every command reads cost time in the square of the log's length. The second instance is now kept from one loan to the next.
 
 | Option | Verdict |
 |---|---|
@@ -84,12 +85,42 @@ We had judged that this would help for at most 30 s, until the next flush. But a
 
 Our first story on memory disks passed with the lending taken out, since their damage reached only copies. It now reaches every read.
 `a_copy_is_pieced_together_although_a_committed_command_needs_a_damaged_key` was expected to fail until then, on real trees. `a_fellow_lends_a_damaged_key_whenever_its_flush_is_due` and `random_faults_while_a_key_is_lent_lose_nothing` are new.
-All three use the toy machine. The store's own commands were not replayed for a loan in any test.
+All three use the toy machine.
+
+## A fellow that has flushed past the command
+
+We had called this impossible, since the command may have overwritten the key. A second model saw that the `limit_` test overwrote nothing. Nor is the case rare among these faults: a replica that comes back replays from its own last flush, and its fellow's is as often later as not.
+
+Each flush now leaves a note in the log, with four bytes of hash for each key that it put, and the keys that it deleted. A replica keeps its last 16 notes, also through a restart. If they reach back to the command and name no key of the read, it lends what it has now.
+
+| Option | Verdict |
+|---|---|
+| Lend the present value, replay, and compare the results. | Unsound. A wrong value may change only what lies in the fellow's own damage. |
+| A version on every key | It says nothing of a key that was deleted, and changes every stored row. |
+| One note for all flushes, written before the flush | Built first. With a node down it could grow to 160 KB a replica, and was written again at every flush. |
+| One note for each flush, written before it | Built second. The flush then waited for a write to the log, and two stories with tight times failed. |
+| **One note for each flush, written after it with the trim** | Kept. A crash between the two leaves a gap in the notes, and nothing is lent across it. |
+| Keep the old value of each key that a flush overwrites. | Not built. It would cover overwritten keys, but adds a read and a second value to every key that a healthy node writes. |
+
+`crates/sim/tests/cluster/lending.rs` runs the store's own commands: sends, a link, a removal and a new group. It damages one key of each kind in turn, and compares every key of the healed replicas, byte for byte, with a run that had no damage. No key ever differed. Of 32 kinds, the shard healed for so many:
+
+| Kind of key | Kinds | The fellow has not flushed | It has, with no notes | It has, with notes |
+|---|---|---|---|---|
+| Unchanged since the asker's flush | 17 | 17 | 14 | 17 |
+| Overwritten since | 11 | 11 | 0 | 0 |
+| Read when the replica opens | 4 | 0 | 0 | 0 |
+
+The 14 were not read by any command. So the notes help less with the real store than with the toy, because most commands write what they read.
 
 ## What is left
 
-If the one that is ahead has flushed past the command before the other meets its damage, no design can always mend it. The command may have overwritten the key that it read, and have put its result into that replica's bad block. Then no disk holds either.
-`limit_a_key_is_lent_by_a_replica_that_has_flushed_past_the_command` shows the stop. Where the key has not been overwritten, a version on every key could still prove that. The same key on both disks is gone in any case, and a replica that can't even be opened asks for nothing.
+Each needs a lost disk and damaged keys on both others, and has a test that begins with `known_issue_a_key_is_lent`.
+
+- The fellow has flushed both the command and a change to the key. Only if the command's result also fell into the fellow's own damage is the data really gone.
+- The fellow has flushed over 16 times since.
+- The damaged key is one that the store reads when it opens, such as the running hash of the commands. Such a replica never gets as far as to ask.
+
+The same key on both disks is gone in any case.
 
 ## Attempts to break it
 

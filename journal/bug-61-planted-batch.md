@@ -56,6 +56,8 @@ We then believed that one crashed node beside two that had stopped cleanly could
 The three disks are the same in both runs. The first needs the write dropped, and the second needs it kept, since one old disk must lose nothing. `what_only_a_crashed_node_holds_is_kept_since_another_disk_may_be_an_old_one` is the second run, on today's logs.
 Only the operator knows that no disk was put back, so the upgrade steps ask the operator to replace the node.
 
+A second model checked this argument and found no gap: the planted bytes can also hold the election that the second run needs. One other answer is safe in both runs, which is to stop and ask. That would put to the operator the question that the upgrade steps already do, and the operator can't answer it either once most of a shard's nodes have crashed.
+
 ## Attempts to break it
 A model review found that the fix had brought a race. A survey could open a spare just as the log took it, read the new header, take the
 file for an unwiped spare, and stop the node when it failed to delete it. `a_spare_that_is_taken_during_a_survey_is_no_failure` holds

@@ -331,3 +331,7 @@ A change to the messages about clocks shifted the simulator's dice. Each of thes
 |---|---|
 | `members_that_settle_at_once_stop_after_one_round` | It held the rotations back only once the leaving had ended, so one could slip through first. It now holds them from the start. |
 | `a_removed_device_gets_no_entries_at_a_node_that_is_cut_off_from_its_account` | Its sender could prefer a node that the story cuts off, where a send is refused. It now cuts off nodes that the sender does not prefer. |
+
+## A limit that was none
+
+`limit_a_key_is_lent_by_a_replica_that_has_flushed_past_the_command` expected a shard to stop. [That is now fixed](bug-18-flipped-bits.md#a-fellow-that-has-flushed-past-the-command), and `an_unchanged_key_is_lent_by_a_replica_that_has_flushed_past_the_command_and_restarted` demands that it heals. Three `known_issue_*` tests show what is left.
