@@ -322,7 +322,7 @@ fn a_key_is_not_lent_as_it_is_once_it_has_been_overwritten_or_deleted() {
     for bytes in [OVERWRITE_COMMAND_BYTES, DELETE_COMMAND_BYTES] {
         let mut world = flushed_past(2, bytes);
         world.run(60_000);
-        assert!(world.host(1).applied(0) < Some(world.checker.length(0) as u64));
+        assert!(world.host(1).applied(0) < Some(world.checker.length(0)));
     }
 }
 
