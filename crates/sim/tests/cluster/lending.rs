@@ -55,11 +55,11 @@ fn heals(key: &[u8], due: &Keys, fellow_flushes: bool) -> bool {
     }
     world.kill_node(3);
     *world.disk(3) = MemoryDisk::new();
-    let other = due.keys().rfind(|it| it[0] == CLAIMS && *it != key).unwrap();
+    let other = due.keys().rfind(|it| it[0] == CLAIMS && *it != key).expect("three names");
     world.disk(1).damage_key(key);
     world.disk(2).damage_key(other);
     [1, 3].into_iter().for_each(|id| world.start_node(id));
-    let has_copy = |world: &mut World| world.node(3).unwrap().host().applied(0).is_some();
+    let has_copy = |world: &mut World| world.node(3).expect("it runs").host().applied(0).is_some();
     if !world.run_until(90_000, has_copy) {
         return false;
     }
