@@ -408,6 +408,7 @@ pub struct Append {
     /// Beside a change that names no key record, the `seq` up to which its author has read all that
     /// an earlier version may not skip. `None` is not checked.
     #[n(6)]
+    #[serde(skip)]
     pub read_to: Option<u64>,
 }
 
