@@ -8,6 +8,9 @@ use lanternpost_wire::{Call, Failure, Request};
 
 /// Left free in the node's windows, for the session's own pings.
 const HEADROOM: usize = 64;
+/// Distance alone can make an answer take this long.
+const PROMPT_MS: u64 = 250;
+const LONGEST_REST_MS: u64 = 4_000;
 
 /// Why a call got no successful answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,6 +92,11 @@ impl<T> Calls<T> {
         };
         self.lag_ms = (self.lag_ms + now_ms - sent_ms) / 2;
         Some(tag)
+    }
+
+    /// A node that answers slowly is short of time, so the slower it is, the less often it is asked again.
+    pub(super) fn rest_ms(&self) -> u64 {
+        (3 * self.lag_ms.saturating_sub(PROMPT_MS)).min(LONGEST_REST_MS)
     }
 
     /// The call waits for its turn at the node, so its being late says nothing of the link.

@@ -233,6 +233,11 @@ impl<T> Session<T> {
         (2 * self.calls.lag_ms).clamp(least_ms, LONGEST_LAG_MS)
     }
 
+    /// The least that a call which has failed waits to be made again.
+    pub(crate) fn rest_ms(&self) -> u64 {
+        self.calls.rest_ms()
+    }
+
     /// Ends a call without sending it.
     pub(crate) fn refuse(&mut self, tag: T) {
         self.happenings.push_back(Happening::Answer(tag, Err(Lost::NotSent)));
@@ -277,10 +282,13 @@ impl<T> Session<T> {
             Input::Connected(..) => {}
             Input::Progress(_) => link.progress_ms = Some(now_ms),
             Input::Closed(_) => self.reject_node(now_ms),
-            Input::Frame(_, FromNode::Answer { id, result }) => {
+            Input::Frame(_, FromNode::Answer { id, mut result }) => {
                 link.is_signing_in = false;
                 link.line.note(now_ms, (id, &result), link.trickled_ms);
                 let (tag, lane) = self.calls.answered(id, now_ms).unzip();
+                if let Err(Failure::Unavailable { retry_ms, .. }) = &mut result {
+                    *retry_ms = (*retry_ms).max(self.calls.rest_ms() as u32);
+                }
                 match (&result, lane.flatten()) {
                     (Err(Failure::Unavailable { why: Outage::NoMajority, .. }), _) => {
                         self.refusals.note(now_ms)

@@ -15,13 +15,14 @@ pub struct Retry {
 
 impl Retry {
     /// The first `free` retries come at once. The waits then double up to `max_ms`, with jitter.
+    /// They are longer while the node is slow.
     pub fn back_off(&mut self, cx: &mut Ctx, free: u32, max_ms: u64) {
         let wait_ms = self.tries.checked_sub(free).map_or(0, |doublings| {
             let most_ms = (FIRST_WAIT_MS << doublings.min(20)).min(max_ms);
             cx.rng.random_range(most_ms / 2..=most_ms)
         });
         self.tries = self.tries.saturating_add(1);
-        self.due_ms = cx.now_ms + wait_ms;
+        self.due_ms = cx.now_ms + if wait_ms > 0 { wait_ms.max(cx.session.rest_ms()) } else { 0 };
     }
 }
 

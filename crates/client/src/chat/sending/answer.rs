@@ -308,8 +308,8 @@ impl Outbox {
         self.retry.back_off(cx, 1, MAX_RETRY_MS);
         match failure {
             Some(Failure::Unavailable { why, retry_ms }) => {
-                self.retry.due_ms =
-                    self.retry.due_ms.max(cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS));
+                let wait_ms = u64::from(retry_ms).min(MAX_WAIT_MS.max(cx.session.rest_ms()));
+                self.retry.due_ms = self.retry.due_ms.max(cx.now_ms + wait_ms);
                 self.outage = Some(true);
                 self.crowded = why == Outage::Overloaded;
                 self.window = if self.crowded { CROWDED_WINDOW } else { (self.window / 2).max(8) };
