@@ -318,9 +318,9 @@ impl Chats {
         self.scheduler.receive(cx, last_lane);
         self.retry_commands(cx);
         self.open_gates(cx);
-        // The turn that the device waits for will bring what it lacks, but a caller can't wait for that.
-        let may_ask =
-            !cx.session.is_in_line() || self.own_sends.needs_backlog || self.own_chat.is_awaited();
+        // The answer that a busy node owes will bring what the device lacks, but a caller can't wait for that.
+        let is_owed = cx.session.is_in_line() || self.heads.are_asked() && cx.session.rest_ms() > 0;
+        let may_ask = !is_owed || self.own_sends.needs_backlog || self.own_chat.is_awaited();
         self.scheduler.step_due(cx, may_ask);
         let last_lane = self.last_lane(cx);
         if cx.online() {

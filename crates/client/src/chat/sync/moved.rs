@@ -93,6 +93,10 @@ impl Heads {
         self.round == Round::Done
     }
 
+    pub fn are_asked(&self) -> bool {
+        matches!(self.round, Round::Asked | Round::Outdated)
+    }
+
     pub fn begin_round(&mut self) {
         self.retry = Retry::default();
         self.round = match self.round {
