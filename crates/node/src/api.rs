@@ -141,8 +141,6 @@ pub struct Stats {
     pub open_calls: u64,
     /// Returning devices that wait for their turn to catch up.
     pub in_line: u64,
-    /// Those that have had to be told so.
-    pub queued: u64,
     /// Calls taken.
     pub calls: u64,
     /// Appends answered as saved.

@@ -61,6 +61,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("connections_free", "How many more devices may connect.", shared.seats.free() as u64),
         ("accounts_online", "Accounts with a session here.", stats.accounts_online),
         ("open_calls", "Calls being worked on.", stats.open_calls),
+        ("devices_in_line", "Returning devices that wait for their turn to catch up.", stats.in_line),
         ("calls_total", "Calls taken from devices.", stats.calls),
         ("saved_total", "Entries answered as saved.", stats.saved),
         ("stale_total", "Entries sent back to be sealed again.", stats.stale),

@@ -9,6 +9,8 @@ use super::World;
 pub struct Drag {
     /// Added to each write to its disk.
     pub disk_ms: u64,
+    /// Added to each read of its disk.
+    pub read_ms: u64,
     /// Added to all that it sends.
     pub delay_ms: u64,
     /// The chance that a packet that it sends is lost. It is sent again after 10 ms, and then

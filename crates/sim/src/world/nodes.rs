@@ -420,7 +420,14 @@ impl World {
                     }
                     _ => self.start_job(id, run, job),
                 },
-                Output::Read(read) => self.work(id, run, || read.run(), Node::read_done),
+                Output::Read(read) => {
+                    let read =
+                        move |world: &mut Self| world.work(id, run, || read.run(), Node::read_done);
+                    match self.slot(id).dragging.drag.read_ms {
+                        0 => read(self),
+                        ms => self.after(ms, read),
+                    }
+                }
                 Output::Fatal(_) => return self.kill_node(id),
                 Output::MapChanged | Output::AdminDone { .. } => {}
             }

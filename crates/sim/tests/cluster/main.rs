@@ -22,6 +22,7 @@ mod round_trips;
 mod slow_nodes;
 mod suspension;
 mod trusted_disks;
+mod turns;
 mod upgrades;
 mod witness;
 mod zones;

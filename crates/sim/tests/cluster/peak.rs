@@ -75,7 +75,7 @@ impl Peak {
             *counted.borrow_mut().entry(kind(&frame)).or_default() += 1;
             Verdict::Pass
         });
-        let (cores, sends_per_s) = (setting("PEAK_CORES", 0.025), setting("PEAK_RATE", 100));
+        let (cores, sends_per_s) = (setting("PEAK_CORES", 0.0235), setting("PEAK_RATE", 100));
         let mut peak = Self { world, people, groups, cores, sends_per_s, sent: 0, calls };
         peak.world.run_for(2_000);
         (0..PEOPLE).step_by(3).for_each(|at| peak.set_online(at, false));

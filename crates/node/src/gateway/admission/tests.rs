@@ -168,3 +168,31 @@ fn a_refused_device_waits_for_those_that_were_refused_before_it() {
     let waits = [(0, 1), (0, 500), (0, 9_000), (3_000, 1), (9_000, 1)].map(last_wait_ms);
     assert_eq!(waits, [250, 1_250, 4_000, 1_002, 250].map(Some));
 }
+
+/// Plays an endless line for 20 s, and gives how many turns are open then. `took_ms` is how long a
+/// turn takes, given its number and how many are open.
+fn places_after(messages: usize, took_ms: impl Fn(u64, u64) -> u64) -> usize {
+    let (mut turns, mut open, mut number) = (Turns::new(), Vec::<(u64, Turn)>::new(), 0);
+    for now_ms in (0..20_000).step_by(10) {
+        (turns.waiting()..2_000).for_each(|_| turns.join(now_ms, ()));
+        turns.advance(now_ms, messages);
+        open.extract_if(.., |it| it.0 <= now_ms).for_each(|(_, turn)| turns.end(turn, now_ms));
+        while turns.next().is_some() {
+            number += 1;
+            open.push((now_ms + took_ms(number, open.len() as u64), turns.begin(now_ms)));
+        }
+    }
+    open.iter().filter(|(end_ms, _)| *end_ms < 30_000).count()
+}
+
+#[test]
+fn there_are_as_many_turns_as_end_promptly_and_never_none() {
+    assert!((150..400).contains(&places_after(0, |_, open| 20 + 2 * open)));
+    assert_eq!([0, 60].map(|messages| places_after(messages, |_, _| 900)), [4, 30]);
+}
+
+#[test]
+fn turns_that_wait_for_a_dead_shard_leave_places_for_the_rest() {
+    let took_ms = |number: u64, _| if number.is_multiple_of(5) { 60_000 } else { 400 };
+    assert!(places_after(0, took_ms) > 20);
+}

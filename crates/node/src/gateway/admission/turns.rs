@@ -31,7 +31,7 @@ pub(crate) struct Turns<T> {
     last_late: u64,
     /// Twice the number of places, since each turn adds or takes away half of one.
     halves: usize,
-    /// One for every two messages that are being saved, so that those can't starve the line.
+    /// One for every two live calls that are open, so that those can't starve the line.
     least_places: usize,
 }
 
@@ -95,9 +95,9 @@ impl<T> Turns<T> {
         }
     }
 
-    /// Lets time pass, while this many messages are being saved.
-    pub fn advance(&mut self, now_ms: u64, messages: usize) {
-        self.least_places = (messages / 2).max(LEAST_PLACES);
+    /// Lets time pass, while this many live calls are open.
+    pub fn advance(&mut self, now_ms: u64, live: usize) {
+        self.least_places = (live / 2).max(LEAST_PLACES);
         self.count_late(now_ms);
         while let Some(stuck) = self.open.first_entry().filter(|it| now_ms >= it.get() + STUCK_MS) {
             stuck.remove();

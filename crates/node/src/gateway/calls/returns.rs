@@ -70,7 +70,6 @@ impl Gateway {
         for (conn, call, is_catching_up) in Vec::from_iter(untold) {
             if let Some(user) = self.sessions.user(conn) {
                 user.is_in_line |= is_catching_up;
-                self.stats.queued += 1;
                 self.notify(cx, conn, Notice::Queued { call });
             }
         }
