@@ -30,5 +30,5 @@ On real processes, with 3,000 unread messages at 240 kbit/s, the removal was con
 
 We also considered hanging up to discard the pages. That would leave every open send in doubt.
 
-**What is left.** A read's limit counts entries, and their size is unknown until a page has come. So a first page of long messages can still be a full one.
-`known_issue_a_removal_does_not_queue_behind_long_messages_on_a_slow_line` shows that. The cure is a limit in bytes on `Read`, which was not tried.
+That limit counted entries, whose size is unknown until a page has come, so a first page of long messages could still be a full one. `Read` and `Moved` now carry a limit
+in bytes, which a page passes by at most one entry. `a_removal_does_not_queue_behind_long_messages_on_a_slow_line` fails without it.

@@ -46,7 +46,7 @@ Two stalls of 80 ms within 3 s made a suspect. By that test's own rates this hap
 leaves a few such runs in a hundred. A node with shorter stalls is found at its third. The test is unchanged.
 
 ## What is left
-- The simulator has no cost for CPU, so these tests show the order and the pace of a return, but not what it gains at the peak.
+- These tests have [no cost for CPU](returns-take-turns.md), so they show the order and the pace of a return, but not what it gains at the peak.
 - Warming is only the following of live traffic. Nothing reads ahead into the caches.
 - A node that answers late while it catches up can still be demoted for that.
 - If the map's keepers reach only each other, they give up the rest as before.

@@ -55,10 +55,11 @@ The figures are the p99 of the wait to show a message, in seconds, from 30 to 32
 | Retries that slow down with the node | | 1.1 | 21.1, 27.9 |
 | No asking about gaps while a slow node owes `Moved` | | 0.7, 0.7, 0.5, 0.7 | 4.0, 20.0 |
 
-Each figure is one seed. After all devices returned at once, at 0.0235, the p99 stayed under 2 s from 20 to 26 s on before, and from 12 to 14 s on after. After 10 s at half the CPU,
-it did from 12 to 20 s on before, and from 6 to 10 s on after.
+Each figure is one seed. After all devices returned at once, at 0.0235, the p99 stayed under 2 s from 22 to 24 s on before, and from 12 to 14 s on after. After 10 s at half the CPU,
+it did from 12 to 16 s on before, and from 6 to 10 s on after.
 
 The parts of `565c1af9` were tried apart only in these ways, with one seed at 0.025. The figure is the same p99, 20 to 22 s after the heal.
+Two nearly equal builds gave 1.0 and 2.9, so only the starved line stands out from the noise.
 
 | Variant | p99 | Kept |
 |---|---|---|
