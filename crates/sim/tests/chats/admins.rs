@@ -474,6 +474,24 @@ fn known_issue_a_lost_cut_serves_although_its_author_is_out_and_its_account_is_a
     return_after_two_recoveries(false);
 }
 
+#[test]
+fn a_cut_names_the_lost_changes_that_its_author_saw_although_they_are_not_back() {
+    let mut world = World::new(34, 3);
+    let [(ada, _), (eve, _), (bob, _)] = ["ada", "eve", "bob"].map(|it| world.sign_up(it));
+    let (chat, laptop) = (world.create_group(ada, "club", &["bob"]), world.link(&[ada]));
+    let backup = world.back_up();
+    for change in [remove(chat, "bob"), add(chat, "eve"), leave(chat)] {
+        world.chat(ada, change);
+    }
+    world.sync(laptop);
+    refuse_returns(&mut world);
+    restore(&mut world, &backup, &[ada, eve, bob]);
+    remove_in_absence(&mut world, laptop, ada);
+    world.filter(|_, _| Verdict::Pass);
+    [eve, bob].into_iter().for_each(|who| wake(&mut world, who));
+    return_and_send(&mut world, [eve, bob], chat);
+}
+
 /// A thief and a store that lies could show ada's new device and bob the very same.
 #[test]
 #[should_panic(expected = "a removed device changed this group")]

@@ -9,8 +9,8 @@
 use std::collections::BTreeSet;
 
 use lanternpost_group::{Change, Fact, FactId, Signer};
-use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::MAX_NEW_GROUP_FACTS;
 use lanternpost_wire::{ChatId, Tip};
@@ -134,6 +134,24 @@ impl MemberState {
                 held.set_witnessed(&mut cx.db, &fact, is_sound);
             }
         }
+    }
+
+    /// The fact that the cut of one of this account's devices is to name. The store `lists` one, but may
+    /// have lost later ones, which this device took while their signer was in.
+    pub fn fact_to_name(
+        &mut self,
+        cx: &Ctx,
+        device: DeviceId,
+        lists: Option<FactId>,
+    ) -> Option<FactId> {
+        let me = cx.me().account;
+        let Some((held, _)) = self.held(&cx.db) else { return lists };
+        let is_seen = |it: &&Fact| {
+            it.signer().is_some_and(|by| (by.account, by.device) == (me, device))
+                && held.is_witnessed(&it.id())
+        };
+        let seen = held.group.facts().rev().find(is_seen).map(Fact::id);
+        seen.filter(|seen| lists.is_none_or(|it| held.group.includes(seen, &it))).or(lists)
     }
 
     /// A lost cut may have been by a device that is now out itself. So every device notes the last

@@ -74,7 +74,8 @@ impl Sender<'_> {
         self.log.attempt = self.log.attempt.max(cut.attempt);
         // After a restore the cut may be due again before the group's facts are back.
         let key = ChatTable::CutFacts.of(self.chat).bytes(&cut.device.0);
-        let last_fact = cx.db.get(&key).map(|(_, fact): NamedFact| fact).or(cut.last_fact);
+        let named = cx.db.get(&key).map(|(_, fact): NamedFact| fact);
+        let last_fact = named.or_else(|| self.members.fact_to_name(cx, cut.device, cut.last_fact));
         last_fact.into_iter().for_each(|fact| cx.db.put(key.clone(), &(cut.device, fact)));
         let task = Task::Cut { device: cut.device, tip: cut.tip, last_fact };
         if !self.is_queued(&task) {
