@@ -479,14 +479,17 @@ fn a_cut_names_the_lost_changes_that_its_author_saw_although_they_are_not_back()
     let mut world = World::new(34, 3);
     let [(ada, _), (eve, _), (bob, _)] = ["ada", "eve", "bob"].map(|it| world.sign_up(it));
     let (chat, laptop) = (world.create_group(ada, "club", &["bob"]), world.link(&[ada]));
+    let tablet = world.link(&[ada]);
+    world.say(laptop, "club", "hello");
     let backup = world.back_up();
     for change in [remove(chat, "bob"), add(chat, "eve"), leave(chat)] {
-        world.chat(ada, change);
+        world.chat(laptop, change);
     }
-    world.sync(laptop);
+    [ada, tablet].into_iter().for_each(|who| world.sync(who));
+    let removal = Command::Remove(vec![world.keys(laptop).1.id()]);
     refuse_returns(&mut world);
-    restore(&mut world, &backup, &[ada, eve, bob]);
-    remove_in_absence(&mut world, laptop, ada);
+    restore(&mut world, &backup, &[laptop, eve, bob]);
+    assert_eq!(world.change(&[ada, tablet], removal), lanternpost_client::ChangeStatus::Confirmed);
     world.filter(|_, _| Verdict::Pass);
     [eve, bob].into_iter().for_each(|who| wake(&mut world, who));
     return_and_send(&mut world, [eve, bob], chat);

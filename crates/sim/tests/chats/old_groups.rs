@@ -226,3 +226,25 @@ fn an_old_leaving_stays_in_the_log_once_the_group_has_facts() {
         }
     }
 }
+
+/// A store shows ada that her removed phone has added eve, and then goes back to before an old change.
+#[test]
+fn a_removed_devices_addition_is_not_made_again() {
+    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(6);
+    let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
+    let phone = world.link(&[ada]);
+    let thief = Pen::of(&mut world, phone);
+    let backup = world.back_up();
+    old.add(&mut world, ada, dee);
+    world.remove(&[ada], phone);
+    world.chat(ada, rename(chat, "choir"));
+    let mut tale = Tale::begin(&mut world, ada, chat);
+    tale.then(&thief, lanternpost_group::Change::Add(vec![world.keys(eve).0]));
+    assert_eq!(tale.fools(&mut world, ada, eve, false), (true, false));
+    world.crash(ada);
+    world.filter(|_, _| Verdict::Pass);
+    restore(&mut world, &backup, &[]);
+    wake(&mut world, ada);
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, bob, chat), "ada bob dee");
+}

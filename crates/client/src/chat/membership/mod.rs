@@ -109,8 +109,8 @@ impl MemberState {
 
     /// Forgets all that was read of the log. The facts stay.
     pub fn rewind(&mut self, cx: &mut Ctx, chains: &mut Chains) {
+        self.keep_known(cx, chains);
         self.keep_verdicts(cx, chains);
-        self.keep_known(&mut cx.db);
         if self.roster.facts().is_none()
             && let Some(members) = self.roster.members()
         {

@@ -14,9 +14,10 @@ use lanternpost_wire::cbor::Tagged;
 use minicbor::{Decode, Encode};
 
 use crate::Ctx;
+use crate::chat::chains::Chains;
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
-use crate::chat::membership::MemberState;
+use crate::chat::membership::{MemberState, Warrant};
 use crate::storage::Db;
 
 /// An account that is to be added may be lost too, or may not welcome the one who adds it.
@@ -46,6 +47,9 @@ struct Known {
     demoted: BTreeSet<AccountId>,
     #[n(6)]
     title: Option<Hash>,
+    /// The members whom a thief may have brought in. Adding them again would vouch for them.
+    #[n(7)]
+    doubted: BTreeSet<AccountId>,
 }
 
 /// What a device does about a lost change.
@@ -99,8 +103,9 @@ impl Known {
         let (state, mut gone) = (&present.state, self.gone(present));
         let leaves = gone.contains(me).then_some(Change::Leave);
         gone.retain(|it| it != me && state.check(me, &Change::Remove(vec![*it])).is_ok());
-        let added =
-            self.members.iter().filter(|it| !state.is_member(it) && !present.has_unseated(it));
+        let added = self.members.iter().filter(|it| {
+            !state.is_member(it) && !present.has_unseated(it) && !self.doubted.contains(it)
+        });
         let appointed = self.admins.iter().filter(|it| {
             !state.is_admin(it) && !present.facts.iter().any(|fact| fact.losers().contains(it))
         });
@@ -130,13 +135,17 @@ impl Known {
 
 impl MemberState {
     /// Notes what is known of a group that is older than facts, before its log is read again.
-    pub(in crate::chat::membership) fn keep_known(&mut self, db: &mut Db) {
-        if self.known(db).is_none()
-            && let Some(known) = self.describe_known(db)
+    pub(in crate::chat::membership) fn keep_known(&mut self, cx: &mut Ctx, chains: &mut Chains) {
+        if self.known(&cx.db).is_none()
+            && let Some(mut known) = self.describe_known(&cx.db)
         {
-            db.put(Table::LostChanges.of(self.chat), &Tagged(known));
+            if let Some(doubt) = self.doubt(cx, chains, Warrant::OwnSight) {
+                known.doubted =
+                    doubt.accounts.unwrap_or_else(|| known.members.iter().copied().collect());
+            }
+            cx.db.put(Table::LostChanges.of(self.chat), &Tagged(known));
         }
-        self.resume_repeating(db);
+        self.resume_repeating(&cx.db);
     }
 
     pub(in crate::chat::membership) fn resume_repeating(&mut self, db: &Db) {
@@ -258,6 +267,6 @@ impl MemberState {
             }
         };
         gone.retain(|it| !members.contains(it));
-        Some(Known { root, seq, members, admins, gone, demoted, title })
+        Some(Known { root, seq, members, admins, gone, demoted, title, doubted: BTreeSet::new() })
     }
 }
