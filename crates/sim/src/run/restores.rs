@@ -103,6 +103,10 @@ impl Story {
                 let at = self.world.rng.random_range(0..self.backups.len());
                 if self.world.chance(0.3) {
                     self.restore_among_sleepers(at);
+                } else if let Some(group) = group.filter(|_| self.world.chance(0.5))
+                    && let Some((pair, guest)) = self.crossing(group)
+                {
+                    self.add_beside_a_lost_leaving(group.chat, pair, guest);
                 } else {
                     self.world.restore(&self.backups[at]);
                 }
@@ -132,6 +136,34 @@ impl Story {
         for _ in 0..3 {
             self.change_any_group();
         }
+    }
+
+    /// Two devices of one of the group's admins, and the name of someone who is not in it.
+    fn crossing(&mut self, group: &ChatInfo) -> Option<([Who; 2], &'static str)> {
+        let all = self.devices(|_, _| true);
+        let pair = group.members.iter().filter(|it| it.admin).find_map(|admin| {
+            let own = all.iter().copied().filter(|who| self.account(*who) == admin.account);
+            Vec::from_iter(own).try_into().ok()
+        })?;
+        Some((pair, NAMES[self.accounts.iter().position(|it| !lists(group, *it))?]))
+    }
+
+    /// An admin leaves, a restore loses that, and its device that slept adds someone.
+    fn add_beside_a_lost_leaving(
+        &mut self,
+        chat: ChatId,
+        [leaver, sleeper]: [Who; 2],
+        guest: &str,
+    ) {
+        let backup = self.world.back_up();
+        self.world.crash(sleeper);
+        self.world.restart(leaver);
+        self.change(leaver, ChatCommand::LeaveGroup(chat.into()));
+        self.devices(World::is_up).into_iter().for_each(|who| self.world.crash(who));
+        self.world.restore(&backup);
+        self.world.restart(sleeper);
+        let people = vec![Person::Name(guest.into())];
+        self.change(sleeper, ChatCommand::AddToGroup { chat: chat.into(), people });
     }
 
     fn change_any_group(&mut self) {
