@@ -76,6 +76,9 @@ impl Backlog {
 
 impl<M: Machine> Group<M> {
     pub(super) fn apply_backlog(&mut self, cx: &mut Context<M>) {
+        if self.backlog.loans.must_reopen && !(self.backlog.is_ready() && self.reopen(cx)) {
+            return;
+        }
         let mut bytes = 0;
         while bytes < ROUND_BYTES
             && self.backlog.is_ready()
@@ -129,6 +132,21 @@ impl<M: Machine> Group<M> {
     pub(crate) fn retry_reads(&mut self) -> Option<u64> {
         self.backlog.is_paused = false;
         self.backlog.failing_since_ms
+    }
+
+    /// Opens the machine as a command is applied, so that what it reads can be borrowed.
+    fn reopen(&mut self, cx: &mut Context<M>) -> bool {
+        let (shard, count, mut opened) = (self.shard(), self.applied.commands, None);
+        let missed = self.kv.try_change(&mut self.backlog.loaded, |kv| {
+            opened = Some(M::open(&cx.shared.machines, shard, count, kv));
+        });
+        if missed.is_empty() {
+            (self.machine, self.backlog.loans.must_reopen) = (opened, false);
+            return true;
+        }
+        self.backlog.awaited.extend(missed.iter().cloned());
+        self.load(cx, missed);
+        false
     }
 
     /// False if the entry has to wait.

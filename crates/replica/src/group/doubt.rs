@@ -68,6 +68,7 @@ impl<M: Machine> Group<M> {
     pub(crate) fn may_answer(&self) -> bool {
         self.doubt.is_cleared()
             && !self.kv.is_lost()
+            && !self.backlog.loans.must_reopen
             && (!self.limping || self.is_leader())
             && !self.awaits_fellow()
     }

@@ -66,6 +66,7 @@ impl<M: Machine> Group<M> {
     /// One that is set aside takes `return_ms` to come back, and both must then agree on one state.
     pub(crate) fn start_limping(&mut self, cx: &Context<M>, return_ms: u64) {
         self.limping = true;
+        self.put_off_opening(cx);
         if self.has_failed_a_copy {
             self.election.stands_from_ms = cx.now_ms + return_ms + SETTLE_MS;
         }

@@ -27,6 +27,8 @@ const BORROW_MS: u64 = 2_000;
 #[derive(Default)]
 pub(super) struct Loans {
     borrowing: Option<Borrowing>,
+    /// The machine was opened on reads that met damage, and must be opened again before it is used.
+    pub must_reopen: bool,
     /// The next entry goes by keys that a fellow has lent.
     has_borrowed: bool,
     /// Such an entry has been applied, and could not be again once that fellow has flushed.
@@ -77,6 +79,14 @@ impl Loans {
 impl<M: Machine> Group<M> {
     pub(crate) fn owes_flush(&self, now_ms: u64) -> bool {
         self.backlog.loans.owes_flush && now_ms >= self.backlog.loans.lends_until_ms
+    }
+
+    /// Keeps a replica whose machine has met damage as it opened, so that it can borrow those keys.
+    pub(super) fn put_off_opening(&mut self, cx: &Context<M>) {
+        if self.kv.is_lost() && self.machine.is_some() {
+            self.kv = Kv::new(cx.shared.disk.state.clone(), self.kv.slot());
+            self.backlog.loans.must_reopen = true;
+        }
     }
 
     pub(crate) fn tick_loans(&mut self, cx: &mut Context<M>) {

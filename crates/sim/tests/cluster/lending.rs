@@ -11,8 +11,6 @@ type Keys = BTreeMap<Bytes, Bytes>;
 const FLUSH_MS: u64 = 30_000;
 /// The first byte of the keys of claimed names, which no later command here reads.
 const CLAIMS: u8 = 1;
-/// Those of the keys that a replica reads when it is opened.
-const READ_AT_OPENING: [u8; 7] = [0, 7, 21, 32, 50, 52, 60];
 
 struct Story {
     world: World,
@@ -74,15 +72,15 @@ fn heals(key: &[u8], due: &Keys, fellow_flushes: bool) -> bool {
     true
 }
 
-/// Damages one key of each kind that is `chosen` by its first byte and by whether it has changed
+/// Damages one key of each kind that is `chosen` by whether it has changed
 /// since the flush, and demands that the shard comes back each time.
-fn try_keys(fellow_flushes: bool, chosen: impl Fn(u8, bool) -> bool) {
+fn try_keys(fellow_flushes: bool, chosen: impl Fn(bool) -> bool) {
     let Story { mut world, keys, .. } = story();
     world.run_for(2 * FLUSH_MS);
     let due = world.disk(1).keys();
     let kinds = keys.iter().map(|(key, value)| ((key[0], due.get(key) != Some(value)), key));
     let kinds: BTreeMap<_, _> =
-        kinds.filter(|((space, has_changed), _)| chosen(*space, *has_changed)).collect();
+        kinds.filter(|((_, has_changed), _)| chosen(*has_changed)).collect();
     assert!(kinds.len() > 3);
     for key in kinds.into_values() {
         assert!(heals(key, &due, fellow_flushes), "the shard has stopped, with {key:?} damaged");
@@ -91,22 +89,16 @@ fn try_keys(fellow_flushes: bool, chosen: impl Fn(u8, bool) -> bool) {
 
 #[test]
 fn a_fellow_replays_the_stores_commands_to_lend_any_kind_of_key() {
-    try_keys(false, |space, _| !READ_AT_OPENING.contains(&space));
+    try_keys(false, |_| true);
 }
 
 #[test]
 fn a_fellow_that_has_flushed_lends_any_kind_of_key_that_has_not_changed() {
-    try_keys(true, |space, has_changed| !READ_AT_OPENING.contains(&space) && !has_changed);
+    try_keys(true, |has_changed| !has_changed);
 }
 
 #[test]
 #[should_panic(expected = "the shard has stopped")]
 fn known_issue_a_key_is_lent_that_a_flush_has_overwritten() {
-    try_keys(true, |space, has_changed| !READ_AT_OPENING.contains(&space) && has_changed);
-}
-
-#[test]
-#[should_panic(expected = "the shard has stopped")]
-fn known_issue_a_key_is_lent_to_a_replica_that_needs_it_to_open() {
-    try_keys(false, |space, _| READ_AT_OPENING.contains(&space));
+    try_keys(true, |has_changed| has_changed);
 }
