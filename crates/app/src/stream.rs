@@ -454,6 +454,10 @@ impl<'a> Reader<'a> {
         let has_synced = matches!(ended, Ok(()) | Err(Error::Held));
         let may_wait = || has_synced && Instant::now() < deadline && !out.is_stopped();
         while self.is_stuck && shown.is_ok() && may_wait() {
+            // Printing can lag behind the sync, and a device that is removed meanwhile waits in vain.
+            if app.is_removed().await {
+                return Ok(app.device.call(Ask::Sync).await.map(drop));
+            }
             sleep(FOLLOW_GAP).await;
             shown = self.drain().await;
         }

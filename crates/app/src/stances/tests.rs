@@ -45,6 +45,9 @@ struct Model {
     is_away: bool,
     /// Whether the account's shard is too.
     is_account_away: bool,
+    /// Whether the device is removed as soon as its first `Sync` has ended, and whether it has.
+    is_doomed: bool,
+    is_out: bool,
     era: u64,
     /// Where the places begin, which is higher after a restore.
     first_place: u64,
@@ -90,7 +93,11 @@ impl Model {
     fn answer(&mut self, command: Command) -> Reply {
         match command {
             Command::Chat(command) => Reply::Chat(self.answer_chat(command)),
-            Command::Sync => Reply::Done,
+            Command::Sync => {
+                self.is_out = self.is_doomed;
+                self.sync_error = self.is_out.then_some(Error::Removed { by: Vec::new() });
+                Reply::Done
+            }
             Command::AwaitBackup(_) => Reply::Change(lanternpost_client::ChangeStatus::Confirmed),
             Command::CountRemoved => Reply::Count(self.removed),
             Command::Contact { name } => Reply::Contact(Contact {
@@ -166,6 +173,26 @@ impl Model {
     }
 }
 
+fn status_when_removed() -> lanternpost_client::Status {
+    lanternpost_client::Status {
+        account: ME,
+        device: DeviceId::default(),
+        name: "ada".into(),
+        epoch: 1,
+        root: Default::default(),
+        members: Vec::new(),
+        key_check: None,
+        grant: 1,
+        revoke: 1,
+        current: false,
+        account_current: false,
+        removed: true,
+        removed_by: Vec::new(),
+        barred_by: None,
+        removing: false,
+    }
+}
+
 #[derive(Clone, Default)]
 struct Home(Arc<Mutex<Model>>);
 
@@ -197,6 +224,9 @@ impl Home {
             let (go, wait) = oneshot::channel();
             gate.send(go).unwrap();
             wait.await.unwrap();
+        }
+        if matches!(command, Command::LocalStatus) && self.model().is_out {
+            return Ok(Reply::Status(status_when_removed()));
         }
         let is_listing = matches!(command, Command::Acquaintances { .. });
         if matches!(command, Command::LocalStatus) || is_listing && self.model().is_account_away {
@@ -412,6 +442,21 @@ async fn a_sync_that_ends_a_muting_is_not_done_until_that_conversation_is_read()
             assert_eq!(home.bob_at_the_cluster(), Stance::Stranger);
         }
     }
+}
+
+#[tokio::test]
+async fn a_sync_says_so_if_its_device_is_removed_while_messages_wait_to_be_printed() {
+    let home = Home::default();
+    {
+        let (mut model, chat) = (home.model(), ChatId::direct(&ME, &BOB));
+        let message =
+            Message { account: BOB, chat, position: 1, ..model.next_message("hi".into()) };
+        model.inbox.push(message);
+        (model.is_away, model.is_account_away, model.is_doomed) = (true, true, true);
+    }
+    let (out, _lines) = Out::channel();
+    let ended = home.process().sync(crate::Resume { after: Some("start".into()) }, &out).await;
+    assert_eq!(ended.err(), Some(Error::Removed { by: Vec::new() }));
 }
 
 /// Whose messages `sync` prints while the own chat is away, if bob has written and then cy.
