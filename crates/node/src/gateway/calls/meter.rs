@@ -101,7 +101,10 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
         Request::Append(append) => match &append.entry.body {
             // The store takes one cut for each removed writer, but any number of hints beside it.
             Body::Cut { .. } if append.hints.is_empty() => (Class::Vital, stores(0)),
-            Body::Key(record) if !record.added.is_empty() => (Class::Limited, stores(1)),
+            // An account has one conversation with itself, which its devices begin unasked.
+            Body::Key(record) if record.added.iter().any(|it| *it != append.entry.account) => {
+                (Class::Limited, stores(1))
+            }
             _ => (Class::Limited, stores(0)),
         },
         Request::ChangeGroup { facts, .. } => {
