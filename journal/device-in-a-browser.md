@@ -62,7 +62,7 @@ These are from `node tests/timing.js` at `3ac95196`, on an otherwise idle EPYC m
 So `"z"` costs about 9% of catching up, for 11% of the download. A profile on a busy machine had the worker idle for 30% of the time, which I put down to the 4 ms that a browser adds
 to a timer. Skipping the timer gained 5%, within the spread. Writes to OPFS took a sixth of the work, but larger pages gained nothing.
 
-Opening misses its goal of 1 s. In that profile, which began in a newly started browser, most of the worker's time was outside our code, probably in unpacking and compiling the module. Listing the chats took
+Opening misses its goal of 1 s. In a profile of it on the busy machine, most of the worker's time was outside our code, probably in unpacking and compiling the module. Listing the chats took
 250 ms. Neither keeping the compiled module nor drawing only the visible chats was tried.
 
 A browser delivers no event while any task is ready, so a busy device would not hear its node. The driver therefore yields every 10 ms. That follows from the event loop's rules, and no test shows it.
