@@ -47,22 +47,25 @@ impl Closure {
         batches.flat_map(move |some| (0..shards).map(move |shard| tell(some, shard))).chain(names)
     }
 
-    /// The facts that the next closing of `account` is to name, given those just `found`. If the last
-    /// of `all` decisions on it is a closing, the next takes its place and its facts. A restore would
-    /// otherwise apply the one that names less.
-    pub fn replace_closing(
+    /// The time and the facts of a closing of `account`, given the time of a new decision and the facts
+    /// just `found`. If the last of `all` decisions on it is a closing, and the cluster holds none
+    /// later than that, this amends it. A restore would otherwise apply the one that names less.
+    pub fn amend(
         all: &mut Vec<Self>,
         account: &AccountId,
-        mut found: Vec<GroupFactId>,
-    ) -> Vec<GroupFactId> {
+        held_ms: u64,
+        (mut at_ms, mut found): (u64, Vec<GroupFactId>),
+    ) -> (u64, Vec<GroupFactId>) {
         let last = all.iter().rposition(|it| it.account == *account);
-        if let Some(at) = last.filter(|&at| all[at].signature.is_some()) {
-            let mut named = all.remove(at).last_facts;
-            named.retain(|it| !found.contains(it));
-            found.extend(named);
+        if let Some(at) = last.filter(|&at| all[at].signature.is_some() && all[at].at_ms >= held_ms)
+        {
+            let mut first = all.remove(at);
+            first.last_facts.retain(|it| !found.contains(it));
+            found.extend(first.last_facts);
+            at_ms = first.at_ms;
         }
         found.truncate(MAX_CLOSING_FACTS);
-        found
+        (at_ms, found)
     }
 
     pub(crate) fn load(account: &AccountId, kv: &Kv) -> Option<Self> {
@@ -71,7 +74,9 @@ impl Closure {
 
     /// Stores it unless a later one is held, and gives the closing that it then is.
     pub(crate) fn apply(&self, kv: &mut Kv) -> Option<Closing> {
-        let is_news = Self::load(&self.account, kv).is_none_or(|held| held.at_ms < self.at_ms);
+        let is_news = Self::load(&self.account, kv).is_none_or(|held| {
+            (held.at_ms, held.last_facts.len()) < (self.at_ms, self.last_facts.len())
+        });
         if is_news {
             Space::Closure.of(self.account).put(kv, &Tagged(self));
         }

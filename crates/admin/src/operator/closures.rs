@@ -65,8 +65,10 @@ impl Operator {
         let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let at_ms = earlier.map(|it| it.at_ms.saturating_add(1)).fold(now_ms, u64::max);
         let closes = found.is_some();
-        let last_facts =
-            found.map(|it| Closure::replace_closing(&mut all, &account, it)).unwrap_or_default();
+        let held_ms = held.map_or(0, |it| it.at_ms);
+        let (at_ms, last_facts) = found.map_or((at_ms, Vec::new()), |it| {
+            Closure::amend(&mut all, &account, held_ms, (at_ms, it))
+        });
         let sign =
             || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms, &last_facts));
         let signature = closes.then(sign).transpose()?.map(Into::into);

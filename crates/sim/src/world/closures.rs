@@ -43,9 +43,9 @@ impl World {
     fn decide(&mut self, account: AccountId, name: &str, found: Option<Vec<GroupFactId>>) -> bool {
         let at_ms = self.closures.iter().map(|it| it.at_ms + 1).fold(self.unix_ms(), u64::max);
         let is_closed = found.is_some();
-        let last_facts = found
-            .map(|it| Closure::replace_closing(&mut self.closures, &account, it))
-            .unwrap_or_default();
+        let (at_ms, last_facts) = found.map_or((at_ms, Vec::new()), |it| {
+            Closure::amend(&mut self.closures, &account, 0, (at_ms, it))
+        });
         let digest = Closing::digest(&account, at_ms, &last_facts);
         let signed = operator().sign(OperatorKey::CONTEXT, &digest.0);
         let signature = is_closed.then(|| signed.0.to_vec().into());

@@ -559,7 +559,7 @@ fn known_issue_a_closed_admins_grant_outlasts_a_restore_that_loses_her_last_chan
 fn a_reopened_account_keeps_its_new_seat_through_a_restore_from_before_its_closing() {
     let (mut world, [ada, bob], chat) = club(35);
     let (account, backup) = (world.keys(bob).0, world.back_up());
-    assert!(world.set_closed(account, "bob", true) && world.set_closed(account, "bob", false));
+    assert!([true, true, false].into_iter().all(|it| world.set_closed(account, "bob", it)));
     world.sign_up("eve");
     for (who, change) in
         [(ada, add(chat, "bob")), (ada, appoint(chat, "bob")), (bob, add(chat, "eve"))]
