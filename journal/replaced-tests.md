@@ -309,11 +309,11 @@ No second model has read these changes.
 ## A lost signer
 
 `no_device_is_given_a_leaving_whose_lost_signer_it_would_wait_for` would pass without reaching its guard, now that [credentials](what-proves-a-signer.md) come with the leaving. Its successor,
-`no_device_is_given_a_fact_whose_lost_signer_it_would_wait_for`, makes the same demand with the credentials left out, and with another account's. No second model has read this change.
+`no_device_is_given_a_fact_whose_lost_signer_it_would_wait_for`, makes the same demand with the credentials left out, and with another account's. A second model found it as strict: it fails if the gateway takes a fact without credentials, and also if it takes any credentials unchecked.
 
 ## Markers of a stale key
 
-The store now [writes a marker](bug-47-replaced-shares-read-on.md#telling-the-contacts) when a key becomes stale, and lost changes of old groups are made again. No second model has read these changes.
+The store now [writes a marker](bug-47-replaced-shares-read-on.md#telling-the-contacts) when a key becomes stale, and lost changes of old groups are made again. A second model has read these five changes, and found each as strict as before. The last two demand more.
 
 | Test | Change |
 |---|---|

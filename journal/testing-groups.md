@@ -35,8 +35,6 @@ advice to appoint someone who was out, and no warning on removing someone who wa
 Four more faults were found here: a lost account's facts held back later ones, someone who returned could stay in doubt, a restore from before a closing voided grants, and
 a stolen device could give a group away. [Their own entry](what-proves-a-signer.md) says what became of each.
 
-- **A backup that lacks a change from before the upgrade loses the later ones too,** since they rest on another import.
-
 ## A model review of the rule for returns
 
 A second model reviewed `f558a381`, which let a return count as a joining if different devices had signed the leaving and the doubted fact.

@@ -14,8 +14,8 @@ could tell the runs apart. A third also asked whether one answer would be right 
 | A contact who holds a lost link and its removal can't write. | A hidden fact has sealed the newer keys to the removed device. | **Too wide.** The contact can't tell, but the store is shown both facts with their receipts, and [now takes them together](bug-new-contact-offers-a-fact-once.md). |
 | A contact who saw a lost replacement of shares, and then another, can't write. | A thief made the second with the old shares. | Holds. Both have the same signer. |
 | A lost addition that crosses its author's departure is void. | The author dated it back. | Holds. Receipts could order the two only by trusting a store that may lie. |
-| An admin's stolen device gives a group away, also while a restore has lost its removal. | The owner handed over with that device, and then disowned it to get the post back. | [Holds](what-proves-a-signer.md#a-group-that-is-given-away), by the model that wrote the argument. It has had no second reader. |
-| A lost addition stays in doubt if its device was removed before it came back. | A thief signed it after the removal, and the store lies. | [Holds](what-proves-a-signer.md#what-is-left) unless a connected device saw a cut that named it. It has had no second reader. |
+| An admin's stolen device gives a group away, also while a restore has lost its removal. | The owner handed over with that device, and then disowned it to get the post back. | [Holds](what-proves-a-signer.md#a-group-that-is-given-away), also by a second reader. A time in which the post can be taken back would be right in both runs only if handing over and leaving were not final. |
+| A lost addition stays in doubt if its device was removed before it came back. | A thief signed it after the removal, and the store lies. | [Holds](what-proves-a-signer.md#what-is-left) if no cut named it and the cut's author had not seen it. A second reader found it **too wide** where that author had, and the cut now names what it saw. |
 | A send stays unconfirmed after a restore, or is printed under two `seq`s. | It never arrived, and no one showed it. | Holds: [one of the two must happen](bug-38-two-seqs.md#a-send-in-flight-at-a-restore). We had called the first too wide, since the message could be saved again, but that causes the second. A send now stays unconfirmed unless its caller names it. |
 | A cut-off copy of a home refuses a key that the other copy has saved. | It is the only home, and P2 demands the refusal. | Holds. |
 | A store withholds a removal, a block or a cut. | It has not been written yet. | Holds for withholding alone. A contact's offer under an old key can be narrowed by fetching the key first. |

@@ -73,9 +73,33 @@ At `7f2d8d55`, 1,000 seeds each of `restores` and `rollbacks` passed, and 300 ea
 
 Two tests first passed with their fix off. The random attack named its own victim in the addition, who can never vouch for that. In the story of the restore, the facts were back before the cut.
 
+## A second reading
+
+A model that wrote none of the above read it, tried it on real processes, and took up the three forms that were left. It found no fault in `Voucher::has_judged` or `cut_target`.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| **A removed device and a store that lies seated a reader.** An accomplice took the stolen key into its own account and cut it there. Devices filed that cut under the key alone, so it vouched for what the key had signed for the admin. | Reading | A cut is filed under its account too. |
+| **The same two seated a reader in an old group.** The store showed the thief's addition, and then went back to before an old change. The admin [made the addition again](lost-changes-of-old-groups.md) under her own name. | Reading | No one who was in doubt is added again. |
+| A restore from before a closing took the seat that the reopened account had been given since. | Reading | A repeated closing does nothing to facts that build on that closing. |
+| A member without a cache could not send. The lost cut's author had been replaced too, so no one repeated it. | Real processes | Before it reads a log again, a device notes the facts that it has seen proved for its account's out devices, and names those. |
+| A cut named only what the store listed, although its author had seen later facts. | Reading the argument of impossibility | It names the later one. The author took that before the removal, when the store could as well have listed it. |
+| A signer with over 64 account facts held back later facts. | Left before | Credentials are only the grants on the way to the signer. They no longer show that enough devices agreed, but whoever can make them has had a key that could sign the fact itself. |
+| A grant that was saved during a closing could be voided. | Left before | The operator asks again once the account is closed. If the answer differs, it signs the closing again under the same number. A new number was tried first, and on real processes a repeated command then cost a reopened account its seat. |
+| The author of a lost cut was away. | Left before | Members give the signed cut back, and the store keeps it beside the log. Only its author could put it into the log. |
+
+Each has a scripted story, which was seen to fail without its fix. The first credentials would have taken any signer of a grant. That was dropped before it was built, since a declined link holds one member's signature.
+
+**On real processes,** random stories of 36 steps used three nodes and the command line, with up to eight accounts. Their steps were changes of members and admins, links, removals, recoveries, wiped caches, closings,
+and restores, a third of them with a follower. After each restore only one member connected at first. One of about 30 left a member stuck, as above, and none of about 25 did with the fixes. No one who was out read or sent.
+That first member often had to wait for the accounts whose recoveries were lost, and was told so.
+
+**The markers of a stale key** were read, and tried once. A marker is in no chain, is charged to no one and is no message, so it changes no count or read mark. It takes a `seq`, as a key record does, and old commands write none.
+
 ## What is left
 
-- **A device is removed after a restore, before its lost facts are back.** Its cut can't name them, and they look like a thief's. If the store could have the cut widened later, one that lies could have any forgery named.
-  The same holds while the device that wrote a lost cut is away. Another member may have seen that cut, and could in principle give it back. That was not built.
-- **A fact that is saved between the operator's question and the closing** is not named, and neither is any past the limit of 256. A restore can still void those. So it can if no device brings back the named fact itself.
-- **A store that lies at the time of a closing** can have a fact named that it shows only later. The admin signed that before its closing, so the store could as well have shown it then.
+- **A device is removed after a restore, before its lost facts are back, by one that had not seen them.** Its cut can't name them, and they look like a thief's. If the store could have the cut widened later, one that lies could have any forgery named.
+- **A lost cut's author is out too, and no device of that account connects.** The cut that members give back then proves nothing, since the entries between it and its author's own cut are lost. Keeping those was not built.
+- **A lost signer ends a line of 65 devices,** each approved by the one before. Members need the whole line, so some limit must stay, though it could be higher.
+- **No device brings back the fact that a closing names,** or it is past the limit of 256. A restore can then void the earlier grants, and members are told. A list of all the account's facts would go into each of its groups.
+- **A store that lies at the time of a closing** can have a fact named that it shows only later. The admin signed that before the command ended, so the store could as well have shown it then.

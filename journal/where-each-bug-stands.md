@@ -298,4 +298,4 @@ These are told in the files of the designs that mended them. Those with a file o
 | [Standbys, vanished devices and silent addresses kept devices out](connections-that-give-way.md) | partly fixed | A thousand addresses together can still delay new connections: *not reached*. |
 | [Busy leaders kept their shards, and sound nodes were demoted or replaced](moving-leaders-gently.md) | partly fixed | A node can be demoted while it catches up, and keepers of the map that reach only each other give up the rest: *not reached*. |
 | [Followers, removals, rebuilds and updates](backups-ballots-and-upgrades-tested.md) | fixed |  |
-| [Groups after closings, renamings and lost accounts](what-proves-a-signer.md) | partly fixed | An admin's stolen device can give the group away, and a lost addition stays in doubt if its device was removed before it came back: *impossible*. It also stays in doubt while the author of a lost cut is away, and a restore can void a grant that was saved during its author's closing: *not reached*. |
+| [Groups after closings, renamings and lost accounts](what-proves-a-signer.md) | partly fixed | An admin's stolen device can give the group away, and a lost addition stays in doubt if its device was removed before it came back: *impossible*. Narrower forms stay after the fixes: a lost signer at the end of a line of 65 devices, a lost cut whose author is out while its account is away, and a closing whose named fact never comes back. |
