@@ -103,3 +103,5 @@ That first member often had to wait for the accounts whose recoveries were lost,
 - **A lost signer ends a line of 65 devices,** each approved by the one before. Members need the whole line, so some limit must stay, though it could be higher.
 - **No device brings back the fact that a closing names,** or it is past the limit of 256. A restore can then void the earlier grants, and members are told. A list of all the account's facts would go into each of its groups.
 - **A store that lies at the time of a closing** can have a fact named that it shows only later. The admin signed that before the command ended, so the store could as well have shown it then.
+- **A device said that it was current, and lacked a message.** The stories of `restores` now cross a lost leaving on purpose, and at `2b050652` seed 257 fails, alone of 800. The message was pushed, and other devices showed it.
+  Its sender had been added again, and it had the same `n` as that device's lost leaving. The cause is not known, nor whether the message shows later, and the remedy of a new cache is untried.
