@@ -78,6 +78,12 @@ The machine was busy with other work, and each line is one run.
 | Before | 25.8 s: messages showed only once the load had ended | 425,588 | 35,038 | 12.6 s |
 | `565c1af9`, without the change to keys and with pushes in line | 0.7 s | 29,071 | 20,167 | 1.1 s |
 | `565c1af9` | 1.0 s | 28,498 | 26,070 | 1.7 s |
+| `eaa40031`, at a load average of 80 to 100 | 26.4 s | 26,467 | 18,698 | 11.3 s |
+| `565c1af9`, beside the next run, at about 90 | 11.0 s | 51,506 | 35,126 | 5.2 s |
+| `eaa40031`, beside the last run | 11.3 s | 22,637 | 24,911 | 6.0 s |
+
+The goal was under 10 s, so the last three runs missed it. The same build passed and failed, so the machine's load probably decides how much a tenth of a core can do:
+in the last two runs the p99 was 2 s before the fault. Both of those had drained before the load ended, and the one before them had not. A quiet machine has yet to settle this.
 
 ## The way home
 A device heard which node is its home only as it signed in, so one that had left a failed node stayed away. Now a gateway looks at its sessions 15 s after a change of leader.
