@@ -440,6 +440,7 @@ impl Node {
             Event::Peer { node, liveness } => {
                 self.gateway.liveness_changed(node, liveness, self.now_ms())
             }
+            Event::Verdict => self.gateway.verdict_changed(),
             Event::MapChanged => {
                 self.time.map_changed(&self.host);
                 self.gateway(Gateway::update_addresses);

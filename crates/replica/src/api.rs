@@ -168,6 +168,8 @@ pub enum Event<O> {
         /// Its new state.
         liveness: Liveness,
     },
+    /// A node has become [slow](crate::Host::slow_nodes), or for another cause, or no longer is.
+    Verdict,
     /// [`Host::map`](crate::Host::map) changed, and perhaps [`Host::peers`](crate::Host::peers).
     MapChanged,
     /// An operator's request ended.

@@ -138,14 +138,19 @@ impl Peer {
         self.beat.hears = None;
     }
 
+    /// Counts it as silent from now on, if it was heard.
+    pub(crate) fn give_up(&mut self) {
+        if let Some(heard_ms) = self.heard_ms.take() {
+            (self.given_up, self.beat.hears, self.beat_due) = (Some(heard_ms), None, true);
+        }
+    }
+
     /// Works out its liveness, as seen by this node's `run`, which itself allows `own_ms` of silence.
     pub(crate) fn judge(&mut self, run: u32, now_ms: u64, usual_ms: u64, own_ms: u64) -> Liveness {
         if let Some(heard_ms) = self.heard_ms {
             self.limit_ms = self.patience.limit_ms(usual_ms).max(own_ms).max(self.beat.silence_ms);
             if now_ms - heard_ms >= self.limit_ms {
-                self.given_up = self.heard_ms.take();
-                self.beat.hears = None;
-                self.beat_due = true;
+                self.give_up();
             }
         }
         match self.linked {

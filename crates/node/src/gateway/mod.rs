@@ -204,6 +204,7 @@ impl Gateway {
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
         self.follower.align(shard, cx.cluster, cx.links);
         self.router.leader_changed(shard, leader, cx.now_ms);
+        self.router.leave_slow_nodes(cx.now_ms, cx.cluster);
         self.homes.leader_changed(cx.now_ms);
     }
 
@@ -211,6 +212,10 @@ impl Gateway {
         if liveness != Liveness::Up {
             self.router.lost(node, now_ms);
         }
+        self.shun.is_due = true;
+    }
+
+    pub fn verdict_changed(&mut self) {
         self.shun.is_due = true;
     }
 

@@ -193,7 +193,7 @@ impl<W> Router<W> {
     pub fn leave_slow_nodes(&mut self, now_ms: u64, cluster: ClusterView) {
         for slow in cluster.slow_nodes() {
             self.give_up(slow.node, now_ms, |pending| {
-                now_ms >= pending.permit.began_ms + SLOW_MS
+                (slow.is_far_behind() || now_ms >= pending.permit.began_ms + SLOW_MS)
                     && cluster.leader(pending.task.shard).is_some_and(|leader| leader != slow.node)
             });
         }

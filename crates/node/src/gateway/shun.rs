@@ -13,7 +13,7 @@ use crate::{
 
 /// A node speaks of others only while it has heard from half the cluster within this long. One that is
 /// cut off finds its peers silent one by one, and would otherwise blame the first.
-const LATELY_MS: u64 = 150;
+const LATELY_MS: u64 = 90;
 /// How long a node is isolated before it says so.
 const ISOLATED_MS: u64 = 50;
 /// The list is repeated this often to those who should have left, and still have not.

@@ -241,6 +241,7 @@ impl NodeControl {
         self.ticks += 1;
         let tick_ms = self.tick_ms();
         self.links.peers.values_mut().for_each(|peer| peer.patience.fade(tick_ms));
+        self.judge_zones();
         self.judge_peers(cx);
         cx.shared.must_ask |= self.ticks.is_multiple_of(8);
         self.trust.take_if(|trust| trust.until_ms <= self.now_ms);

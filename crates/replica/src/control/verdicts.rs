@@ -1,7 +1,7 @@
 //! Feeds the measurements of speed, and acts on their verdicts.
 
 use super::{Context, NodeControl};
-use crate::{Liveness, Machine, NodeId, NodeState, Slow};
+use crate::{Event, Liveness, Machine, NodeId, NodeState, Slow};
 
 impl NodeControl {
     pub fn slow_nodes(&self) -> impl Iterator<Item = Slow> {
@@ -16,10 +16,14 @@ impl NodeControl {
     pub(super) fn time_round(&mut self, cx: &mut Context<impl Machine>, late_ms: u64) {
         let is_over = self.speeds.advance(self.clock_ms, late_ms);
         self.speeds.note_write(cx.shared.log.under_way());
+        let nodes = self.cluster.as_ref().map(|(_, map)| &map.nodes);
+        let zone = |node| nodes.and_then(|it| it.get(&node)).map_or("", |it| &it.info.zone);
+        let is_settled = |node| self.links.up(node).is_some_and(|peer| peer.has_caught_up);
+        if self.speeds.find_delays(zone, is_settled) {
+            (cx.shared.news, cx.shared.must_review) = (true, true);
+        }
         if is_over {
-            let nodes = self.cluster.as_ref().map(|(_, map)| &map.nodes);
-            let member = |node| nodes.and_then(|nodes| nodes.get(&node));
-            self.speeds.close_window(|node| member(node).map_or("", |it| &it.info.zone));
+            self.speeds.close_window(zone);
             if self.beat.suspects != self.speeds.votes() {
                 (cx.shared.news, cx.shared.must_review) = (true, true);
             }
@@ -48,6 +52,7 @@ impl NodeControl {
                 None => tracing::info!(node, "a node no longer counts as slow"),
             }
             cx.shared.news = true;
+            cx.shared.events.push_back(Event::Verdict);
         }
     }
 }

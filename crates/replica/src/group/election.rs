@@ -138,7 +138,7 @@ impl<M: Machine> Group<M> {
             is_fit && !cx.control.speeds.is_slow(node_of(**id))
         };
         let members = &self.applied.members;
-        cx.control.speeds.slow_for_ms(leader).is_some_and(|ms| ms >= DEPOSE_MS)
+        cx.control.speeds.is_overdue(leader, DEPOSE_MS)
             && members.voters.iter().filter(is_quick).count() >= members.majority()
     }
 

@@ -4,6 +4,7 @@
 //! heartbeats. Every node then counts the same votes. A verdict decides only who should lead and
 //! where devices should connect. A slow node stores, acknowledges and votes like any other.
 
+mod delay;
 mod suspicion;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use std::fmt;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use self::delay::LEAST_DELAY_MS;
 use self::suspicion::{Suspicion, is_late_write, late_trip_ms};
 pub(crate) use self::timing::Stamp;
 use self::timing::{LinkTiming, OwnTiming, Trips, Vitals};
@@ -50,6 +52,13 @@ pub struct Slow {
     /// It looks well again, and has to stay so for a while.
     #[n(3)]
     pub is_recovering: bool,
+}
+
+impl Slow {
+    /// Whether its word takes so long to arrive that it is quicker to go on without it.
+    pub fn is_far_behind(&self) -> bool {
+        self.cause == Cause::Link && self.took_ms >= LEAST_DELAY_MS
+    }
 }
 
 /// What is slow about a node.
@@ -175,9 +184,39 @@ impl Speeds {
         self.now_ms = now_ms;
         self.own.paused_ms = self.own.paused_ms.max(late_ms);
         for (from, stamp) in self.arrived.drain(..) {
-            self.peers.entry(from).or_default().timing.hear(stamp, now_ms);
+            let peer = self.peers.entry(from).or_default();
+            peer.timing.hear(stamp, now_ms, peer.best_ms);
         }
         now_ms >= self.window_ends_ms
+    }
+
+    /// Suspects each settled peer whose link is delayed, if most other links are quick, and one to
+    /// its own zone. Says whether a vote has changed.
+    pub(crate) fn find_delays<'a>(
+        &mut self,
+        zone: impl Fn(NodeId) -> &'a str,
+        is_settled: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let stands_out = |(&node, peer): (&NodeId, &Watched)| {
+            let LinkTiming { delay, vitals, .. } = &peer.timing;
+            if !delay.is_proven(self.now_ms) || vitals.is_busy || !is_settled(node) {
+                return None;
+            }
+            let is_quick = |(_, it): &(_, &Watched)| {
+                it.best_ms.is_some_and(|best_ms| it.timing.delay.is_quick_beside(delay, best_ms))
+            };
+            let others = self.peers.iter().filter(|(it, _)| **it != node && is_settled(**it));
+            let mut beside =
+                others.clone().filter(|it| zone(*it.0).eq_ignore_ascii_case(zone(node))).peekable();
+            let is_alone = 2 * others.clone().filter(is_quick).count() > others.count()
+                && (beside.peek().is_none() || beside.any(|it| is_quick(&it)));
+            is_alone.then_some((node, delay.trip_ms))
+        };
+        let mut is_news = false;
+        for (node, took_ms) in Vec::from_iter(self.peers.iter().filter_map(stands_out)) {
+            is_news |= self.peers.entry(node).or_default().suspicion.note_delay(node, took_ms);
+        }
+        is_news
     }
 
     /// Compares each peer's window with the others'. `zone` gives a node's zone.
@@ -272,9 +311,10 @@ impl Speeds {
         self.verdicts.contains_key(&node)
     }
 
-    /// For how long a node has been found slow.
-    pub(crate) fn slow_for_ms(&self, node: NodeId) -> Option<u64> {
-        self.verdicts.get(&node).map(|(_, since_ms)| self.now_ms - since_ms)
+    /// Whether a node is slow, and has had `ms` to act on that, or is not worth waiting for.
+    pub(crate) fn is_overdue(&self, node: NodeId, ms: u64) -> bool {
+        let verdict = self.verdicts.get(&node);
+        verdict.is_some_and(|(slow, since_ms)| slow.is_far_behind() || self.now_ms >= since_ms + ms)
     }
 
     /// A node that was away has caught up. It gets its share of about `shards` back from now on.

@@ -96,6 +96,8 @@ pub(super) struct Suspicion {
     pub pauses: History,
     /// The windows in which most of its links stalled, or most of this node's.
     pub wide_stalls: u64,
+    /// Whether its link has proved to be delayed in the window under way.
+    is_delayed: bool,
     /// What this node tells the others.
     pub vote: Option<Vote>,
     /// Since when the peer has been a suspect, without a break.
@@ -122,6 +124,17 @@ impl Suspicion {
             is_demoted: true,
         });
         self.held_until_ms = Some(now_ms + self.hold_ms());
+    }
+
+    /// Suspects a delayed peer without waiting for the window's end. Says whether that is news.
+    pub(super) fn note_delay(&mut self, node: NodeId, took_ms: u64) -> bool {
+        self.is_delayed = true;
+        let is_news = self.vote.is_none_or(|it| it.cause == Cause::Disk || it.stage > Stage::Slow);
+        if is_news {
+            let (cause, stage) = (Cause::Link, Stage::Slow);
+            self.vote = Some(Vote { node, cause, took_ms, stage, is_demoted: false });
+        }
+        is_news
     }
 
     /// Takes the longest round trip of this window on the usual link of either node.
@@ -158,7 +171,8 @@ impl Suspicion {
         [usual_link, usual_disk]: [u32; 2],
     ) {
         let is_held = self.is_held(now_ms);
-        let is_late_link = self.link.is_suspect(usual_link)
+        let is_late_link = std::mem::take(&mut self.is_delayed)
+            || self.link.is_suspect(usual_link)
             || is_loss_rare && self.has_lost_packets() && self.link.stands_out(usual_link);
         let found = match (is_late_link, self.disk.is_suspect(usual_disk)) {
             (true, _) if self.pauses.windows & 0xff != 0 => Some((Cause::Pauses, &self.link)),

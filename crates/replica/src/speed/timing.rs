@@ -2,6 +2,8 @@
 
 use minicbor::{Decode, Encode};
 
+use super::delay::Delay;
+
 /// The timestamps on a frame that leaves at once.
 #[derive(Clone, Copy, Encode, Decode)]
 pub(crate) struct Stamp {
@@ -47,6 +49,7 @@ pub(super) struct LinkTiming {
     /// When the last stamp left.
     pub stamped_ms: u64,
     pub trips: Option<Trips>,
+    pub delay: Delay,
     pub vitals: Vitals,
     /// The highest `trip_ms` that the peer has given in this window.
     pub usual_trip_ms: u64,
@@ -59,7 +62,8 @@ impl LinkTiming {
         Stamp { sent_ms: now_ms, echo_ms, vitals }
     }
 
-    pub(super) fn hear(&mut self, stamp: Stamp, now_ms: u64) {
+    /// `best_ms` is the link's shortest round trip, once that is known.
+    pub(super) fn hear(&mut self, stamp: Stamp, now_ms: u64, best_ms: Option<u64>) {
         let ahead_ms = stamp.sent_ms.wrapping_sub(now_ms).cast_signed();
         self.ahead_ms = Some(self.ahead_ms.map_or(ahead_ms, |least_ms| least_ms.min(ahead_ms)));
         self.vitals = stamp.vitals;
@@ -67,6 +71,7 @@ impl LinkTiming {
         if let Some(ms) = stamp.echo_ms.map(|echo_ms| now_ms.saturating_sub(echo_ms)) {
             let trips = self.trips.get_or_insert(Trips { least_ms: ms, most_ms: ms });
             *trips = Trips { least_ms: trips.least_ms.min(ms), most_ms: trips.most_ms.max(ms) };
+            self.delay.note(now_ms, ms, best_ms.unwrap_or(ms));
         }
     }
 }

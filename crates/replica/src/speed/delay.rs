@@ -1,0 +1,43 @@
+//! Tells within a few frames that a link has begun to delay everything.
+//!
+//! After a pause or a lost packet, late frames come all at once. From a starved process they come as
+//! far apart as they are late. Only a delayed link brings a steady stream of frames that are all late.
+
+/// What a round trip must take beyond twice the link's best.
+pub(super) const LEAST_DELAY_MS: u64 = 50;
+/// The stream must last this long, and have at least this many frames in each round trip.
+const STREAM_MS: u64 = 20;
+const FRAMES_PER_TRIP: u64 = 3;
+
+/// A link's latest round trips.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Delay {
+    /// When the last one ended, and how long it took.
+    at_ms: u64,
+    pub trip_ms: u64,
+    /// When the stream of late ones began, if one is under way, and how many it has had.
+    stream: Option<(u64, u64)>,
+}
+
+impl Delay {
+    pub(super) fn note(&mut self, now_ms: u64, trip_ms: u64, best_ms: u64) {
+        let gap_ms = now_ms - std::mem::replace(&mut self.at_ms, now_ms);
+        let stream = self.stream.filter(|_| gap_ms * FRAMES_PER_TRIP <= trip_ms);
+        let (began_ms, count) = stream.unwrap_or((now_ms, 0));
+        let stream = (began_ms, (count + u64::from(gap_ms > 0)).max(1));
+        self.stream = (trip_ms >= 2 * best_ms + LEAST_DELAY_MS).then_some(stream);
+        self.trip_ms = trip_ms;
+    }
+
+    /// Whether the frame that came at `now_ms` was part of a stream that proves a delay.
+    pub(super) fn is_proven(&self, now_ms: u64) -> bool {
+        let proves = |(began_ms, count)| now_ms >= began_ms + STREAM_MS && count >= FRAMES_PER_TRIP;
+        self.at_ms == now_ms && self.stream.is_some_and(proves)
+    }
+
+    /// Whether this link, whose best trip is `best_ms`, has been quick while `other` was delayed.
+    pub(super) fn is_quick_beside(&self, other: &Self, best_ms: u64) -> bool {
+        self.at_ms + other.trip_ms / 2 >= other.at_ms
+            && self.trip_ms.saturating_sub(best_ms) < other.trip_ms / 4
+    }
+}
