@@ -268,7 +268,7 @@ impl<M: Machine> Group<M> {
             && self.election.stood_ms.is_some_and(lately)
     }
 
-    /// Whether Raft may see a message, if it is about an election.
+    /// Whether Raft may see a message, if it bears on an election.
     pub(super) fn admits_vote(&mut self, cx: &Context<M>, message: &Message) -> bool {
         let candidate = Position { term: message.log_term, index: message.index };
         match message.msg_type {
@@ -297,6 +297,12 @@ impl<M: Machine> Group<M> {
             }
             MessageType::MsgRequestVote => self.doubt.admits(candidate),
             MessageType::MsgTimeoutNow => self.doubt.is_cleared(),
+            // A deposed leader's entries would end a pre-vote, or put a voter ahead of its candidate.
+            MessageType::MsgAppend | MessageType::MsgHeartbeat => {
+                self.election.campaign_at_ms.is_none()
+                    || message.term > self.term()
+                    || !self.is_deposed(cx, node_of(message.from))
+            }
             _ => true,
         }
     }

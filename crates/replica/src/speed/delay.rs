@@ -15,24 +15,22 @@ pub(super) struct Delay {
     /// When the last one ended, and how long it took.
     at_ms: u64,
     pub trip_ms: u64,
-    /// When the stream of late ones began, if one is under way, and how many it has had.
-    stream: Option<(u64, u64)>,
+    /// When the stream of late ones began, if one is under way.
+    late_since_ms: Option<u64>,
 }
 
 impl Delay {
     pub(super) fn note(&mut self, now_ms: u64, trip_ms: u64, best_ms: u64) {
         let gap_ms = now_ms - std::mem::replace(&mut self.at_ms, now_ms);
-        let stream = self.stream.filter(|_| gap_ms * FRAMES_PER_TRIP <= trip_ms);
-        let (began_ms, count) = stream.unwrap_or((now_ms, 0));
-        let stream = (began_ms, (count + u64::from(gap_ms > 0)).max(1));
-        self.stream = (trip_ms >= 2 * best_ms + LEAST_DELAY_MS).then_some(stream);
+        let since_ms = self.late_since_ms.filter(|_| gap_ms * FRAMES_PER_TRIP <= trip_ms);
+        let is_late = trip_ms >= 2 * best_ms + LEAST_DELAY_MS;
+        self.late_since_ms = is_late.then(|| since_ms.unwrap_or(now_ms));
         self.trip_ms = trip_ms;
     }
 
     /// Whether the frame that came at `now_ms` was part of a stream that proves a delay.
     pub(super) fn is_proven(&self, now_ms: u64) -> bool {
-        let proves = |(began_ms, count)| now_ms >= began_ms + STREAM_MS && count >= FRAMES_PER_TRIP;
-        self.at_ms == now_ms && self.stream.is_some_and(proves)
+        self.at_ms == now_ms && self.late_since_ms.is_some_and(|it| now_ms >= it + STREAM_MS)
     }
 
     /// Whether this link, whose best trip is `best_ms`, has been quick while `other` was delayed.

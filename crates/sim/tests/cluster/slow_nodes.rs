@@ -34,7 +34,12 @@ struct Town {
 
 impl Town {
     fn new(nodes: u16, people: usize, gap_ms: u64) -> Self {
-        let mut world = World::with(1, Setup { nodes, shards: 4 * nodes, ..Setup::default() });
+        Self::with(Setup { nodes, shards: 4 * nodes, ..Setup::default() }, people, gap_ms)
+    }
+
+    fn with(setup: Setup, people: usize, gap_ms: u64) -> Self {
+        let nodes = setup.nodes;
+        let mut world = World::with(1, setup);
         let people: Vec<_> = (0..people).map(|at| world.sign_up(&format!("user{at}")).0).collect();
         let seen = vec![0; people.len()];
         let mut town = Self {
@@ -174,6 +179,36 @@ fn a_slow_node_leaves_the_p99_within_twice_calm_and_no_message_waits_two_seconds
         let [calm, p99, most] = Town::new(5, 30, 10).suffer(2, drag, 6_000, 1_000);
         assert!(p99 <= 2 * calm && most <= 2_000, "{drag:?}: {calm}, {p99} and {most} ms");
     }
+}
+
+/// The p99 and the longest wait in the ten seconds that begin just before `fault`, and how many
+/// messages of a thousand took over `limit_ms`. Nine nodes in three zones carry 1,000 a second.
+fn onset_ms(limit_ms: u64, fault: impl FnOnce(&mut World)) -> (u64, u64) {
+    let mut town = Town::with(Setup { nodes: 9, zones: 3, shards: 36, ..Setup::default() }, 90, 1);
+    let (from_ms, _) = town.chat(1_000);
+    fault(&mut town.world);
+    town.chat(1_500);
+    let (to_ms, _) = town.chat(500);
+    let took = town.took_ms.range(from_ms..to_ms).map(|(_, ms)| ms.unwrap_or(u64::MAX));
+    let late = Vec::from_iter(town.took_ms.range(from_ms..to_ms).filter(|it| *it.1 > Some(limit_ms)).map(|it| (*it.0 as i64 - from_ms as i64 - 1000, it.1.unwrap())));
+    println!("{late:?}");
+    (took.filter(|ms| *ms > limit_ms).count() as u64, town.waits_ms((from_ms, to_ms)).1)
+}
+
+#[test]
+fn onset_slow() {
+    for node in 1..=3 {
+    println!("{:?}", onset_ms(50, |world| world.set_drag(node, Drag { delay_ms: 150, ..NONE })));
+    }
+}
+
+#[test]
+fn onset_zone() {
+    println!("{:?}", onset_ms(200, |world| {
+        let zone = world.zone_around(1);
+        world.partition(&zone);
+        zone.into_iter().for_each(|node| world.set_reachable(node, false));
+    }));
 }
 
 #[test]
