@@ -181,34 +181,61 @@ fn a_slow_node_leaves_the_p99_within_twice_calm_and_no_message_waits_two_seconds
     }
 }
 
-/// The p99 and the longest wait in the ten seconds that begin just before `fault`, and how many
-/// messages of a thousand took over `limit_ms`. Nine nodes in three zones carry 1,000 a second.
-fn onset_ms(limit_ms: u64, fault: impl FnOnce(&mut World)) -> (u64, u64) {
+/// How many messages take over `limit_ms` as a fault begins, and the longest wait. Nine nodes in
+/// three zones carry 1,000 a second, so a hundred late ones would set the p99 of ten seconds.
+fn onset(limit_ms: u64, fault: impl FnOnce(&mut World)) -> (usize, u64) {
     let mut town = Town::with(Setup { nodes: 9, zones: 3, shards: 36, ..Setup::default() }, 90, 1);
     let (from_ms, _) = town.chat(1_000);
     fault(&mut town.world);
-    town.chat(1_500);
-    let (to_ms, _) = town.chat(500);
-    let took = town.took_ms.range(from_ms..to_ms).map(|(_, ms)| ms.unwrap_or(u64::MAX));
-    let late = Vec::from_iter(town.took_ms.range(from_ms..to_ms).filter(|it| *it.1 > Some(limit_ms)).map(|it| (*it.0 as i64 - from_ms as i64 - 1000, it.1.unwrap())));
-    println!("{late:?}");
-    (took.filter(|ms| *ms > limit_ms).count() as u64, town.waits_ms((from_ms, to_ms)).1)
+    let (_, to_ms) = town.chat(1_500);
+    town.chat(1_000);
+    let is_late = |(_, ms): &(_, &Option<u64>)| ms.is_none_or(|ms| ms > limit_ms);
+    (town.took_ms.range(from_ms..to_ms).filter(is_late).count(), town.waits_ms((from_ms, to_ms)).1)
 }
 
 #[test]
-fn onset_slow() {
+fn a_delayed_node_is_left_before_it_sets_the_p99_of_ten_seconds() {
     for node in 1..=3 {
-    println!("{:?}", onset_ms(50, |world| world.set_drag(node, Drag { delay_ms: 150, ..NONE })));
+        let drag = Drag { delay_ms: 150, ..NONE };
+        let (late, most_ms) = onset(50, |world| world.set_drag(node, drag));
+        println!("node {node}: {late} late, by {most_ms} ms at most");
+        assert!(late < 100 && most_ms < 350);
     }
 }
 
 #[test]
-fn onset_zone() {
-    println!("{:?}", onset_ms(200, |world| {
+fn no_message_waits_300_ms_for_a_zone_that_is_cut_off() {
+    let (late, most_ms) = onset(300, |world| {
         let zone = world.zone_around(1);
         world.partition(&zone);
         zone.into_iter().for_each(|node| world.set_reachable(node, false));
-    }));
+    });
+    assert_eq!(late, 0, "one took {most_ms} ms");
+}
+
+#[test]
+fn a_busy_node_that_pauses_once_keeps_its_shards_and_its_devices() {
+    let mut town = Town::with(Setup { nodes: 9, zones: 3, shards: 36, ..Setup::default() }, 90, 1);
+    town.chat(1_000);
+    let dials = town.world.dials();
+    for (node, ms) in (1..).zip([60, 100, 140, 180, 220]) {
+        town.world.set_frozen(node, true);
+        town.chat(ms);
+        town.world.set_frozen(node, false);
+        town.chat(1_000);
+    }
+    assert_eq!((town.demoted_ms, town.world.dials()), (None, dials));
+}
+
+#[test]
+fn a_zone_that_turns_distant_has_no_node_demoted() {
+    let mut town = Town::with(Setup { nodes: 9, zones: 3, shards: 36, ..Setup::default() }, 90, 1);
+    town.chat(1_000);
+    for node in town.world.zone_around(2) {
+        town.world.set_drag(node, Drag { delay_ms: 80, ..NONE });
+    }
+    town.chat(3_000);
+    assert_eq!(town.demoted_ms, None);
 }
 
 #[test]
