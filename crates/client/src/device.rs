@@ -314,7 +314,10 @@ impl Device {
     fn route_happening(&mut self, happening: Happening<Tag>) {
         let Self { cx, account, chats, .. } = self;
         match happening {
-            Happening::Up | Happening::Down => account.on_link_changed(cx),
+            Happening::Up | Happening::Down => {
+                cx.runs.on_link_changed();
+                account.on_link_changed(cx)
+            }
             Happening::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),
             Happening::Answer(Tag::Account(tag), answer) => account.on_answer(cx, tag, answer),
             Happening::Answer(Tag::Run, answer) => cx.on_run_answer(answer),

@@ -101,6 +101,13 @@ impl Runs {
         self.has_begun = false;
     }
 
+    /// A node's refusal is no reason to wait before asking the next one.
+    pub(crate) fn on_link_changed(&mut self) {
+        if self.failures > 0 {
+            self.retry_ms = 0;
+        }
+    }
+
     /// When to ask again, if that is later than `now_ms`.
     pub(crate) fn next_wake_ms(&self, now_ms: u64) -> Option<u64> {
         Some(self.retry_ms).filter(|retry_ms| *retry_ms > now_ms)
