@@ -135,9 +135,11 @@ impl NodeControl {
         let is_beside = |a: &NodeId, b: &NodeId| {
             zone(a).zip(zone(b)).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b))
         };
+        // An idle link may skip a heartbeat.
+        let least_ms = 3 * self.config.tuning.heartbeat_ms;
         let heard = self.links.peers.iter().filter_map(|(node, peer)| {
-            let limit_ms = peer.limit_ms.max(self.silence_ms());
-            Some((*node, self.now_ms >= peer.heard_ms? + limit_ms / 2))
+            let quiet_ms = (peer.limit_ms.max(self.silence_ms()) / 2).max(least_ms);
+            Some((*node, self.now_ms >= peer.heard_ms? + quiet_ms))
         });
         let is_lost = |&(node, is_quiet): &(NodeId, bool)| {
             let mut beside = heard.clone().filter(|(other, _)| is_beside(&node, other));
