@@ -31,7 +31,10 @@ impl Tally {
         let answer = match frame {
             FromNode::Notice(Notice::Entry(_)) => return self.add("pushed_entries", 1),
             FromNode::Notice(_) => return,
-            FromNode::Answer { result: Err(_), .. } => return self.add("failed", 1),
+            FromNode::Answer { result: Err(failure), .. } => {
+                tracing::debug!(%failure, "a call has failed");
+                return self.add("failed", 1);
+            }
             FromNode::Answer { result: Ok(answer), .. } => answer,
         };
         let (kind, entries) = match answer {
