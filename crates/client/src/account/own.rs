@@ -533,6 +533,10 @@ impl Own {
 
     fn on_facts(&mut self, cx: &mut Ctx, account: AccountId, page: Facts) {
         let (more, current) = (page.more && !page.facts.is_empty(), page.current);
+        // A removal waits for current facts before it makes any call that could be refused.
+        if !current && self.urgent > self.synced {
+            cx.session.note_stale_answer(cx.now_ms);
+        }
         self.is_far_behind = more;
         let out_before = cx.journal(&account).map_or(0, |journal| journal.out_devices().len());
         // A removal that the cluster has got back is no news here, but its cuts may be lost.

@@ -1,5 +1,7 @@
 //! Tells when a node keeps finding no majority, which may be its own trouble and not the shard's.
 
+use super::Session;
+
 /// Refusals must have gone on this long. An ordinary failover is over sooner.
 const STREAK_MS: u64 = 1_000;
 /// A longer pause between two refusals ends their streak.
@@ -37,5 +39,12 @@ impl Refusals {
             self.rest_until_ms = now_ms + self.rest_ms;
         }
         self.first_ms = now_ms;
+    }
+}
+
+impl<T> Session<T> {
+    /// The node has answered from a replica that may be behind, since it found no majority.
+    pub(crate) fn note_stale_answer(&mut self, now_ms: u64) {
+        self.refusals.note(now_ms);
     }
 }

@@ -1,6 +1,7 @@
 //! Two nodes lose each other, and both still reach the rest.
 
-use lanternpost_sim::World;
+use lanternpost_sim::{Setup, World};
+use lanternpost_store::Placed;
 
 /// Each reader has a sender on a node that reaches all, so every message can be saved.
 fn readers_on_either_side_get_their_messages(nodes: u16) {
@@ -134,5 +135,27 @@ fn a_link_that_dies_under_a_large_upload_is_soon_given_up() {
         world.start(ada, Command::Chat(create));
         assert!(world.run_until(60_000, |_| is_dead.get()), "nothing was sent");
         assert!(world.run_until(30_000, |_| !is_dead.get()), "a dead link was kept for 30 s");
+    }
+}
+
+#[test]
+fn a_device_removes_and_sends_although_its_node_is_cut_off_from_its_accounts_shard() {
+    for seed in 1..=12 {
+        let mut world = World::new(seed, 7);
+        let [laptop, _] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+        let phone = world.link(&[laptop]);
+        world.say(laptop, "@bo", "before");
+        world.run_for(10_000);
+        let (at, shard) =
+            (world.nodes_of(laptop)[0], world.keys(laptop).0.shard(Setup::default().shards));
+        let homes =
+            world.node(1).unwrap().host().map().unwrap().placement[usize::from(shard)].clone();
+        for node in homes.into_iter().filter(|node| *node != at).take(2) {
+            world.set_blocked(at, node, true);
+            world.set_blocked(node, at, true);
+        }
+        world.run_for(2_000);
+        world.remove(&[laptop], phone);
+        world.say(laptop, "@bo", "after");
     }
 }
