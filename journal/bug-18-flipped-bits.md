@@ -108,17 +108,19 @@ Each flush now leaves a note in the log, with four bytes of hash for each key th
 |---|---|---|---|---|
 | Unchanged since the asker's flush | 17 | 17 | 14 | 17 |
 | Overwritten since | 11 | 11 | 0 | 0 |
-| Read when the replica opens | 4 | 0 | 0 | 0 |
+| Read when the replica opens | 4 | 0 at first, now 4 | 0 | 0 at first, now the 1 that is unchanged |
 
 The 14 were not read by any command. So the notes help less with the real store than with the toy, because most commands write what they read.
 
+The last row was a form that the toy had hidden. A replica that met its damage while the store was opened was set aside again at once, and never asked. One that comes back for its vote now stays, answers nothing, and opens its store as it applies a command: from memory, with each miss loaded or borrowed.
+
 ## What is left
 
-Each needs a lost disk and damaged keys on both others, and has a test that begins with `known_issue_a_key_is_lent`.
+Each needs a lost disk and damaged keys on both others. The first two have tests that begin with `known_issue_a_key_is_lent`.
 
 - The fellow has flushed both the command and a change to the key. Only if the command's result also fell into the fellow's own damage is the data really gone.
 - The fellow has flushed over 16 times since.
-- The damaged key is one that the store reads when it opens, such as the running hash of the commands. Such a replica never gets as far as to ask.
+- The replica's checkpoint is damaged too, so nothing says what commands its keys are of. We read this, and did not test it.
 
 The same key on both disks is gone in any case.
 

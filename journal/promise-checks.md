@@ -307,7 +307,7 @@ C6 breaks when a send is shown just before a restore loses it, and is then saved
 
 In that story the operator runs `trust-disk` 3 ms after a replacement of the shares has begun to wait for the backup. The command now begins an era, so the replacement ends as unconfirmed,
 where the story demands success. The trace shows that the device signed in to the new era before its question about the backup was answered, so it can't know what the old era has lost. The product is right, and the story was wrong:
-it promised that all faults had ended, while its operator's command was still to come. It now repeats the same replacement, once and only after a new era, and demands success. The seed then passed to its end.
+it promised that all faults had ended, while its operator's command was still to come. It now repeats the same replacement, once and only after a new era, and demands success. The seed then passed to its end. A second model read that change, and found it as strict, since any other unconfirmed replacement still fails the story.
 
 Of the seven modes, only `restores` and `rollbacks` were swept again after the later fixes to G8 and to skipped key records.
 
@@ -328,3 +328,57 @@ C6 had broken in only some runs, so two clean ones prove little by themselves. T
 
 `37da2387` added a field to a conversation's row and did not list it among the added fields, so homes of earlier releases did not open until `d90f9fe3`. Its author had run only the simulator's tests, which open no such home.
 At `0b53bfce`, two of the six tests of released data failed once, on a very busy machine, and their output was not kept. All six passed in the next three runs, which does not explain it.
+
+## A second model tests the nodes and accounts
+
+It had written none of the changes. These ran side by side on a release build of `f1fff313`, at a load average of 30 to 110. None was repeated.
+
+| Run | Result |
+|---|---|
+| The 142 scripted cases | 141 held. An idle phone still takes 7 round trips to sync, and 305 wake-ups a minute. |
+| Three nodes, `all`, seed 1, with the mended judge | 51 promises held, and none broke. P9 was not exercised. |
+| `python3 -m check local`, `restore --seconds 30` and `mishaps` | All held. |
+| 8,574 messages behind: `sync` killed nine times, its node killed, its node frozen | Each message was shown once, and in order. |
+| 120 devices return to nodes that run a twentieth of the time, 20 of them are killed, and then a node | All showed the same 111 messages. A device that was removed meanwhile showed nothing later. We did not confirm that any had to wait for its turn. |
+| A device is removed while its `sync` prints a backlog | **Seven of seven waited 10 s, exited 4 and blamed the network.** None showed a later message. |
+| 1,500 messages of 500 bytes, over a line with 0.8 s and 3% of loss | 1,214 had come after 170 s, when the run ended, for 1.1 MB on the line. `watch` said `offline` once. |
+| Six orders of removing and withdrawing around a backup, and two restores | Each bar stood or had ended as the last command had asked. |
+| Each node's clock a day or an hour off, with and without a freeze | No message of 60 was dated more than 20 ms outside its send. |
+| 24 devices of one address at 18 seats | Five sends from another address took 0.1 s each. The devices that had no seat caught up once others had left. |
+
+**The removed device.** Its sync had ended well, but the printing lagged, and waited for settings that a removed device can't read. It now ends as removed (`a_sync_says_so_if_its_device_is_removed_while_messages_wait_to_be_printed`).
+
+**A removal at a node that is cut off from its account's shard** failed after 10 s, in the simulator. The node answered with stale facts and refused nothing, so the device never moved. Such answers now count as refusals while a removal waits (`a_device_removes_and_sends_although_its_node_is_cut_off_from_its_accounts_shard`).
+Counting them always made idle devices hop between zones that were all cut off.
+
+**The sends of 0.3.0 were dropped.** `057a038a` added a field to `Append`, whose serde form is that of 0.3.0's logs. Each send in such a log or backup was then refused as malformed, with no error. The two tests of 0.3.0's data failed every time until `b9e16621`. That was later than `0b53bfce`, so it does not explain the failure above. That did not come again in six runs of those tests, two at a time, on the same busy machine.
+
+**Turns mistake distance for load.** In the simulator, 299 devices returned at once to three idle nodes. With 50 ms added to all that each node sends, all had their news within 1 s. With 100 ms it took 2 s, with 150 ms 8 s, and with 300 ms half still waited after 20 s.
+A turn of over 500 ms counts as a sign of load, so the places fall to four. One slow node of five, or shards without a majority, made no line. This is not mended.
+
+**A result of the log with no write out** now panics, where it used to be ignored. It can't come: a host's writer is made once, a process opens one host, and each write gives one result that can't be copied.
+
+### The mended judge
+
+It differs from the original in two lines of logic.
+
+In `people.py`, `joined` looks for `"already belongs"` in the errors, in place of `"already"`. That is stricter, since fewer errors pass for a finished link.
+
+In `judge_history.py`, `outcomes` had this line:
+
+```python
+possible = [s for s in possible if s.saved == NEVER or model.entitled(account, s) is not False]
+```
+
+It now has these:
+
+```python
+def may_have(s: Send) -> bool:
+    until = max(call.end, s.last_saved) if s.verb in ("edit", "delete") else s.last_saved
+    return model.is_member(account, s.chat, s.begin, until) is not False
+
+possible = [s for s in possible if s.saved == NEVER or may_have(s)]
+```
+
+That allows one thing more: a reader that has come back to a group may show an edit or a deletion from its absence, as [the manual now says](missed-edits.md). Whoever is still out may not, reactions are judged as before, and all that was demanded still is.
+It does not demand that a missed edit arrives, so only the project's own tests check that.
