@@ -34,3 +34,14 @@ One row for each old group whose log is read again. It stays for good if changes
 Seniority follows the order of the repeats, so someone who left and returned in the lost time keeps their old place.
 
 The tests are in `crates/sim/tests/chats/old_groups.rs`. The random stories have no old groups, so only these scripted cases have run. [One wait stays](bug-60-departed-admin-returns.md#what-is-left).
+
+## A second model's reading
+
+It found two faults, and the simulator showed both.
+
+- **A sleeper undid a leaving that had been given back.** It had missed the admin's leaving, so it took her absence for a loss, added and appointed her, and stepped down. A device now applies such a leaving to what it kept, unless it had seen that account leave.
+  The test is `a_device_that_missed_an_old_leaving_does_not_undo_it_once_it_is_given_back`.
+- **`GivenBack` told a stranger who talks to whom.** Anyone can sign a leaving in another account's name, and the refusal differed by whether that account was in the conversation, or had any on the shard. The store now looks at the leaving only for a member,
+  and the gateway refuses nothing by itself. The test is `a_made_up_leaving_tells_a_stranger_nothing_of_who_talks_to_whom`.
+
+One case was read and not run: a device with a split history that skips the later old records may not see that it knows less than the store.

@@ -153,6 +153,44 @@ fn an_old_leaving_is_given_back_for_an_admin_who_stays_away_unless_its_heir_has_
 }
 
 #[test]
+fn a_device_that_missed_an_old_leaving_does_not_undo_it_once_it_is_given_back() {
+    let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(10);
+    let laptop = world.link(&[bob]);
+    let backup = world.back_up();
+    world.say(cyd, "club", "lost");
+    world.sync(laptop);
+    world.stop(laptop);
+    old.leave(&mut world, ada);
+    world.sync(bob);
+    restore(&mut world, &backup, &[ada, laptop]);
+    world.run_for(5_000);
+    assert_eq!(members(&mut world, bob, chat), "bob cyd");
+    wake(&mut world, laptop);
+    world.run_for(5_000);
+    let found = [members(&mut world, bob, chat), admins(&mut world, bob, chat)];
+    assert_eq!(found, ["bob cyd", "bob"]);
+}
+
+#[test]
+fn a_made_up_leaving_tells_a_stranger_nothing_of_who_talks_to_whom() {
+    let (mut world, [ada, bob, cyd, eve]) = people(11);
+    world.say(ada, "@bob", "hello");
+    let [ada, bob, cyd] = [ada, bob, cyd].map(|who| world.keys(who).0);
+    let answers = [(ada, bob), (ada, cyd), (cyd, bob)].map(|(account, other)| {
+        let (chat, pen) = (ChatId::direct(&account, &other), Pen::of(&mut world, eve));
+        let mut forger = pen.clone();
+        forger.signer.account = account;
+        let body = Body::LeaveAt { generation: 1, record_seq: 1 };
+        let leaving =
+            lanternpost_wire::SignedLeaving::of(&forger.entry(chat, Default::default(), body));
+        let body = Body::GivenBack { generation: 1, leaving: leaving.expect("a leaving").into() };
+        let (append, (account, keys)) = (pen.append(&mut world, chat, body), world.keys(eve));
+        world.ask(1, account, &keys, Request::Append(append))
+    });
+    assert!(answers.iter().all(|it| *it == answers[0]), "{answers:?}");
+}
+
+#[test]
 fn an_old_joining_that_a_sleeper_makes_again_loses_to_the_removal_that_it_missed() {
     for is_sleeper_first in [false, true] {
         let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(7);

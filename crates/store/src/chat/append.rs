@@ -88,7 +88,10 @@ impl Chats {
         }
         let asker = Asker { device: who.device, voucher: proposed.voucher };
         self.bars.check(&who.account, asker, proposed.index)?;
-        migrate::check_given_back(&proposed, &before, &self.bars, kv)?;
+        // Anyone else is refused below, and must not learn who is in.
+        if circle.is_some_and(|it| it.holds(&who.account)) {
+            migrate::check_given_back(&proposed, &before, &self.bars, kv)?;
+        }
 
         let scene =
             Scene { log: &before, circle, writer, target: target.as_ref(), new: &proposed.new, kv };

@@ -25,7 +25,8 @@ pub(crate) fn register(adder: Adder, shard: ShardId, accounts: Vec<AccountId>) -
 pub(crate) fn give_back_leaving(shard: ShardId, account: AccountId, append: Step) -> Planned {
     Step::current(Query::Published { shard, accounts: vec![account] }).then(move |outcome| {
         match outcome {
-            Outcome::Unregistered(_) => Err(Denial::NotInChat.into()),
+            // The shard refuses it. Any other answer would tell a stranger where the account has conversations.
+            Outcome::Unregistered(_) => append.last(),
             _ => fetch_standings(shard, vec![account], append),
         }
     })

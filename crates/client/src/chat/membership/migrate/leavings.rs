@@ -63,7 +63,9 @@ impl MemberState {
             }
             if counts && given.map_or(Ok(true), |it| self.may_come_back(cx, &it, &author))? {
                 self.roster.leavings.insert(seq, Leaving { checked: true, ..leaving });
-                if given.is_none() {
+                if let Some(given) = given {
+                    self.see_given_back(&mut cx.db, given.account);
+                } else {
                     self.see_old_change(&mut cx.db, seq);
                     self.keep_leaving(&mut cx.db, seq, signed);
                 }

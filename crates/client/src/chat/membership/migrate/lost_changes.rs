@@ -159,6 +159,20 @@ impl MemberState {
         }
     }
 
+    /// Another member has given back a leaving of `account`. If this device had missed that, it must
+    /// not take the account's absence for a loss.
+    pub(super) fn see_given_back(&self, db: &mut Db, account: AccountId) {
+        let Some(mut known) = self.known(db) else { return };
+        if self.signed_leaving(db, &account).is_none() {
+            known.members.retain(|it| *it != account);
+            known.admins.retain(|it| *it != account);
+            let heir = known.members.first().filter(|_| known.admins.is_empty()).copied();
+            known.admins.extend(heir);
+            known.gone.insert(account);
+            db.put(Table::LostChanges.of(self.chat), &Tagged(known));
+        }
+    }
+
     /// Those whom the store lists, although this device saw them go in what the store has lost.
     pub(in crate::chat::membership) fn known_to_be_gone(&mut self, db: &Db) -> Vec<AccountId> {
         self.loss(db).map(|(known, present)| known.gone(&present)).unwrap_or_default()
