@@ -96,6 +96,9 @@ A caller that names the message, by a key, an id, `--keep-trying` or the page's 
 **The cost.** A plain send that is in flight at a restore or `trust-disk` used to end as saved, and now exits 4, even if it never arrived. Sending its text again makes a new message, which a reader of the first sees twice.
 So this trades a rare second `seq` for more sends that stay unconfirmed. The outside check accepts "unconfirmed" as a send's settlement, although C2's words don't.
 
+A second model judged this the better trade. It touches only sends that cross a restore, whose neighbours are lost anyway, and a false `seq` would mislead a bot silently. The page and `--keep-trying` keep the text and save it.
+A plain send's text stays with its caller, as after any exit 4, and its line says to ask a recipient or send it again.
+
 ## After a rollback
 
 Devices that saw the rollback give later messages a `seq` that is higher by 2^40 than other devices do, also after further restores.

@@ -27,9 +27,8 @@ Pacing every record, stale key or not, would be one rule in place of two. But an
 ## What it cost
 A new reason in `Stale`, and two times in an account's row for a conversation. A new table in the cache. If an admin's device dies just after it was overtaken, others can't replace the key for 2 s.
 
-## What is left
-A member who rotates its own account without pause, or links and removes devices without pause, still holds back messages until the admin removes it. Nothing is lost, and no answer is wrong.
-`known_issue_a_member_that_rotates_without_pause_holds_back_no_message` and `known_issue_a_member_that_replaces_devices_without_pause_holds_back_no_message` show it.
+## A member who changes its own account
+A member who rotated, or linked and removed devices, without pause still held back messages. The section on [lulls](#lulls) has the fix.
 
 ### An attempt that failed
 No limit may refuse a rotation, so the attempt slowed their publishing. After eight standings with no gap, the node that leads the account's shard held the next back until a second had passed, unless a device was out or barred.
@@ -38,7 +37,7 @@ That needed no new format. The first test above then passed, and so did every ot
 - The `sleeper` scenario failed. `rotate` does not wait until its epoch is published, so honest rotations in quick succession were merged, and messages went on under the older key.
 - It stops no hostile member, who can remove devices instead.
 
-### Why the second form has no fix within the promises
+### Why we thought that the second form had no fix
 A message may not be saved under a key from before a confirmed removal (P6). So if a member's removals are confirmed faster than a sender's round trip, no message of that sender's can be both safe and saved.
 The only ways out are to delay removals, which a thief could then bring about on purpose, or to put the member out, which is what the admin can do.
 
@@ -52,3 +51,22 @@ The store's two rules were only read. The form with removals was found while loo
 A sender could leave out the seal for a member whose epoch keeps moving, and the store could take such a record whatever that member's standing. That is safe, and covers removals too, so the argument above holds only for a message that every member can read at once.
 But that member would have the key only by a repair. If no other member connected again, a message that was called saved would stay unreadable to it, and an honest member who removes a device at the wrong moment would pay that too.
 It trades a wait for a loss, as [the attempt at bug 68](bug-68-unfinished-removal-stops-a-group.md#the-attempt-that-failed) did.
+
+## Lulls
+The argument above takes it that a removal must never wait. But since [ballots](ballots.md), a vote bars a device without any fact, so a short wait for the fact costs little.
+
+| Option | Outcome |
+|---|---|
+| Publish one standing every 2 s after a burst | Not built. A sender that fetches the member's facts learns of the later removal, and must not seal to the published epoch. So the facts would have to be held back from contacts too, which needs stored state and a timer in the shard. |
+| Limit links, so that there is nothing to remove | Not built. Recoveries and new shares do the same harm. |
+| Admit one change every 2 s | Not built. A thief would take every turn, and keep its own removal out. |
+| After a burst, admit none for 2 s in every 3, and all in between | Chosen. It lives in the leader's memory, and changes no stored format. |
+
+The lulls follow the cluster's running time, so those of several accounts coincide. Facts with receipts are exempt, since they are finite. A refused device is told to try again in 250 ms, and not at the lull's end: one whose round trip
+is over a second would otherwise miss every opening.
+
+`a_member_that_rotates_without_pause_holds_back_no_message` and `a_member_that_replaces_devices_without_pause_holds_back_no_message` fail without the lulls. In them each of the sender's entries is on its way for up to 500 ms.
+
+**Cost.** While an account is flooded, each step of a removal or a recovery can wait 2 s. The leader decodes every command that is no entry once more, which was not measured.
+
+**What is left.** A sender needs its few round trips to fit in 2 s. The first 16 changes meet no lull, nor does an account that changes once in 2 s, so many accounts together can still outrun a sender.

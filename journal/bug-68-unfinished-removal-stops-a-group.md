@@ -34,7 +34,12 @@ Take a device that knows of the removal when it first sees the change, as a rebu
 the thief then added an accomplice, and the store shows that and hides the cut. The device gets the same bytes in both, and the account's other devices are silent in both. If it saves a message, the added account must
 be able to read it in the first history (P5), and must not in the second (P6). Only not sending is right in both. It waits for the cut, or for any member who saw the change in time.
 
-`known_issue_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send` shows the wait.
+`limit_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send` shows the wait.
+
+## Vouching
+The device can't tell the two histories apart, but its user can ask the admin. The refusal names those in doubt, and `group vouch` with all of those names writes a key record that seats them. That is the record that any member who saw the change
+would write, so it frees the others too, and needs no new format. The names are required so that no one is let in unseen. The test is `a_member_ends_the_wait_for_an_unfinished_removal_by_vouching_for_all_whom_it_added`.
+For a change from before 0.4.0 the device can't name those in doubt, and takes no such word. The page has no control for it yet.
 
 ## A test that raced
 `a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished` failed on one seed of 600, number 385. The removal was sent 10 ms after the change of members.

@@ -22,3 +22,5 @@ which is the rule that it already had for a single late fact. A member then merg
 The contact still needs some device of that account to connect, for the merge.
 
 **Cost.** A contact offers a refused fact again in each process that fetches that account's facts.
+
+A second model read the rule for a batch, and found no fault: each fact needs a receipt, and the members, the recovery key and the policy must all end as they were.

@@ -58,7 +58,7 @@ The app at first went by its setting alone, and missed a namesake that only such
 
 ## A note that was never saved
 The note was sent beside the group's first entry, so a device could die with only the group saved. An only device wrote none, to spare its rate of new conversations, and a device that was linked later had nothing to go by.
-Every device now writes the note, and the group's entry waits for it. That costs a namesake one more round trip or two, and an account at most one more conversation.
+Every device now writes the note, and the group's entry waits for it. That costs a namesake one more round trip or two, and the account's conversation with itself no longer counts against its rate. We first forgot that, and two tests of the limits failed.
 The tests are `a_namesake_is_made_only_once_its_note_is_saved_or_seems_out_of_reach` and `a_namesake_that_an_only_device_has_made_counts_on_a_later_one`.
 
 ## What is left

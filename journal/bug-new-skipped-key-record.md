@@ -41,6 +41,8 @@ Our first version filed the late message as history in that case, since a rewind
 
 The test is `a_message_cannot_be_passed_off_as_one_from_before_its_reader_joined`.
 
+A second model read `Sender::sequel` for a claim that is too late, and found none. A draft is used again only after the same hash, and so after the same messages.
+
 ## A rebuilt sender, and a reader with no key
 A rebuilt device sends before it has read its own last message, and so said nothing of it. It remembers that message's place, though, and already asks the store about it. If the store still has it, the place gives the key or the fact.
 Waiting for the backlog would have held up the send. The test is `a_rebuilt_sender_says_when_its_last_message_was_although_it_has_not_read_that`.

@@ -295,7 +295,8 @@ edit is in both devices' history and in neither's inbox. A second model has read
 
 ## Sends in flight at a restore, and lost facts
 
-No second model has read these changes.
+A second model has read these changes. Those with a key are as strict, and the new test covers the send without one. `aftermath` moves half as many messages, and gains the other ending. The contact's test keeps its refusal.
+The repeated replacement is less strict by one retry, which needs both an unconfirmed answer and a new era, and is what the manual tells a user to do.
 
 | Test | Change |
 |---|---|
@@ -314,6 +315,8 @@ No second model has read these changes.
 ## Markers of a stale key
 
 The store now [writes a marker](bug-47-replaced-shares-read-on.md#telling-the-contacts) when a key becomes stale, and lost changes of old groups are made again. A second model has read these five changes, and found each as strict as before. The last two demand more.
+
+Another reading agrees that each is as strict. The first still demands that something stale was offered, and the model now matches markers with the history too.
 
 | Test | Change |
 |---|---|
@@ -347,3 +350,12 @@ No second model has read these changes. [The design](returns-take-turns.md) give
 | `catching_up_slows_to_a_trickle_only_while_an_overload_lasts` | The door no longer refuses `Moved`. `there_are_as_many_turns_as_end_promptly_and_never_none` and `a_crowd_waits_in_line_and_each_asks_once` test what replaced that. |
 | `a_founding_that_is_answered_just_after_a_rewind_outlasts_a_restore` | It forged the first head of the first answer, which by the dice could have none. It now forges the first head that is listed. |
 | The three stories in `cluster/peak.rs` | As known issues they looked from 24 s after the fault, for twice the calm p99. They now look from 30 s, allow a second more, and have 6% less CPU. With the mended model of the CPU, the lost zone failed before the change in three seeds of four, and the other two stories passed. |
+
+## Lulls in an account's changes
+
+No second model has read these changes.
+
+| Test | Change |
+|---|---|
+| Both `known_issue_a_member_that_*_without_pause_holds_back_no_message` | They held the sender's entry until the member's next change had ended, however long that took, which [no design passes](bug-54-member-outruns-the-group.md#lulls). Their successors hold each entry for up to 500 ms, make three sends, and fail without the fix. |
+| The three tests that use `write_long_notes`, and `a_thief_that_has_widened_the_journal_is_still_out_after_a_restore` | The thief repeats a call that is told to slow down, and so writes as much as before. No assertion changed. |

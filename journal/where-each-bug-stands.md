@@ -96,7 +96,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | fixed | |
 | 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | fixed | |
 | 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
-| 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | partly fixed | A member who rotates without pause holds back messages: *tried and failed*. So does one who replaces devices without pause: *not reached*. |
+| 54 | [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md) | partly fixed | Many members who each change now and then can together hold back messages: *not reached*. |
 | 55 | [Small calls caused work that no limit counted](bug-55-calls-that-no-limit-counts.md) | partly fixed | A wide journal that 0.2.0 stored is as slow to replay as it was: *not reached*. |
 | 56 | [Others could learn who talks to whom](bug-56-who-talks-to-whom.md) | fixed | Whether the time of an answer tells a stranger anything was not measured. |
 | 57 | [A stranger could put an accepted chat in anyone's list](bug-57-stranger-escapes-request.md) | fixed |  |
@@ -110,7 +110,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 65 | [A damaged replica never got its vote back](bug-65-damaged-replica-gets-no-vote.md) | fixed |  |
 | 66 | [Nodes whose log was not being read stopped the cluster](bug-66-stalled-log-stops-a-node.md) | fixed |  |
 | 67 | [With one shard down, traffic elsewhere kept commands waiting for ever](bug-67-live-traffic-renews-the-wait.md) | fixed |  |
-| 68 | [An unfinished removal of the admin's device stops a group](bug-68-unfinished-removal-stops-a-group.md) | partly fixed | A device that hears of the removal before it has verified the change can't send: *tried and failed*. A change that was verified under 0.2.0 still waits: *not reached*. |
+| 68 | [An unfinished removal of the admin's device stops a group](bug-68-unfinished-removal-stops-a-group.md) | partly fixed | A device that hears of the removal before it has verified the change can't send until its user vouches: *impossible*. No one can vouch for a change from before 0.4.0: *not reached*. |
 | 69 | [A hand-over or a drain never ended](bug-69-hand-over-never-ends.md) | fixed |  |
 | 70 | [An old cluster file cut a working device off, and a sleeper could not be given a new one](bug-70-old-cluster-file.md) | fixed |  |
 | 71 | [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md) | fixed |  |

@@ -335,6 +335,8 @@ pub enum GroupCommand {
         #[arg(value_name = "@NAME")]
         name: String,
     },
+    /// Confirm that an admin, and no thief, added these people with a device that is being removed
+    Vouch(Members),
     /// Give the group a new name
     Rename {
         /// The group's name or id

@@ -56,6 +56,10 @@ impl App {
                 let to = self.checked(&[name]).await?.remove(0);
                 ChatCommand::HandOver { chat: self.destination(&chat).await?, to }
             }
+            GroupCommand::Vouch(it) => {
+                let people = self.checked(&it.people).await?;
+                ChatCommand::Vouch { chat: self.destination(&it.chat).await?, people }
+            }
             GroupCommand::Rename { chat, name } => ChatCommand::RenameGroup {
                 chat: self.destination(&chat).await?,
                 title: visible(name)?,

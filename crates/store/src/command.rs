@@ -500,6 +500,16 @@ impl Times {
 }
 
 impl Command {
+    /// The account to which an encoded command adds facts that the cluster has never held, and when.
+    pub fn new_change(bytes: &Bytes) -> Option<(AccountId, Times)> {
+        match Self::decode(bytes).ok()?.1 {
+            Self::Admit { account, times, origin, .. } if !origin.has_receipts() => {
+                Some((account, times))
+            }
+            _ => None,
+        }
+    }
+
     /// The bytes to propose.
     pub fn encode(&self) -> Bytes {
         encode_as(self.since(), self)

@@ -120,6 +120,9 @@ pub enum Outcome {
     /// Facts of a group.
     #[n(80)]
     GroupFactIds(#[n(0)] Vec<lanternpost_wire::GroupFactId>),
+    /// The account has changed so often that its next change has to wait a moment.
+    #[n(81)]
+    Lull,
 }
 
 /// A key's place in its account.

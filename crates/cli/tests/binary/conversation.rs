@@ -51,6 +51,7 @@ fn admins_are_appointed_and_dismissed_and_a_later_member_can_read_all_of_it() ->
     assert_ne!(bob.run(&["group", "add", &id, "@carol"])?.code, 0);
     alice.run(&["group", "hand-over", "choir", "@bob"])?.done()?;
     bob.run(&["group", "add", &id, "@carol"])?.done()?;
+    assert_eq!(alice.run(&["group", "vouch", &id, "@carol"])?.done()?.field("chat")?, id);
 
     assert_eq!(chat(&carol, "choir")?["chat"], id);
     let log = carol.command().args(["group", "log", &id, "--all"]).output()?.stdout;

@@ -179,6 +179,12 @@ pub enum ChatCommand {
         title: String,
     },
     GroupLog(ChatRef),
+    /// Takes the user's word that an admin, and no thief, added these members with a device that has
+    /// since been removed.
+    Vouch {
+        chat: ChatRef,
+        people: Vec<Person>,
+    },
 }
 
 /// The answer to a [`ChatCommand`].

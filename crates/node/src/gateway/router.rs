@@ -159,6 +159,7 @@ impl<W> Router<W> {
         let result = match ended {
             Ended::Frame(frame) => Ok(Got::Frame(frame)),
             Ended::Reply(Ok(Outcome::InDoubt)) => Err(unavailable(Outage::InDoubt)),
+            Ended::Reply(Ok(Outcome::Lull)) => Err(unavailable(Outage::RateLimited)),
             Ended::Reply(Ok(outcome)) => Ok(Got::Outcome { outcome, current }),
             Ended::Reply(Err(denial)) if current => Err(denial.into()),
             Ended::Reply(Err(_)) => {

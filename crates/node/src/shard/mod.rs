@@ -1,11 +1,12 @@
 //! A node as the holder of shards' replicas.
 //!
-//! It does the work that gateways bring (`serve`), feeds them its changes (`feed`, `periods`), sees
+//! It does the work that gateways bring (`serve`, `lulls`), feeds them its changes (`feed`, `periods`), sees
 //! that accounts' standings reach their conversations (`outbox`), mends what a trusted disk has lost
 //! (`reconcile`), and hands its logs to backups (`backups`). It knows nothing of sessions.
 
 mod backups;
 mod feed;
+mod lulls;
 mod outbox;
 mod periods;
 mod reconcile;

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
-use lanternpost_store::{self as store, Offered, Query};
+use lanternpost_store::{self as store, Offered, Outcome, Query};
 use lanternpost_wire::{ChatId, NodeId};
 
 use super::Context;
+use super::lulls::Lulls;
 use crate::{
     Output,
     links::Links,
@@ -29,6 +30,7 @@ pub(crate) struct Server {
     unstarted: BTreeMap<ShardId, Token>,
     open_reads: usize,
     most_reads: usize,
+    lulls: Lulls,
 }
 
 impl Server {
@@ -41,6 +43,9 @@ impl Server {
             Work::Command(command) | Work::Dated(command, _) => {
                 return match Offered::parse(&command) {
                     Some(offered) => self.offer(asker, shard, offered, cx),
+                    None if self.must_wait(&command) => {
+                        cx.links.answer(asker, Ended::Reply(Ok(Outcome::Lull)))
+                    }
                     None => self.propose(asker, shard, command, cx),
                 };
             }
@@ -59,6 +64,11 @@ impl Server {
         if let Err(refusal) = refusal {
             cx.links.answer(asker, Ended::Refused(refusal));
         }
+    }
+
+    fn must_wait(&mut self, command: &Bytes) -> bool {
+        store::Command::new_change(command)
+            .is_some_and(|(account, times)| !self.lulls.admit(account, times.now_ms))
     }
 
     fn offer(&mut self, asker: Asker, shard: ShardId, offered: Offered, cx: &mut Context) {

@@ -154,6 +154,25 @@ impl World {
         }
     }
 
+    /// As [`ask`](Self::ask), and again for as long as the account is told to slow down.
+    pub fn ask_patiently(
+        &mut self,
+        node: NodeId,
+        account: AccountId,
+        keys: &HolderKeys,
+        request: Request,
+    ) -> Result<Answer, Failure> {
+        loop {
+            match self.ask(node, account, keys, request.clone()) {
+                Err(Failure::Unavailable {
+                    why: lanternpost_wire::Outage::RateLimited,
+                    retry_ms,
+                }) => self.run_for(retry_ms.into()),
+                answer => return answer,
+            }
+        }
+    }
+
     /// As [`ask`](Self::ask), for many calls at once. Returns the answers that come within
     /// `limit_ms`, that to the sign-in first.
     pub fn ask_all(

@@ -589,7 +589,7 @@ fn write_long_notes(world: &mut World, stolen: Who) {
         let full = keyring.author_alone(&kv, &journal, Change::EpochRotated, &note, &mut world.rng);
         let full = full.expect("it may rotate");
         let submit = Request::Submit(vec![(full.fact.clone(), full.secrets.clone())]);
-        assert_eq!(world.ask(1, account, &keys, submit), Ok(Answer::Done));
+        assert_eq!(world.ask_patiently(1, account, &keys, submit), Ok(Answer::Done));
         keyring.accept(&mut kv, &mut journal, &full);
     }
 }

@@ -205,9 +205,30 @@ fn a_group_can_send_while_the_removal_of_its_admins_device_is_unfinished() {
 
 #[test]
 #[should_panic(expected = "its removal has not finished")]
-fn known_issue_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send() {
+fn limit_a_member_that_heard_of_an_unfinished_removal_before_its_devices_change_can_send() {
     let (mut world, [_, bob, _]) = unfinished_removal(true);
     world.say(bob, "club", "still here");
+}
+
+#[test]
+fn a_member_ends_the_wait_for_an_unfinished_removal_by_vouching_for_all_whom_it_added() {
+    let (mut world, [phone, bob, cyd]) = unfinished_removal(true);
+    let refused = world.send(bob, "club", "too early");
+    assert!(
+        matches!(&refused.status, SendStatus::Refused(why) if why.contains("cyd") && why.contains("vouch"))
+    );
+    let vouch = |name: &str| {
+        let people = vec![lanternpost_client::Person::Name(name.into())];
+        Command::Chat(ChatCommand::Vouch { chat: refused.chat.into(), people })
+    };
+    assert!(world.call(bob, vouch("ada")).is_err_and(|why| why.to_string().contains("cyd")));
+    world.call(bob, vouch("cyd")).expect("it is saved");
+    world.rebuild(bob);
+    world.say(bob, "club", "still here");
+    world.restart(cyd);
+    world.say(cyd, "club", "so am I");
+    assert_eq!(world.texts(cyd, "club"), ["still here", "so am I"]);
+    assert!(world.shown(phone).is_empty());
 }
 
 /// So a wait for the cut would not keep a lying store from having such a change built on.
@@ -231,31 +252,57 @@ fn a_device_can_be_made_to_build_on_a_change_that_it_has_verified_with_no_send_o
 }
 
 #[test]
-#[should_panic(expected = "the send is saved")]
-fn known_issue_a_member_that_rotates_without_pause_holds_back_no_message() {
-    let (mut world, [ada, bob], _) = club(8);
-    let is_held = std::rc::Rc::new(std::cell::Cell::new(false));
-    let hold = |world: &mut World| {
-        let is_held = is_held.clone();
-        on_appends(world, ada, Verdict::Hold, move |_| {
-            is_held.set(true);
-            true
-        });
-    };
-    hold(&mut world);
-    let ticket = world.start_send(ada, "club", "hello");
-    // Bob rotates each time that ada's entries are on their way.
-    for _ in 0..110 {
-        if !world.run_until(5_000, |_| is_held.take()) {
-            break;
+fn a_member_that_rotates_without_pause_holds_back_no_message() {
+    assert_outrun_by_no_change(8, |_, _| Command::Rotate);
+}
+
+#[test]
+fn a_member_that_replaces_devices_without_pause_holds_back_no_message() {
+    assert_outrun_by_no_change(24, |world, bob| {
+        let own = world.keys(bob).1.id();
+        let members = world.status(bob).members;
+        match members.iter().find(|it| **it != own) {
+            Some(other) => Command::Remove(vec![*other]),
+            None => {
+                let (device, code) = world.offer("bob");
+                world.crash(device);
+                Command::Approve { code }
+            }
         }
-        world.change(&[bob], Command::Rotate);
-        world.run_for(100);
-        is_held.set(false);
-        world.release();
-        hold(&mut world);
+    });
+}
+
+/// Bob makes one change after another. Each of ada's entries is on its way until a change has
+/// made it stale, or for 500 ms.
+fn assert_outrun_by_no_change(seed: u64, next: fn(&mut World, Who) -> Command) {
+    let (mut world, [ada, bob], _) = club(seed);
+    let mut change = world.start(bob, Command::Rotate);
+    for text in ["one", "two", "three"] {
+        let send = world.start_send(ada, "club", text);
+        let sent = loop {
+            if let Some(reply) = world.reply(send) {
+                break reply;
+            }
+            on_appends(&mut world, ada, Verdict::Hold, |_| true);
+            let (until_ms, mut changes) = (world.now_ms() + 500, 0);
+            while changes < 2 && world.now_ms() < until_ms {
+                world.run_for(20);
+                if let Some(reply) = world.reply(change) {
+                    reply.expect("no change is refused");
+                    let command = next(&mut world, bob);
+                    (change, changes) = (world.start(bob, command), changes + 1);
+                }
+            }
+            world.release();
+            world.run_for(1);
+        };
+        let Ok(lanternpost_client::Reply::Chat(lanternpost_client::ChatReply::Sent(sent))) = sent
+        else {
+            panic!("{sent:?}")
+        };
+        assert_eq!(sent.status, SendStatus::Saved, "the send is saved");
     }
-    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved, "the send is saved");
+    assert_eq!(world.texts(bob, "club"), ["one", "two", "three"]);
 }
 
 #[test]

@@ -884,24 +884,6 @@ fn a_key_that_was_called_saved_is_not_refused_while_its_entry_waits_for_an_earli
 }
 
 #[test]
-#[should_panic(expected = "the send is saved")]
-fn known_issue_a_member_that_replaces_devices_without_pause_holds_back_no_message() {
-    let (mut world, [ada, bob], _) = club(24);
-    on_appends(&mut world, ada, Verdict::Hold, |_| true);
-    let (ticket, until_ms) = (world.start_send(ada, "club", "hello"), world.now_ms() + 11_000);
-    // Bob removes a device each time that ada's entries are on their way.
-    while world.now_ms() < until_ms {
-        let device = world.link(&[bob]);
-        world.remove(&[bob], device);
-        world.crash(device);
-        world.release();
-        on_appends(&mut world, ada, Verdict::Hold, |_| true);
-        world.run_for(100);
-    }
-    assert_eq!(world.finish_send(ticket).status, SendStatus::Saved, "the send is saved");
-}
-
-#[test]
 fn a_key_that_the_store_has_called_taken_is_not_refused_while_its_text_cannot_be_read() {
     let (mut world, [ada, bob]) = people(26);
     world.say(ada, "@bob", "before");

@@ -483,7 +483,7 @@ fn a_thief_that_has_widened_the_journal_is_still_out_after_a_restore() {
             merged.insert(&mut kv, [batch[1].fact.clone()]);
         }
         let batch = batch.into_iter().map(|it| (it.fact, it.secrets)).collect();
-        let answer = world.ask(1, account, &thief, Request::Submit(batch));
+        let answer = world.ask_patiently(1, account, &thief, Request::Submit(batch));
         if answer != Ok(Answer::Done) {
             break;
         }

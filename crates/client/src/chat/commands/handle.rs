@@ -142,6 +142,12 @@ impl Client {
         self.change_and_confirm(ChatCommand::RenameGroup { chat, title: title.into() })
     }
 
+    /// Lets a group send again while the removal of an admin's device is unfinished. `people` are those
+    /// whom that device added, as the refusal names them. They can then read on, so ask the admin first.
+    pub fn vouch(&self, chat: ChatRef, people: Vec<Person>) -> Pending<ChatId> {
+        self.change_and_confirm(ChatCommand::Vouch { chat, people })
+    }
+
     /// Who has done what to a group, oldest first.
     pub fn group_log(&self, chat: ChatRef) -> Pending<Vec<GroupEvent>> {
         ask!(self, ChatCommand::GroupLog(chat), ChatReply::GroupLog(list) => list)

@@ -107,6 +107,7 @@ fn chat_of(command: &ChatCommand) -> Option<&ChatRef> {
         | ChatCommand::DemoteAdmins { chat, .. }
         | ChatCommand::HandOver { chat, .. }
         | ChatCommand::RenameGroup { chat, .. }
+        | ChatCommand::Vouch { chat, .. }
         | ChatCommand::LeaveGroup(chat)
         | ChatCommand::SendKeyAgain { chat, .. }
         | ChatCommand::SendKeys(chat)

@@ -114,6 +114,11 @@ impl Runner<'_> {
                 let (target, wish) = self.names.wish(cx, &open.command)?;
                 return self.queue(cx, open, &target, None, Task::Change(wish));
             }
+            ChatCommand::Vouch { chat, people } => {
+                let target = self.names.group(cx, chat, Intent::Write)?;
+                let task = Task::Vouch(self.names.accounts(cx, people)?);
+                return self.queue(cx, open, &target, None, task);
+            }
             ChatCommand::GroupLog(chat) => {
                 let chat = self.names.known(cx, chat)?;
                 ChatReply::GroupLog(group_log(cx, self.names.scheduler, chat))

@@ -124,7 +124,7 @@ impl Sender<'_> {
                 return Err(Stop::Needless);
             }
             Task::Renew { .. } => self.renew(cx, &mut group_facts)?,
-            Task::Rekey { .. } => self.rekey(cx, &mut group_facts)?,
+            Task::Rekey { .. } | Task::Vouch(_) => self.rekey(cx, &mut group_facts)?,
             Task::Change(wish) => self.change(
                 cx,
                 (index, &wish),

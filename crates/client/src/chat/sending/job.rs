@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_group::{Fact, FactId};
-use lanternpost_identity::DeviceId;
+use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Append, MessageId, SignedLeaving, Tip};
 
 use super::Wish;
@@ -36,6 +36,8 @@ pub enum Task {
         over: u64,
     },
     Change(Wish),
+    /// A key record that seats these members although they are in doubt (D2).
+    Vouch(Vec<AccountId>),
     /// Returns an admin's leaving that the store has lost, in a group that has no facts yet.
     GiveBack(Box<SignedLeaving>),
     /// As `Rekey`, but only if the store says that the generation is stale.

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::Sender;
 use super::compose::{Parts, Question, Stop, bid};
+use super::job::Task;
 use super::outbox::RekeyTurn;
 use crate::chat::chains::proof::THE_CUT;
 use crate::chat::common::facts::{self, Safety};
@@ -127,12 +128,18 @@ impl Sender<'_> {
         let Some(doubt) = self.members.doubt(cx, self.chains, Warrant::OwnSight) else {
             return Ok(());
         };
-        let staying = doubt
-            .accounts
-            .map(|all| Vec::from_iter(all.into_iter().filter(|it| state.is_member(it))));
+        let vouched = match self.outbox.jobs.front().map(|job| &job.task) {
+            Some(Task::Vouch(accounts)) => &accounts[..],
+            _ => &[],
+        };
+        let is_open = |it: &AccountId| state.is_member(it) && !vouched.contains(it);
+        let staying = doubt.accounts.map(|all| Vec::from_iter(all.into_iter().filter(is_open)));
         let remedy = match staying {
             Some(staying) if staying.is_empty() => return Ok(()),
-            Some(staying) => format!(", or an admin removes {}", names(cx, &staying)),
+            Some(staying) => format!(
+                ", or an admin removes {}; if the admin confirms having added them, you can vouch for them with `group vouch`",
+                names(cx, &staying)
+            ),
             None => String::new(),
         };
         let (cause, question) = match doubt.entry {

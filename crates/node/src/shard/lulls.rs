@@ -1,0 +1,41 @@
+//! Lulls in an account's changes (S3).
+//!
+//! Each new epoch outdates the key of every conversation of its account. One that changed faster than
+//! a sender's round trip would keep all its groups from sending. So an account that keeps changing
+//! takes none for two seconds in every three. There is no turn for a thief to take: between lulls
+//! all changes pass, and a bar never waits.
+
+use std::collections::BTreeMap;
+
+use lanternpost_identity::AccountId;
+
+/// So many changes in a row meet no lull, nor does one in each lull's length after them.
+const BURST: u64 = 16;
+const LULL_MS: u64 = 2_000;
+/// It is the same for all accounts, so that several in one group leave a common lull.
+const PERIOD_MS: u64 = 3_000;
+
+/// For each account that has changed lately, when its burst will be whole again. A new leader starts afresh.
+#[derive(Debug, Default)]
+pub(super) struct Lulls {
+    rested_ms: BTreeMap<AccountId, u64>,
+    swept_ms: u64,
+}
+
+impl Lulls {
+    /// Counts a change of `account` at this running time of the cluster, unless it must wait.
+    pub fn admit(&mut self, account: AccountId, now_ms: u64) -> bool {
+        if now_ms.abs_diff(self.swept_ms) > BURST * LULL_MS {
+            self.rested_ms.retain(|_, rested_ms| *rested_ms > now_ms);
+            self.swept_ms = now_ms;
+        }
+        let rested_ms = self.rested_ms.entry(account).or_default();
+        let owed_ms = rested_ms.saturating_sub(now_ms);
+        if owed_ms >= BURST * LULL_MS && now_ms % PERIOD_MS < LULL_MS {
+            return false;
+        }
+        // A debt has to outlast one lull, and no more.
+        *rested_ms = now_ms + owed_ms.min((BURST + 1) * LULL_MS) + LULL_MS;
+        true
+    }
+}
