@@ -328,7 +328,8 @@ Another reading agrees that each is as strict. The first still demands that some
 
 ## Two stories that depended on the dice
 
-A change to the messages about clocks shifted the simulator's dice. Each of these then failed while it was being staged. Their assertions and seeds are unchanged, and no second model has read the changes.
+A change to the messages about clocks shifted the simulator's dice. Each of these then failed while it was being staged. Their assertions and seeds are unchanged. A second model read both, and found them as strict: the first still demands that the rotations met, and the second still cuts the gateway off from the same replicas.
+It also tried what the second now avoids, a sender whose own node is cut off from most replicas of a shard. Sends moved to another node within 1.3 s, but [a removal failed](promise-checks.md#a-second-model-tests-the-nodes-and-accounts).
 
 | Test | What changed |
 |---|---|
