@@ -257,7 +257,7 @@ impl<M: Machine> Restore<M> {
         }
         self.disk.state.write(&writes)?;
         while self.disk.state.compact()? {}
-        self.replicas.values_mut().for_each(|replica| replica.kv.release());
+        self.replicas.values_mut().for_each(|replica| drop(replica.kv.release(0)));
         self.unflushed_bytes = 0;
         Ok(())
     }

@@ -42,6 +42,8 @@ pub struct Tuning {
     pub flush_every_ms: u64,
     /// How many bytes of commands may be applied before a flush starts early.
     pub flush_after_bytes: u64,
+    /// How much flushed history the shards that a node leads keep in memory, for devices that return.
+    pub recent_history_bytes: usize,
     /// How much log a node keeps for replicas that are behind. Past it, they get a copy instead.
     /// Its index takes up to a tenth as much memory.
     pub retain_log_bytes: u64,
@@ -75,6 +77,7 @@ impl Default for Tuning {
             replace_after_ms: 300_000,
             flush_every_ms: 30_000,
             flush_after_bytes: 32 << 20,
+            recent_history_bytes: 512 << 20,
             retain_log_bytes: 1 << 30,
             regroup_after_bytes: 2 << 20,
             regroup_growth: 32,

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::disk::{
-    LogOp, RUN_BYTES, Regrouped, Slot, Snapshot, Space, StateStore, StateWrite, Steps, Tiers,
+    LogOp, RUN_BYTES, Records, Regrouped, Slot, Snapshot, Space, StateStore, StateWrite, Steps,
+    Tiers,
 };
 use crate::kv::{Damage, Load, Loaded, Pinned};
 use crate::old_entries::OldEntries;
@@ -43,7 +44,7 @@ pub(crate) enum Work {
     Log(Vec<LogOp>, Option<(Arc<dyn Counter>, Count)>),
     Flush(Vec<StateWrite>),
     /// Frees what was flushed, which takes too long for the core thread.
-    Free(Vec<StateWrite>),
+    Free(Vec<StateWrite>, Vec<Arc<Records>>),
     Purge,
     Survey,
     DiscardDamaged,
@@ -144,7 +145,7 @@ impl Job {
     pub fn writes(&self) -> bool {
         match self.lane() {
             Lane::Bulk | Lane::Load => matches!(self.work, Work::Compact),
-            _ => !matches!(self.work, Work::Survey | Work::Free(_)),
+            _ => !matches!(self.work, Work::Survey | Work::Free(..)),
         }
     }
 
@@ -164,7 +165,7 @@ impl Job {
             Work::OldLog(shard, wanted) => Outcome::OldLog(shard, wanted.read(&*log)),
             Work::Purge => Outcome::Space(log.purge().and_then(|()| log.space())),
             Work::Compact => Outcome::Compact(state.compact()),
-            Work::Free(_flushed) => Outcome::Space(log.space()),
+            Work::Free(_flushed, _no_longer_kept) => Outcome::Space(log.space()),
             Work::DiscardDamaged => {
                 Outcome::Space(state.discard_damaged().and_then(|()| log.space()))
             }

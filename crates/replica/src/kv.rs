@@ -3,6 +3,7 @@
 mod attempt;
 mod lent;
 mod pinned;
+mod tail;
 
 use std::cell::Cell;
 use std::ops::{Bound, Range};
@@ -17,6 +18,7 @@ pub(crate) use self::attempt::Read;
 pub use self::attempt::{Load, Loaded};
 pub(crate) use self::lent::{KeyRead, Lent};
 pub(crate) use self::pinned::Pinned;
+use self::tail::Tail;
 use crate::disk::{Keys, Miss, Records, Slot, StateStore};
 use crate::{DiskError, MemoryDisk};
 
@@ -57,7 +59,14 @@ enum Write {
 
 /// Reads one replica's history from any thread. It sees every record as soon as it is appended.
 #[derive(Clone)]
-pub struct History(Arc<Shared>);
+pub struct History(Arc<Shared>, Reach);
+
+/// Where a [`History`] may look.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Memory,
+    Disk,
+}
 
 /// The replica is damaged or no longer on this node. Another replica can serve the read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,12 +90,6 @@ pub(crate) struct Damage {
     pub log: u64,
     #[n(1)]
     pub positions: Range<u64>,
-}
-
-#[derive(Default)]
-struct Tail {
-    fresh: Records,
-    sealed: Arc<Records>,
 }
 
 impl Kv {
@@ -211,7 +214,7 @@ impl Kv {
         Self {
             fresh: Keys::new(),
             sealed: Arc::default(),
-            history: History(Arc::new(shared)),
+            history: History(Arc::new(shared), Reach::Disk),
             version: Arc::default(),
             mode: Mode::Final,
             written: Vec::new(),
@@ -379,10 +382,16 @@ impl Kv {
         Pinned::new(&self.history.0, Keys::new(), Records::new())
     }
 
-    /// Forgets the sealed writes, which the store now has.
-    pub(crate) fn release(&mut self) {
+    /// Forgets the sealed writes, which the store now has, but for up to `keep_bytes` of the latest
+    /// history. Returns earlier records that it lets go of, since freeing them takes a while.
+    pub(crate) fn release(&mut self, keep_bytes: usize) -> Vec<Arc<Records>> {
         (self.sealed, self.version) = Default::default();
-        self.history.0.tail().sealed = Arc::default();
+        self.history.0.tail().release(keep_bytes)
+    }
+
+    /// As [`Kv::release`], for a replica that had nothing to flush.
+    pub(crate) fn shrink(&mut self, keep_bytes: usize) -> Vec<Arc<Records>> {
+        self.history.0.tail().shrink(keep_bytes)
     }
 }
 
@@ -393,6 +402,11 @@ impl Drop for Kv {
 }
 
 impl History {
+    /// A handle whose reads fail where they would need the disk, which says nothing against the replica.
+    pub fn in_memory(&self) -> Self {
+        Self(self.0.clone(), Reach::Memory)
+    }
+
     /// A log's records within `positions`, in order, up to and including the one that reaches
     /// `max_bytes`.
     pub fn records(
@@ -406,18 +420,15 @@ impl History {
         }
         // Memory first: a flush that ends in between then shows a record twice, not never.
         let mut recent = Page::new(max_bytes);
-        {
-            let tail = self.0.tail();
-            let keys = (log, positions.start)..(log, positions.end);
-            let mut both = tail.sealed.range(keys.clone()).chain(tail.fresh.range(keys));
-            both.all(|(&(_, pos), record)| recent.push(pos, record.clone()));
-        }
+        self.0.tail().read(log, &positions, &mut recent);
         let flushed =
             positions.start..recent.records.first().map_or(positions.end, |(pos, _)| *pos);
         let mut page = Page::new(max_bytes);
         if !flushed.is_empty() {
             let Shared { store, slot, .. } = &*self.0;
-            if attempt::is_on() {
+            if self.1 == Reach::Memory {
+                return Err(HistoryError);
+            } else if attempt::is_on() {
                 attempt::records(&**store, (*slot, log), flushed, &mut page)
                     .map_err(|Miss| HistoryError)?;
             } else if let Err(error) =

@@ -80,7 +80,7 @@ impl<M: Machine> Preload<M> {
                 break;
             }
         }
-        self.replicas.iter_mut().for_each(|replica| replica.kv.release());
+        self.replicas.iter_mut().for_each(|replica| drop(replica.kv.release(0)));
         Ok(())
     }
 }

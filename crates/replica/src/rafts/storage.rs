@@ -561,7 +561,14 @@ impl<M: Machine> RaftHost<M> {
         cx.shared.unflushed_bytes -= self.storage.flushing_bytes;
         let (log_bytes, limit_bytes) =
             (self.storage.log_bytes, cx.control.config.tuning.retain_log_bytes);
-        self.groups.values_mut().for_each(|group| group.flush_done(cx));
+        // Only leaders are asked for backlogs.
+        let led = self.groups.values().filter(|group| group.is_leader()).count().max(1);
+        let keep_bytes = cx.control.config.tuning.recent_history_bytes / led;
+        let mut dropped = Vec::new();
+        for group in self.groups.values_mut() {
+            let keep_bytes = if group.is_leader() { keep_bytes } else { 0 };
+            dropped.extend(group.flush_done(cx, keep_bytes));
+        }
         let queued = cx.shared.log.ops.len();
         for group in self.groups.values_mut() {
             // A replica that has just been sent a copy needs all the log since that began.
@@ -572,7 +579,7 @@ impl<M: Machine> RaftHost<M> {
                 (is_over || self.storage.low_on_space) && !self.copies.needs_log(group.shard()),
             );
         }
-        self.storage.chores.push_back(Work::Free(writes));
+        self.storage.chores.push_back(Work::Free(writes, dropped));
         self.storage.chores_due = self.storage.chores.len().min(CHORES_PER_FLUSH);
         // While one group holds old entries no file can go, and a purge would only copy them forward.
         if cx.shared.log.ops.len() > queued && !self.groups.values().any(|group| group.holds_log())

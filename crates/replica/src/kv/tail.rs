@@ -1,0 +1,118 @@
+//! The end of a replica's history that is in memory: what is not yet flushed, and what was flushed last.
+//!
+//! Flushes are kept whole and dropped oldest first. So memory has the end of every log with no hole in it,
+//! and keeping it costs nothing for each record. See `journal/backlogs-from-memory.md`.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Page;
+use crate::disk::Records;
+
+/// A read looks into each flush that is kept.
+const MOST_FLUSHES: usize = 16;
+/// What a record takes beyond its bytes: its key and handle in a map that is part full, and the allocator's rounding.
+const RECORD_OVERHEAD_BYTES: usize = 112;
+
+#[derive(Default)]
+pub(super) struct Tail {
+    pub fresh: Records,
+    pub sealed: Arc<Records>,
+    /// The latest flushes, oldest first, each with its size.
+    kept: VecDeque<(Arc<Records>, usize)>,
+}
+
+impl Tail {
+    /// Adds a log's records within `positions` to `page`, in order.
+    pub fn read(&self, log: u64, positions: &Range<u64>, page: &mut Page) {
+        let keys = (log, positions.start)..(log, positions.end);
+        let layers = || self.kept.iter().map(|(it, _)| &**it).chain([&*self.sealed, &self.fresh]);
+        // Most reads are of the newest records, and need look no further back than their first.
+        let newer = layers().rev().position(|layer| layer.contains_key(&keys.start));
+        let older = newer.map_or(0, |newer| self.kept.len() + 1 - newer);
+        let mut records = layers().skip(older).flat_map(|layer| layer.range(keys.clone()));
+        records.all(|(&(_, pos), record)| page.push(pos, record.clone()));
+    }
+
+    /// Counts the sealed records as flushed. Returns the flushes that no longer fit in `keep_bytes`.
+    pub fn release(&mut self, keep_bytes: usize) -> Vec<Arc<Records>> {
+        let flushed = std::mem::take(&mut self.sealed);
+        if keep_bytes > 0 && !flushed.is_empty() {
+            let bytes = flushed.values().map(|record| record.len() + RECORD_OVERHEAD_BYTES).sum();
+            self.kept.push_back((flushed, bytes));
+        }
+        self.shrink(keep_bytes)
+    }
+
+    /// Returns the flushes that do not fit in `keep_bytes`.
+    pub fn shrink(&mut self, keep_bytes: usize) -> Vec<Arc<Records>> {
+        let mut total_bytes = 0;
+        let fitting = self.kept.iter().rev().take(MOST_FLUSHES).take_while(|(_, bytes)| {
+            total_bytes += bytes;
+            total_bytes <= keep_bytes
+        });
+        let dropped = self.kept.len() - fitting.count();
+        self.kept.drain(..dropped).map(|(records, _)| records).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use crate::disk::StateWrite;
+    use crate::{HistoryError, Kv};
+
+    const RECORD_BYTES: usize = 1_000 + super::RECORD_OVERHEAD_BYTES;
+
+    fn record(pos: u64) -> (u64, Bytes) {
+        (pos, vec![pos as u8; 1_000].into())
+    }
+
+    /// Flushes positions 0 to 9 of log 7 in twos, and leaves 10 and 11 unflushed.
+    fn filled(keep_bytes: usize) -> Kv {
+        let mut kv = Kv::in_memory();
+        for pos in 0..12 {
+            kv.append(7, pos, record(pos).1);
+            if pos % 2 == 1 && pos < 10 {
+                let (keys, records) = kv.seal();
+                let write = StateWrite { slot: 0, checkpoint: None, keys, records };
+                kv.history.0.store.write(&[write]).unwrap();
+                kv.release(keep_bytes);
+            }
+        }
+        kv
+    }
+
+    #[test]
+    fn every_range_reads_the_same_however_much_is_kept() {
+        for kept in 0..12 {
+            let kv = filled(kept * RECORD_BYTES);
+            let history = kv.history();
+            for (from, to) in (0..14).flat_map(|from| (from..14).map(move |to| (from, to))) {
+                let expected = Vec::from_iter((from..to.min(12)).map(record));
+                assert_eq!(history.records(7, from..to, usize::MAX), Ok(expected.clone()));
+                let page = expected.into_iter().take(3).collect();
+                assert_eq!(history.records(7, from..to, 2_500), Ok(page));
+            }
+        }
+    }
+
+    #[test]
+    fn memory_answers_for_the_whole_flushes_that_fit_and_no_others() {
+        let kv = filled(5 * RECORD_BYTES);
+        let memory = kv.history().in_memory();
+        assert_eq!(memory.records(7, 6..12, usize::MAX), Ok((6..12).map(record).collect()));
+        assert_eq!(memory.records(7, 5..12, usize::MAX), Err(HistoryError));
+    }
+
+    #[test]
+    fn a_flush_that_is_too_large_to_keep_leaves_no_hole() {
+        let mut kv = filled(usize::MAX);
+        kv.append(7, 12, vec![0; 1 << 20].into());
+        kv.seal();
+        assert_eq!(kv.release(100 * RECORD_BYTES).len(), 6);
+        assert_eq!(kv.history().in_memory().records(7, 8..13, usize::MAX), Err(HistoryError));
+    }
+}
