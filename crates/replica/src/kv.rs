@@ -59,14 +59,7 @@ enum Write {
 
 /// Reads one replica's history from any thread. It sees every record as soon as it is appended.
 #[derive(Clone)]
-pub struct History(Arc<Shared>, Reach);
-
-/// Where a [`History`] may look.
-#[derive(Clone, Copy, PartialEq)]
-enum Reach {
-    Memory,
-    Disk,
-}
+pub struct History(Arc<Shared>);
 
 /// The replica is damaged or no longer on this node. Another replica can serve the read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -214,7 +207,7 @@ impl Kv {
         Self {
             fresh: Keys::new(),
             sealed: Arc::default(),
-            history: History(Arc::new(shared), Reach::Disk),
+            history: History(Arc::new(shared)),
             version: Arc::default(),
             mode: Mode::Final,
             written: Vec::new(),
@@ -402,11 +395,6 @@ impl Drop for Kv {
 }
 
 impl History {
-    /// A handle whose reads fail where they would need the disk, which says nothing against the replica.
-    pub fn in_memory(&self) -> Self {
-        Self(self.0.clone(), Reach::Memory)
-    }
-
     /// A log's records within `positions`, in order, up to and including the one that reaches
     /// `max_bytes`.
     pub fn records(
@@ -426,9 +414,7 @@ impl History {
         let mut page = Page::new(max_bytes);
         if !flushed.is_empty() {
             let Shared { store, slot, .. } = &*self.0;
-            if self.1 == Reach::Memory {
-                return Err(HistoryError);
-            } else if attempt::is_on() {
+            if attempt::is_on() {
                 attempt::records(&**store, (*slot, log), flushed, &mut page)
                     .map_err(|Miss| HistoryError)?;
             } else if let Err(error) =

@@ -61,8 +61,8 @@ impl Tail {
 mod tests {
     use bytes::Bytes;
 
+    use crate::Kv;
     use crate::disk::StateWrite;
-    use crate::{HistoryError, Kv};
 
     const RECORD_BYTES: usize = 1_000 + super::RECORD_OVERHEAD_BYTES;
 
@@ -85,6 +85,12 @@ mod tests {
         kv
     }
 
+    fn in_memory(kv: &Kv) -> Vec<u64> {
+        let mut page = super::Page::new(usize::MAX);
+        kv.history.0.tail().read(7, &(0..99), &mut page);
+        page.records.into_iter().map(|(pos, _)| pos).collect()
+    }
+
     #[test]
     fn every_range_reads_the_same_however_much_is_kept() {
         for kept in 0..12 {
@@ -100,11 +106,9 @@ mod tests {
     }
 
     #[test]
-    fn memory_answers_for_the_whole_flushes_that_fit_and_no_others() {
-        let kv = filled(5 * RECORD_BYTES);
-        let memory = kv.history().in_memory();
-        assert_eq!(memory.records(7, 6..12, usize::MAX), Ok((6..12).map(record).collect()));
-        assert_eq!(memory.records(7, 5..12, usize::MAX), Err(HistoryError));
+    fn memory_has_the_whole_flushes_that_fit_and_no_others() {
+        assert_eq!(in_memory(&filled(5 * RECORD_BYTES)), [6, 7, 8, 9, 10, 11]);
+        assert_eq!(in_memory(&filled(0)), [10, 11]);
     }
 
     #[test]
@@ -113,6 +117,6 @@ mod tests {
         kv.append(7, 12, vec![0; 1 << 20].into());
         kv.seal();
         assert_eq!(kv.release(100 * RECORD_BYTES).len(), 6);
-        assert_eq!(kv.history().in_memory().records(7, 8..13, usize::MAX), Err(HistoryError));
+        assert_eq!(in_memory(&kv), [0; 0]);
     }
 }

@@ -10,7 +10,7 @@ use lanternpost_cbor as cbor;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::PAGE_BYTES;
-use lanternpost_wire::{ChatId, EncodedBacklog, Head, LogHash, Stored, WantedBacklog};
+use lanternpost_wire::{ChatId, EncodedBacklog, Head, LogHash, WantedBacklog};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,6 @@ const MAX_HEADS: usize = 2048;
 const REPEATED_MUTED: usize = 3;
 /// The most conversations that one shard's backlog is taken from. More is left to reads.
 const BACKLOG_CHATS: usize = 64;
-/// How much of a backlog is read on the thread that owns the shard.
-const SHORT_BACKLOG_BYTES: usize = 16 << 10;
 /// How many of the latest entries [`Growth`] remembers.
 const GROWTH_ENTRIES: usize = 2048;
 
@@ -189,47 +187,23 @@ impl Chats {
         let unproved = history.filter(|_| !are_all_listed).map(|(listed, shelf)| {
             (listed, Reader::new(kv, &self.authors, listed.chat, shelf, *account))
         });
-        let mut room_bytes = wanted.map_or(0, |wanted| PAGE_BYTES.min(wanted.bytes as usize));
-        let mut backlog = Vec::new();
-        read_from_memory(&mut unread, &mut backlog, &mut room_bytes);
-        let unproved = unproved.filter(|(listed, reader)| {
-            reader.in_memory().hash(listed.seq) != Ok(Some(listed.commit.hash))
-        });
         if unproved.is_none() && unread.is_empty() {
-            return Work::Ready(moved(EncodedBacklog::of(&backlog)));
+            return Work::Ready(moved(EncodedBacklog::default()));
         }
+        let mut room_bytes = wanted.map_or(0, |wanted| PAGE_BYTES.min(wanted.bytes as usize));
         Work::Job(ReadJob::new(move || {
             if let Some((listed, reader)) = unproved
                 && reader.hash(listed.seq)? != Some(listed.commit.hash)
             {
                 return Ok(Ok(Outcome::Forked));
             }
+            let mut backlog = Vec::new();
             for (mut reader, Lack { places, after_ms }) in unread {
                 backlog.extend(reader.latest(places, after_ms, &mut room_bytes)?);
             }
             Ok(moved(EncodedBacklog::of(&backlog)))
         }))
     }
-}
-
-/// Moves the first of `unread` to `backlog`, while memory has them and they are short. Handing such a read to
-/// another thread would cost more than making it.
-fn read_from_memory(
-    unread: &mut Vec<(Reader, Lack)>,
-    backlog: &mut Vec<Stored>,
-    room_bytes: &mut usize,
-) {
-    let (mut short_bytes, mut done) = (SHORT_BACKLOG_BYTES.min(*room_bytes), 0);
-    for (reader, Lack { places, after_ms }) in unread.iter() {
-        let before_bytes = short_bytes;
-        match reader.in_memory().latest(places.clone(), *after_ms, &mut short_bytes) {
-            Ok(entries) if !entries.is_empty() => backlog.extend(entries),
-            _ => break,
-        }
-        *room_bytes -= before_bytes - short_bytes;
-        done += 1;
-    }
-    unread.drain(..done);
 }
 
 /// The entries of a conversation that a device lacks: all of `places`, or those after a time.

@@ -45,12 +45,6 @@ impl Reader {
         Self { history, chat, shelf, account, authors, recent_authors, read_bytes: 0 }
     }
 
-    /// A reader whose reads fail where they would need the disk.
-    pub fn in_memory(&self) -> Self {
-        let (history, recent_authors) = (self.history.in_memory(), self.recent_authors.clone());
-        Self { history, authors: HashMap::new(), recent_authors, read_bytes: 0, ..*self }
-    }
-
     /// The entry at a place that exists.
     pub fn entry(&mut self, seq: u64) -> Result<Stored, HistoryError> {
         let record = self.record(self.shelf.entries(), seq)?.ok_or(HistoryError)?;
