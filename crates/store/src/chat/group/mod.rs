@@ -102,7 +102,11 @@ impl Step {
             let credentials = fact.signer().and_then(|it| self.credentials.remove(&it));
             let credentials = credentials.unwrap_or_default();
             let record = Record { fact: fact.bytes().clone(), seq: log.seq, end, credentials };
-            kv.append(log.shelf.facts(), end.count, cbor::to_vec(&record).into());
+            kv.append(
+                log.shelf.facts(),
+                end.count,
+                cbor::to_vec(&record).into_boxed_slice().into(),
+            );
             fact_key(&self.chat, &fact.id()).put(kv, &true);
             if let Some(by) = fact.acting_admin().and(fact.signer()) {
                 last_fact_key(&by.account, &self.chat, &by.device).put(kv, &fact.id());
