@@ -64,7 +64,11 @@ impl JoinLink {
 
 /// What mail, editors and people put around a link.
 fn is_wrapping(c: char) -> bool {
-    c.is_whitespace() || "\u{feff}<>\"'“”().,".contains(c)
+    c.is_whitespace() || "\u{feff}<>\"'`“”‘’«»()[]*.,;:!?".contains(c)
+}
+
+fn cleaned(text: &str) -> String {
+    text.trim_matches(is_wrapping).split_whitespace().collect()
 }
 
 impl FromStr for JoinLink {
@@ -72,11 +76,12 @@ impl FromStr for JoinLink {
 
     /// Ignores white space, which terminals and mail add to long lines, and terms that it doesn't know.
     fn from_str(text: &str) -> Result<Self, JoinLinkError> {
-        let text: String = text.trim_matches(is_wrapping).split_whitespace().collect();
+        let text = cleaned(text);
         let (app, terms) = text.split_once('#').unwrap_or((&text, ""));
         let term = |name: &str| {
             let mut terms = form_urlencoded::parse(terms.as_bytes());
-            terms.find(|(key, _)| key == name).map(|(_, value)| value.into_owned())
+            // A browser's address bar has escaped whatever came along with the link.
+            terms.find(|(key, _)| key == name).map(|(_, value)| cleaned(&value))
         };
         let address = |text: &str| text.parse::<WebAddress>().map_err(|_| JoinLinkError::Address);
         // Messengers add tracking terms to the links that pass through them.
@@ -142,6 +147,17 @@ mod tests {
             }
             assert_eq!(link.cluster().nodes[0].addr, "wss://chat.example.org:8443/lp/tunnel/0");
             assert_eq!(link.cluster().authority(), Some(link.key));
+        }
+    }
+
+    #[test]
+    fn a_link_that_ends_in_its_key_is_read_back_from_a_sentence_or_an_address_bar() {
+        let link = JoinLink { invitation: None, ..link("https://app.example.net") };
+        let text = link.to_string();
+        let (head, tail) = text.split_at(text.len() - 20);
+        for (gap, end) in [("", "!"), ("", "]?"), ("%20%20", ""), ("", "%3E."), ("", "%E2%80%9D")] {
+            let passed = format!("{head}{gap}{tail}{end}");
+            assert_eq!(passed.parse().as_ref(), Ok(&link), "{passed}");
         }
     }
 
