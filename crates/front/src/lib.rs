@@ -43,6 +43,8 @@ const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(90))
     .with_interval(Duration::from_secs(10))
     .with_retries(3);
+/// A caller that takes nothing for this long is gone. Probes don't find one that only stops reading.
+const STALL: Duration = Duration::from_secs(120);
 
 /// Makes the web app's files for a front of the cluster with this key.
 pub type MakeSite = fn(AuthorityKey) -> Site;
@@ -147,9 +149,14 @@ fn read_key(path: &Path) -> Result<FrontKey> {
     })
 }
 
-async fn greet(shared: Arc<Shared>, socket: TcpStream, from: IpAddr, place: Place) -> Result<()> {
+fn tune(socket: &TcpStream, stall: Duration) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&KEEP_ALIVE)?;
+    SockRef::from(socket).set_tcp_keepalive(&KEEP_ALIVE)?;
+    SockRef::from(socket).set_tcp_user_timeout(Some(stall))
+}
+
+async fn greet(shared: Arc<Shared>, socket: TcpStream, from: IpAddr, place: Place) -> Result<()> {
+    tune(&socket, STALL)?;
     match shared.certificate.as_ref().map(Certificate::acceptor) {
         Some(tls) => {
             // Boxed, so that the handshake's state is freed once it is over.
@@ -175,4 +182,21 @@ async fn converse(
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_HEAD_BYTES);
     Ok(http.serve_connection(TokioIo::new(stream), service).with_upgrades().await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_that_stops_reading_is_given_up() -> Result<()> {
+        let listener = open(([127, 0, 0, 1], 0).into())?;
+        let _caller = TcpStream::connect(listener.local_addr()?).await?;
+        let (mut socket, _) = listener.accept().await?;
+        tune(&socket, Duration::from_millis(500))?;
+        let mut endless = tokio::io::repeat(0);
+        let ended = timeout(STALL, tokio::io::copy(&mut endless, &mut socket)).await?;
+        assert_eq!(ended.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
+        Ok(())
+    }
 }
