@@ -109,6 +109,11 @@ impl App {
                 self.device.call(Ask::RenewCluster(read_cluster_file(&file)?)).await?;
                 out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
             }
+            DeviceCommand::UseLink { link } => {
+                let link: JoinLink = link.parse().map_err(invalid)?;
+                self.device.call(Ask::UseCluster(link.cluster())).await?;
+                out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
+            }
             DeviceCommand::List => {
                 // New labels come as messages. Someone with a stolen device can't wait for many.
                 let early = async {

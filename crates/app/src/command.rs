@@ -429,6 +429,9 @@ pub enum DeviceCommand {
         #[arg(value_name = "LINK|FILE")]
         file: PathBuf,
     },
+    /// Connects through the front of a link to this device's cluster, unless it does so already.
+    #[command(skip)]
+    UseLink { link: String },
 }
 
 #[derive(Clone, Subcommand, Deserialize)]
@@ -538,7 +541,7 @@ impl Command {
                 | Self::Link(_)
                 | Self::Recover(_)
                 | Self::Follow
-                | Self::Device(DeviceCommand::UseCluster { .. })
+                | Self::Device(DeviceCommand::UseCluster { .. } | DeviceCommand::UseLink { .. })
         )
     }
 
@@ -562,6 +565,7 @@ impl Command {
                 | Self::Contact(ContactCommand::List)
                 | Self::Device(DeviceCommand::List | DeviceCommand::Log | DeviceCommand::Confirm)
                 | Self::Device(DeviceCommand::Remove { dry_run: true, .. })
+                | Self::Device(DeviceCommand::UseLink { .. })
                 | Self::Proposal(ProposalCommand::List)
                 | Self::Shares(Shares::Entrusted | Shares::Held | Shares::Unconfirmed)
                 | Self::Shares(Shares::Shown { .. } | Shares::Kit { .. })

@@ -124,6 +124,14 @@ async function run(command, accept, onText, signal) {
 }
 
 /**
+ * A browser has no command line, and finds its cluster by its app, so it is not told how to do that.
+ * @param {string} error
+ */
+function usable(error) {
+  return inBrowser ? error.replace(/\. [^.]*`device use-cluster`.*/, "") : error;
+}
+
+/**
  * Runs a command, and hands over each line as it comes. Throws the command's error.
  * @template T
  * @param {unknown} command
@@ -136,7 +144,7 @@ export function stream(command, onLine, signal) {
     const lines = (rest + chunk).split("\n");
     rest = lines.pop() ?? "";
     for (const line of lines.map((text) => JSON.parse(text))) {
-      if (line.error) throw new (ERRORS[line.exit] ?? Error)(line.error);
+      if (line.error) throw new (ERRORS[line.exit] ?? Error)(usable(line.error));
       if (!("exit" in line)) onLine(line);
     }
   };

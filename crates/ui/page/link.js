@@ -1,6 +1,6 @@
 // The link that names a cluster, and perhaps invites to it. The device reads its terms.
 
-import { inBrowser } from "./api.js";
+import { all, inBrowser } from "./api.js";
 
 const LINK = "link";
 
@@ -55,6 +55,14 @@ export function checkAllowed(link) {
  */
 export function keepLink(link) {
   if (inBrowser) localStorage.setItem(LINK, link.replace(/&invitation=[^&]*/, ""));
+}
+
+/** Takes the device to the front that the app is now published with. It may connect to no other. */
+export async function followFront() {
+  const link = ownLink();
+  if (!link) return;
+  await all({ device: { use_link: { link } } });
+  if (hostOf(link) !== hostOf(keptLink())) keepLink(link);
 }
 
 export function keptLink() {

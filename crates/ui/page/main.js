@@ -8,7 +8,7 @@ import { button, coalesce, fill, h, toast } from "./dom.js";
 import { follow } from "./follow.js";
 import { drawHeld } from "./held.js";
 import { askToPersist } from "./install.js";
-import { takeLink } from "./link.js";
+import { followFront, takeLink } from "./link.js";
 import { unlock } from "./lock.js";
 import { linkTo, loadChats, loadStatus, model, modelEvents, nameAt } from "./model.js";
 import { notify } from "./notify.js";
@@ -173,7 +173,9 @@ async function start(root) {
     const joined = new Promise((resolve) => {
       join = () => resolve(undefined);
     });
-    if (!member) await welcome(root, joined);
+    // An app that is now published for another cluster still shows what the device holds.
+    if (member) followFront().catch(console.warn);
+    else await welcome(root, joined);
     askToPersist();
     await firstShares(root);
     return shell(root);

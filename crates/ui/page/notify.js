@@ -1,5 +1,6 @@
 // Notifications of messages that arrive while the user is looking elsewhere.
 
+import { browser, inBrowser } from "./api.js";
 import { button, toast } from "./dom.js";
 import { linkTo, model, nameOf } from "./model.js";
 import { serviceWorker } from "./offline.js";
@@ -76,8 +77,11 @@ export function notify(before) {
     const [was, isMine] = [earlier.get(chat.chat), last.from === model.me.name];
     if (isMine ? chat.unread <= (was?.unread ?? 0) : last.seq <= (was?.last?.seq ?? 0)) continue;
     const text = group ? `${last.from}: ${last.excerpt}` : last.excerpt;
-    const body = isMine ? `${chat.unread} unread` : text;
+    // A browser writes notifications into its profile in the clear, where they outlast their closing.
+    const isSecret = inBrowser && !browser().isUnprotected();
+    const body = isMine || isSecret ? `${chat.unread} unread` : text;
     // One tag for the message makes several tabs show it once.
-    shown.set(chat.chat, { close: show(title, body, last.id, link), of: last });
+    const close = show(isSecret ? "Lanternpost" : title, body, last.id, link);
+    shown.set(chat.chat, { close, of: last });
   }
 }

@@ -77,6 +77,11 @@ export class Tab {
     }
   }
 
+  /** Whether the device is known to have no passphrase. Any tab may have set one. */
+  isUnprotected() {
+    return this.#state?.phase === "open" && !this.#state.key;
+  }
+
   changed() {
     return new Promise((done) => this.#events.addEventListener("state", done, { once: true }));
   }

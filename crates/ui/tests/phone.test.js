@@ -5,7 +5,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import axe from "axe-core";
-import { box, entry, firstRun, message, press, shot, until } from "./harness.js";
+import { box, entry, fillDialog, firstRun, message, press, shot, until } from "./harness.js";
 import { hash, Site } from "./site.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -283,6 +283,15 @@ test("a link to another front is refused with its cause", async () => {
   await page.getByText("This app connects only to").waitFor();
 });
 
+test("a phone that can't connect is not told to run a command", async (context) => {
+  const page = await site.browse("cut off", PHONE);
+  site.cutOff(true);
+  context.after(() => site.cutOff(false));
+  await firstRun(page, "Link to my account", { "Your name": "ada" });
+  const said = await page.getByText("did not answer").innerText();
+  assert.match(said, /check the network and try again$/);
+});
+
 test("a front serves the app itself, and offers its own cluster", async () => {
   const link = readFileSync(join(site.folder, "dev", "operator", "link.txt"), "utf8");
   const page = await site.browse("self-hosted", PHONE);
@@ -313,4 +322,12 @@ test("notifications go through the service worker, as Android needs, and close o
   await until(async () => (await shown()) === "@ivy: Are you there?");
   await entry(page, "@ivy").tap();
   await until(async () => (await shown()) === "");
+
+  // The browser writes them to its disk, so a passphrase keeps names and words out of them.
+  await page.goBack();
+  await page.getByRole("link", { name: "Devices" }).tap();
+  await fillDialog(page, "Passphrase", { "New passphrase": "owl", "Once more": "owl" });
+  site.run("ivy", ["send", "@ida", "Under the old bridge"]);
+  await until(shown);
+  assert.equal(await shown(), "Lanternpost: 1 unread");
 });

@@ -58,6 +58,11 @@ export class Site extends Stage {
   /** @type {{child: import("node:child_process").ChildProcess, port: number}[]} The first takes all callers. */
   #fronts = [];
   #isCut = false;
+  /** @type {import("node:net").Server | undefined} */
+  #balancer;
+  /** @type {string | undefined} */
+  #module;
+  #headers = {};
   /** @type {Set<Socket>} */
   #callers = new Set();
   /** @type {import("playwright-core").BrowserContext[]} */
@@ -71,6 +76,7 @@ export class Site extends Stage {
   async start(args = [], module = process.env.LANTERNPOST_MODULE) {
     await super.start(args);
     const [operator, files] = [join(this.folder, "dev", "operator"), join(this.folder, "site")];
+    this.#module = module;
     const front = ["--json", "front", "--cluster", this.clusterFile, "--listen", "127.0.0.1:0"];
     for (const _ of ["first", "second"]) {
       const { child, line } = await this.launch([...front, "--key", join(operator, "front.key")]);
@@ -80,15 +86,24 @@ export class Site extends Stage {
       const name = basename(new URL(request.url ?? "", this.url).pathname) || "index.html";
       const body = await readFile(join(files, name)).catch(() => undefined);
       const type = TYPES[extname(name)] ?? "application/octet-stream";
-      response.writeHead(body ? 200 : 404, { ...headers, "content-type": type }).end(body);
+      response.writeHead(body ? 200 : 404, { ...this.#headers, "content-type": type }).end(body);
     });
-    const balancer = createBalancer({ noDelay: true }, (caller) => this.#pass(caller));
     const terms = new URL(readFileSync(join(operator, "link.txt"), "utf8")).hash;
-    this.url = `${await listen(host)}/${terms}&front=${await listen(balancer)}`;
+    this.url = `${await listen(host)}/${terms}`;
+    await this.moveFront();
+  }
+
+  /** Gives the fronts a new public address, closes any old one, and exports the app for it. */
+  async moveFront() {
+    const files = join(this.folder, "site");
+    this.#balancer?.close();
+    this.cutOff(false);
+    this.#balancer = createBalancer({ noDelay: true }, (caller) => this.#pass(caller));
+    this.url = `${this.url.split("&front=")[0]}&front=${await listen(this.#balancer)}`;
     this.run("operator", ["web", "export", files, "--cluster", this.url]);
-    if (module) this.useModule(module);
+    if (this.#module) this.useModule(this.#module);
     const listed = readFileSync(join(files, "_headers"), "utf8").matchAll(/^ +(.*?): (.*)$/gm);
-    const headers = Object.fromEntries([...listed].map(([, name, value]) => [name, value]));
+    this.#headers = Object.fromEntries([...listed].map(([, name, value]) => [name, value]));
   }
 
   /** @override */

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { entry, fillDialog, firstRun, message, press, say } from "./harness.js";
+import { entry, fillDialog, firstRun, message, press, say, until } from "./harness.js";
 import { Site } from "./site.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -117,4 +117,16 @@ test("a browser opens more epochs at once than a process would without threads",
   await firstRun(page, "Recover my account", { "Recovery shares": shares.join("\n") });
   await entry(page, "@fox").click();
   await message(page, "long ago").waitFor();
+});
+
+test("a browser follows its app to a front with a new address", async () => {
+  site.signUp("hob");
+  const { page } = await site.join("gil");
+  await fillDialog(page, "New chat", { "Their name": "hob" });
+  await say(page, "before the move");
+  await until(() => page.evaluate(() => navigator.serviceWorker.controller !== null));
+  await site.moveFront();
+  await page.evaluate(async () => void (await (await navigator.serviceWorker.ready).update()));
+  await Promise.all([page.waitForEvent("load"), press(page, "Restart")]);
+  await say(page, "after the move");
 });
