@@ -131,6 +131,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Model review: what the code assumes of its libraries](model-review-libraries.md)
 - [A model review of storage and consensus](model-review-storage.md)
 - [Model review of the tests behind the promises](model-review-tests.md)
+- [Model review of the browser's device and the front](model-review-phones.md)
 
 ## Bugs
 
