@@ -132,13 +132,19 @@ impl Checkpoints {
         let next = page.entries.iter().find(|stored| stored.seq >= self.last.seq);
         let is_linked = next.is_some_and(|it| it.checkpoint() == self.last || self.is_next(it))
             || self.see_head(page.end());
-        if is_linked {
-            let entries = page.entries.iter().filter(|stored| stored.seq < page.head);
-            // Pushes that follow the page are linked before its head passes them.
-            self.link(entries.map(Stored::checkpoint));
-            self.link([page.end()]);
+        if !is_linked {
+            return false;
         }
-        is_linked
+        let entries = page.entries.iter().filter(|stored| stored.seq < page.head);
+        entries.for_each(|stored| self.push(stored.checkpoint()));
+        // The head and a loose push may each go on from the page, and yet be of two logs.
+        let shared = self.last;
+        self.follow(page.head);
+        if self.last != shared {
+            return self.see_head(page.end());
+        }
+        self.link([page.end()]);
+        true
     }
 
     /// What the store is to be asked.
@@ -211,8 +217,14 @@ impl Checkpoints {
     /// Adds checkpoints that are of one log with the last, and the loose entries that follow them.
     fn link(&mut self, checkpoints: impl IntoIterator<Item = Checkpoint>) {
         checkpoints.into_iter().for_each(|checkpoint| self.push(checkpoint));
+        self.follow(u64::MAX);
+    }
+
+    /// Links the loose entries that follow the last, up to `until`.
+    fn follow(&mut self, until: u64) {
         while let Some((&next, &Some(step))) =
             self.loose.iter().find(|(it, _)| it.seq > self.last.seq)
+            && next.seq <= until
             && self.last.next(next.seq, step) == next
         {
             self.push(next);

@@ -48,6 +48,41 @@ fn a_reader_misses_nothing_however_much_is_written_again_before_it_looks() {
 }
 
 #[test]
+fn a_lost_push_that_overtook_the_last_entry_that_was_kept_is_found_to_be_lost() {
+    for (written, is_restore) in (1..4).flat_map(|count| [(count, false), (count, true)]) {
+        let (mut world, [ada, bob, cyd], _) = club(1);
+        world.check_current(true);
+        world.say(ada, "club", "read");
+        world.sync(bob);
+        let gap = world.history(bob, "club")[0].seq + 1;
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Notice(Notice::Entry(it)), _) if it.seq != gap => Verdict::Pass,
+            Frame::Down(..) if who == bob => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        world.say(ada, "club", "kept");
+        let (backup, disks) = (world.back_up(), world.copy_disks());
+        world.say(cyd, "club", "lost");
+        world.run_for(10);
+        assert_eq!(world.shown(bob), ["read", "lost"]);
+        world.crash(bob);
+        world.release();
+        if is_restore {
+            world.restore(&backup);
+        } else {
+            world.roll_back(disks);
+        }
+        world.run_for(8_000);
+        let new: Vec<_> = (0..written).map(|number| format!("new {number}")).collect();
+        say_all(&mut world, cyd, "club", &new);
+        world.restart(bob);
+        world.sync(bob);
+        assert_eq!(world.shown(bob)[2], "kept");
+        assert_eq!(world.shown(bob)[3..], new, "{written} written, restore: {is_restore}");
+    }
+}
+
+#[test]
 fn a_conversation_that_is_written_again_below_the_cursor_is_found() {
     let (mut world, [ada, bob], club) = club(2);
     let same_shard = |chat: &ChatId| {
