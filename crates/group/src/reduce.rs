@@ -73,9 +73,14 @@ impl<'a> Reducer<'a> {
             }
             let is_overtaken = fact.acting_admin().is_some_and(|author| {
                 let is_void = |it| overtaken.contains(&it) || void_grants.contains(&(it, author));
+                // The author chooses its parents, so only its seat can show that a closing is over.
+                let overtakes = |loss| {
+                    !self.is_spared(at, loss)
+                        && !basis.seat.is_some_and(|it| self.is_spent(loss, it))
+                };
                 self.forfeited.contains(&at)
                     || basis.grants().any(is_void)
-                    || self.crossing_losses(at, &author).any(|loss| !self.is_spared(at, loss))
+                    || self.crossing_losses(at, &author).any(overtakes)
             });
             if is_overtaken {
                 overtaken.insert(at);
@@ -110,8 +115,10 @@ impl<'a> Reducer<'a> {
         let change @ (Change::Add(_) | Change::Appoint(_)) = fact.change() else {
             return Vec::new();
         };
-        let beats = |loss: &Node| {
+        let beats = |index: Index| {
+            let loss = &self.graph.nodes[index];
             loss.era >= *era
+                && !self.is_spent(index, at)
                 && !matches!((change, loss.fact.change()), (Change::Add(_), Change::Demote(_)))
         };
         let is_beaten = |account: &AccountId| self.crossing_losses(at, account).any(beats);
@@ -120,8 +127,8 @@ impl<'a> Reducer<'a> {
 
     /// Whether `loss` is a closing whose signature shows that the fact `at` came first. A restore
     /// repeats a closing on older heads.
-    fn is_spared(&self, at: Index, loss: &Node) -> bool {
-        let Change::Close(closing) = loss.fact.change() else { return false };
+    fn is_spared(&self, at: Index, loss: Index) -> bool {
+        let Change::Close(closing) = self.graph.nodes[loss].fact.change() else { return false };
         let held = |id: &FactId| self.graph.index(id).filter(|&last| self.is_reduced[last]);
         closing.last_facts.iter().filter_map(held).any(|last| self.graph.includes(last, at))
     }
@@ -138,10 +145,8 @@ impl<'a> Reducer<'a> {
                 .any(|&it| is_same(it) && self.graph.includes(at, it))
     }
 
-    fn crossing_losses(&self, at: Index, account: &AccountId) -> impl Iterator<Item = &Node> {
-        let losses = self.losses.get(account).into_iter().flatten();
-        losses
-            .filter(move |&&loss| self.graph.cross(at, loss) && !self.is_spent(loss, at))
-            .map(|&loss| &self.graph.nodes[loss])
+    fn crossing_losses(&self, at: Index, account: &AccountId) -> impl Iterator<Item = Index> {
+        let losses = self.losses.get(account).into_iter().flatten().copied();
+        losses.filter(move |&loss| self.graph.cross(at, loss))
     }
 }

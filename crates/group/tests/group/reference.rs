@@ -137,7 +137,10 @@ fn pass(all: &[&Known], marked: &[&Known]) -> Outcome {
                 let mut last = all.iter().filter(|it| closing.last_facts.contains(&it.fact.id()));
                 last.any(|it| it.fact.id() == id || it.past.contains(&id))
             };
-            crossing().any(|it| it.ends_post_of(by) && !spares(it))
+            let seat = all.iter().find(|it| known.rests_on.first() == Some(&it.fact.id()));
+            let is_over = |loss: &Known| seat.is_some_and(|seat| repeats(loss, seat));
+            all.iter()
+                .any(|it| known.crosses(it) && it.ends_post_of(by) && !spares(it) && !is_over(it))
                 || known.rests_on.iter().any(is_void)
                 || known.is_by_heir && marked.iter().any(taints)
         });

@@ -234,3 +234,34 @@ fn a_closing_on_older_heads_spares_the_facts_that_it_names_and_no_later_one() {
     assert_eq!((members(&all), all.state().admins()), (vec![BOB, CYD, DEE], vec![BOB]));
     assert_eq!(upsets(&all), [(eve, Kind::Added, Effect::Void)]);
 }
+
+fn close(group: &mut Group, era: u64, account: AccountId) {
+    let closing = Closing { account, number: 1, signature: Default::default(), last_facts: vec![] };
+    let heads = group.state().heads().to_vec();
+    group.extend([Fact::close(root().chat(), heads, era, 5, closing)]).unwrap();
+}
+
+#[test]
+fn a_closed_admin_gains_nothing_by_building_on_a_copy_of_its_closing() {
+    let (mut real, mut planted) = (founded(3), founded(3));
+    act(&mut real, 0, ADA, Remove(vec![BOB])).unwrap();
+    act(&mut real, 1, ADA, Add(vec![BOB])).unwrap();
+    act(&mut real, 1, ADA, Appoint(BOB)).unwrap();
+    // A store that lies puts the copy into the earlier stay, where it costs Bob nothing.
+    close(&mut planted, 0, BOB);
+    let mut forged = union(&real, &planted);
+    close(&mut real, 1, BOB);
+    act(&mut forged, 2, BOB, Add(vec![BOB, DEE])).unwrap();
+    assert_eq!(members(&union(&real, &forged)), [ADA, CYD]);
+}
+
+#[test]
+fn a_repeated_closing_leaves_a_later_seat_and_what_was_granted_from_it() {
+    let (mut lost, mut restored) = (founded(3), founded(3));
+    close(&mut lost, 0, BOB);
+    act(&mut lost, 0, ADA, Add(vec![BOB])).unwrap();
+    act(&mut lost, 0, ADA, Appoint(BOB)).unwrap();
+    act(&mut lost, 0, BOB, Add(vec![DEE])).unwrap();
+    close(&mut restored, 1, BOB);
+    assert_eq!(members(&union(&restored, &lost)), [ADA, CYD, BOB, DEE]);
+}
