@@ -11,7 +11,7 @@ Reading the code gave four causes besides the refusals.
 |---|---|
 | The time from which `Moved` brought a backlog was that of the latest *push*. | One push before the question emptied the backlog, and the later the question, the likelier that was. |
 | A gap or a hint was asked about after 20 ms. | On a node that takes a second, nearly every such call was for something on its way. |
-| A page's head was linked before the pushes that followed the page. | Those pushes then looked like a fork, which took a `Check`. |
+| A page's head was linked before the pushes that followed the page. | Those pushes then looked like a fork, which took a `Check`. The first cure [hid real forks](bug-new-lost-push-linked-to-a-later-head.md). |
 | A device asked for the key before each send until *all* its conversations were current. | A device that was behind paid twice for each message. |
 
 ## Making it show in the simulator

@@ -96,6 +96,23 @@ That first member often had to wait for the accounts whose recoveries were lost,
 
 **The markers of a stale key** were read, and tried once. A marker is in no chain, is charged to no one and is no message, so it changes no count or read mark. It takes a `seq`, as a key record does, and old commands write none.
 
+## A third reading
+
+Another model read four parts of those fixes, and asked whether a removed device, a past admin or a store that lies could seat a reader by them. One could.
+
+| Part | Verdict |
+|---|---|
+| `Reducer::is_spent` | **A closed admin and a store that lies could seat a reader,** and the admin too. That is fixed. |
+| `Signer::is_shown_by` | Nothing new. Each step needs the signature of a grant's author, which an honest device gives only to a complete grant. Any old key can now make up a signer, where it once took enough of them. But a device that holds that account's journal has such a signer's grants in doubt, and no cut can name them. One that holds none could as well be shown a journal from before the removal. |
+| `lost_cuts.rs` | Nothing new. The store only chooses which signed cut to offer, and each device checks its signature, its account, and that its author is in or was cut later. |
+| `Closure::amend` | Nothing new. A store that lies can have a later fact named when the command is repeated. But the first closing still overtakes that fact for members who hold it, and from the others the store could withhold the closing altogether. |
+
+A closing was spent for every fact that built on a copy of it. A closing is bound to no place, so a store could put a copy into an admin's earlier stay, where a later era's addition outlives it.
+The closed admin built on that copy, and the real closing no longer overtook her. Now it is spent for an author only if the fact that seated the author builds on it, and that takes another admin's act after the closing.
+A scripted set of facts in `rules.rs` failed without the fix, and a second one keeps the honest case. The other three verdicts rest on reading alone.
+
+The false claim to be current that the stories of `restores` had reached [had another cause](bug-new-lost-push-linked-to-a-later-head.md).
+
 ## What is left
 
 - **A device is removed after a restore, before its lost facts are back, by one that had not seen them.** Its cut can't name them, and they look like a thief's. If the store could have the cut widened later, one that lies could have any forgery named.
@@ -103,5 +120,3 @@ That first member often had to wait for the accounts whose recoveries were lost,
 - **A lost signer ends a line of 65 devices,** each approved by the one before. Members need the whole line, so some limit must stay, though it could be higher.
 - **No device brings back the fact that a closing names,** or it is past the limit of 256. A restore can then void the earlier grants, and members are told. A list of all the account's facts would go into each of its groups.
 - **A store that lies at the time of a closing** can have a fact named that it shows only later. The admin signed that before the command ended, so the store could as well have shown it then.
-- **A device said that it was current, and lacked a message.** The stories of `restores` now cross a lost leaving on purpose, and at `2b050652` seed 257 fails, alone of 800. The message was pushed, and other devices showed it.
-  Its sender had been added again, and it had the same `n` as that device's lost leaving. The cause is not known, nor whether the message shows later, and the remedy of a new cache is untried.
