@@ -124,6 +124,8 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
 pub(super) const FEEDER_NICENESS: i32 = 4;
 /// Handshakes get a sixth.
 pub(super) const FRONT_NICENESS: i32 = 8;
+/// Flushes, compactions and copies get a ninth. They come in long bursts, and no message waits for them.
+pub(super) const UPKEEP_NICENESS: i32 = 10;
 
 /// Lowers this thread's priority. Only Linux can, for one thread.
 pub(super) fn yield_cpu(niceness: i32) {

@@ -34,8 +34,8 @@ impl Workers {
         let read = |_: &Shared, job: ReadJob| Input::ReadDone(job.run());
         Ok(Self {
             log: pool(shared, "log", 1, 0, log)?,
-            state: pool(shared, "state", 1, 0, disk)?,
-            bulk: pool(shared, "bulk", 1, 0, disk)?,
+            state: pool(shared, "state", 1, process::UPKEEP_NICENESS, disk)?,
+            bulk: pool(shared, "bulk", 1, process::UPKEEP_NICENESS, disk)?,
             loads: pool(shared, "load", readers, 0, disk)?,
             reads: pool(shared, "read", readers, process::FEEDER_NICENESS, read)?,
             pages: pool(shared, "page", pagers, process::FEEDER_NICENESS, read)?,
