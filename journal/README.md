@@ -74,6 +74,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A slow node: demote it, or go round it](slow-nodes.md)
 - [Finding slow nodes: what the thresholds missed](finding-slow-nodes.md)
 - [When leaders move, and when they don't](moving-leaders-gently.md)
+- [A fault at 60% of capacity](faults-at-sixty-percent.md)
 - [Losing a zone](losing-a-zone.md)
 
 ## Operating and restoring
