@@ -76,7 +76,7 @@ const HEAD_START_MS: u64 = 150;
 /// several round trips, and each would wait for a batch of it.
 const BACKFILL_YIELDS_MS: u64 = 1_000;
 
-/// How long after connecting again a send may wait to hear that its key has not been replaced meanwhile.
+/// How long after pushes have resumed a send may wait to hear that its key has not been replaced meanwhile.
 const KEYS_DOUBTED_MS: u64 = 10_000;
 
 /// A device's conversations.
@@ -176,8 +176,6 @@ impl Chats {
 
     pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
         self.online_ms = cx.now_ms;
-        let doubt = &mut self.scheduler.shared.doubts_keys_until_ms;
-        *doubt = doubt.map(|_| cx.now_ms + KEYS_DOUBTED_MS);
         self.refresh(cx);
         self.heads.note_era(cx, &mut self.scheduler);
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_online(cx));
@@ -313,6 +311,13 @@ impl Chats {
         self.alarm = Alarm::default();
         if !std::mem::replace(&mut self.is_shut_out, cx.shut_out().is_some()) && self.is_shut_out {
             self.scheduler.notify(cx, Topic::Facts(cx.me().account));
+        }
+        // A device in line is pushed nothing, so it would no more hear of a stale key than one that is offline.
+        let doubt = &mut self.scheduler.shared.doubts_keys_until_ms;
+        if cx.session.is_in_line() {
+            *doubt = Some(u64::MAX);
+        } else if cx.online() && *doubt == Some(u64::MAX) {
+            *doubt = Some(cx.now_ms + KEYS_DOUBTED_MS);
         }
         let last_lane = self.last_lane(cx);
         self.scheduler.receive(cx, last_lane);

@@ -53,7 +53,7 @@ pub struct Shared {
     /// Whether the device has caught up at any time since it was opened.
     pub has_caught_up: bool,
     /// Until when a send asks the store for the key first, unless the device has caught up by then.
-    /// That is `None` unless a connection has ended since it last did.
+    /// That is `None` unless it has lost a connection or waited in line since it last did.
     pub doubts_keys_until_ms: Option<u64>,
     /// Whether the store is to be asked afresh what has moved.
     pub wants_heads: bool,

@@ -34,6 +34,20 @@ struct Person {
     events_seen: usize,
 }
 
+/// How much CPU each node has, and how well the cluster must then do.
+#[derive(Clone, Copy)]
+struct Trial {
+    cores: f64,
+    /// The limit of the p99 before the fault.
+    calm_ms: u64,
+    /// From this long after the fault, the p99 is at most twice the calm one, plus `slack_ms`.
+    recovery_s: u64,
+    slack_ms: u64,
+}
+
+const BUSY: Trial = Trial { cores: 0.025, calm_ms: 1_000, recovery_s: 24, slack_ms: 0 };
+const BUSIER: Trial = Trial { cores: 0.0235, calm_ms: 2_000, recovery_s: 30, slack_ms: 1_000 };
+
 struct Peak {
     world: World,
     people: Vec<Person>,
@@ -45,7 +59,7 @@ struct Peak {
 }
 
 impl Peak {
-    fn new() -> Self {
+    fn new(cores: f64) -> Self {
         let mut setup = Setup { nodes: 6, zones: 3, shards: SHARDS, ..Setup::default() };
         setup.limits = Default::default();
         let mut world = World::with(setting("PEAK_SEED", 1), setup);
@@ -75,7 +89,7 @@ impl Peak {
             *counted.borrow_mut().entry(kind(&frame)).or_default() += 1;
             Verdict::Pass
         });
-        let (cores, sends_per_s) = (setting("PEAK_CORES", 0.0235), setting("PEAK_RATE", 100));
+        let (cores, sends_per_s) = (setting("PEAK_CORES", cores), setting("PEAK_RATE", 100));
         let mut peak = Self { world, people, groups, cores, sends_per_s, sent: 0, calls };
         peak.world.run_for(2_000);
         (0..PEOPLE).step_by(3).for_each(|at| peak.set_online(at, false));
@@ -172,19 +186,22 @@ impl Peak {
     }
 
     /// Plays a calm stretch, then `fault`, and checks that it is soon as if there had been none.
-    fn recovers_from(fault: impl FnOnce(&mut Self)) {
-        let mut peak = Self::new();
-        let worst_ms = |spells: &[u64]| spells.iter().copied().max().unwrap_or(0);
-        let calm_ms = worst_ms(&peak.play(12)[3..]);
-        assert!(calm_ms < 2_000, "the nodes do not carry the load even at first");
-        println!("the fault begins");
-        fault(&mut peak);
-        println!("the fault ends");
-        let after_ms = worst_ms(&peak.play(36)[15..]);
-        assert!(
-            after_ms <= 2 * calm_ms + 1_000,
-            "the overload lasts: {after_ms} ms against {calm_ms}"
-        );
+    fn recovers_from(fault: impl Fn(&mut Self)) {
+        for trial in [BUSY, BUSIER] {
+            let mut peak = Self::new(trial.cores);
+            let worst_ms = |spells: &[u64]| spells.iter().copied().max().unwrap_or(0);
+            let calm_ms = worst_ms(&peak.play(12)[3..]);
+            assert!(calm_ms < trial.calm_ms, "the nodes do not carry the load even at first");
+            println!("the fault begins");
+            fault(&mut peak);
+            println!("the fault ends");
+            peak.play(trial.recovery_s);
+            let after_ms = worst_ms(&peak.play(6));
+            assert!(
+                after_ms <= 2 * calm_ms + trial.slack_ms,
+                "the overload lasts: {after_ms} ms against {calm_ms}"
+            );
+        }
     }
 }
 

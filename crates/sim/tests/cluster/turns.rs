@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use lanternpost_client::{ChatCommand, ChatReply, Command, SendStatus};
 use lanternpost_sim::{Drag, Frame, Setup, Verdict, Who, World};
-use lanternpost_wire::{Answer, FromNode, Notice, Request};
+use lanternpost_wire::{Answer, Body, FromNode, Notice, Request};
 
 #[derive(Default)]
 struct Seen {
@@ -13,6 +14,18 @@ struct Seen {
     further: usize,
     in_line: Vec<Who>,
     entries: Vec<Who>,
+    answered: Vec<Who>,
+    removed: Vec<Who>,
+    /// The generation of each text that has left a device.
+    texts: Vec<u64>,
+}
+
+fn generation_of_text(request: &Request) -> Option<u64> {
+    let Request::Append(append) = request else { return None };
+    match &append.entry.body {
+        Body::Message { generation, ciphertext } if !ciphertext.is_empty() => Some(*generation),
+        _ => None,
+    }
 }
 
 fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
@@ -24,14 +37,16 @@ fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
             Frame::Up(call) => match call.request {
                 Request::Moved { .. } => seen.questions += 1,
                 Request::Read(_) | Request::Check { .. } => seen.further += 1,
-                _ => {}
+                _ => seen.texts.extend(generation_of_text(&call.request)),
             },
             Frame::Down(FromNode::Answer { result: Err(_), .. }, _) => seen.further += 1,
             Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+                seen.answered.push(who);
                 seen.entries.extend(moved.backlog.iter().map(|_| who))
             }
             Frame::Down(FromNode::Notice(Notice::Entry(_)), _) => seen.entries.push(who),
             Frame::Down(FromNode::Notice(Notice::Queued { .. }), _) => seen.in_line.push(who),
+            Frame::Down(FromNode::Notice(Notice::Out), _) => seen.removed.push(who),
             Frame::Down(..) => {}
         }
         Verdict::Pass
@@ -94,8 +109,117 @@ fn a_device_that_is_removed_while_it_waits_in_line_gets_no_entry() {
 
     world.remove(&[phone, laptop], stolen);
     assert_eq!(world.shown(stolen), ["hello"], "the removal did not wait in line");
+    assert!(world.run_until(100, |_| seen.borrow().removed.contains(&stolen)));
+    assert!(!seen.borrow().answered.contains(&stolen), "it is told before its turn");
     world.run_for(15_000);
     assert!(!seen.borrow().entries.contains(&stolen));
+}
+
+#[test]
+#[should_panic(expected = "still wait in line")]
+fn known_issue_idle_nodes_that_are_far_apart_keep_no_long_line() {
+    let mut world = World::new(1, 3);
+    let crowd = Vec::from_iter((0..300).map(|at| world.sign_up(&format!("user{at}")).0));
+    crowd[1..].iter().for_each(|who| world.set_online(*who, false));
+    (1..crowd.len()).for_each(|at| _ = world.say(crowd[0], &format!("@user{at}"), "hello"));
+    for node in world.node_ids() {
+        world.set_drag(node, Drag { delay_ms: 300, ..Drag::default() });
+    }
+    world.run_for(5_000);
+    let seen = watch(&mut world);
+    crowd.iter().for_each(|who| world.set_online(*who, true));
+    world.run_for(15_000);
+    let seen = seen.borrow();
+    let waiting = seen.in_line.iter().filter(|who| !seen.answered.contains(who)).count();
+    assert!(waiting == 0, "{waiting} still wait in line");
+}
+
+/// Has `ask` put `who` at the end of a line that lasts for over 15 s.
+fn join_long_line(world: &mut World, who: Who, ask: fn(&mut World, Who)) -> Rc<RefCell<Seen>> {
+    let writer = world.sign_up("writer").0;
+    let crowd = crowd_away(world, writer);
+    world.set_drag(1, Drag { read_ms: 1_900, ..Drag::default() });
+    let seen = watch(world);
+    crowd.iter().for_each(|who| world.set_online(*who, true));
+    world.run_for(100);
+    ask(world, who);
+    assert!(world.run_until(2_000, |_| seen.borrow().in_line.contains(&who)));
+    seen
+}
+
+#[test]
+fn a_device_in_line_sends_nothing_under_a_key_that_has_gone_stale() {
+    let ways: [fn(&mut World, Who); 2] =
+        [|world, bob| _ = world.start(bob, Command::Sync), World::disconnect];
+    for ask in ways {
+        let mut world = World::new(1, 1);
+        let [bob, phone] = ["bob", "ada"].map(|name| world.sign_up(name).0);
+        let [laptop, stolen] = [(); 2].map(|()| world.link(&[phone]));
+        world.say(bob, "@ada", "hello");
+        let seen = join_long_line(&mut world, bob, ask);
+        world.remove(&[phone, laptop], stolen);
+        world.run_for(11_000);
+        assert!(!seen.borrow().answered.contains(&bob), "it still waits");
+        world.timeout_ms = 60_000;
+        world.say(bob, "@ada", "later");
+        assert_eq!(seen.borrow().texts, [2]);
+    }
+}
+
+#[test]
+fn a_device_in_line_does_not_count_on_pushes_for_its_chat_with_itself() {
+    let mut world = World::new(1, 1);
+    let phone = world.sign_up("ada").0;
+    let laptop = world.link(&[phone]);
+    world.say(laptop, "@ada", "first");
+    let seen = join_long_line(&mut world, phone, World::disconnect);
+    for text in ["second", "third"] {
+        world.say(laptop, "@ada", text);
+        let read = world.chat(phone, ChatCommand::ReadOwnChat { anew: false });
+        assert!(matches!(read, ChatReply::OwnChat(read) if read.is_current));
+        assert_eq!(world.shown(phone).last().unwrap(), text);
+    }
+    assert!(!seen.borrow().answered.contains(&phone), "it still waits");
+}
+
+#[test]
+fn a_returning_device_asks_for_a_key_first_unless_that_conversation_is_current() {
+    for (hears_heads, to, is_stale) in
+        [(false, "@ada", true), (true, "@ada", true), (true, "@cy", false)]
+    {
+        let mut world = World::new(1, 3);
+        let [bob, phone, _] = ["bob", "ada", "cy"].map(|name| world.sign_up(name).0);
+        let [laptop, stolen] = [(); 2].map(|()| world.link(&[phone]));
+        let _ = ["@ada", "@cy"].map(|to| world.say(bob, to, "hello"));
+        world.sync(bob);
+        world.set_online(bob, false);
+        world.remove(&[phone, laptop], stolen);
+        world.run_for(5_000);
+
+        let calls = Rc::new(RefCell::new(Vec::new()));
+        let noted = calls.clone();
+        world.filter(move |who, frame| match frame {
+            Frame::Up(call) if who == bob => {
+                noted.borrow_mut().push(call.request.clone());
+                Verdict::Pass
+            }
+            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+                moved.backlog.clear();
+                if hears_heads { Verdict::Pass } else { Verdict::Hold }
+            }
+            Frame::Down(_, Some(Request::Read(_))) => Verdict::Hold,
+            _ => Verdict::Pass,
+        });
+        world.set_online(bob, true);
+        world.run_for(500);
+        let send = world.start_send(bob, to, "later");
+        world.run_for(300);
+        let has_asked = calls.borrow().iter().any(|it| matches!(it, Request::Open(_)));
+        let texts = Vec::from_iter(calls.borrow().iter().filter_map(generation_of_text));
+        assert_eq!((has_asked, texts.contains(&1)), (is_stale, !is_stale), "{hears_heads}, {to}");
+        world.release();
+        assert_eq!(world.finish_send(send).status, SendStatus::Saved);
+    }
 }
 
 #[test]

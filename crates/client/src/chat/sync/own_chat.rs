@@ -63,6 +63,10 @@ impl OwnChat {
 
     /// Answers the callers whose wait is over, and asks for the head if any still lacks it.
     pub fn step(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
+        // No push keeps an answer true while the device waits in line.
+        if cx.session.is_in_line() {
+            self.outdated = self.asked;
+        }
         if self.callers.is_empty() {
             return;
         }

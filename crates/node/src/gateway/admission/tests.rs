@@ -83,11 +83,20 @@ fn a_queue_takes_all_that_it_has_room_for_and_is_emptied_in_the_end() {
     assert_eq!([10_099, 10_100].map(|now_ms| it.next_overdue(now_ms)), [None, Some(())]);
     assert_eq!(read(&mut it, OTHER, 1_000, 10_100), 4 * 64);
     assert!(it.admits(Class::SignIn));
+    (1..4 * 64).for_each(|_| it.join(Class::SignIn, 10_100, ()));
+    assert!(it.admits(Class::SignIn));
+    it.join(Class::SignIn, 10_100, ());
+    assert!(!it.admits(Class::SignIn));
 }
 
 #[test]
 fn few_large_pages_are_open_at_once_and_many_small_ones() {
-    assert_eq!([LARGE, 2_000].map(|bytes| busy(bytes).1.len()), [7, 800]);
+    let open_after = |bytes| {
+        let (mut it, open) = busy(bytes);
+        let taken = read(&mut it, SLEEPER, 1, 2_000);
+        (open.len(), taken, start_all(&mut it, 2_000).len())
+    };
+    assert_eq!([LARGE, 2_000].map(open_after), [(7, 1, 0), (800, 1, 1)]);
 }
 
 #[test]
