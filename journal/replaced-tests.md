@@ -342,7 +342,7 @@ It also tried what the second now avoids, a sender whose own node is cut off fro
 
 ## Tests that changed when returning devices began to take turns
 
-No second model has read these changes. [The design](returns-take-turns.md) gives the reasons.
+[The design](returns-take-turns.md) gives the reasons.
 
 | Test | What changed |
 |---|---|
@@ -351,6 +351,16 @@ No second model has read these changes. [The design](returns-take-turns.md) give
 | `catching_up_slows_to_a_trickle_only_while_an_overload_lasts` | The door no longer refuses `Moved`. `there_are_as_many_turns_as_end_promptly_and_never_none` and `a_crowd_waits_in_line_and_each_asks_once` test what replaced that. |
 | `a_founding_that_is_answered_just_after_a_rewind_outlasts_a_restore` | It forged the first head of the first answer, which by the dice could have none. It now forges the first head that is listed. |
 | The three stories in `cluster/peak.rs` | As known issues they looked from 24 s after the fault, for twice the calm p99. They now look from 30 s, allow a second more, and have 6% less CPU. With the mended model of the CPU, the lost zone failed before the change in three seeds of four, and the other two stories passed. |
+
+A second model read these changes, and ran the repairs.
+
+| Test | Verdict |
+|---|---|
+| The standing queue | Its refusal is gone by design. But nothing checked the limit that took its place for sign-ins, and the test now does. |
+| The large pages | The counts were kept, but it no longer asked for a further page. It does again, and demands that the page is taken and waits. |
+| The crowd, and the trickle | As strict for what remains. Their successors demand exact numbers of places, and no refusal. |
+| The founding | As strict. It still demands the warning that only the forged head can cause. |
+| The peak | **Weaker.** Three limits were loosened, the calm one from 1 to 2 s, and none was wrong. Less CPU is another story, and no substitute. Each test now plays both: the first CPU with the first limits, and then the new. |
 
 ## Lulls in an account's changes
 

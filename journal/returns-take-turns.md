@@ -95,8 +95,35 @@ A device that was sent away because its account is busy is not invited, since it
 - We expected fewer places to protect messages. A sender that is not current costs more, so starving the line made sends slower too.
 - The lab's light devices were told to read "at time 0", and its clock is negative during setup. They hung, and a timed comparison was lost to that.
 
+## A second model's review
+**No withheld push is lost.** Only a `Moved` that asks for a backlog stops pushes, they resume before its round begins, and the device is not current until such a call is answered in full.
+Notices of the account don't pass that filter, and the test of a removal now demands that the device is told before its turn.
+
+But two parts of the device still counted on pushes while it waited. Each has a test in `turns.rs` that failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| It sent under a key that had gone stale, since the marker was withheld. Only a lost connection made it doubt its keys, and for 10 s. The store refused the text, but a node had seen it. | It doubts its keys for as long as it waits, and up to 10 s more. That costs a sender in line one call. |
+| `ReadOwnChat` without `anew` called an old answer current. The app always sets `anew`, so only callers of the library could meet this. | An answer that comes in line serves no later caller. |
+
+The narrower doubt of keys is sound, since a conversation that is current has had its markers. It now has a test, both ways.
+
+### Distance
+Turns are judged against a fixed 500 ms, and one takes about three round trips between nodes. With 300 ms added to all that each of three idle nodes sends, 218 of 299 devices still waited after 15 s.
+No fix was built. Judging a turn against the best recent one, as the budget of history does, is the likely cure. But on the starved nodes of `peak.rs` even the best turn is slow, so it must be tried there.
+
+### A quiet `sync`
+It takes seven round trips. By the code, the last three are `News::tell` in the app, and none is needed for being current.
+
+| Call | Why it is made | How it could go |
+|---|---|---|
+| A second round of the account | `Command::Notices` begins one, although `Sync` has just ended one. | Let `sync` list the notices that the device has. |
+| `Pending`, and then `Proposals` | `Command::Proposals` asks both, in turn. | The sign-in has already said whether anything waits (`Own::reviews_ballots`), but only a process that has just signed in may trust that. Or send both together. |
+
+The first change, with both calls sent together, would leave five. It was not made. A `sync` that has printed for minutes needs the fresh look, and `Step::Calls` lacks the retries of a single call.
+An idle `watch` also wakes twice a second for `SOCKET_CHECK`, which is a separate cost.
+
 ## What is left
 - At 0.022 cores, one seed of two still had not recovered after 36 s. Part of that is arithmetic, since the nodes have little to spare for what they owe. The rest is
   shards that have no leader for seconds while they are handed back between nodes whose turns take a second.
 - The limits of 500 and 700 ms were not tuned on fast nodes.
-- A quiet `sync` still takes seven round trips. Three come after `Moved` has been answered.
