@@ -310,6 +310,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
 - [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md)
 - [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md)
+- [A lost push was linked to a later head, so a device missed a fork](bug-new-lost-push-linked-to-a-later-head.md)
 - [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md)
 - [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md)
 - [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md)

@@ -19,9 +19,9 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 |---|---|---|---|---|---|---|
 | Known before | 6 | 3 | 0 | 0 | 0 | 9 |
 | Bugs 1 to 79 | 52 | 25 | 0 | 0 | 1 | 78 |
-| Found since | 121 | 25 | 0 | 0 | 0 | 146 |
+| Found since | 122 | 25 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 6 | 3 | 0 | 0 | 0 | 9 |
-| All faults of the product | 185 | 56 | 0 | 0 | 1 | 242 |
+| All faults of the product | 186 | 56 | 0 | 0 | 1 | 243 |
 | Faults of tests and tools, not counted above | 8 | 1 | 0 | 0 | 0 | 9 |
 
 ## Known before the model reviews of 0.2.0
@@ -193,6 +193,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md) | fixed |  |
 | [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md) | fixed | |
 | [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md) | partly fixed | A link or policy that is lost before its holder first connects after the upgrade stays lost: *impossible*. |
+| [A lost push was linked to a later head, so a device missed a fork](bug-new-lost-push-linked-to-a-later-head.md) | fixed | |
 | [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md) | fixed | |
 | [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md) | partly fixed | A skipped message before the last can still be shown late: *impossible*. |
 | [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md) | fixed |  |
