@@ -74,6 +74,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A slow node: demote it, or go round it](slow-nodes.md)
 - [Finding slow nodes: what the thresholds missed](finding-slow-nodes.md)
 - [When leaders move, and when they don't](moving-leaders-gently.md)
+- [A fault at 60% of capacity](faults-at-sixty-percent.md)
 - [Losing a zone](losing-a-zone.md)
 
 ## Operating and restoring
@@ -131,6 +132,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Model review: what the code assumes of its libraries](model-review-libraries.md)
 - [A model review of storage and consensus](model-review-storage.md)
 - [Model review of the tests behind the promises](model-review-tests.md)
+- [Model review of the browser's device and the front](model-review-phones.md)
 
 ## Bugs
 
@@ -308,6 +310,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
 - [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md)
 - [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md)
+- [A lost push was linked to a later head, so a device missed a fork](bug-new-lost-push-linked-to-a-later-head.md)
 - [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md)
 - [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md)
 - [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md)
