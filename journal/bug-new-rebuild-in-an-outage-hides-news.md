@@ -58,6 +58,9 @@ The simulator found both kinds again, in two seeds of `cluster` at `cda6ebc`, an
 We weighed two narrow fixes, and built neither. Taking a date far in the future for history would mend 89296, but the same node dated the next messages only 79 and 232 ms later, and those were news.
 Moving the line up to the device's own clock would mend 104732, but a device that is a little fast would then hide news, as the line at 2 s did.
 
+One wrong clock can be enough. In seed 530958 of `cluster` at `c4c0f660`, one of five nodes jumped 1,779 ms ahead, under a second after they had all started, and within 10 ms two messages were dated by it.
+A device showed them, lost its cache 232 ms later while nodes were failing, and showed them again. We did not trace why no vote had corrected that date, and no fix was tried.
+
 **We first argued that no fix is possible.** Let a shard be out of reach of the device's node, and go on serving others. In one run a message is saved there a second before the rebuild, by a right clock. In another it is saved a second
 after, by a clock that is 2 s slow. No word passes between the two sides meanwhile, so we held that every node and device has the same bytes in both runs.
 
