@@ -41,6 +41,10 @@ impl<'a> ClusterView<'a> {
         self.host.slow_nodes()
     }
 
+    pub fn distance_ms(self) -> u64 {
+        self.host.distance_ms()
+    }
+
     pub fn era(self) -> u64 {
         self.host.era()
     }

@@ -8,6 +8,10 @@ impl NodeControl {
         self.speeds.verdicts()
     }
 
+    pub fn distance_ms(&self) -> u64 {
+        self.speeds.distance_ms()
+    }
+
     pub fn set_busy(&mut self, is_busy: bool) {
         self.speeds.set_busy(is_busy);
     }

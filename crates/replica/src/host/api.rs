@@ -239,6 +239,11 @@ impl<M: Machine> Host<M> {
         self.control.slow_nodes()
     }
 
+    /// The round trip to the farthest peer at its shortest, which is without any queue.
+    pub fn distance_ms(&self) -> u64 {
+        self.control.distance_ms()
+    }
+
     /// Says whether this node has more work than it can do. Its peers then don't count it as slow.
     pub fn set_busy(&mut self, is_busy: bool) {
         self.control.set_busy(is_busy)

@@ -307,6 +307,10 @@ impl Speeds {
         self.verdicts.values().map(|(slow, _)| *slow)
     }
 
+    pub(crate) fn distance_ms(&self) -> u64 {
+        self.peers.values().filter_map(|peer| peer.best_ms).max().unwrap_or(0)
+    }
+
     pub(crate) fn is_slow(&self, node: NodeId) -> bool {
         self.verdicts.contains_key(&node)
     }

@@ -116,8 +116,20 @@ fn a_device_that_is_removed_while_it_waits_in_line_gets_no_entry() {
 }
 
 #[test]
+fn idle_nodes_that_are_far_apart_keep_no_long_line() {
+    crowd_returns_to_distant_nodes(|world| {
+        world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+        world.node_ids().into_iter().for_each(|node| world.start_node(node));
+    });
+}
+
+#[test]
 #[should_panic(expected = "still wait in line")]
-fn known_issue_idle_nodes_that_are_far_apart_keep_no_long_line() {
+fn known_issue_idle_nodes_whose_links_have_grown_long_keep_no_long_line() {
+    crowd_returns_to_distant_nodes(|_| {});
+}
+
+fn crowd_returns_to_distant_nodes(once_distant: fn(&mut World)) {
     let mut world = World::new(1, 3);
     let crowd = Vec::from_iter((0..300).map(|at| world.sign_up(&format!("user{at}")).0));
     crowd[1..].iter().for_each(|who| world.set_online(*who, false));
@@ -125,6 +137,7 @@ fn known_issue_idle_nodes_that_are_far_apart_keep_no_long_line() {
     for node in world.node_ids() {
         world.set_drag(node, Drag { delay_ms: 300, ..Drag::default() });
     }
+    once_distant(&mut world);
     world.run_for(5_000);
     let seen = watch(&mut world);
     crowd.iter().for_each(|who| world.set_online(*who, true));
@@ -132,6 +145,9 @@ fn known_issue_idle_nodes_that_are_far_apart_keep_no_long_line() {
     let seen = seen.borrow();
     let waiting = seen.in_line.iter().filter(|who| !seen.answered.contains(who)).count();
     assert!(waiting == 0, "{waiting} still wait in line");
+    drop(seen);
+    let all_show = |world: &World| crowd[1..].iter().all(|who| world.shown(*who) == ["hello"]);
+    assert!(world.run_until(5_000, all_show));
 }
 
 /// Has `ask` put `who` at the end of a line that lasts for over 15 s.

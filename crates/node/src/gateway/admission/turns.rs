@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A turn that ends within this time shows room for more, and one that does not shows too many.
 const PROMPT_MS: u64 = 500;
-/// A turn that takes this long is waiting for a shard that is down, and gives its place up.
-const STUCK_MS: u64 = 2_000;
+/// Between distant nodes a turn takes up to five round trips with no load at all, so it has this many.
+const PROMPT_TRIPS: u64 = 6;
+/// A turn that takes this many times as long is waiting for a shard that is down, and gives its place up.
+const STUCK_TIMES: u64 = 4;
 /// A node that has had no line has this many places beyond twice those that it uses.
 const SPARE_PLACES: usize = 8;
 const LEAST_PLACES: usize = 4;
@@ -33,6 +35,7 @@ pub(crate) struct Turns<T> {
     halves: usize,
     /// One for every two live calls that are open, so that those can't starve the line.
     least_places: usize,
+    prompt_ms: u64,
 }
 
 impl<T> Turns<T> {
@@ -45,6 +48,7 @@ impl<T> Turns<T> {
             last_late: 0,
             halves: 2 * SPARE_PLACES,
             least_places: LEAST_PLACES,
+            prompt_ms: PROMPT_MS,
         }
     }
 
@@ -90,16 +94,25 @@ impl<T> Turns<T> {
 
     fn count_late(&mut self, now_ms: u64) {
         let unjudged = self.open.range(self.last_late + 1..);
-        for (&number, _) in unjudged.take_while(|(_, began_ms)| now_ms > **began_ms + PROMPT_MS) {
+        let prompt_ms = self.prompt_ms;
+        for (&number, _) in unjudged.take_while(|(_, began_ms)| now_ms > **began_ms + prompt_ms) {
             (self.last_late, self.halves) = (number, (self.halves - 1).max(2 * LEAST_PLACES));
         }
     }
 
+    /// Takes the round trip to the farthest node, with no queue in it.
+    pub fn set_distance(&mut self, trip_ms: u64) {
+        self.prompt_ms = PROMPT_MS.max(PROMPT_TRIPS * trip_ms);
+    }
+
     /// Lets time pass, while this many live calls are open.
     pub fn advance(&mut self, now_ms: u64, live: usize) {
-        self.least_places = (live / 2).max(LEAST_PLACES);
+        // Longer turns need more places to serve as many devices a second.
+        let for_distance = SPARE_PLACES * (self.prompt_ms / PROMPT_MS - 1) as usize;
+        self.least_places = (live / 2).max(LEAST_PLACES + for_distance);
         self.count_late(now_ms);
-        while let Some(stuck) = self.open.first_entry().filter(|it| now_ms >= it.get() + STUCK_MS) {
+        let stuck_ms = STUCK_TIMES * self.prompt_ms;
+        while let Some(stuck) = self.open.first_entry().filter(|it| now_ms >= it.get() + stuck_ms) {
             stuck.remove();
         }
     }
