@@ -12,6 +12,7 @@ It began at `eaa40031`, with debug builds on a machine that was overloaded, so t
 | A caller that asked for files and never read them kept its connection. | Twenty such callers still held theirs after 135 s. Keep-alive probes don't apply while data waits, and only tunnels had a limit on stalls. | `TCP_USER_TIMEOUT` of two minutes, on every caller's socket. |
 | A link with a space in its key was called cut short. | The parser drops white space, but an address bar has made it `%20` by then. An escaped `>` or `”` after the key, or a plain `!`, did the same. An invitation hid this, because its code is read leniently and comes last. | Each term is cleaned again once it is decoded. |
 | A phone without a network was told to run `device use-cluster`. | Signing up while cut off. | The page drops that sentence in a browser. |
+| Chromium can drop a notification that is put up while the list of them is read. | The test of notifications, which polled that list, failed once in 12 runs. In a trial, 30 of 40 were lost with polling and none without. The page reads the list to close a chat's last notification, just as it shows the next. | The page does both under one lock. No test shows the page's own loss. |
 
 A member follows only the app's own link, and never one that is opened. Anyone can write a link with the cluster's key and a front of
 their own, and it would show them the device's address and let them cut it off. The command is also not `use-cluster`, which reads

@@ -370,3 +370,12 @@ No second model has read these changes.
 |---|---|
 | Both `known_issue_a_member_that_*_without_pause_holds_back_no_message` | They held the sender's entry until the member's next change had ended, however long that took, which [no design passes](bug-54-member-outruns-the-group.md#lulls). Their successors hold each entry for up to 500 ms, make three sends, and fail without the fix. |
 | The three tests that use `write_long_notes`, and `a_thief_that_has_widened_the_journal_is_still_out_after_a_restore` | The thief repeats a call that is told to slow down, and so writes as much as before. No assertion changed. |
+
+## Notifications on a phone
+
+No second model has read these changes.
+
+| Test | Change |
+|---|---|
+| "notifications go through the service worker" | It polled the list, which [made Chromium drop notifications](model-review-phones.md#what-was-wrong). It now waits until one is put up, and then checks the same text. |
+| Those that use `invited` in `phone.test.js` | Once in 12 runs, the page never got its service worker, probably because the link reloaded it just then. They now wait for the worker before they open the link. |

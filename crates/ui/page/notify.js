@@ -32,6 +32,14 @@ export function notificationsButton() {
 }
 
 /**
+ * Chromium drops a notification if any tab asks for the list while it puts that one up.
+ * @param {() => Promise<void>} work
+ */
+function inTurn(work) {
+  navigator.locks.request("notifications", work);
+}
+
+/**
  * Shows a notification that leads to `link`, and returns what closes it.
  * @type {(title: string, body: string, tag: string, link: string) => () => void}
  */
@@ -40,11 +48,11 @@ function show(title, body, tag, link) {
   // Phones show only a service worker's.
   const worker = serviceWorker();
   if (worker) {
-    const showing = worker.showNotification(title, options);
-    return async () => {
-      await showing;
-      for (const notification of await worker.getNotifications({ tag })) notification.close();
-    };
+    inTurn(() => worker.showNotification(title, options));
+    return () =>
+      inTurn(async () => {
+        for (const notification of await worker.getNotifications({ tag })) notification.close();
+      });
   }
   const notification = new Notification(title, options);
   notification.onclick = () => {

@@ -30,6 +30,8 @@ function invite() {
 async function invited(name, options) {
   const page = await site.browse(name, { ...PHONE, ...options });
   await page.getByText("Create an account").waitFor();
+  // The link reloads the page, and a service worker can't claim one that is loading.
+  await until(() => page.evaluate(() => navigator.serviceWorker.controller !== null));
   await page.goto(`${site.url}&invitation=${invite()}`);
   await page.getByText("You are invited").waitFor();
   await check(page, "invited");
@@ -317,9 +319,25 @@ test("notifications go through the service worker, as Android needs, and close o
       const all = await (await navigator.serviceWorker.ready).getNotifications();
       return all.map((it) => `${it.title}: ${it.body}`).join();
     });
+  // Chromium drops a notification if it is asked for the list while it puts that one up.
+  await page.evaluate(() => {
+    const { prototype } = ServiceWorkerRegistration;
+    const { showNotification } = prototype;
+    prototype.showNotification = async function (...args) {
+      await showNotification.apply(this, args);
+      console.log("notified");
+    };
+  });
+  /** @param {string} text */
+  const notificationOf = async (text) => {
+    const put = page.waitForEvent("console", (it) => it.text() === "notified");
+    site.run("ivy", ["send", "@ida", text]);
+    await put;
+    await until(shown);
+    return shown();
+  };
   await entry(page, "@ivy").waitFor();
-  site.run("ivy", ["send", "@ida", "Are you there?"]);
-  await until(async () => (await shown()) === "@ivy: Are you there?");
+  assert.equal(await notificationOf("Are you there?"), "@ivy: Are you there?");
   await entry(page, "@ivy").tap();
   await until(async () => (await shown()) === "");
 
@@ -327,7 +345,5 @@ test("notifications go through the service worker, as Android needs, and close o
   await page.goBack();
   await page.getByRole("link", { name: "Devices" }).tap();
   await fillDialog(page, "Passphrase", { "New passphrase": "owl", "Once more": "owl" });
-  site.run("ivy", ["send", "@ida", "Under the old bridge"]);
-  await until(shown);
-  assert.equal(await shown(), "Lanternpost: 1 unread");
+  assert.equal(await notificationOf("Under the old bridge"), "Lanternpost: 1 unread");
 });
