@@ -109,8 +109,19 @@ But two parts of the device still counted on pushes while it waited. Each has a 
 The narrower doubt of keys is sound, since a conversation that is current has had its markers. It now has a test, both ways.
 
 ### Distance
-Turns are judged against a fixed 500 ms, and one takes about three round trips between nodes. With 300 ms added to all that each of three idle nodes sends, 218 of 299 devices still waited after 15 s.
-No fix was built. Judging a turn against the best recent one, as the budget of history does, is the likely cure. But on the starved nodes of `peak.rs` even the best turn is slow, so it must be tried there.
+At first turns were judged against a fixed 500 ms. With 300 ms added to all that each of three idle nodes sends, a crowd of 299 then waited in line for nothing.
+Judging a turn against the best recent one was not tried, because on the starved nodes of `peak.rs` even the best turn is slow. The measure is instead the shortest round trip
+ever seen to the farthest peer, which has no queue in it. Nodes that are under 84 ms apart behave as before.
+
+| A turn is prompt within | Still waiting after 15 s |
+|---|---|
+| 500 ms | 218 |
+| Four round trips | 53 |
+| That, with more places from the start | 24 |
+| **Six round trips, with those places** | **0** |
+
+The guess that a turn takes three round trips was wrong. A trace showed 3.7 or 4.7, so four left two of the nodes at their fewest places. Six round trips were not tried without the further places.
+Links that grow long while the nodes run are still taken for load, until the nodes restart.
 
 ### A quiet `sync`
 It takes seven round trips. By the code, the last three are `News::tell` in the app, and none is needed for being current.
