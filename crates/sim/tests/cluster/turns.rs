@@ -146,7 +146,7 @@ fn crowd_returns_to_distant_nodes(once_distant: fn(&mut World)) {
     let waiting = seen.in_line.iter().filter(|who| !seen.answered.contains(who)).count();
     assert!(waiting == 0, "{waiting} still wait in line");
     drop(seen);
-    let all_show = |world: &World| crowd[1..].iter().all(|who| world.shown(*who) == ["hello"]);
+    let all_show = |world: &mut World| crowd[1..].iter().all(|who| world.shown(*who) == ["hello"]);
     assert!(world.run_until(5_000, all_show));
 }
 
