@@ -25,6 +25,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Hints that cover what was saved, not what was sent](order-across-conversations.md)
 - [Where history ends: the heads are taken twice](end-of-history.md)
 - [Catching up: the send goes first](catching-up.md)
+- [Backlogs from memory](backlogs-from-memory.md)
 - [Where a returning device learns what moved](what-moved.md)
 - [The peak with its real rate of connects](the-real-peak.md)
 - [Getting a saved entry to the devices that are online](delivery.md)

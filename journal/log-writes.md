@@ -34,6 +34,10 @@ much has been written. Instead the log's file system keeps up to five purged fil
 full of zeros in the background when it has none. The spare also replaced a ballast file as the room for votes
 on a full disk. The log thread went from 51-54 to 40-44 µs a message.
 
+Since [bug 61](bug-61-planted-batch.md), each purge fills about four files with zeros. Synced whole, they held the log's own syncs for 8 to 32 ms, on all nodes at once.
+The zeros are now synced every 256 KiB. A trial of that on `ed98e36`, at 10,000 sends a second for 6 s, took the p99 from 22-31 ms to 12-17 ms in four runs each.
+Over 29 s it was still 25 ms, because compaction and regrouping stall the log too. Those writes are not paced yet.
+
 ## A lagging replica
 A node that is away pins every log file, and `raft-engine` answers that by copying live entries forward. No
 purge is now asked for while a group holds a backlog. When the node returns, old entries are read on the core
