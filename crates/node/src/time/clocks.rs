@@ -18,6 +18,10 @@ const VOTE_LASTS_MS: u64 = 3_600_000;
 const LEAD_LASTS_MS: u64 = 300;
 /// How long after a break calls wait for a vote, and how long peers have to settle the time.
 const DOUBT_MS: u64 = 2_000;
+/// A *step* is a turn in which this node's two clocks part by more than this.
+const STEP_MS: u64 = 100;
+/// How long calls wait after a step. Peers' words on the earlier clock lapse, and new ones come.
+const STEP_DOUBT_MS: u64 = LEAD_LASTS_MS + 200;
 
 /// A clock that is ahead by no more than this is not told so.
 const TRIFLE_MS: u64 = 20;
@@ -63,6 +67,8 @@ pub(crate) struct Clocks {
     /// The steady time of a *break* that no vote has followed. That is a leap forward of either
     /// clock, and only peers can say whether the node was frozen or suspended, or a clock has jumped.
     break_ms: Option<u64>,
+    /// The steady time of the last step. Only peers can say which of the two clocks was right.
+    step_ms: Option<u64>,
     /// The last steady time at which it had no peer's reading.
     alone_ms: u64,
 }
@@ -81,6 +87,10 @@ impl Clocks {
             self.stamps_ms.clear();
             self.sweep(now, self.nodes);
         }
+        let due_ms = last.unix_ms.saturating_add(now.steady_ms - last.steady_ms);
+        if now.unix_ms.abs_diff(due_ms) > STEP_MS && self.vote_ms.is_some() && self.nodes > 1 {
+            self.step_ms = Some(now.steady_ms);
+        }
         if self.readings.is_empty() {
             self.alone_ms = now.steady_ms;
         }
@@ -91,6 +101,7 @@ impl Clocks {
     /// Whether calls are to wait, since a vote may come at any moment.
     pub fn are_in_doubt(&self) -> bool {
         self.break_ms.is_some_and(|at_ms| self.last.steady_ms < at_ms + DOUBT_MS)
+            || self.step_ms.is_some_and(|at_ms| self.last.steady_ms < at_ms + STEP_DOUBT_MS)
     }
 
     /// The time for something that is kept. After a break there is none until peers are heard.
@@ -312,6 +323,20 @@ mod tests {
         for (ms, is_in_doubt) in [(DOUBT_MS - 1, true), (DOUBT_MS, false)] {
             clocks.advance(Time { steady_ms: now.steady_ms + ms, unix_ms: now.unix_ms + ms });
             assert_eq!(clocks.are_in_doubt(), is_in_doubt);
+        }
+    }
+
+    #[test]
+    fn calls_wait_for_a_moment_after_a_step_and_not_after_a_slip() {
+        for (by_ms, waits_ms) in [(STEP_MS, 0), (STEP_MS + 1, STEP_DOUBT_MS)] {
+            let (mut clocks, start) = (Clocks::default(), Time { steady_ms: 0, unix_ms: 50_000 });
+            clocks.advance(start);
+            clocks.hear(1, answer(start.unix_ms, 0), start);
+            clocks.sweep(start, 3);
+            for ms in (0..1_000).step_by(50) {
+                clocks.advance(Time { steady_ms: ms, unix_ms: start.unix_ms + ms + by_ms });
+                assert_eq!(clocks.are_in_doubt(), ms < waits_ms);
+            }
         }
     }
 

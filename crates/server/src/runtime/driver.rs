@@ -127,7 +127,7 @@ impl Driver {
                     return Ok(());
                 }
             }
-            self.node.advance(self.time(now));
+            self.node.advance(self.time());
             if self.must_end() {
                 return Ok(());
             }
@@ -175,11 +175,12 @@ impl Driver {
         (now - self.shared.started).as_millis() as u64 + self.faults.timer_offset_ms
     }
 
-    fn time(&self, now: Instant) -> Time {
+    /// Reads both clocks together, since the node takes a gap between them for a step of one.
+    fn time(&self) -> Time {
         let unix_ms =
             SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         Time {
-            steady_ms: self.steady_ms(now),
+            steady_ms: self.steady_ms(Instant::now()),
             unix_ms: unix_ms.saturating_add_signed(self.faults.wall_offset_ms),
         }
     }

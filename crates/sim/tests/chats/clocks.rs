@@ -198,3 +198,25 @@ fn a_clock_that_is_off_by_under_two_seconds_dates_no_message() {
         });
     }
 }
+
+#[test]
+fn a_small_step_of_a_clock_dates_no_message_before_peers_have_judged_it() {
+    for steps_ms in [[0, 1_779], [0, -1_779], [0, 312], [1_779, 0], [-1_779, 0], [YEAR_MS, 1_779]] {
+        assert_dated_right_after(|world, node| {
+            world.skew_clock(node, steps_ms[0]);
+            world.run_for(1_000);
+            world.skew_clock(node, steps_ms[1]);
+        });
+    }
+}
+
+/// To the node this looks like a step of its wall clock, but here that clock is the right one.
+#[test]
+fn a_node_that_was_suspended_for_under_two_seconds_dates_no_message_early() {
+    assert_dated_right_after(|world, node| {
+        world.set_frozen(node, true);
+        world.run_for(1_500);
+        world.move_steady_clock(node, -1_500);
+        world.after(5, move |world| world.set_frozen(node, false));
+    });
+}
