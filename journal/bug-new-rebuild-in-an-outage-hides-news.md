@@ -42,6 +42,22 @@ The vote left such a clock alone, since a late reading looks like a slow clock, 
 ahead of its clock knows that it is slow, and by how much at least. A node that is fast can't see that, so its peers now tell it. Either moves its dates by what most nodes prove, and right clocks send nothing more.
 What stays is the delay of a reading, which is some tens of milliseconds. `a_clock_that_is_off_by_under_two_seconds_dates_no_message` shows it.
 
+## The moment after a small step
+In seed 530958 of `cluster` at `c4c0f660`, one of five nodes jumped 1,779 ms ahead, and dated two messages 2 ms later. A device showed them, lost its cache while nodes were failing, and showed them again.
+The correction above takes a round of readings, about 200 ms, and only a leap of over 2 s made calls wait for one. The test of that correction waited 500 ms before it sent, and so missed this.
+The rebuilt device has no margin, since a margin hides news. A clock that was set right again had the opposite fault, because its old correction lingered.
+
+| Option | Outcome |
+|---|---|
+| Count every step as a leap | Not built. The first vote ends a leap's wait, and a clock within 2 s passes that vote before any peer has said that it is ahead. |
+| Date by the steady clock for a while | Not built. No call would wait, but a short suspension looks the same to the node, and there the steady clock is the wrong one. |
+| Let calls wait for 500 ms once the two clocks part by over 100 ms in one turn | Chosen. Old corrections lapse in that time, and new ones come. It refuses no call, and a lone node does not wait. |
+
+`a_small_step_of_a_clock_dates_no_message_before_peers_have_judged_it` fails without it, and the seed passes with it.
+The server had read its steady clock at the start of a turn and its wall clock after the input, so a slow turn would have looked like a step. It now reads them together.
+
+The wait is fixed, so peers that take longer to answer correct the clock too late. A node that starts with a wrong clock has seen no step and does not wait. In twelve scripted restarts it was corrected before it saved a message, but nothing enforces that order.
+
 ## What is left
 Both edges need a clock that no vote corrects, so half or more of the nodes' clocks must be wrong or out of reach. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
@@ -58,8 +74,7 @@ The simulator found both kinds again, in two seeds of `cluster` at `cda6ebc`, an
 We weighed two narrow fixes, and built neither. Taking a date far in the future for history would mend 89296, but the same node dated the next messages only 79 and 232 ms later, and those were news.
 Moving the line up to the device's own clock would mend 104732, but a device that is a little fast would then hide news, as the line at 2 s did.
 
-One wrong clock can be enough. In seed 530958 of `cluster` at `c4c0f660`, one of five nodes jumped 1,779 ms ahead, under a second after they had all started, and within 10 ms two messages were dated by it.
-A device showed them, lost its cache 232 ms later while nodes were failing, and showed them again. We did not trace why no vote had corrected that date, and no fix was tried.
+A clock that slips by 0.1 s or less is [no step](#the-moment-after-a-small-step), so it dates messages for a round of readings before it is corrected.
 
 **We first argued that no fix is possible.** Let a shard be out of reach of the device's node, and go on serving others. In one run a message is saved there a second before the rebuild, by a right clock. In another it is saved a second
 after, by a clock that is 2 s slow. No word passes between the two sides meanwhile, so we held that every node and device has the same bytes in both runs.

@@ -392,6 +392,6 @@ These ran on a development build with 8 threads. The third row's build was `0448
 | 500,000 | `04488b43` | `restores` 1,000; `rollbacks` and `aftermath` 600; `liar` and `devices` 300; `cluster` 200; `follows`, `thieves` and `returns` 100; `slow` and `upgrades` 50 | **Seed 500388 of `restores` failed,** on [a fork that a device missed](bug-new-lost-push-linked-to-a-later-head.md). That is fixed. |
 | 510,000 | `04488b43` | `liar` and `devices` 1,200; `cluster` 1,000; `aftermath` 600 | None failed. |
 | 520,000 | With both fixes | `restores` 4,000; `rollbacks` 2,500; `aftermath` 1,500; `liar`, `devices` and `cluster` 1,000; `thieves` 500; `follows` and `returns` 400; `upgrades` 300; `slow` 200 | None failed. |
-| 530,000 | `c4c0f660` | `rollbacks`, `liar`, `cluster` and `devices` 1,500; `aftermath` and `restores` 1,200 | **Seed 530958 of `cluster` failed,** as it does at `04488b43`. A device that was [rebuilt in an outage](bug-new-rebuild-in-an-outage-hides-news.md#what-is-left) showed two messages again. That is open. |
+| 530,000 | `c4c0f660` | `rollbacks`, `liar`, `cluster` and `devices` 1,500; `aftermath` and `restores` 1,200 | **Seed 530958 of `cluster` failed,** as it does at `04488b43`. A device that was [rebuilt in an outage](bug-new-rebuild-in-an-outage-hides-news.md#the-moment-after-a-small-step) showed two messages again. That is fixed. |
 
 None of them found [the closing that a closed admin could get past](what-proves-a-signer.md#a-third-reading), which a reader did.

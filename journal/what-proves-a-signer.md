@@ -111,6 +111,10 @@ A closing was spent for every fact that built on a copy of it. A closing is boun
 The closed admin built on that copy, and the real closing no longer overtook her. Now it is spent for an author only if the fact that seated the author builds on it, and that takes another admin's act after the closing.
 A scripted set of facts in `rules.rs` failed without the fix, and a second one keeps the honest case. The other three verdicts rest on reading alone.
 
+A further model read that fix, and ran nothing new. It found no way to a seat by a closed admin, by two together, or by a past admin: a seat that builds on a copy of the closing must be given by someone, and is void if that one is overtaken.
+One honest history is now void: an admin whose seat came after a restore and crosses its lost closing, and whose later facts cross a repeat of that closing. That takes a reopening and two losses, and it seats no one.
+The reference model was changed along with the rule, so their agreement shows nothing about the rule itself.
+
 The false claim to be current that the stories of `restores` had reached [had another cause](bug-new-lost-push-linked-to-a-later-head.md).
 
 ## What is left

@@ -220,3 +220,21 @@ fn a_node_that_was_suspended_for_under_two_seconds_dates_no_message_early() {
         world.after(5, move |world| world.set_frozen(node, false));
     });
 }
+
+/// A node that has just started has seen no step.
+#[test]
+fn a_node_that_starts_with_its_clock_a_little_ahead_dates_no_message() {
+    for (node, wait_ms) in (1..=3).flat_map(|node| [0, 10, 30, 60].map(|ms| (node, ms))) {
+        let (mut world, [ada, _]) = people(6);
+        (1..=3).for_each(|other| world.set_reachable(other, other == node));
+        let offset_ms = last_label_ms(&mut world, ada) - world.now_ms();
+        world.kill_node(node);
+        world.run_for(3_000);
+        world.skew_clock(node, 1_779);
+        world.start_node(node);
+        world.run_for(wait_ms);
+        world.restart(ada);
+        let label_ms = last_label_ms(&mut world, ada);
+        assert!(label_ms < world.now_ms() + offset_ms + 50, "a message was dated ahead");
+    }
+}
