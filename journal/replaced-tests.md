@@ -340,6 +340,14 @@ It also tried what the second now avoids, a sender whose own node is cut off fro
 
 `limit_a_key_is_lent_by_a_replica_that_has_flushed_past_the_command` expected a shard to stop. [That is now fixed](bug-18-flipped-bits.md#a-fellow-that-has-flushed-past-the-command), and `an_unchanged_key_is_lent_by_a_replica_that_has_flushed_past_the_command_and_restarted` demands that it heals. Three `known_issue_*` tests show what is left.
 
+A second model found it stricter: it demands healing where a stop was expected, restarts the lender too, and a new test forbids the loan of a key that has changed. It also read `rewrites.rs`, and found no way to a wrong loan.
+Nothing is lent during a flush, a missing note breaks the chain, and the notes go with their slot.
+
+## An altered key record in the lab
+
+`an_altered_entry_is_caught` expected `[Unsent]` of an altered key record, and now expects `[Unreadable, Unsent]`. A light device now demands the key of each message's generation, so the messages after that record count too.
+A second model found it stricter, since the list is still exact and the earlier violation is still in it.
+
 ## Tests that changed when returning devices began to take turns
 
 [The design](returns-take-turns.md) gives the reasons.
@@ -364,7 +372,8 @@ A second model read these changes, and ran the repairs.
 
 ## Lulls in an account's changes
 
-No second model has read these changes.
+A second model read these changes. **The first two ask less than the known issues did,** since a sender whose entries each take over 500 ms is no longer played. They match the limit that the manual states, and add that the reader shows all three texts.
+The other four are as strict: only `RateLimited` is repeated, each note must still be taken, and the journal must still reach its full width.
 
 | Test | Change |
 |---|---|
@@ -373,7 +382,8 @@ No second model has read these changes.
 
 ## Notifications on a phone
 
-No second model has read these changes.
+A second model read these changes. The first is as strict: it demands the same texts and the closing, and now also a call of the worker's `showNotification`.
+The second drops no assertion, but no test now opens a link while the worker is still being installed, and the cause of that failure is only a guess.
 
 | Test | Change |
 |---|---|
