@@ -395,3 +395,14 @@ These ran on a development build with 8 threads. The third row's build was `0448
 | 530,000 | `c4c0f660` | `rollbacks`, `liar`, `cluster` and `devices` 1,500; `aftermath` and `restores` 1,200 | **Seed 530958 of `cluster` failed,** as it does at `04488b43`. A device that was [rebuilt in an outage](bug-new-rebuild-in-an-outage-hides-news.md#the-moment-after-a-small-step) showed two messages again. That is fixed. |
 
 None of them found [the closing that a closed admin could get past](what-proves-a-signer.md#a-third-reading), which a reader did.
+
+## The checks at `f143952e`
+
+These used a release build, on a machine with a load average of 15 to 70. The fix for [a clock's small step](#sweeps-after-returning-devices-took-turns), `77b9c50a`, came later. The judge had the two edits above.
+
+| Check | Result |
+|---|---|
+| All faults, three nodes, seed 98303 | No promise broke, in 55,973 saved messages and 627,481 shows. P9 was not exercised. |
+| All faults, five nodes, seed 98305 | All 52 held, in 49,040 saved messages and 410,409 shows. |
+| The scripted cases | 140 of 142 held. [An overload outlasted a lost zone](returns-take-turns.md), and a quiet `sync` took seven round trips, with 304 wake-ups in an idle minute. |
+| `restores` and `rollbacks`, 20,000 seeds each from 7,100,000 | None failed. The other nine modes had only the smaller sweeps above. |

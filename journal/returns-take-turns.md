@@ -82,8 +82,20 @@ The machine was busy with other work, and each line is one run.
 | `565c1af9`, beside the next run, at about 90 | 11.0 s | 51,506 | 35,126 | 5.2 s |
 | `eaa40031`, beside the last run | 11.3 s | 22,637 | 24,911 | 6.0 s |
 
-The goal was under 10 s, so the last three runs missed it. The same build passed and failed, so the machine's load probably decides how much a tenth of a core can do:
-in the last two runs the p99 was 2 s before the fault. Both of those had drained before the load ended, and the one before them had not. A quiet machine has yet to settle this.
+The goal was under 10 s, so the last three runs missed it. The first guess was that other work on the machine was to blame. **A quiet machine showed that it is not.**
+
+| Build | Machine | p99 before the fault | p99 from 45 s after the heal |
+|---|---|---|---|
+| `f1fff313` | Quiet, with eight cores for each run | 1.7; 2.0 s | 29.0; 29.7 s |
+| `f143952e` | The same | 1.6; 1.3 s | 28.6; 28.0 s |
+| `f1fff313`; `f143952e`, twice | Busy | 1.9; 1.4; 1.4 s | 29.4; 24.4; 25.6 s |
+| `f143952e`, twice | Unpinned; once quiet and once half busy | 110; 116 s | Not judged |
+
+No run had a violation. A figure near 29 s means that over one message in a hundred showed only when the load ended. In the four quiet runs, the slowest message had waited about 100 s
+*before its send began*, on a device that had come online before the cut, and it was then saved in 5 ms. With `f143952e`, the median catch-up was 13 s, the nodes saved 750 to 970 messages a second
+near the end, against 700 offered, and they answered 100,000 calls with `done` and 14,000 with `chat`. So the nodes seem to gain on the backlog while some senders starve, and what those wait for before they send is the next thing to trace.
+The last row, in which messages from before the fault were held to the end, is unexplained too. No report of those two runs was kept.
+Why the two early runs passed is not known either.
 
 ## The way home
 A device heard which node is its home only as it signed in, so one that had left a failed node stayed away. Now a gateway looks at its sessions 15 s after a change of leader.
