@@ -33,6 +33,9 @@ pub struct RunArgs {
     /// Starts this many nodes, and injects the file's faults into them.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=256), conflicts_with = "cluster")]
     nodes: u16,
+    // It makes capacity and faults measurable on one machine, which has no figure of its own. It is
+    // off because it needs more cores than the nodes are given. Turn it on for any run near a
+    // cluster's limit. See journal/faults-at-capacity.md.
     /// Gives each of those nodes this many cores of its own, so that a dead one frees nothing. The generator gets the rest.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "cluster")]
     cores_each: Option<u16>,
