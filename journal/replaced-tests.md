@@ -389,3 +389,10 @@ The second drops no assertion, but no test now opens a link while the worker is 
 |---|---|
 | "notifications go through the service worker" | It polled the list, which [made Chromium drop notifications](model-review-phones.md#what-was-wrong). It now waits until one is put up, and then checks the same text. |
 | Those that use `invited` in `phone.test.js` | Once in 12 runs, the page never got its service worker, probably because the link reloaded it just then. They now wait for the worker before they open the link. |
+
+## Long lines of devices, and closings
+
+| Test | Change |
+|---|---|
+| `known_issue_*_line_of_65_devices` | Its story now must hold for 256 devices, and is a known issue at 257. |
+| `known_issue_*_loses_her_last_change_for_good` | Its story now must hold for 1 and 31 unseen changes, and is a known issue at 32. |

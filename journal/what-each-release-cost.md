@@ -20,6 +20,14 @@ A model's profile later traced the p99 to the spare log files, which each purge 
 The manual has the runs. A message costs the nodes about 6% more at a steady rate, and that has not been traced. [Tagging the messages between nodes](active-version.md#what-the-tags-cost) cost nothing that could be measured.
 The untimed suspects are the separate hash of each payload, and the leader's check of an entry before it proposes it.
 
+At `c9cc6f85`, with paced zeros, `versus steady` ran for 15 s three times on each commit, in turn. It showed no clear gain in the tail, and a send was still dearer.
+
+| | `ed98e36` | `c9cc6f85` |
+|---|---|---|
+| Nodes' CPU for a message, µs | 283, 287, 265 | 295, 302, 294 |
+| p99, ms | 16.7, 23.4, 20.3 | 19.1, 16.3, 18.1 |
+| p99.9, ms | 29, 37, 31 | 59, 36, 37 |
+
 ## The time of CI
 
 The script of 0.3.0 ran its steps and its 39 test programs in turn, and took 1,053 s. Now the simulator's tests of the cluster are one program, `cargo nextest` runs all

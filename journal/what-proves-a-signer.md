@@ -117,10 +117,20 @@ The reference model was changed along with the rule, so their agreement shows no
 
 The false claim to be current that the stories of `restores` had reached [had another cause](bug-new-lost-push-linked-to-a-later-head.md).
 
+## Trying to end the two limits
+
+**Long lines.** The count of grants was lifted to 1,000, to see what else bounds a line. Lines of 65 and 128 devices then came back, and one of 256 did not, since a grant takes 2.7 KB and a page has 512 KiB.
+With 1 MiB for credentials, 256 came back and 400 did not. Checking a line took 5, 10, 18 and 24 ms at those four lengths, in a test build, and a node does that on a thread that serves others.
+So no length is enough, and a longer one lets any member stall a node. The limit is now 256, which costs a node what a full call of facts already does. Credentials in pages would end the limit, and were not built.
+
+**Closings.** A closing named only last facts, and one that no device had seen was lost for good. The store now remembers a device's last 32 facts in a group, and the closing names them all if it has room, latest first.
+That mends a loss of up to 31 unseen changes, and the same story fails with 32. The limit of last facts rose from 256 to 1,024, which no test reaches. It can't go, since the list is copied into each group and a fact has 96 KiB.
+A closing for each group would have no such limit, but the store could then show a group the one that names nothing. Closings for ranges of groups would avoid that, and were not built.
+
 ## What is left
 
 - **A device is removed after a restore, before its lost facts are back, by one that had not seen them.** Its cut can't name them, and they look like a thief's. If the store could have the cut widened later, one that lies could have any forgery named.
 - **A lost cut's author is out too, and no device of that account connects.** The cut that members give back then proves nothing, since the entries between it and its author's own cut are lost. Keeping those was not built.
-- **A lost signer ends a line of 65 devices,** each approved by the one before. Members need the whole line, so some limit must stay, though it could be higher.
-- **No device brings back the fact that a closing names,** or it is past the limit of 256. A restore can then void the earlier grants, and members are told. A list of all the account's facts would go into each of its groups.
+- **A lost signer ends a line of 257 devices,** each approved by the one before.
+- **No device brings back any fact that a closing names in a group.** A restore can then void the earlier grants, and members are told.
 - **A store that lies at the time of a closing** can have a fact named that it shows only later. The admin signed that before the command ended, so the store could as well have shown it then.

@@ -13,7 +13,12 @@ use crate::keys::{Key, Space};
 use crate::{Claim, Command};
 
 /// The most closures in one command.
-const BATCH: usize = 128;
+const BATCH: usize = 32;
+/// A closing goes into each of its account's groups, so it names earlier facts only up to this many in all.
+const WITH_EARLIER_FACTS: usize = 256;
+
+/// How many later facts its device has signed in its group, and a fact.
+pub type AgedFact = (u16, GroupFactId);
 
 /// The operator's decision to close an account, or to open it again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -45,6 +50,16 @@ impl Closure {
         let tell = move |some: &[Self], shard| Command::Close { shard, closures: some.into(), era };
         let batches = all.chunks(BATCH);
         batches.flat_map(move |some| (0..shards).map(move |shard| tell(some, shard))).chain(names)
+    }
+
+    /// Those of an account's `facts` that its closing names. The last ones stand for their past, but
+    /// a restore loses one for good if no device has seen it, so earlier ones fill the room that is left.
+    pub fn choose(facts: impl Iterator<Item = AgedFact>) -> Vec<AgedFact> {
+        let mut facts = Vec::from_iter(facts);
+        facts.sort_unstable();
+        let last = facts.partition_point(|(later, _)| *later == 0);
+        facts.truncate(last.clamp(WITH_EARLIER_FACTS, MAX_CLOSING_FACTS));
+        facts
     }
 
     /// The time and the facts of a closing of `account`, given the time of a new decision and the facts

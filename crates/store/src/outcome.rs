@@ -123,6 +123,9 @@ pub enum Outcome {
     /// The account has changed so often that its next change has to wait a moment.
     #[n(81)]
     Lull,
+    /// What an account's closing is to name, of one shard's groups.
+    #[n(89)]
+    LastFacts(#[n(0)] Vec<crate::closure::AgedFact>),
 }
 
 /// A key's place in its account.

@@ -487,9 +487,7 @@ impl Shard {
             Query::GroupFacts { account, chat, after, .. } => {
                 return chats.group_facts(account, chat, *after, kv).map(Work::Job);
             }
-            Query::LastFacts { account, .. } => {
-                Outcome::GroupFactIds(chat::last_facts(account, kv))
-            }
+            Query::LastFacts { account, .. } => Outcome::LastFacts(chat::last_facts(account, kv)),
             Query::LacksFacts { chat, ids } => Outcome::GroupFactIds(chat::lacking(chat, ids, kv)),
             Query::Open { chat, caller, .. } => return chats.open(chat, caller, kv).map(Work::Job),
             Query::EarlierEntries { before, caller } => {

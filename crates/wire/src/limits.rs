@@ -17,9 +17,11 @@ pub const MAX_RETURNED_FACTS: usize = 256;
 /// The most cuts that one call gives back to a group.
 pub const MAX_RETURNED_CUTS: usize = 64;
 /// The most facts of accounts that may come with those, as their signers' credentials.
-pub const MAX_CREDENTIALS: usize = 64;
+pub const MAX_CREDENTIALS: usize = 256;
+/// Their size in all.
+pub const MAX_CREDENTIALS_BYTES: usize = 1 << 20;
 /// The most facts of groups that an account's closing names.
-pub const MAX_CLOSING_FACTS: usize = 256;
+pub const MAX_CLOSING_FACTS: usize = 1024;
 /// Once a group's facts take this much, only changes that take someone out are admitted.
 pub const MAX_GROUP_HISTORY_BYTES: usize = 16 << 20;
 /// The most hints beside one entry.

@@ -15,7 +15,7 @@ use super::{Operator, lock};
 
 const CLOSURES: &str = "closures.json";
 /// How many decisions go in one inquiry.
-const AT_ONCE: usize = 128;
+const AT_ONCE: usize = 32;
 
 impl Operator {
     /// Shuts an account's devices out, and takes it out of its groups. It erases nothing.

@@ -163,7 +163,7 @@ impl Gate {
                     credentials.count(),
                     MAX_CREDENTIALS,
                 )?;
-                Denial::check_limit("the size of the credentials", bytes, PAGE_BYTES)?;
+                Denial::check_limit("the size of the credentials", bytes, MAX_CREDENTIALS_BYTES)?;
                 Denial::check_limit("the number of facts", facts.len(), MAX_RETURNED_FACTS)
             }
             Request::ChangeGroup { append, .. } if append.entry.body.heads().is_empty() => {

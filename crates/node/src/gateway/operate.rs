@@ -4,7 +4,6 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Claim, Closure, Command, Outcome, Query, Restriction};
-use lanternpost_wire::limits::MAX_CLOSING_FACTS;
 use lanternpost_wire::{Answer, Failure};
 use serde::{Deserialize, Serialize};
 
@@ -84,8 +83,9 @@ impl Gateway {
 }
 
 fn join_facts(outcomes: Vec<Outcome>) -> Outcome {
-    let ids = |it| if let Outcome::GroupFactIds(ids) = it { ids } else { Vec::new() };
-    Outcome::GroupFactIds(outcomes.into_iter().flat_map(ids).take(MAX_CLOSING_FACTS).collect())
+    let ids = |it| if let Outcome::LastFacts(ids) = it { ids } else { Vec::new() };
+    let chosen = Closure::choose(outcomes.into_iter().flat_map(ids));
+    Outcome::GroupFactIds(chosen.into_iter().map(|(_, id)| id).collect())
 }
 
 fn close(commands: impl Iterator<Item = Command>, shards: u16) -> Planned {

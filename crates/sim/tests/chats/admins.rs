@@ -538,17 +538,26 @@ fn a_restore_keeps_what_an_admin_granted_while_its_account_was_being_closed() {
     assert_eq!(members(&mut world, bob, chat), "bob eve");
 }
 
-/// The closing names the renaming, which only ada has seen.
+#[test]
+fn a_closed_admins_grant_outlasts_a_restore_that_loses_her_last_changes_for_good() {
+    [1, 31].into_iter().for_each(close_after_unseen_changes);
+}
+
 #[test]
 #[should_panic(expected = "eve is out")]
-fn known_issue_a_closed_admins_grant_outlasts_a_restore_that_loses_her_last_change_for_good() {
+fn known_issue_a_closed_admins_grant_outlasts_the_loss_of_her_last_32_changes() {
+    close_after_unseen_changes(32);
+}
+
+/// The closing names ada's renamings, which only she has seen.
+fn close_after_unseen_changes(unseen: usize) {
     let (mut world, [ada, bob], chat) = club(35);
     let (eve, _) = world.sign_up("eve");
     let (account, backup) = (world.keys(ada).0, world.back_up());
     world.chat(ada, add(chat, "eve"));
     world.sync(bob);
     [bob, eve].into_iter().for_each(|who| world.crash(who));
-    world.chat(ada, rename(chat, "guild"));
+    (0..unseen).for_each(|n| _ = world.chat(ada, rename(chat, &format!("guild {n}"))));
     assert!(world.set_closed(account, "ada", true));
     restore(&mut world, &backup, &[ada, eve]);
     wake(&mut world, bob);

@@ -449,7 +449,7 @@ fn no_device_is_given_a_fact_whose_lost_signer_it_would_wait_for() {
 
 /// Eve signs up after a backup, and `ages` into the device that it returns. That one removes cyd, and never
 /// connects again. Whether cyd reads what bob, who slept, sends once ada has connected after a restore.
-fn reads_on_behind(ages: fn(&mut World, Who) -> Who) -> bool {
+fn reads_on_behind(ages: impl FnOnce(&mut World, Who) -> Who) -> bool {
     let (mut world, [ada, bob, cyd], chat) = club(44);
     let backup = world.back_up();
     let (first, _) = world.sign_up("eve");
@@ -477,10 +477,19 @@ fn a_removal_comes_back_although_its_signers_lost_account_had_a_long_past() {
 }
 
 #[test]
+fn a_removal_comes_back_although_its_lost_signer_ends_a_long_line_of_devices() {
+    remove_from_the_end_of_a_line(MAX_CREDENTIALS);
+}
+
+#[test]
 #[should_panic(expected = "cyd reads on")]
-fn known_issue_a_removal_comes_back_although_its_lost_signer_ends_a_line_of_65_devices() {
+fn known_issue_a_removal_comes_back_although_its_lost_signer_ends_a_line_of_257_devices() {
+    remove_from_the_end_of_a_line(MAX_CREDENTIALS + 1);
+}
+
+fn remove_from_the_end_of_a_line(devices: usize) {
     let reads_on = reads_on_behind(|world, first| {
-        (0..MAX_CREDENTIALS).fold(first, |old, _| {
+        (1..devices).fold(first, |old, _| {
             let new = world.link(&[old]);
             world.remove(&[new, old], old);
             world.crash(old);

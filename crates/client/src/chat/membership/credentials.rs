@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternpost_group::{Fact, Signer};
 use lanternpost_identity::Fact as AccountFact;
 use lanternpost_wire::HeldFact;
-use lanternpost_wire::limits::{MAX_CREDENTIALS, MAX_RETURNED_FACTS, PAGE_BYTES};
+use lanternpost_wire::limits::{MAX_CREDENTIALS, MAX_CREDENTIALS_BYTES, MAX_RETURNED_FACTS};
 
 use crate::Ctx;
 use crate::chat::common::facts;
@@ -25,10 +25,11 @@ pub fn next_offer(
         let signer = Fact::from_trusted(held.bytes.clone()).ok().and_then(|it| it.signer());
         let signer = signer.filter(|it| signers.insert(*it));
         let credentials = signer.and_then(|it| from_journal(cx, it).or_else(|| kept.remove(&it)));
-        let credentials = credentials.filter(|it| size(it) <= PAGE_BYTES).unwrap_or_default();
+        let credentials =
+            credentials.filter(|it| size(it) <= MAX_CREDENTIALS_BYTES).unwrap_or_default();
         count += credentials.len();
         bytes += held.bytes.len() + size(&credentials);
-        if !offer.is_empty() && (count > MAX_CREDENTIALS || bytes > PAGE_BYTES) {
+        if !offer.is_empty() && (count > MAX_CREDENTIALS || bytes > MAX_CREDENTIALS_BYTES) {
             break;
         }
         offer.push(HeldFact { credentials, ..held.clone() });

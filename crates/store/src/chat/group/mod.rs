@@ -27,6 +27,7 @@ pub(super) use turns::take_turn;
 
 use super::record::Shelf;
 use super::state::{Circle, Log, sorted};
+use crate::closure::{AgedFact, Closure};
 use crate::keys::{Key, Space, decode};
 
 /// What a group's facts come to. The default is that of no facts.
@@ -52,6 +53,9 @@ struct Record {
     #[n(3)]
     credentials: Vec<AccountFact>,
 }
+
+/// So many of the facts that a device has signed as a group's admin are remembered, latest first.
+const LAST_FACTS: usize = 32;
 
 /// Facts that one entry is about to bring, and the group as it will then be.
 pub(super) struct Step {
@@ -109,7 +113,10 @@ impl Step {
             );
             fact_key(&self.chat, &fact.id()).put(kv, &true);
             if let Some(by) = fact.acting_admin().and(fact.signer()) {
-                last_fact_key(&by.account, &self.chat, &by.device).put(kv, &fact.id());
+                let key = last_fact_key(&by.account, &self.chat, &by.device);
+                let earlier: Vec<FactId> = key.get(kv).unwrap_or_default();
+                let latest = [fact.id()].into_iter().chain(earlier).take(LAST_FACTS);
+                key.put(kv, &Vec::from_iter(latest));
             }
             self.after.end = end;
             self.after.bytes += fact.bytes().len() as u64;
@@ -137,13 +144,14 @@ pub(super) fn last_fact(
     device: &DeviceId,
     kv: &Kv,
 ) -> Option<FactId> {
-    last_fact_key(account, chat, device).get(kv)
+    let latest: Vec<FactId> = last_fact_key(account, chat, device).get(kv)?;
+    latest.first().copied()
 }
 
-/// The same for all of an account's devices and groups here, which its closing is to name.
-pub(crate) fn last_facts(account: &AccountId, kv: &Kv) -> Vec<FactId> {
+/// What the closing of `account` is to name, of all its devices and groups here.
+pub(crate) fn last_facts(account: &AccountId, kv: &Kv) -> Vec<AgedFact> {
     let rows = Space::LastFact.of(account).page(kv, None, MAX_CLOSING_FACTS);
-    rows.iter().map(|(_, fact)| decode(fact)).collect()
+    Closure::choose(rows.iter().flat_map(|(_, row)| (0..).zip(decode::<Vec<FactId>>(row))))
 }
 
 fn last_fact_key(account: &AccountId, chat: &ChatId, device: &DeviceId) -> Key {
