@@ -28,9 +28,9 @@ could tell the runs apart. A third also asked whether one answer would be right 
 | A used invitation works after a rollback with no follower. | It was never used, and there was a power cut. | Holds. [Refusing it is wrong in that run](bug-new-invitation-open-after-a-restore.md). |
 | A shard stops when a command needs a damaged key that its only fellow has flushed past. | None is needed: no disk holds the value. | **Too wide.** It holds only if the key was overwritten, the result fell into the fellow's own damage, and no old values are kept. [An unchanged key is now lent](bug-18-flipped-bits.md#a-fellow-that-has-flushed-past-the-command), and the rest is a known issue. |
 | A node sees a refused message under an old key. | No change was made. | Holds for a message that crosses the change. It was **too wide** for a connected contact who sends later, and [the store now tells it](bug-47-replaced-shares-read-on.md#telling-the-contacts). |
-| A device that 0.2.0 linked takes news for history after a rollback and a restore. | There was no rollback, and those messages are history. | **Too wide** for messages of 0.4.0, whose format shows them to be later. Those are now news. For older ones it holds, [even if the approver is connected](bug-new-history-ends-in-a-lost-log.md#a-restore-after-a-rollback-that-leaves-no-rung). That part has had no second reader, and has no test. |
-| A name goes to the older of two groups, when the newer was taken up with its note's shard out of reach. | There is no newer group, and the send must be delivered. | [Holds](bug-new-names-from-an-old-view.md#what-is-left) while shards fail apart. It has had no second reader, and has no test. |
-| A store hides a message from a joiner behind one from before 0.4.0. | That message is from before the joining. | [Holds](bug-new-skipped-key-record.md#what-is-left) while a joiner is shown no entry from before its stay. It has had no second reader. |
+| A device that 0.2.0 linked takes news for history after a rollback and a restore. | There was no rollback, and those messages are history. | **Too wide** for messages of 0.4.0, whose format shows them to be later. Those are now news. For older ones it holds, [even if the approver is connected](bug-new-history-ends-in-a-lost-log.md#a-restore-after-a-rollback-that-leaves-no-rung). A second model read that part and found no gap, but did not check it against 0.2.0's source. It has no test. |
+| A name goes to the older of two groups, when the newer was taken up with its note's shard out of reach. | There is no newer group, and the send must be delivered. | [Holds](bug-new-names-from-an-old-view.md#what-is-left) while shards fail apart. A second model read it, and found no gap. It has no test. |
+| A store hides a message from a joiner behind one from before 0.4.0. | That message is from before the joining. | [Holds](bug-new-skipped-key-record.md#what-is-left) while a joiner is shown no entry from before its stay. A second model agreed, and notes that this is a choice between two promises, since another design could show that entry. |
 | A node's key has a peer given up. | An honest voter has a dead peer. | Holds while dead nodes are replaced with no operator. Maps that the operator signs would end that, and the key would still lead shards: no protocol of three replicas survives a liar. |
 
 What devices get wrong after a rollback that no follower saw is not impossible to mend case by case. It stays one known issue, which now needs two things to go wrong.
