@@ -138,268 +138,4 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 
 ## Bugs
 
-[Where each bug stands](where-each-bug-stands.md) gives a verdict on each, and lists the forms that stay open.
-
-### Found first, in 0.2.0 and its tests
-- [A browser test failed now and then on a locator that matched twice](bug-00-browser-locator.md)
-- ["Current" is said while a saved message is held back](bug-00-current-while-holding.md)
-- [Empty data folders founded a new cluster](bug-00-empty-folders-found-a-cluster.md)
-- [Tests that failed only now and then](bug-00-flaky-cluster-tests.md)
-- [The only device removed itself, and a link that lost the last place was told nothing](bug-00-last-device-and-twelfth-place.md)
-- [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md)
-- [A flipped bit or a failed fsync silently took back votes and entries](bug-00-log-takes-back-votes.md)
-- [A name sent text to a stranger's group](bug-00-name-means-a-strangers-group.md)
-- [A host name worked only if its first address did](bug-00-one-address-family.md)
-- [One old disk and one partition lost a saved message](bug-00-one-old-disk.md)
-- [One stolen device took the account](bug-00-one-thief-takes-the-account.md)
-- [The page lost shares, unsent texts and drafts](bug-00-page-loses-shares-and-texts.md)
-- [A removed node was never told so, and slowed devices](bug-00-removed-node-is-not-told.md)
-- [A restore undoes removals, and a backup dies with one node](bug-00-restore-undoes-removals.md)
-- [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md)
-- [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md)
-- ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md)
-- [Three everyday things did not work](bug-00-search-sockets-and-proxies.md)
-- [A majority with sound disks did not serve](bug-00-sound-majority-does-not-serve.md)
-- [One node's identity ran twice, or on another's data](bug-00-twins-and-swapped-folders.md)
-- [Status invited a step that stopped shards, and raised false alarms](bug-00-untrue-status.md)
-- [A removed member could borrow a key that version 0.1 had made](bug-00-weaker-key-commitment.md)
-- [Five wrong assumptions about libraries and standard tools](bug-00-what-libraries-and-tools-expect.md)
-
-### Found by model reviews of 0.2.0, worst first
-- 1: [A read that failed inside `apply` split the replicas](bug-01-failed-read-in-apply.md)
-- 2: [A leader removed a voter that it needed](bug-02-needed-voter-removed.md)
-- 3: [One start without `data/log` erased the node's history](bug-03-state-without-its-log.md)
-- 4: [One passing I/O error made a node set all its data aside](bug-04-passing-write-error.md)
-- 5: [Old nodes that outlived a restore went on saying `saved`](bug-05-old-nodes-outlive-a-restore.md)
-- 6: [A repeated restore founded a healthy, empty cluster](bug-06-repeated-restore-founds-an-empty-cluster.md)
-- 7: [A new disk in the only founder founded a second cluster](bug-07-second-founding.md)
-- 8: [Tokens that were made at the same time shared one node number](bug-08-tokens-share-a-number.md)
-- 9: [A restart made a node forget that its disk was old](bug-09-restart-forgets-old-disk.md)
-- 10: [Shares were erased, or the old ones died, before the owner had the new ones](bug-10-shares-lost-before-shown.md)
-- 11: [A thief could overwrite the shares that friends keep](bug-11-entrusted-shares-overwritten.md)
-- 12: [After a restore, retired shares took the account for good](bug-12-retired-shares-after-a-restore.md)
-- 13: [A device that rejoins after a restore can't read what was saved meanwhile](bug-13-rejoin-strands-messages.md)
-- 14: [After a restore, a sender that lost its cache is never shown again](bug-14-rebuilt-sender-hidden.md)
-- 15: [A past member's new device could not read a long group](bug-15-long-proof.md)
-- 16: [`node join` and `cluster init` overwrote keys that can't be replaced](bug-16-keys-overwritten.md)
-- 17: [One account could write a value too large to copy](bug-17-value-too-large-to-copy.md)
-- 18: [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md)
-- 19: [New folders and a node's first log file were never synced](bug-19-unsynced-folders.md)
-- 20: [A removal is called confirmed from a count of facts](bug-20-confirmed-from-a-count.md)
-- 21: [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md)
-- 22: [A group change that was given up landed later, and a saved one was called refused](bug-22-late-group-change.md)
-- 23: [The page said what was not so, and kept quiet about failures](bug-23-page-says-what-is-not-so.md)
-- 24: [A send was called refused, and was saved](bug-24-refused-but-saved.md)
-- 25: [A send behind a stalled owner never settled, and was overtaken](bug-25-stalled-owner.md)
-- 26: [A device that is signing in misses a change to its own account](bug-26-change-during-sign-in.md)
-- 27: [`sync` judged messages by an old block list](bug-27-old-block-list.md)
-- 28: [A link that is approved while one shard is down hides later mail](bug-28-link-during-an-outage.md)
-- 29: [`sync` counted messages as shown that it had never written](bug-29-lines-that-were-never-written.md)
-- 30: [The news that a device was added was lost](bug-30-lost-account-news.md)
-- 31: [A removal, or new shares, silently undid a stricter policy](bug-31-policy-silently-undone.md)
-- 32: [Send order broke once a device had written in 1,024 conversations](bug-32-order-past-1024-chats.md)
-- 33: [One key in two chats gave two messages one id](bug-33-one-key-two-chats.md)
-- 34: [A restarted node was called caught up while it lacked the data](bug-34-wait-returns-early.md)
-- 35: [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md)
-- 36: [`block` said "blocked" from an old view, and `export` exited 0 with part of the history](bug-36-done-from-an-old-view.md)
-- 37: [One flipped bit in the cache silently dropped messages](bug-37-flipped-bit-in-cache.md)
-- 38: [One message has two `seq`s](bug-38-two-seqs.md)
-- 39: [A free name was called taken, for good](bug-39-free-name-called-taken.md)
-- 40: [Text that was edited away or deleted stayed on the screen](bug-40-page-shows-deleted-text.md)
-- 40: [`sync` printed text that had been edited away](bug-40-replaced-edit-printed.md)
-- 41: [A UTF-16 file was saved as garbage](bug-41-utf-16-saved-as-garbage.md)
-- 42: [An honest device is blamed for a bad key](bug-42-honest-device-blamed.md)
-- 43: [The lab called devices diverged that were only offline](bug-43-lab-calls-offline-devices-diverged.md)
-- 44: [A violation of unknown kind under overload](bug-44-violation-under-overload.md)
-- 45: [Anyone who saw a link code could have it let in their own device](bug-45-seen-link-code.md)
-- 46: [`send @name` went to a stranger, though the name was listed as verified](bug-46-verified-name-goes-to-a-stranger.md)
-- 47: [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md)
-- 48: [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md)
-- 49: [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md)
-- 50: [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md)
-- 51: [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md)
-- 52: [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md)
-- 53: [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md)
-- 54: [One member could silence a group, and outrun its own removal](bug-54-member-outruns-the-group.md)
-- 55: [Small calls caused work that no limit counted](bug-55-calls-that-no-limit-counts.md)
-- 56: [Others could learn who talks to whom](bug-56-who-talks-to-whom.md)
-- 57: [A stranger could put an accepted chat in anyone's list](bug-57-stranger-escapes-request.md)
-- 58: [A group's name could forge another person's line](bug-58-title-forges-a-line.md)
-- 59: [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md)
-- 60: [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md)
-- 61: [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md)
-- 62: [What a lying store can do with old keys](bug-62-a-store-that-lies.md)
-- 63: [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md)
-- 64: [Full disks could not be cured by adding nodes](bug-64-full-disks-cannot-be-cured.md)
-- 65: [A damaged replica never got its vote back](bug-65-damaged-replica-gets-no-vote.md)
-- 66: [Nodes whose log was not being read stopped the cluster](bug-66-stalled-log-stops-a-node.md)
-- 67: [With one shard down, traffic elsewhere kept commands waiting for ever](bug-67-live-traffic-renews-the-wait.md)
-- 68: [An unfinished removal of the admin's device stops a group](bug-68-unfinished-removal-stops-a-group.md)
-- 69: [A hand-over or a drain never ended](bug-69-hand-over-never-ends.md)
-- 70: [An old cluster file cut a working device off, and a sleeper could not be given a new one](bug-70-old-cluster-file.md)
-- 71: [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md)
-- 72: [One bit in a finished log file failed every start](bug-72-bad-bit-in-a-finished-log-file.md)
-- 73: [A backup needed the operator close to every node](bug-73-distant-backup.md)
-- 74: [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md)
-- 75: [SIGTERM did not end `watch` or `sync` behind a stalled reader](bug-75-stalled-reader-ignores-sigterm.md)
-- 76: [A sixth tab hung the page, typed text was wiped, and states went stale](bug-76-page-hangs-and-goes-stale.md)
-- 77: [A silent keyring hung sign-up, and a dangling `key.json` overflowed the stack](bug-77-silent-keyring-and-dangling-key.md)
-- 78: [Operator commands panicked, and `dev` never started after a node was removed](bug-78-operator-commands-panic.md)
-- 79: [Nodes that all changed their addresses never met](bug-79-all-nodes-move-at-once.md)
-- 79: [A gateway took an old answer for a new one](bug-79-stale-answers-at-a-gateway.md)
-
-### Found while fixing and checking those
-- [News of the account went untold](bug-new-account-news-untold.md)
-- [Edges that the manual admitted, and that no test showed](bug-new-admitted-edges.md)
-- [A sign-up dropped a link that had been approved](bug-new-approved-link-dropped.md)
-- [A node that woke called a dead backup fresh](bug-new-backup-looks-fresh-after-a-freeze.md)
-- [A backup said more of itself than was true](bug-new-backup-says-more-than-it-holds.md)
-- [One flipped bit in an inventory made a sound backup impossible to restore](bug-new-bad-inventory-stops-a-restore.md)
-- [`send bob` gave the text to whoever had made a group named "bob"](bug-new-bare-name-reaches-a-group.md)
-- [A barred device blames the network when it changes a group](bug-new-barred-device-blames-the-network.md)
-- [A barred device could still write facts](bug-new-barred-device-writes-facts.md)
-- [Blocking whoever added you hid a whole group](bug-new-block-hides-a-live-group.md)
-- [Blocking a group's founder kept back the other members' messages](bug-new-block-keeps-back-other-members.md)
-- [A block muted a group that a linked device had written in](bug-new-block-mutes-an-answered-group.md)
-- [A keeper's new device lacked the share of someone he had blocked](bug-new-blocked-owners-share.md)
-- [The example bots skipped messages](bug-new-bot-gives-up-in-a-suspension.md)
-- [A device can never send again in a conversation, after several restores](bug-new-chain-ends-in-a-lost-log.md)
-- [The check took a dying node for a live one](bug-new-check-takes-a-dying-node-for-a-live-one.md)
-- [A node dated messages wrongly just after a clock had leapt](bug-new-clock-leap-misdates-messages.md)
-- [Wrong clocks cut short the three days in which an owner can answer](bug-new-clocks-shorten-the-wait.md)
-- [A machine that was paused with its clocks acted on what it knew before](bug-new-paused-machines.md)
-- [A contact offered a lost fact only once, and then never wrote to that account again](bug-new-contact-offers-a-fact-once.md)
-- [A home that was put back saved the page's queued messages again](bug-new-copied-home-sends-its-queue-again.md)
-- [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md)
-- [Sign-ups that crossed were refused for a false reason](bug-new-crossing-sign-ups.md)
-- [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md)
-- [A declined proposal was made after all](bug-new-declined-proposal-lands.md)
-- [A link that had been declined joined by itself](bug-new-declined-link-joins-by-itself.md)
-- [A restore revived a vote that had been declined](bug-new-declined-vote-revived.md)
-- [`dev` could not start again after one node's data was wiped](bug-new-dev-counts-its-end-as-a-reboot.md)
-- [`dev` ran no node after a restore into its folders](bug-new-dev-forgets-restored-nodes.md)
-- [An account could not read or write after facts had come back without their secrets](bug-new-epoch-shut-after-a-refill.md)
-- [The example bots died where the manual says that they carry on](bug-new-example-bots-die.md)
-- [`export` left out one's own messages to a blocked account](bug-new-export-omits-own-messages.md)
-- [Facts that a contact gave back stay without their secrets](bug-new-facts-stay-without-secrets.md)
-- [A follower counted a sound fellow as missing for good](bug-new-follower-misses-a-return.md)
-- [A follower whose folder was replaced by a copy spoiled it, and said that it kept up](bug-new-follower-writes-past-a-replaced-folder.md)
-- [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md)
-- [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md)
-- [A node that `trust-disk` gave up could replace the shard's history](bug-new-given-up-history-returns.md)
-- [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md)
-- [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md)
-- [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md)
-- [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md)
-- [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md)
-- [After a rollback, a new admin forgot a member whom it had added](bug-new-joiner-forgets-after-a-rollback.md)
-- [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md)
-- [A key's repair waited because of answers that had been of no use](bug-new-key-repair-waits-for-useless-answers.md)
-- [The lab waited for ever for a send that had ended as unconfirmed](bug-new-lab-waits-for-an-unknowable-send.md)
-- [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md)
-- [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md)
-- [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md)
-- [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md)
-- [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md)
-- [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md)
-- [A send to a group ended with no answer in an outage](bug-new-lines-unanswered-in-an-outage.md)
-- [A link to an account with over 10,000 conversations showed old messages as new](bug-new-link-note-is-too-short.md)
-- [A lost account with no signed invitation could never return](bug-new-lost-account-cannot-return.md)
-- [A successor dropped a member whose account a restore had lost](bug-new-lost-account-dropped-by-a-successor.md)
-- [`watch` ends if a restore has lost the device's approval](bug-new-lost-approval-ends-watch.md)
-- [A block that a restore lost undid a later unblock](bug-new-lost-block-undoes-an-unblock.md)
-- [A removal from a group is called confirmed after a restore has lost it](bug-new-lost-group-removal-confirmed.md)
-- [A joining that a rollback has lost is said to come back by itself](bug-new-lost-joining-false-remedy.md)
-- [A device whose link a restore had lost took very long to catch up](bug-new-lost-link-catches-up-slowly.md)
-- [A device was stuck behind a lost policy from 0.2.0](bug-new-lost-policy-has-no-receipt.md)
-- [A lost push was linked to a later head, so a device missed a fork](bug-new-lost-push-linked-to-a-later-head.md)
-- [After a rollback, a lost block overrode an unblock on devices that were linked later](bug-new-lost-setting-wins-on-a-later-device.md)
-- [A store that lies can have a skipped message shown after later ones](bug-new-lying-store-shows-a-skipped-message.md)
-- [A member who left and came back keeps texts that were deleted or edited meanwhile](bug-new-marks-miss-a-member-who-was-out.md)
-- [A one-to-one message from the time of a block was never printed](bug-new-message-lost-to-an-ended-block.md)
-- [`sync` never printed a message that moved while it waited](bug-new-moved-message-never-printed.md)
-- [A muted group was sometimes not found by its id](bug-new-muted-group-not-found.md)
-- [A muted conversation's history was shown as news after a link or a rebuild](bug-new-muted-history-shown-as-news.md)
-- [A muted group's message was not printed after the group had been named by its id](bug-new-named-muted-group-not-printed.md)
-- [A label or a group's name was read from an old view](bug-new-names-from-an-old-view.md)
-- [A new key was left unconfirmed in a group that the account had left](bug-new-new-key-unconfirmed-after-leaving.md)
-- [An account of 0.2.0 did not return after a restore](bug-new-old-account-does-not-return.md)
-- [An old copy of the operator's folder made a token that could not join](bug-new-old-folder-makes-a-dead-token.md)
-- [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md)
-- [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md)
-- [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md)
-- [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md)
-- [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md)
-- [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md)
-- [Four stories of the simulator fail, and have not been traced](bug-new-four-seeds-that-fail.md)
-- [After a rollback, a running follower kept its old list of nodes](bug-new-follower-keeps-a-lost-list.md)
-- [A follower on a copy of a backup's folder was not waited for](bug-new-copied-backup-passes-for-its-source.md)
-- [In an outage, the page froze and lost a message that it showed as "Sending…"](bug-new-page-loses-a-sending-message.md)
-- [A refused `cluster remove` left a node draining](bug-new-refused-removal-drains-a-node.md)
-- [Three of the operator's tasks need a step by hand](bug-new-operator-steps-need-a-hand.md)
-- [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md)
-- [A killed sender left a file in `overdue/` for good](bug-new-overdue-drafts-stay.md)
-- [A home whose disk stalled was said to be open in another process](bug-new-owner-greets-no-one.md)
-- [The page let a user edit or discard a message that had been saved](bug-new-page-discards-a-saved-message.md)
-- ["Keep the old ones" erased shares that were in force](bug-new-page-drops-shares-in-force.md)
-- [The page's export was incomplete, and did not say so](bug-new-page-export-incomplete.md)
-- [Opening a chat marked all its messages as read](bug-new-page-marks-unseen-as-read.md)
-- [The page saved two messages in the wrong order](bug-new-page-reorders-unsent.md)
-- [The page called a refused message unconfirmed for ever](bug-new-page-stays-unconfirmed.md)
-- [Two quick edits in the page could be saved in the wrong order](bug-new-page-swaps-two-edits.md)
-- [A copy that was being pieced together could go on for ever](bug-new-pieced-copy-never-ends.md)
-- [A stopped cluster's ports went to another test](bug-new-ports-taken-between-runs.md)
-- [A bot's position was accepted by a home that had been put back](bug-new-position-outlives-a-put-back.md)
-- [A power cut during a promotion needed an operator](bug-new-power-cut-during-promotion.md)
-- [A slow disk had a replica rebuilt that could have been repaired](bug-new-probes-cause-a-rebuild.md)
-- [A device that was rebuilt or recovered in an outage hid later messages](bug-new-rebuild-in-an-outage-hides-news.md)
-- [`watch` said `released` before the message that had been held](bug-new-released-before-its-message.md)
-- [A contact that was removed while blocked came back as verified](bug-new-removed-contact-returns.md)
-- [A removed device never learned how an unconfirmed send had ended](bug-new-removed-device-never-settles.md)
-- [A removed device waited out its timeout before it said so](bug-new-removed-device-waits-for-a-name.md)
-- [A repaired message was printed again, after its sender's later ones](bug-new-repaired-text-out-of-order.md)
-- [A withheld key record made a device pass over messages](bug-new-skipped-key-record.md)
-- [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md)
-- [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md)
-- [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md)
-- [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md)
-- [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md)
-- [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md)
-- [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md)
-- [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md)
-- [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md)
-- [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md)
-- [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md)
-- [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md)
-- [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md)
-- [A node that had lost its history was called whole](bug-new-node-without-history-called-whole.md)
-- [A `watch` that was being stopped said `ready` with messages unshown](bug-new-stopped-watch-says-ready.md)
-- [A story compared devices with a journal that had since grown](bug-new-story-compares-with-an-old-journal.md)
-- [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md)
-- [After a restore, a successor added a removed member again](bug-new-successor-undoes-a-removal.md)
-- [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md)
-- [A suspension hid later messages from a recovered device, and went untold](bug-new-suspension-hides-messages.md)
-- [Two nodes that swapped addresses had no link for ten seconds](bug-new-swapped-nodes-wait-ten-seconds.md)
-- [`sync` could end well without a conversation that it had just unmuted](bug-new-sync-done-before-unmuted-chat.md)
-- [On a slow line, `sync` never got anywhere](bug-new-sync-on-a-slow-line.md)
-- [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md)
-- [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md)
-- [A write to the tree that ran out of space could destroy its manifest, and kept its half-written tables](bug-new-tree-write-out-of-space.md)
-- [Writes that ran out of space were not undone](bug-new-retries-on-a-full-disk.md)
-- [The operator's commands said "done" too soon](bug-new-operator-says-done.md)
-- [`trust-disk` left three things undone](bug-new-trust-disk-ends-too-soon.md)
-- [A bar that `trust-disk` lost stayed on other shards](bug-new-trust-disk-leaves-a-bar.md)
-- [`trust-disk` passed over a learner that had the saved messages](bug-new-trust-disk-passes-over-a-learner.md)
-- [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md)
-- [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md)
-- [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md)
-- [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md)
-- [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md)
-- [Two shares went to one friend](bug-new-two-shares-to-one-friend.md)
-- [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md)
-- [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md)
-- [Messages that were never shown counted as read](bug-new-unshown-messages-count-as-read.md)
-- [Nodes with no disks at their first start after the upgrade founded an empty cluster](bug-new-upgrade-founds-an-empty-cluster.md)
-- [A `watch` that was catching up ended behind a slow owner](bug-new-watch-ends-behind-a-slow-owner.md)
-- [A `watch` that started under a suspension or a bar ended](bug-new-watch-ends-under-a-suspension.md)
-- [A `watch` that started in an outage said nothing for ten seconds](bug-new-watch-starts-silent-in-an-outage.md)
+Each bug has a file, and [the index](bugs.md) lists them by subsystem. [Where each bug stands](where-each-bug-stands.md) gives a verdict on each, and lists the forms that stay open.

@@ -43,6 +43,19 @@ fn metrics_name_the_release_and_keep_their_types() {
 }
 
 #[test]
+fn the_alerting_rules_name_only_metrics_that_a_node_has() {
+    let cluster = Cluster::new(1);
+    let page = get(tcp(&cluster.nodes()[0].http), "/metrics");
+    let rules = include_str!("../../../../examples/alerts.yml");
+    let words = rules.split(|it: char| it != '_' && !it.is_alphanumeric());
+    let names = Vec::from_iter(words.filter(|it| it.starts_with("lanternpost_")));
+    assert!(names.len() > 10);
+    for name in names {
+        assert!(page.lines().any(|it| it.split([' ', '{']).next() == Some(name)), "no {name}");
+    }
+}
+
+#[test]
 fn a_balancers_bare_check_is_no_failed_handshake() {
     let cluster = Cluster::new(1);
     let addr = &cluster.nodes()[0].addr;

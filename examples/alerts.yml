@@ -1,0 +1,101 @@
+# Alerting rules for Prometheus. Name this file under `rule_files`, and scrape each cluster's nodes as one job.
+groups:
+  - name: lanternpost
+    rules:
+      - alert: LanternpostNodeDown
+        expr: up == 0 and on (job) max_over_time(lanternpost_ready[1d])
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: This node does not answer for its metrics.
+      - alert: LanternpostShardsLeaderless
+        expr: lanternpost_shards_leaderless > 0
+        for: 10s
+        labels:
+          severity: critical
+        annotations:
+          summary: Some shards have no leader in reach, so sends to them are refused.
+      - alert: LanternpostShardsDegraded
+        expr: lanternpost_shards_degraded > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: Some shards are short of a replica. One more loss would stop them.
+      - alert: LanternpostDiskHung
+        expr: lanternpost_disk_hung > 0
+        for: 10s
+        labels:
+          severity: critical
+        annotations:
+          summary: This node's disk has hung, so it stores nothing.
+      - alert: LanternpostNodeSlow
+        expr: lanternpost_slow_disk + lanternpost_slow_link + lanternpost_slow_process > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: This node is demoted, because its disk, its network or its process is slow.
+      - alert: LanternpostReplicasWaiting
+        expr: lanternpost_replicas_waiting > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: This node waits for other replicas to answer, or for you. Read `cluster status`.
+      - alert: LanternpostRepairsWaiting
+        expr: lanternpost_repairs_waiting > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: This node can't read some of its history.
+      - alert: LanternpostNoBackup
+        expr: max by (job) (lanternpost_backup_followed) == 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: No backup follows this cluster.
+      - alert: LanternpostBackupBehind
+        expr: min by (job) (lanternpost_backup_age_seconds and lanternpost_backup_followed == 1) > 2
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: A restore would lose more than 2 s.
+      - alert: LanternpostBackupStopped
+        expr: max by (job) (lanternpost_backup_stopped_shards) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: Removals are confirmed without the backup, so a restore could undo them.
+      - alert: LanternpostDiskFilling
+        expr: predict_linear(lanternpost_disk_free_bytes[1d], 14 * 86400) < 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: This node's disk would be full within two weeks. History is kept for good, so add room or nodes.
+      - alert: LanternpostCallsRefused
+        expr: rate(lanternpost_refused_total[5m]) > 0.01 * rate(lanternpost_calls_total[5m])
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: This node refuses over 1% of calls, for overload, a rate limit or a lost majority.
+      - alert: LanternpostNearCapacity
+        expr: rate(lanternpost_core_round_seconds_sum[5m]) > 0.7
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: This node is near its capacity. Add nodes.
+      - alert: LanternpostLogSlow
+        expr: rate(lanternpost_log_write_seconds_sum[5m]) / rate(lanternpost_log_write_seconds_count[5m]) > 0.02
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: This disk takes over 20 ms to sync. Sends wait for it if another replica is slow or missing too.
