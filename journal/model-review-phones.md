@@ -18,10 +18,29 @@ A member follows only the app's own link, and never one that is opened. Anyone c
 their own, and it would show them the device's address and let them cut it off. The command is also not `use-cluster`, which reads
 files and forgets the retired nodes, and so must not run at every start.
 
+## Notifications that outlast the device
+
+Without a passphrase, names and text still went into the profile, and stayed after the device was erased. We tried to get rid of the record in
+Chromium, and searched the profile once the browser had closed, and again after a restart.
+
+| Tried | The text |
+|---|---|
+| Closing the notification, or first replacing it under its tag | Stayed |
+| Unregistering the service worker | Stayed |
+| `Clear-Site-Data: "*"` | Stayed |
+| 40 more notifications of 0.9 MB, to make the database compact | Stayed, in another file |
+| The page's own `Notification`, which phones and service workers don't have | Was never written |
+
+So a notification now has no name, text or chat's id unless the user turns previews on, past a warning. `lanternpost ui` uses the last kind, and keeps its previews.
+
+## A refused sign-up changed the way in
+
+`signup`, `link` and `recover` adopted their link's front before they looked for an account. A member now ignores that front. A device that is
+still joining tries it, since its first may be dead, and goes back if the command fails. If it is killed meanwhile, it keeps the new one.
+The page also takes back the link that it keeps for the account's next device.
+
 ## What is left
 
-- Notifications that were shown without a passphrase stay in the profile until the browser compacts that database. A page can't reach it.
-  Never showing text would close this, and would cost everyone who has no passphrase, and whose profile opens their chats anyway.
 - An app that was exported for no cluster has no link of its own, so its devices can't follow a front.
 - Some rarer messages still name a command or a home.
 - A link with another cluster's key takes the whole timeout of 10 s to be refused, with the right cause.
@@ -55,4 +74,3 @@ files and forgets the retired nodes, and so must not run at every start.
 - **`pin`.** The authorities in the fixtures of 0.2.0 and 0.3.0 have exactly the subject and the key's prefix that it assumes, and both releases made
   only P-256 keys. `stored_data_of_every_format_still_opens` and `a_device_does_not_speak_to_a_removed_node` passed.
 - **`Profile::use_cluster`.** It keeps the retired nodes when the front changes. A native device went from a front to the nodes, to a dead front and back.
-  `signup`, `link` and `recover` call it before they look for an account, so one that is refused on a member's home has still changed its way in.

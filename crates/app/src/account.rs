@@ -215,7 +215,7 @@ impl App {
             (None, Some(json)) => ClusterFile::parse(json).map_err(invalid),
             (None, None) => read_cluster_file(&joining.cluster),
         };
-        self.device.call(Ask::UseCluster(cluster?)).await?;
+        self.device.call(Ask::TryCluster(cluster?)).await?;
         Ok(joining.device)
     }
 

@@ -102,6 +102,9 @@ pub enum Command {
     Acquaintances {
         after: Option<AccountId>,
     },
+    /// As `UseCluster`, ahead of a sign-up, a link or a recovery. Another way into the device's
+    /// cluster lasts only if that one takes effect, and a member does not even try it.
+    TryCluster(ClusterFile),
 }
 
 /// The answer to a [`Command`].

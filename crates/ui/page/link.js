@@ -1,6 +1,6 @@
 // The link that names a cluster, and perhaps invites to it. The device reads its terms.
 
-import { all, inBrowser } from "./api.js";
+import { all, inBrowser, NoAnswer } from "./api.js";
 
 const LINK = "link";
 
@@ -53,8 +53,24 @@ export function checkAllowed(link) {
  * Keeps the cluster's link, without the invitation, to show to the account's next device.
  * @param {string} link
  */
-export function keepLink(link) {
+function keepLink(link) {
   if (inBrowser) localStorage.setItem(LINK, link.replace(/&invitation=[^&]*/, ""));
+}
+
+/**
+ * Keeps `link` unless `join` fails. It comes first, since the browser may be killed meanwhile.
+ * @param {string} link
+ * @param {() => Promise<unknown>} join
+ */
+export async function joinBy(link, join) {
+  const before = localStorage.getItem(LINK);
+  keepLink(link);
+  await join().catch((error) => {
+    if (error instanceof NoAnswer) throw error;
+    if (before) keepLink(before);
+    else localStorage.removeItem(LINK);
+    throw error;
+  });
 }
 
 /** Takes the device to the front that the app is now published with. It may connect to no other. */

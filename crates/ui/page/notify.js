@@ -1,13 +1,15 @@
 // Notifications of messages that arrive while the user is looking elsewhere.
 
 import { browser, inBrowser } from "./api.js";
-import { button, toast } from "./dom.js";
+import { ask, button, h, toast } from "./dom.js";
 import { linkTo, model, nameOf } from "./model.js";
 import { serviceWorker } from "./offline.js";
 
 /** @typedef {import("./types").Chat} Chat */
 
 const MUTED = "muted";
+/** Names the device whose user has chosen previews, so that the choice is erased with it. */
+const PREVIEWS = "previews";
 const permission = () => globalThis.Notification?.permission;
 const isOn = () => permission() === "granted" && !localStorage.getItem(MUTED);
 
@@ -27,6 +29,31 @@ export function notificationsButton() {
   };
   const node = button("", toggle, "quiet");
   node.hidden = !permission();
+  draw();
+  return node;
+}
+
+const wantsPreviews = () => localStorage.getItem(PREVIEWS) === model.me.device;
+
+/** A browser writes a service worker's notifications into its profile, where no page can erase them. */
+const showsPreviews = () => !inBrowser || (wantsPreviews() && browser().isUnprotected());
+
+/** The switch for names and text in notifications. */
+export function previewsButton() {
+  const draw = () => {
+    node.textContent = wantsPreviews() ? "Hide previews" : "Show previews";
+  };
+  const set = async (/** @type {string} */ device) => {
+    localStorage.setItem(PREVIEWS, device);
+    draw();
+  };
+  const warning =
+    "Notifications will show who wrote, and what. The browser stores them unencrypted, and keeps them even after you delete the message or erase this device. A device with a passphrase shows none.";
+  const toggle = () =>
+    wantsPreviews()
+      ? set("")
+      : ask("Show previews?", "Show them", () => set(model.me.device), h("p", "", warning));
+  const node = button("", toggle);
   draw();
   return node;
 }
@@ -85,11 +112,11 @@ export function notify(before) {
     const [was, isMine] = [earlier.get(chat.chat), last.from === model.me.name];
     if (isMine ? chat.unread <= (was?.unread ?? 0) : last.seq <= (was?.last?.seq ?? 0)) continue;
     const text = group ? `${last.from}: ${last.excerpt}` : last.excerpt;
-    // A browser writes notifications into its profile in the clear, where they outlast their closing.
-    const isSecret = inBrowser && !browser().isUnprotected();
+    const isSecret = !showsPreviews();
     const body = isMine || isSecret ? `${chat.unread} unread` : text;
     // One tag for the message makes several tabs show it once.
-    const close = show(isSecret ? "Lanternpost" : title, body, last.id, link);
+    // A one-to-one chat's id follows from its two accounts, so its link would name them too.
+    const close = show(isSecret ? "Lanternpost" : title, body, last.id, isSecret ? "#/" : link);
     shown.set(chat.chat, { close, of: last });
   }
 }

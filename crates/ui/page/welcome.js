@@ -20,7 +20,7 @@ import {
   givenLink,
   hostOf,
   invites,
-  keepLink,
+  joinBy,
   offeredLink,
 } from "./link.js";
 import { model } from "./model.js";
@@ -78,12 +78,12 @@ export async function welcome(root, joined) {
   const typed = input({ required: inBrowser });
   const label = input({ value: model.about.label, pattern: ".*\\S.*" });
   const name = input();
-  const joining = async () => {
+  /** @param {(terms: object) => Promise<unknown>} act */
+  const joining = async (act) => {
     const cluster = offered || (await file.files?.[0]?.text()) || typed.value.trim();
     if (!cluster) throw new Error("Give the cluster's link, or its file.");
     checkAllowed(cluster);
-    keepLink(cluster);
-    return { cluster_json: cluster, device: label.value };
+    await joinBy(cluster, () => act({ cluster_json: cluster, device: label.value }));
   };
 
   /** @type {typeof card} */
@@ -124,9 +124,9 @@ export async function welcome(root, joined) {
   const signUp = () => {
     const invitation = input({ required: false });
     const act = async () =>
-      join({
-        signup: { ...(await joining()), name: name.value, invitation: invitation.value || null },
-      }).catch((error) => {
+      joining((terms) =>
+        join({ signup: { ...terms, name: name.value, invitation: invitation.value || null } }),
+      ).catch((error) => {
         // The device's own words name an option of the command line.
         if (!describe(error).includes("--invitation")) throw error;
         throw new Error(
@@ -185,13 +185,13 @@ export async function welcome(root, joined) {
   const link = () => {
     // A link can finish an earlier sign-up, whose error is then out of date.
     working = Promise.resolve();
-    const act = async () => awaitApproval({ ...(await joining()), name: name.value });
+    const act = () => joining((terms) => awaitApproval({ ...terms, name: name.value }));
     step("Link this device", act, field("Your name", name));
   };
 
   const recover = () => {
     const shares = sharesInput();
-    const act = async () => join({ recover: { ...(await joining()), shares: shares.value } });
+    const act = () => joining((terms) => join({ recover: { ...terms, shares: shares.value } }));
     const hint = "Type them, or paste the kit. All your other devices will be removed.";
     step("Recover your account", act, field("Recovery shares", shares, hint));
   };

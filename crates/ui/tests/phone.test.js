@@ -1,7 +1,7 @@
 // The web app as a phone has it.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import axe from "axe-core";
@@ -337,6 +337,18 @@ test("notifications go through the service worker, as Android needs, and close o
     return shown();
   };
   await entry(page, "@ivy").waitFor();
+  assert.equal(await notificationOf("Meet at the mill"), "Lanternpost: 1 unread");
+  const kept = join(site.profile("ida"), "Default", "Platform Notifications");
+  const records = readdirSync(kept).map((name) => readFileSync(join(kept, name), "latin1"));
+  assert.match(records.join().replaceAll("\0", ""), /1 unread/);
+  assert.doesNotMatch(records.join().replaceAll("\0", ""), /@ivy|the mill|#\/chat/);
+  await entry(page, "@ivy").tap();
+  await until(async () => (await shown()) === "");
+  await page.goBack();
+  await page.getByRole("link", { name: "Devices" }).tap();
+  await press(page, "Show previews");
+  await press(page, "Show them");
+  await page.goBack();
   assert.equal(await notificationOf("Are you there?"), "@ivy: Are you there?");
   await entry(page, "@ivy").tap();
   await until(async () => (await shown()) === "");

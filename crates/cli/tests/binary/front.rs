@@ -111,6 +111,29 @@ fn a_link_is_all_that_a_device_needs_and_a_lost_front_or_node_costs_a_reconnect(
 }
 
 #[test]
+fn a_refused_sign_up_link_or_recovery_leaves_a_device_its_way_in() -> Result<()> {
+    let public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let (front, stage) = (public.start_front(&[])?, &public.stage);
+    let (member, _) = stage.join("member", &["signup", "alice"], "")?;
+    let (waiting, offer) = stage.join("waiting", &["link", "alice", "--no-wait"], "")?;
+    let (link, recover) = (&["link", "nobody"][..], &["recover"][..]);
+    let tries = [
+        (&member, &["signup", "bob"][..]),
+        (&member, link),
+        (&member, recover),
+        (&waiting, link),
+        (&waiting, recover),
+    ];
+    for (home, args) in tries {
+        let ran = home.run(&[args, &["--timeout", "60", "--cluster", &public.link]].concat())?;
+        assert_eq!(ran.code, 1, "{ran:?}");
+    }
+    drop(front);
+    member.run(&["device", "approve", offer.field("code")?, "--timeout", "30"])?.done()?;
+    waiting.run(&["send", "@alice", "directly", "--timeout", "30"])?.done().map(drop)
+}
+
+#[test]
 fn a_front_and_a_sleeping_device_outlast_every_node_that_they_knew() -> Result<()> {
     let mut public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
     let _front = public.start_front(&[])?;

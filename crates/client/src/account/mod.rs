@@ -147,7 +147,7 @@ impl Account {
                 let result = self.renew_cluster(cx, cluster);
                 cx.reply(id, result.map(|()| Reply::Done));
             }
-            Command::UseCluster(cluster)
+            Command::UseCluster(cluster) | Command::TryCluster(cluster)
                 if joining
                     && self.cluster().is_some_and(|held| !held.is_same_cluster(&cluster)) =>
             {
@@ -160,6 +160,10 @@ impl Account {
             }
             Command::UseCluster(cluster) => {
                 let result = self.use_cluster(cx, cluster);
+                cx.reply(id, result.map(|()| Reply::Done));
+            }
+            Command::TryCluster(cluster) => {
+                let result = self.own.profile.try_cluster(cx, cluster);
                 cx.reply(id, result.map(|()| Reply::Done));
             }
             _ if enrols && self.cluster().is_none() => {
@@ -367,6 +371,9 @@ impl Account {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let Some(result) = flow.run(id, (cx, &mut self.own, chats), wake) else { return };
         self.shares_shown |= !cx.config.hold_shares && matches!(result, Ok(Reply::SignedUp(_)));
+        if let Purpose::Command(command) | Purpose::Recovery(command) = flow.purpose {
+            self.own.profile.end_trial(cx, command, result.as_ref().err());
+        }
         match flow.purpose {
             Purpose::Command(command) => {
                 if matches!(result, Err(Error::Unconfirmed)) && !flow.removes.is_empty() {
@@ -441,6 +448,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::SealFor { name, plaintext } => people::seal_for(name, plaintext),
         Command::UseCluster(_)
         | Command::RenewCluster(_)
+        | Command::TryCluster(_)
         | Command::AppRead { .. }
         | Command::AppWrite { .. }
         | Command::Confirmed(_)

@@ -27,6 +27,9 @@ pub(super) struct Profile {
     pub(super) enrolling: Option<CommandId>,
     /// The nodes that the cluster has said to accept no longer.
     retired: Retired,
+    /// The way in to go back to if the next sign-up, link or recovery fails.
+    #[serde(skip)]
+    fallback: Option<ClusterFile>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +88,7 @@ impl Profile {
             zones: Vec::new(),
             retired: Retired::default(),
             enrolling: None,
+            fallback: None,
         });
         cx.session.set_zones(profile.zones.clone());
         Ok(profile)
@@ -132,6 +136,29 @@ impl Profile {
         }
     }
 
+    /// Anyone can write a link with the cluster's key and a front of their own, which would see the
+    /// device's address and could cut it off.
+    pub(super) fn try_cluster(&mut self, cx: &mut Ctx, cluster: ClusterFile) -> Result<(), Error> {
+        let same = self.cluster.clone().filter(|held| held.is_same_cluster(&cluster));
+        let other_way = same.filter(|held| held.front() != cluster.front());
+        if other_way.is_some() && matches!(self.stage, Stage::Member { .. }) {
+            return Ok(());
+        }
+        let earlier = self.fallback.take().filter(|it| it.is_same_cluster(&cluster));
+        self.use_cluster(cx, cluster)?;
+        self.fallback = earlier.or(other_way);
+        Ok(())
+    }
+
+    pub(super) fn end_trial(&mut self, cx: &mut Ctx, ended: CommandId, error: Option<&Error>) {
+        if let Some(before) = self.fallback.take_if(|_| self.enrolling == Some(ended))
+            && error.is_some_and(|it| *it != Error::Unconfirmed)
+        {
+            cx.session.hang_up();
+            self.set_cluster(cx, before);
+        }
+    }
+
     /// Adopts `cluster`. A member can't change clusters, but adds any new addresses to those it has.
     /// A device has one way in, so another front, or none, replaces them.
     pub(super) fn use_cluster(
@@ -170,9 +197,13 @@ impl Profile {
                 cx.session.hang_up();
             }
         }
-        cx.session.set_nodes(cluster.nodes.clone());
-        (self.cluster, self.nodes_version) = (Some(cluster), 0);
-        self.save(cx);
+        self.set_cluster(cx, cluster);
         Ok(())
+    }
+
+    fn set_cluster(&mut self, cx: &mut Ctx, cluster: ClusterFile) {
+        cx.session.set_nodes(cluster.nodes.clone());
+        (self.cluster, self.nodes_version, self.fallback) = (Some(cluster), 0, None);
+        self.save(cx);
     }
 }

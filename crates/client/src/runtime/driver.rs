@@ -206,7 +206,9 @@ impl Driver {
         let now_ms = self.clock.now_ms();
         match control {
             Control::Command(command, limit, answer) => {
-                if let Command::UseCluster(cluster) | Command::RenewCluster(cluster) = &*command
+                if let Command::UseCluster(cluster)
+                | Command::RenewCluster(cluster)
+                | Command::TryCluster(cluster) = &*command
                     && let Err(error) = link::trust(cluster)
                 {
                     drop(answer.send(Err(error)));
