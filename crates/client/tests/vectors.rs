@@ -77,6 +77,7 @@ fn vectors(version: u8) -> Value {
     let append = Append {
         run: None,
         read_to: None,
+        file: None,
         attempt: 0,
         key_record: Default::default(),
         entry: second.clone().into(),

@@ -166,6 +166,7 @@ pub(crate) fn script() -> Vec<Append> {
         |(id, (account, body, sealed_to)): (u8, (AccountId, Body, Vec<AccountId>))| Append {
             run: None,
             read_to: None,
+            file: None,
             attempt: 0,
             key_record: Default::default(),
             entry: Arc::new(Entry {

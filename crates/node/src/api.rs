@@ -50,6 +50,11 @@ pub struct Limits {
     pub open_bytes: usize,
     /// Pages that a node reads at once, or has queued.
     pub open_reads: usize,
+    /// Pieces of files that a node puts and gets at once.
+    pub open_pieces: usize,
+    /// What the files of an account may take, unless it has a limit of its own.
+    #[serde(skip)]
+    pub account_file_bytes: u64,
     /// The bytes of recent changes that a node keeps for peers that change source.
     pub ring_bytes: usize,
     /// The bytes in which a node remembers which accounts each shard has had news for. With fewer,
@@ -73,6 +78,8 @@ impl Default for Limits {
             open_calls: 20_000,
             open_bytes: 128 << 20,
             open_reads: 4096,
+            open_pieces: 64,
+            account_file_bytes: 20 << 30,
             ring_bytes: 32 << 20,
             summary_bytes: 256 << 20,
             summary_period_ms: 4_000,
@@ -117,6 +124,10 @@ pub enum Output {
     Job(Job),
     /// Run this on any thread, then call [`crate::Node::read_done`].
     Read(ReadJob),
+    /// Have the file service run this, then call [`crate::Node::file_done`] with the ticket.
+    File(u64, lanternpost_files::Task),
+    /// Tell the file service that this shard's file log now ends here.
+    FileLogEnd(lanternpost_replica::ShardId, u64),
     /// The host's map changed, and perhaps its peers.
     MapChanged,
     /// An operator's request to the host ended.

@@ -15,6 +15,8 @@ pub(crate) enum Errand {
     Assure { shard: ShardId, shards: u16, leap: Leap },
     /// Tells a shard the time.
     Tick { shard: ShardId, times: Times },
+    /// Ends a shard's uploads that are overdue, and refunds them.
+    Expire { shard: ShardId, at_ms: u64 },
 }
 
 /// Only one errand with each id is under way at a time.
@@ -24,6 +26,7 @@ pub(crate) enum ErrandId {
     Check(ShardId),
     Assure(ShardId),
     Tick(ShardId),
+    Expire(ShardId),
 }
 
 impl Errand {
@@ -33,6 +36,7 @@ impl Errand {
             Self::Check { shard, .. } => ErrandId::Check(shard),
             Self::Assure { shard, .. } => ErrandId::Assure(shard),
             Self::Tick { shard, .. } => ErrandId::Tick(shard),
+            Self::Expire { shard, .. } => ErrandId::Expire(shard),
         }
     }
 }

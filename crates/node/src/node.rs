@@ -119,6 +119,11 @@ impl Node {
         self.shards(|it, cx| it.read_done(cx, done));
     }
 
+    /// Takes the result of an [`Output::File`].
+    pub fn file_done(&mut self, ticket: u64, result: Result<lanternpost_wire::Answer, Failure>) {
+        self.gateway(|it, cx| it.step_done(cx, ticket, 0, result.map(Outcome::Answer)));
+    }
+
     /// Acts on all input since the last call, and on timers.
     pub fn advance(&mut self, now: Time) {
         self.time.advance(now);

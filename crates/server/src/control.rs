@@ -32,6 +32,8 @@ pub enum Order {
     ReportUsage,
     /// Answered [`Reply::Outcomes`].
     Inquire(Vec<Inquiry>),
+    /// Fetches a piece of a file from any node. It follows the reply as one chunk, unless it is lost.
+    Piece(lanternpost_files::PieceName),
     /// Raise the cluster's active version.
     Activate(Version),
 }
@@ -45,6 +47,8 @@ pub enum Reply {
     Done,
     /// Where the pinned shard stands.
     Pinned(lanternpost_node::backup::Pin),
+    /// No node has the piece.
+    Lost,
     /// Why the order was not carried out.
     Failed(String),
     /// One for each inquiry, and the node's default limits.
@@ -74,7 +78,7 @@ pub struct Report {
     pub peak_memory_bytes: u64,
     /// User and system time so far.
     pub cpu_s: f64,
-    /// The disk space that its data takes.
+    /// The disk space that its data takes, but for files' pieces.
     pub stored_bytes: u64,
     /// Free space on the disk of its data.
     pub disk_free_bytes: u64,
@@ -82,6 +86,12 @@ pub struct Report {
     pub backup: Option<Lag>,
     /// The newest version that every running backup speaks, if any runs.
     pub backup_version: Option<Version>,
+    /// How its files' pieces stand.
+    #[serde(default)]
+    pub files: lanternpost_files::FileStatus,
+    /// What the files of an account may take by default.
+    #[serde(default)]
+    pub account_file_bytes: u64,
     /// Its replicas and peers.
     pub status: Status,
     /// The number that was drawn when its cluster was founded.

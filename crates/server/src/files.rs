@@ -107,6 +107,8 @@ pub fn copy_dir(from: &Path, to: &Path) -> Result<()> {
 pub fn bytes_under(dir: &Path) -> u64 {
     WalkDir::new(dir)
         .into_iter()
+        // There can be millions of pieces.
+        .filter_entry(|entry| entry.depth() != 1 || entry.file_name() != crate::pieces::FOLDER)
         .flatten()
         .flat_map(|entry| entry.metadata())
         .map(|file| file.blocks() * 512)

@@ -25,6 +25,8 @@ use crate::files;
 
 /// The ALPN name of the protocol between nodes. It never changes, since their frames name versions.
 pub(crate) const PEER_PROTOCOL: &[u8] = b"lanternpost-peer/3";
+/// The same, for a connection that carries files' pieces between nodes.
+pub(crate) const FILES_PROTOCOL: &[u8] = b"lanternpost-files/1";
 /// The ALPN name of the operator's protocol.
 pub const CONTROL_PROTOCOL: &[u8] = b"lanternpost-control/1";
 
@@ -233,10 +235,15 @@ impl Credentials {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
-        config.alpn_protocols =
-            [PEER_PROTOCOL, CONTROL_PROTOCOL, lanternpost_wire::DEVICE_PROTOCOL, b"http/1.1"]
-                .map(Vec::from)
-                .into();
+        config.alpn_protocols = [
+            PEER_PROTOCOL,
+            FILES_PROTOCOL,
+            CONTROL_PROTOCOL,
+            lanternpost_wire::DEVICE_PROTOCOL,
+            b"http/1.1",
+        ]
+        .map(Vec::from)
+        .into();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))

@@ -79,6 +79,9 @@ pub struct Settings {
     /// The limits of an account that has none of its own. Give every node the same.
     #[serde(default)]
     pub accounts: AccountLimits,
+    /// Where files are kept, and how much of them.
+    #[serde(default, skip_serializing_if = "crate::pieces::FileSettings::is_default")]
+    pub files: crate::pieces::FileSettings,
     /// Replication's timings and bounds.
     #[serde(default)]
     pub tuning: Tuning,

@@ -80,6 +80,7 @@ impl Token {
             limits: Default::default(),
             accounts: Default::default(),
             load: Default::default(),
+            files: Default::default(),
             tuning: Default::default(),
         }
     }

@@ -8,6 +8,7 @@ mod cpu;
 mod currency;
 mod devices;
 mod drag;
+mod files;
 mod nodes;
 mod peers;
 mod script;

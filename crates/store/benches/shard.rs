@@ -154,6 +154,7 @@ impl Bench {
             Append {
                 run: None,
                 read_to: None,
+                file: None,
                 attempt: 0,
                 key_record: Default::default(),
                 entry,

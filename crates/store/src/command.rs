@@ -435,6 +435,9 @@ pub enum Command {
         #[n(6)]
         cuts: Vec<lanternpost_wire::Entry>,
     },
+    /// A change to files.
+    #[n(100)]
+    File(#[n(0)] crate::FileCommand),
     /// Closes and opens accounts at `shard`, oldest decision first. Safe to repeat.
     #[n(82)]
     Close {
@@ -552,6 +555,7 @@ impl Placed for Command {
                 append.entry.chat.shard(shards)
             }
             Self::Fence { chat, .. } => chat.shard(shards),
+            Self::File(command) => command.shard(shards),
             Self::Cast { cast, .. } => cast.signed.ballot.account.shard(shards),
             Self::BeginRun { caller, .. }
             | Self::ReturnBallots { caller, .. }

@@ -103,6 +103,18 @@ pub(crate) enum Space {
     Closure = 83,
     /// Account: the recovery key that has stopped its devices' facts, and when.
     Recovering = 84,
+    /// Nothing: the end of the file log, and the next expiry.
+    Files = 100,
+    /// File: its pieces, and the messages that carry it.
+    File = 101,
+    /// The shard's index: what became of an upload then.
+    FileLog = 102,
+    /// Time, file: nothing. The file expires then, unless it is sent.
+    FileExpiry = 103,
+    /// Account: what its files take.
+    FileQuota = 104,
+    /// File, at its account's shard: what was charged for it, and when.
+    FileCharge = 105,
     /// Account, group, device: the last fact that it has signed there as an admin.
     LastFact = 180,
     /// Group, device: a cut of it that the log has lost, and that has been given back.

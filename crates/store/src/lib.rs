@@ -12,6 +12,8 @@ mod closure;
 mod command;
 mod debt;
 mod directory;
+mod file_quota;
+mod files;
 mod keys;
 mod log_hash;
 mod mend;
@@ -31,6 +33,8 @@ pub use chat::{Asker, Bar, Commit, ShardCursor};
 pub use chat::{Consent, NewFacts, Offered};
 pub use closure::Closure;
 pub use command::{Caller, Command, Origin, Times};
+pub use file_quota::{FileCharge, FileQuota};
+pub use files::{FileCommand, FileEvent, FileLog, Files, Upload};
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use outcome::{

@@ -81,6 +81,7 @@ impl Mend {
             | Command::SetStance { .. }
             | Command::StanceTurn { .. }
             | Command::Consent { .. }
+            | Command::File(_)
             | Command::ReserveOffer { .. } => Self::default(),
         }
     }

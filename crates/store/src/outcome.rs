@@ -107,6 +107,9 @@ pub enum Outcome {
         /// The operator's latest closing or opening of it.
         #[n(5)]
         closure: Option<Box<Closure>>,
+        /// What its files take.
+        #[n(6)]
+        files: Box<crate::FileQuota>,
     },
     /// What comes of a group request, and the name of the account if it has no room.
     #[n(17)]
@@ -126,6 +129,15 @@ pub enum Outcome {
     /// What an account's closing is to name, of one shard's groups.
     #[n(89)]
     LastFacts(#[n(0)] Vec<crate::closure::AgedFact>),
+    /// A file's upload, and whether that is whole.
+    #[n(100)]
+    File(#[n(0)] crate::Upload, #[n(1)] bool),
+    /// A page of the file log.
+    #[n(101)]
+    FileLog(#[n(0)] crate::FileLog),
+    /// An upload has expired, and its account's shard is to take this back.
+    #[n(102)]
+    Refund(#[n(0)] crate::FileCharge),
 }
 
 /// A key's place in its account.

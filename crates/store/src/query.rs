@@ -280,6 +280,38 @@ pub enum Query {
         #[n(1)]
         ids: Vec<GroupFactId>,
     },
+    /// A file that the account is storing. Answered [`Outcome::File`](crate::Outcome::File).
+    #[n(100)]
+    OwnFile {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        chat: ChatId,
+        #[n(3)]
+        file: lanternpost_wire::FileId,
+    },
+    /// The file of a message that the account may read. Answered likewise.
+    #[n(101)]
+    SentFile {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        chat: ChatId,
+        #[n(3)]
+        file: lanternpost_wire::FileId,
+    },
+    /// Answered [`Outcome::FileLog`](crate::Outcome::FileLog).
+    #[n(102)]
+    FileLog {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        after: u64,
+    },
     /// The last facts that an account's devices have signed as admins of groups at `shard`. Answered
     /// [`Outcome::GroupFactIds`](crate::Outcome::GroupFactIds).
     #[n(180)]
@@ -300,6 +332,8 @@ impl Query {
             | Self::Check { account, asker, .. }
             | Self::Open { caller: Caller { account, .. }, asker, .. }
             | Self::GroupFacts { account, asker, .. }
+            | Self::OwnFile { account, asker, .. }
+            | Self::SentFile { account, asker, .. }
             | Self::Read { account, asker, .. }
             | Self::Proof { account, asker, .. } => Some((account, *asker)),
             _ => None,
@@ -321,6 +355,8 @@ impl Placed for Query {
             Self::IsAnswered { chat, .. }
             | Self::GroupFacts { chat, .. }
             | Self::LacksFacts { chat, .. } => chat.shard(shards),
+            Self::OwnFile { chat, .. } | Self::SentFile { chat, .. } => chat.shard(shards),
+            Self::FileLog { shard, .. } => *shard,
             Self::GetOffer { id } => id.shard(shards),
             Self::Published { shard, .. }
             | Self::MissingCuts { shard, .. }

@@ -94,6 +94,9 @@ pub enum Restriction {
     /// Ends that.
     #[n(3)]
     Resume,
+    /// Sets what its files may take.
+    #[n(4)]
+    FileBytes(#[n(0)] u64),
 }
 
 /// What some calls have used.
@@ -175,7 +178,9 @@ impl Quota {
     ) -> Option<Limit> {
         let limits = self.limits(defaults);
         self.ease(&limits);
-        if self.stored_bytes + pending.bytes >= self.ceiling_bytes(limits.total_bytes) {
+        if self.stored_bytes + pending.bytes
+            >= ceiling_bytes(limits.total_bytes, self.stored_at_removal)
+        {
             return Some(Limit::Total { bytes: limits.total_bytes });
         }
         if wanted.chats > 0
@@ -198,14 +203,6 @@ impl Quota {
             self.bytes.add(usage.bytes, limits.bytes(), now_ms);
             self.chats.add(usage.chats, limits.chats(), now_ms);
         }
-    }
-
-    /// A removal leaves half of the total free, since a thief may have filled it. An owner can stage
-    /// removals too, so past twice the total each frees only a little.
-    fn ceiling_bytes(&self, total_bytes: u64) -> u64 {
-        let (before, half) = (self.stored_at_removal, total_bytes / 2);
-        let ample = before.saturating_add(half).min(total_bytes.saturating_mul(2));
-        total_bytes.max(ample).max(before + half.min(LEAST_ROOM_BYTES))
     }
 
     fn ease(&mut self, limits: &AccountLimits) {
@@ -245,8 +242,17 @@ impl Quota {
             }
             Restriction::Suspend => self.is_suspended = true,
             Restriction::Resume => self.is_suspended = false,
+            Restriction::FileBytes(_) => {}
         }
     }
+}
+
+/// A removal leaves half of the total free, since a thief may have filled it. An owner can stage
+/// removals too, so past twice the total each frees only a little.
+pub(crate) fn ceiling_bytes(total_bytes: u64, stored_at_removal: u64) -> u64 {
+    let (before, half) = (stored_at_removal, total_bytes / 2);
+    let ample = before.saturating_add(half).min(total_bytes.saturating_mul(2));
+    total_bytes.max(ample).max(before + half.min(LEAST_ROOM_BYTES))
 }
 
 /// Changes an account's quota, at the shard's `index`.

@@ -7,6 +7,7 @@ use lanternpost_wire::{Answer, Denial, ERA_SHIFT, LogHash, Version};
 
 use crate::account::{self, Accounts, Terms};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
+use crate::files::{File, Files};
 use crate::keys::Space;
 use crate::log_hash::Trail;
 use crate::served::{Served, Watch};
@@ -39,8 +40,9 @@ pub struct Shard {
     log_hash: LogHash,
     leap: Leap,
     watch: Watch,
-    /// Those four, as of the last command that can't be undone.
-    kept: (u64, LogHash, Leap, Watch),
+    files: Files,
+    /// Those five, as of the last command that can't be undone.
+    kept: (u64, LogHash, Leap, Watch, Files),
     flushed_hash: LogHash,
     trail: Trail,
     accounts: Accounts,
@@ -56,14 +58,15 @@ impl Machine for Shard {
         assert!(format == FORMAT, "shard {id} is stored in format {format}: upgrade this node");
         let chats = Chats::new(config.cache_bytes, kv);
         let log_hash = Space::LogHash.key().get(kv).unwrap_or_default();
-        let (leap, watch) = (Leap::load(kv), Served::load(kv).watch);
+        let (leap, watch, files) = (Leap::load(kv), Served::load(kv).watch, Files::load(kv));
         Self {
             id,
             applied,
             log_hash,
             leap,
             watch,
-            kept: (applied, log_hash, leap, watch),
+            files,
+            kept: (applied, log_hash, leap, watch, files),
             flushed_hash: log_hash,
             trail: Trail::open(applied, kv),
             accounts: Accounts::open(kv),
@@ -97,13 +100,13 @@ impl Machine for Shard {
     }
 
     fn keep(&mut self, kv: &mut Kv) {
-        self.kept = (self.applied, self.log_hash, self.leap, self.watch);
+        self.kept = (self.applied, self.log_hash, self.leap, self.watch, self.files);
         self.accounts.keep();
         self.chats.keep(kv);
     }
 
     fn undo(&mut self) {
-        (self.applied, self.log_hash, self.leap, self.watch) = self.kept;
+        (self.applied, self.log_hash, self.leap, self.watch, self.files) = self.kept;
         self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
@@ -157,6 +160,11 @@ impl Shard {
     /// For how long it wants to be told the time.
     pub fn watch(&self) -> Watch {
         self.watch
+    }
+
+    /// How its files stand.
+    pub fn files(&self) -> Files {
+        self.files
     }
 
     /// Has the time watched for as long as the account's dispute lasts.
@@ -214,6 +222,9 @@ impl Shard {
                     Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
                     kv,
                 )?
+            }
+            Command::File(command) => {
+                return Ok((Work::Ready(self.files.execute(command, account_index, kv)), None));
             }
             Command::ChangeGroup { append, hash, voucher, at_ms, new } => chats.append(
                 Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
@@ -382,6 +393,7 @@ impl Shard {
                     return Ok((Work::Ready(Ok(Outcome::Overtaken)), None));
                 }
                 last.put(kv, &account_index);
+                crate::file_quota::restrict(&account, restriction, kv);
                 let quota = quota::edit(&account, account_index, kv, |it| it.restrict(restriction));
                 (Answer::Done, Some(Change::Restricted(account, quota.into())))
             }
@@ -488,6 +500,15 @@ impl Shard {
                 return chats.group_facts(account, chat, *after, kv).map(Work::Job);
             }
             Query::LastFacts { account, .. } => Outcome::LastFacts(chat::last_facts(account, kv)),
+            Query::OwnFile { account, chat, file, .. } => {
+                File::own((chat, file), account, account_index >> INDEX_ERA_SHIFT, kv)?.outcome()
+            }
+            Query::SentFile { account, chat, file, .. } => {
+                let file = File::load(chat, file, kv)?;
+                let may_read = chats.may_read_any(account, chat, &file.seqs, kv);
+                may_read.then(|| file.outcome()).ok_or(Denial::NoSuchFile)?
+            }
+            Query::FileLog { after, .. } => Outcome::FileLog(self.files.page(*after, kv)),
             Query::LacksFacts { chat, ids } => Outcome::GroupFactIds(chat::lacking(chat, ids, kv)),
             Query::Open { chat, caller, .. } => return chats.open(chat, caller, kv).map(Work::Job),
             Query::EarlierEntries { before, caller } => {

@@ -170,6 +170,12 @@ pub enum Answer {
     /// Some of a group's facts.
     #[n(40)]
     GroupFacts(#[n(0)] GroupFacts),
+    /// The pieces of a file that are yet to be put, by index.
+    #[n(70)]
+    MissingPieces(#[n(0)] Vec<u32>),
+    /// A piece of a file.
+    #[n(71)]
+    Piece(#[cbor(n(0), with = "cbor::bytes")] Bytes),
 }
 
 /// What a signed-in key may do.

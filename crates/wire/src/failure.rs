@@ -70,6 +70,10 @@ pub enum Outage {
     #[error("the store can't take this now")]
     #[n(7)]
     Other,
+    /// The bucket in which the cluster keeps files has failed.
+    #[error("the cluster's store of files is out of reach")]
+    #[n(70)]
+    Bucket,
 }
 
 /// Why the store will not do what was asked.
@@ -213,6 +217,14 @@ pub enum Denial {
     #[error("the cluster's operator has closed that person's account")]
     #[n(42)]
     PeerClosed(#[n(0)] AccountId),
+    /// The file was never stored, its upload has expired, or the caller may not have it.
+    #[error("there is no such file in this conversation")]
+    #[n(70)]
+    NoSuchFile,
+    /// Every node has answered, and none has a sound copy of the piece.
+    #[error("the cluster has lost a part of this file")]
+    #[n(71)]
+    FileLost,
 }
 
 impl Denial {

@@ -6,6 +6,16 @@ pub const MAX_TEXT_BYTES: usize = 64 * 1024;
 pub const MAX_CIPHERTEXT_BYTES: usize = MAX_TEXT_BYTES + 1024;
 /// The longest encrypted description of a conversation, or link to its previous key.
 pub const MAX_INFO_BYTES: usize = 2048;
+/// The largest file, before it is encrypted.
+pub const MAX_FILE_BYTES: u64 = 100 << 20;
+/// The largest piece of a file: a mebibyte, with its nonces and tags.
+pub const MAX_PIECE_BYTES: usize = (1 << 20) + 4096;
+/// The most pieces of one file.
+pub const MAX_FILE_PIECES: usize = 101;
+/// The most pieces that one device may be putting and getting at one node.
+pub const MAX_PIECES_IN_FLIGHT: usize = 8;
+/// How long a file may take to be uploaded, and then to be sent: a week each.
+pub const UPLOAD_LIFE_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 /// The most accounts in a group.
 pub const MAX_GROUP_ACCOUNTS: usize = 1000;
 /// The largest fact of a group. It has room for every account and every head.

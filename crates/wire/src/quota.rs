@@ -94,6 +94,12 @@ pub enum Limit {
     /// An operator has suspended it.
     #[n(6)]
     Suspended,
+    /// Its files would take more than these `bytes`.
+    #[n(70)]
+    Files {
+        #[n(0)]
+        bytes: u64,
+    },
 }
 
 impl Limit {
@@ -104,7 +110,7 @@ impl Limit {
             | Self::Chats { retry_ms, .. }
             | Self::Unanswered { retry_ms }
             | Self::Strangers { retry_ms } => Some(retry_ms),
-            Self::Total { .. } | Self::Requests | Self::Suspended => None,
+            Self::Total { .. } | Self::Files { .. } | Self::Requests | Self::Suspended => None,
         }
     }
 }
@@ -121,6 +127,11 @@ impl fmt::Display for Limit {
             Self::Total { bytes } => write!(
                 f,
                 "this account is at its storage limit of {}; try again once the cluster's operator has raised it",
+                ByteSize(bytes)
+            ),
+            Self::Files { bytes } => write!(
+                f,
+                "this account's files would pass their limit of {}; try again once the cluster's operator has raised it",
                 ByteSize(bytes)
             ),
             Self::Unanswered { .. } => write!(

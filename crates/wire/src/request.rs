@@ -288,6 +288,46 @@ pub enum Request {
     /// Parents come first. Answered `Done`.
     #[n(57)]
     GiveBackTogether(#[n(0)] Vec<LostFact>),
+    /// Reserves a file, or asks how far its upload has come. Answered `MissingPieces`. The file may
+    /// be [sent](Append::file) once that has listed none. Safe to repeat.
+    #[n(70)]
+    StoreFile {
+        /// The conversation that it is for, which need not exist yet.
+        #[n(0)]
+        chat: ChatId,
+        /// In order.
+        #[n(1)]
+        pieces: Vec<crate::Piece>,
+    },
+    /// Answered `Done` once a majority has the piece on disk. Safe to repeat.
+    #[n(71)]
+    PutPiece {
+        /// The conversation.
+        #[n(0)]
+        chat: ChatId,
+        /// A file that the caller's account has reserved there.
+        #[n(1)]
+        file: crate::FileId,
+        /// Which piece, from 0.
+        #[n(2)]
+        index: u32,
+        /// Its bytes.
+        #[cbor(n(3), with = "cbor::bytes")]
+        ciphertext: Bytes,
+    },
+    /// Answered `Piece`, if the caller's account may read a message that carries the file.
+    #[n(72)]
+    GetPiece {
+        /// The conversation.
+        #[n(0)]
+        chat: ChatId,
+        /// The file.
+        #[n(1)]
+        file: crate::FileId,
+        /// Which piece, from 0.
+        #[n(2)]
+        index: u32,
+    },
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),
@@ -410,6 +450,10 @@ pub struct Append {
     #[n(6)]
     #[serde(skip)]
     pub read_to: Option<u64>,
+    /// Beside a message, the file that it carries. Denied `NoSuchFile` unless that is whole.
+    #[n(7)]
+    #[serde(skip)]
+    pub file: Option<crate::FileId>,
 }
 
 /// Asks for the entries with `after < seq <= until` that the caller's account may read.

@@ -165,6 +165,7 @@ impl Member {
         Append {
             run: None,
             read_to: None,
+            file: None,
             attempt: 0,
             key_record: Default::default(),
             entry: entry.into(),

@@ -168,6 +168,7 @@ impl Conversation {
         let append = Append {
             run: None,
             read_to: None,
+            file: None,
             attempt,
             entry: Arc::new(entry),
             seals,

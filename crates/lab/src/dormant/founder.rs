@@ -268,6 +268,7 @@ impl Founder {
             Append {
                 run: None,
                 read_to: None,
+                file: None,
                 attempt: 0,
                 entry: Arc::new(entry),
                 seals,

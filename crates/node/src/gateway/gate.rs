@@ -126,6 +126,15 @@ impl Gate {
                 Denial::check_limit("the number of votes", votes, MAX_MEMBERS)?;
                 Denial::check_limit("the number of ballots", ballots.len(), MAX_BALLOTS)
             }
+            Request::StoreFile { pieces, .. } => lanternpost_wire::Piece::check_limits(pieces),
+            Request::PutPiece { ciphertext, .. } => {
+                Denial::check_limit("a piece's bytes", ciphertext.len(), MAX_PIECE_BYTES)
+            }
+            Request::Append(append) | Request::ChangeGroup { append, .. }
+                if append.file.is_some() && append.entry.body.as_message(self.active).is_none() =>
+            {
+                Err(Denial::Malformed("only a message can carry a file".into()))
+            }
             Request::FindName(name) => Denial::check_limit("a name's bytes", name.len(), 1024),
             Request::PutOffer { ciphertext, .. } => {
                 Denial::check_limit("an offer's bytes", ciphertext.len(), MAX_OFFER_BYTES)
@@ -196,6 +205,11 @@ impl Parsed {
     /// Whether this appends a message. Nothing that a removal needs does.
     pub fn is_message(&self) -> bool {
         self.append().is_some_and(|append| matches!(append.entry.body, Body::Message { .. }))
+    }
+
+    /// Whether this brings a piece of a file, which the node only passes on.
+    pub fn is_piece(&self) -> bool {
+        matches!(self.call.request, Ok(Request::PutPiece { .. }))
     }
 
     /// Whether this only asks for a sign of life, which a runtime may give by itself.

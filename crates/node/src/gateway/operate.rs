@@ -29,6 +29,10 @@ pub enum Inquiry {
     Close(Vec<Closure>),
     /// The facts of groups that an account's closing is to name. Answered `GroupFactIds`.
     LastFacts(AccountId),
+    /// What follows a position in a shard's file log. Answered `FileLog`.
+    FileLog(ShardId, u64),
+    /// The same, from any replica, which may be behind.
+    AnyFileLog(ShardId, u64),
 }
 
 impl Gateway {
@@ -42,6 +46,10 @@ impl Gateway {
         let step = match inquiry {
             Inquiry::Find(claim) => Step::current(Query::Find(claim)),
             Inquiry::List(shard, after) => Step::current(Query::Quotas { shard, after }),
+            Inquiry::FileLog(shard, after) => Step::current(Query::FileLog { shard, after }),
+            Inquiry::AnyFileLog(shard, after) => {
+                Step::Ask(Query::FileLog { shard, after }, super::router::Freshness::Any)
+            }
             Inquiry::Profile(account) => Step::current(Query::Profile { account }),
             Inquiry::Restrict(account, restriction, seen) => {
                 Step::Do(Command::Restrict { account, restriction, seen })
@@ -107,7 +115,13 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
         Ok(Plan::AwaitBackup(shards, then)) => {
             return Ok(Plan::AwaitBackup(shards, Box::new(|it| finally(then(it), reply))));
         }
-        Ok(Plan::AwaitRound(_) | Plan::Consult(_) | Plan::Charge(..) | Plan::Frame(_)) => {
+        Ok(
+            Plan::AwaitRound(_)
+            | Plan::Consult(_)
+            | Plan::Charge(..)
+            | Plan::Frame(_)
+            | Plan::File(..),
+        ) => {
             unreachable!("only devices' calls need these")
         }
         Ok(Plan::Answer(answer)) => reply(Ok(answer)),

@@ -6,6 +6,7 @@
 
 mod backups;
 mod feed;
+mod files;
 mod lulls;
 mod outbox;
 mod periods;
@@ -57,6 +58,7 @@ pub(crate) struct Shards {
     reconciling: Reconciling,
     /// Each gateway's latest round that has yet to be answered.
     rounds: BTreeMap<NodeId, (u64, Haste)>,
+    files: files::FileNews,
 }
 
 impl Shards {
@@ -68,6 +70,7 @@ impl Shards {
             outbox: Outbox::default(),
             reconciling: Reconciling::default(),
             rounds: BTreeMap::new(),
+            files: Default::default(),
         }
     }
 
@@ -166,6 +169,7 @@ impl Shards {
 
     pub fn reset(&mut self, cx: &mut Context, shard: ShardId) {
         self.feed.reset(shard, cx.links);
+        self.files.review(cx, shard);
     }
 
     /// Acts on an era that an operator has begun. Returns its word, once.
@@ -206,6 +210,7 @@ impl Shards {
             self.outbox.may_owe(shard);
         }
         self.feed.note_leap(shard, leap.by, cx.links);
+        let expire = self.files.review(cx, shard);
         if !cx.leads(shard) {
             return Vec::new();
         }
@@ -216,6 +221,10 @@ impl Shards {
         };
         let times = cx.time.running.times(cx.host.map()).ok().filter(|it| watch.is_due(*it));
         let tick = times.map(|times| Errand::Tick { shard, times });
-        mend.into_iter().chain(tick).filter(|it| self.reconciling.begin(it, cx.now_ms)).collect()
+        mend.into_iter()
+            .chain(tick)
+            .chain(expire)
+            .filter(|it| self.reconciling.begin(it, cx.now_ms))
+            .collect()
     }
 }

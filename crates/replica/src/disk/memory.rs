@@ -40,6 +40,7 @@ struct Inner {
 struct Contents {
     logs: BTreeMap<Slot, Log>,
     states: BTreeMap<Slot, State>,
+    files: BTreeMap<String, Bytes>,
 }
 
 #[derive(Clone, Default)]
@@ -175,6 +176,24 @@ impl MemoryDisk {
         for state in self.lock().contents.states.values_mut() {
             state.damaged_record = state.records.keys().next().copied();
         }
+    }
+
+    /// The files that are kept beside the replicas, by name.
+    pub fn files(&self) -> BTreeMap<String, Bytes> {
+        self.lock().contents.files.clone()
+    }
+
+    /// One of those.
+    pub fn file(&self, name: &str) -> Option<Bytes> {
+        self.lock().contents.files.get(name).cloned()
+    }
+
+    /// Changes those, unless writes fail.
+    pub fn change_files(
+        &self,
+        change: impl FnOnce(&mut BTreeMap<String, Bytes>),
+    ) -> Result<(), DiskError> {
+        self.change(|contents| change(&mut contents.files))
     }
 
     fn lock(&self) -> MutexGuard<'_, Inner> {

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::pki::{CONTROL_PROTOCOL, Credentials, PEER_PROTOCOL};
+use crate::pki::{CONTROL_PROTOCOL, Credentials, FILES_PROTOCOL, PEER_PROTOCOL};
 
 /// Well within the time that a device gives a node.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -62,7 +62,7 @@ impl Acceptor {
         let offers = |wanted| {
             start.client_hello().alpn().is_some_and(|mut offered| offered.any(|it| it == wanted))
         };
-        let is_ours = offers(PEER_PROTOCOL) || offers(CONTROL_PROTOCOL);
+        let is_ours = offers(PEER_PROTOCOL) || offers(FILES_PROTOCOL) || offers(CONTROL_PROTOCOL);
         let skips_upgrade = !is_ours && offers(DEVICE_PROTOCOL);
         let is_standby = offers(STANDBY_PROTOCOL);
         let admitted = if skips_upgrade { Some(admit(is_standby).await?) } else { None };

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use lanternpost_files::{PieceName, Task};
 use lanternpost_node::backup::{Ask, Pin, Point, Reader};
 use lanternpost_replica::{Export, ShardId};
+use lanternpost_wire::{Answer, Denial, Failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Shared;
 use super::orders::visit;
-use crate::control::MAX_LINE_BYTES;
+use crate::control::{MAX_LINE_BYTES, Reply};
 
 /// What an operator's connection is to be sent after the reply.
 #[derive(Default)]
@@ -30,6 +32,17 @@ impl Backup {
             spawn_blocking(|| lanternpost_wire::cbor::to_vec(&answering.run())).await?,
         );
         Ok(())
+    }
+
+    pub async fn piece(&mut self, shared: &Shared, name: PieceName) -> Result<Reply> {
+        let (done, result) = tokio::sync::oneshot::channel();
+        shared.files.wait().run(Task::Get(name), |answer| drop(done.send(answer)));
+        match result.await? {
+            Ok(Answer::Piece(bytes)) => *self = Self::Answer(bytes.into()),
+            Err(Failure::Denied(Denial::FileLost)) => return Ok(Reply::Lost),
+            other => return Err(other.err().unwrap_or(Failure::Unknown).into()),
+        }
+        Ok(Reply::Done)
     }
 
     pub async fn pin(

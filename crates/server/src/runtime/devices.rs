@@ -126,7 +126,9 @@ impl Device {
                         self.refuse(&call, failure);
                         batch.shed += 1;
                     } else if self.gate.affords(&call, now_ms, signatures_per_s) {
-                        batch.bytes += frame.len() + size_of::<Parsed>();
+                        // The core takes a piece as quickly as a small call.
+                        let most = if call.is_piece() { BULK_BYTES } else { usize::MAX };
+                        batch.bytes += frame.len().min(most) + size_of::<Parsed>();
                         batch.conns.push(self.id);
                         batch.calls.push(call);
                     } else {

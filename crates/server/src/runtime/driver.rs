@@ -89,7 +89,7 @@ impl Driver {
     pub fn run(mut self) -> Result<()> {
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         self.take(Input::Faults);
-        self.links.refresh(&mut self.node);
+        self.follow_map();
         if self.must_end() {
             return Ok(());
         }
@@ -247,6 +247,16 @@ impl Driver {
                 }
                 Output::Job(job) => self.workers.run(job),
                 Output::Read(job) => self.workers.read(job),
+                Output::File(ticket, task) => {
+                    let shared = self.shared.clone();
+                    self.shared.files.wait().run(task, move |result| {
+                        let done = move |node: &mut Node| node.file_done(ticket, result);
+                        shared.core.send(Input::Visit(Box::new(done)));
+                    });
+                }
+                Output::FileLogEnd(shard, end) => {
+                    self.shared.files.wait().service.set_log_end(shard, end)
+                }
                 Output::MapChanged => map_changed = true,
                 Output::AdminDone { token, result } => {
                     // The operator may have hung up.
@@ -263,9 +273,16 @@ impl Driver {
             .zip(&mut self.to_devices)
             .for_each(|(thread, batch)| thread.send_all(batch));
         if map_changed {
-            self.links.refresh(&mut self.node);
+            self.follow_map();
         }
         Ok(self.links.flush(&mut self.node, now))
+    }
+
+    fn follow_map(&mut self) {
+        self.links.refresh(&mut self.node);
+        if let Some(map) = self.node.host().map() {
+            self.shared.files.wait().service.set_map(map);
+        }
     }
 
     fn has_stopped(&mut self, now: Instant) -> bool {

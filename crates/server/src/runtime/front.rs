@@ -35,7 +35,9 @@ use super::sources::{Share, Sources};
 use super::standing::{Own, Verdict};
 use super::stream::Stream;
 use super::{Input, Shared, health, http, listen, orders, pace};
-use crate::pki::{CONTROL_PROTOCOL, Credentials, Holder, PEER_PROTOCOL, node_behind};
+use crate::pki::{
+    CONTROL_PROTOCOL, Credentials, FILES_PROTOCOL, Holder, PEER_PROTOCOL, node_behind,
+};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel probes a connection that has been idle for this long, to find devices that vanished.
@@ -143,7 +145,7 @@ pub(super) fn start(
 
 /// Takes a connection through its handshakes and passes it on. Returns it if it is an operator's.
 async fn greet(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     acceptor: &Acceptor,
     Arrival { socket, file, vouched }: Arrival,
     share: &Share,
@@ -188,6 +190,16 @@ async fn greet(
             if let Some(link) = shared.halves.join(peer, number, stream) {
                 shared.core.send(Input::Link(peer, Box::new(link)));
             }
+        }
+        Some(FILES_PROTOCOL) => {
+            let caller = node_behind(tls.get_ref().1).context("it has no node's certificate")?;
+            let verdict = Verdict::on_caller(shared, caller, None).await?;
+            ensure!(
+                matches!(verdict, Verdict::Welcome),
+                "node {} is not of this cluster",
+                caller.id
+            );
+            shared.files.wait().serve(shared.clone(), caller.id, tls);
         }
         _ => greet_device(shared, acceptor, tls, share, file).await?,
     }

@@ -5,6 +5,7 @@
 //! | front | Accepting, dialling and handshakes; operators, metrics and health checks |
 //! | devices | Established devices' sockets, frames and signature checks |
 //! | core | The [`Node`](lanternpost_node::Node), and the links to its peers |
+//! | files | Files' pieces: their hashes, their disk, and their own connections to peers |
 //! | log, state, bulk, load, read, page | Whatever waits for the disk |
 //!
 //! Threads pass each other whole batches, and wake each other only when asleep. Under steady load they
@@ -16,6 +17,7 @@ mod bad_link;
 mod crew;
 mod devices;
 mod driver;
+mod file_service;
 mod front;
 mod gates;
 mod gathering;
@@ -31,6 +33,7 @@ mod metrics;
 mod open;
 mod orders;
 mod pace;
+mod piece_links;
 mod pings;
 mod process;
 mod queue;
@@ -84,6 +87,8 @@ struct Shared {
     /// Where peers' descriptors begin: above those that devices get.
     peers_fd: RawFd,
     halves: front::Halves,
+    /// It is set before the node listens.
+    files: std::sync::OnceLock<file_service::Files>,
     standing: standing::Standing,
     /// Whether a signal has said to stop, which a core that is looking for a restore has yet to read.
     is_signalled: AtomicBool,
@@ -163,6 +168,7 @@ fn serve(dir: &Path) -> Result<()> {
         sockets: Arc::new(Semaphore::new(sockets)),
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         halves: front::Halves::default(),
+        files: Default::default(),
         standing: standing::Standing::new(&credentials, &node),
         is_signalled: AtomicBool::new(false),
         stopping: AtomicBool::new(false),
@@ -177,6 +183,7 @@ fn serve(dir: &Path) -> Result<()> {
     crew::start(&shared, device_polls)?;
     let readers = (READERS_PER_CPU * cpus).min(most_threads).clamp(2, 16);
     let workers = workers::Workers::start(&shared, readers, cpus.clamp(2, 8))?;
+    shared.files.set(file_service::Files::start(&shared, &credentials, cpus)?).ok();
     let front_key = FrontKey::of_cluster(&InvitationKey::load(dir)?.0);
     let dialler = front::start(&shared, &credentials, front_key, front_threads)?;
     process::watch_for_stop(&shared, signals)?;

@@ -45,6 +45,9 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
         host.with_context(|| format!("can't use the data in {}", settings.data.display()))?;
     let mut limits = settings.load;
     limits.open_bytes = limits.open_bytes.min(share(8));
+    // Each is held about four times over: for its device, and for each home.
+    limits.open_pieces = limits.open_pieces.min(share(16) >> 20);
+    limits.account_file_bytes = settings.files.account_bytes;
     limits.ring_bytes = limits.ring_bytes.min(share(32));
     limits.summary_bytes = limits.summary_bytes.min(share(32));
     let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());

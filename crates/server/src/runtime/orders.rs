@@ -79,6 +79,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
         Order::Export(shard, reader, cut) => {
             return Ok(Reply::Pinned(backup.pin(shared, shard, reader, cut).await?));
         }
+        Order::Piece(name) => return backup.piece(shared, name).await,
         Order::Activate(version) => {
             let raised = visit(shared, move |node| node.host_mut().activate(version)).await?;
             raised
@@ -102,7 +103,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
     Ok(Reply::Done)
 }
 
-async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<Reply> {
+pub(super) async fn inquire(shared: &Shared, inquiries: Vec<Inquiry>) -> Result<Reply> {
     let start = |node: &mut Node, inquiry| {
         if matches!(inquiry, Inquiry::Restrict(..) | Inquiry::Revoke(_)) {
             tracing::info!("an operator asks: {inquiry:?}");
@@ -179,6 +180,8 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         backup: visit(shared, |node| node.backup_lag()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
+        files: shared.files.wait().service.settled_status().await,
+        account_file_bytes: shared.settings.files.account_bytes,
         status,
         cluster: visit(shared, |node| node.host().cluster_id()).await?,
         era: visit(shared, |node| node.host().era()).await?,

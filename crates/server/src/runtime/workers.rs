@@ -60,14 +60,18 @@ impl Workers {
 
 /// Does a job, as slowly as the faults in force ask.
 fn run(shared: &Shared, job: Job) -> Done {
-    let started = Instant::now();
-    let delay = || Duration::from_millis(shared.faults.borrow().disk_delay_ms);
-    while job.writes()
-        && let Some(left) = delay().checked_sub(started.elapsed()).filter(|left| !left.is_zero())
-    {
-        std::thread::sleep(left.min(Duration::from_millis(10)));
+    if job.writes() {
+        act_out_disk_delay(shared);
     }
     job.run()
+}
+
+pub(super) fn act_out_disk_delay(shared: &Shared) {
+    let started = Instant::now();
+    let delay = || Duration::from_millis(shared.faults.borrow().disk_delay_ms);
+    while let Some(left) = delay().checked_sub(started.elapsed()).filter(|left| !left.is_zero()) {
+        std::thread::sleep(left.min(Duration::from_millis(10)));
+    }
 }
 
 fn pool<J: Send + 'static>(

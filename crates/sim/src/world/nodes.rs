@@ -37,6 +37,7 @@ pub(super) struct Slot {
 pub(super) struct Process {
     pub node: Node,
     pub door: lanternpost_node::Door,
+    pub files: super::files::Files,
     pub run: u64,
     /// The number of its link to each other machine.
     pub links: BTreeMap<NodeId, u64>,
@@ -185,10 +186,11 @@ impl World {
             },
             host,
         );
-        let run = self.next_number();
+        let (run, files) = (self.next_number(), self.start_files(id));
         self.slot(id).process = Some(Process {
             node,
             door: Default::default(),
+            files,
             run,
             links: BTreeMap::new(),
             frozen: None,
@@ -197,6 +199,7 @@ impl World {
             skipped_ms: self.skipped_ms,
             steady_skew_ms: 0,
         });
+        self.give_files_the_map(id);
         self.wake_node(id, self.now_ms);
     }
 
@@ -429,9 +432,15 @@ impl World {
                     }
                 }
                 Output::Fatal(_) => return self.kill_node(id),
-                Output::MapChanged | Output::AdminDone { .. } => {}
+                Output::File(ticket, task) => self.run_file_task(id, task, move |world, result| {
+                    world.feed_node(id, run, move |node| node.file_done(ticket, result))
+                }),
+                Output::FileLogEnd(shard, end) => self.set_file_log_end(id, shard, end),
+                Output::MapChanged => self.give_files_the_map(id),
+                Output::AdminDone { .. } => {}
             }
         }
+        self.poll_files(id);
     }
 
     /// A write waits for as long as the disk is hung.

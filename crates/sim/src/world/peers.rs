@@ -259,6 +259,10 @@ impl World {
         self.process(at)?.links.get(&peer).copied()
     }
 
+    pub(super) fn is_blocked(&mut self, from: NodeId, to: NodeId) -> bool {
+        self.route(from, to).blocked
+    }
+
     fn route(&mut self, from: NodeId, to: NodeId) -> &mut Route {
         self.peers.routes.entry((from, to)).or_default()
     }

@@ -73,6 +73,7 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
             let append = Append {
                 run: None,
                 read_to: None,
+                file: None,
                 attempt: 0,
                 entry: entry.into(),
                 seals,

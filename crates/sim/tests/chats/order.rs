@@ -372,6 +372,7 @@ fn hints_past_their_limits_are_refused() {
         let append = Append {
             run: None,
             read_to: None,
+            file: None,
             attempt: 0,
             key_record: Default::default(),
             entry: entry.clone(),

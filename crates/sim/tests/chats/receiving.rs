@@ -30,6 +30,7 @@ pub(super) fn save(world: &mut World, who: Who, stored: Stored) {
     let append = Append {
         run: None,
         read_to: None,
+        file: None,
         attempt: 0,
         key_record: Default::default(),
         entry: stored.entry,

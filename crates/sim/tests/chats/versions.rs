@@ -206,8 +206,16 @@ fn nodes_refuse_kinds_and_fields_that_are_invented_or_not_yet_active() {
         change(&mut entry);
         entry.sign(keys.signing());
         let (attempt, seals, hints, key_record, run) = Default::default();
-        let append =
-            Append { attempt, entry: entry.into(), seals, hints, key_record, run, read_to: None };
+        let append = Append {
+            attempt,
+            entry: entry.into(),
+            seals,
+            hints,
+            key_record,
+            run,
+            read_to: None,
+            file: None,
+        };
         world.ask(1, account, &keys, Request::Append(append)).map(drop)
     };
     let unsupported = Err(Denial::Unsupported.into());

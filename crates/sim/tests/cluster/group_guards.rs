@@ -39,6 +39,7 @@ fn a_node_takes_only_facts_that_every_member_can_verify() {
             key_record,
             run,
             read_to: None,
+            file: None,
         }
     };
     let carrier = append(Body::Group { heads: vec![leaving.id()] });

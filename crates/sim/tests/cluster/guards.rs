@@ -41,6 +41,7 @@ fn a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked() {
             Request::Append(Append {
                 run: None,
                 read_to: None,
+                file: None,
                 attempt: 0,
                 key_record,
                 entry: entry.into(),

@@ -15,6 +15,7 @@ impl Accounts {
         let recovery = journal.recovery_key().map(|it| it.key());
         let invitation = Space::Invitation.of(id).get(kv).unwrap_or_default();
         Ok(Outcome::Profile {
+            files: crate::FileQuota::load(id, kv).into(),
             closure: crate::Closure::load(id, kv).map(Box::new),
             name,
             recovery,

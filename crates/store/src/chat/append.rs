@@ -23,6 +23,7 @@ use super::state::{
     Access, Circle, KeyState, Log, Status, StoredCircle, Writer, fingerprint, sorted,
 };
 use super::{migrate, pace};
+use crate::files::File;
 use crate::keys::Space;
 use crate::{Asker, Caller, Change, SavedEntry};
 
@@ -139,6 +140,8 @@ impl Chats {
                 circle.check_returns(&entry, after, proposed.restores, reader, kv)
             })?;
         }
+        let carried = |id| File::own((&chat, &id), &who.account, proposed.restores, kv)?.sendable();
+        let file = proposed.append.file.map(carried).transpose()?;
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
         let mut after = grown(before, &proposed);
@@ -169,6 +172,7 @@ impl Chats {
             SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars: Vec::new() };
         record::write(kv, &self.authors, after.shelf, writer, &saved);
         writer.advance(print, tip, seq);
+        file.into_iter().for_each(|file| file.send(seq, kv));
         if let Some(step) = step {
             step.save(&after, kv);
         }

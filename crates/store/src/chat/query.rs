@@ -205,6 +205,18 @@ impl Chats {
         })
     }
 
+    /// Whether the account may read the entry at any of these places.
+    pub(crate) fn may_read_any(
+        &self,
+        account: &AccountId,
+        chat: &ChatId,
+        seqs: &[u64],
+        kv: &Kv,
+    ) -> bool {
+        let (log, access) = self.authorise(account, chat, kv).unwrap_or_default();
+        access.ranges(&log).iter().any(|range| seqs.iter().any(|seq| range.contains(seq)))
+    }
+
     fn authorise(
         &self,
         account: &AccountId,

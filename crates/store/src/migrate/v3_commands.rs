@@ -23,15 +23,31 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
         (1, 0) => {
             let ((attempt, entry, seals, hints), hash, voucher, at_ms) = from_bytes(fields)?;
             let key_record = LogHash::default();
-            let append =
-                Append { attempt, entry, seals, hints, key_record, run: None, read_to: None };
+            let append = Append {
+                attempt,
+                entry,
+                seals,
+                hints,
+                key_record,
+                run: None,
+                read_to: None,
+                file: None,
+            };
             Command::Append { append, hash, voucher, at_ms }
         }
         (2, 0) => {
             let ((attempt, entry, seals, hints, key_record), hash, voucher, at_ms) =
                 from_bytes(fields)?;
-            let append =
-                Append { attempt, entry, seals, hints, key_record, run: None, read_to: None };
+            let append = Append {
+                attempt,
+                entry,
+                seals,
+                hints,
+                key_record,
+                run: None,
+                read_to: None,
+                file: None,
+            };
             Command::Append { append, hash, voucher, at_ms }
         }
         (1, 9) => read!(SetStandings: shard, standings; bars: Vec::new(), runs: Vec::new()),

@@ -161,6 +161,7 @@ impl Pen {
         Append {
             run: None,
             read_to: None,
+            file: None,
             attempt: self.attempt,
             key_record: Default::default(),
             entry: Arc::new(entry),

@@ -160,7 +160,7 @@ impl Sender<'_> {
         let tip = entry.sign(&cx.me().signing);
         let read_to = matches!(entry.body, Body::Group { .. }).then(|| self.log.control_reach());
         let (attempt, entry) = (0, Arc::new(entry));
-        let append = Append { attempt, entry, seals, hints, key_record, run, read_to };
+        let append = Append { attempt, entry, seals, hints, key_record, run, read_to, file: None };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, facts: group_facts, tip, generation, coverage })
     }

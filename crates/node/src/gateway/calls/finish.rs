@@ -142,6 +142,12 @@ impl Gateway {
                 }
                 return;
             }
+            (Ok(Plan::File(task, then)), _) => {
+                self.last_plan += 1;
+                let running = Running { owner, results: vec![None], missing: 1, then };
+                self.plans.insert(self.last_plan, running);
+                return cx.outputs.push_back(crate::Output::File(self.last_plan, task));
+            }
             (Ok(Plan::AwaitBackup(shards, then)), _) if cx.cluster.backups.is_followed => {
                 let wait =
                     Wait { shards, markers: cx.cluster.backups.markers, since_ms: cx.now_ms };
@@ -214,7 +220,13 @@ impl Gateway {
         self.run_plan(cx, Owner::Nobody, planned);
     }
 
-    fn step_done(&mut self, cx: &mut Context, plan: u64, step: usize, result: StepResult) {
+    pub(crate) fn step_done(
+        &mut self,
+        cx: &mut Context,
+        plan: u64,
+        step: usize,
+        result: StepResult,
+    ) {
         let Some(running) = self.plans.get_mut(&plan) else { return };
         running.results[step] = Some(result);
         running.missing -= 1;

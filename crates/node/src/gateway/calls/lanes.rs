@@ -24,10 +24,12 @@ enum Kind {
     Own,
     /// Asks every shard at which the account is registered.
     Removal,
-    /// Reads up to a thousand entries.
+    /// Reads up to a thousand entries, or looks for a hundred pieces.
     Proof,
     /// Reads a few hundred.
     Open,
+    /// Holds a piece of a file. These have no line, since that would hold more.
+    Piece,
     /// Takes several steps for each account that it names.
     Register,
 }
@@ -39,6 +41,7 @@ impl Kind {
             Self::Own | Self::Removal => 4,
             Self::Proof => 16,
             Self::Open => 64,
+            Self::Piece => lanternpost_wire::limits::MAX_PIECES_IN_FLIGHT,
             Self::Register => MAX_GROUP_ACCOUNTS,
         }
     }
@@ -62,7 +65,10 @@ impl Cost {
             Request::Removal | Request::EndRuns { .. } => (Kind::Removal, 1),
             // This asks for a cut alone, and a device asks for many of those at once.
             Request::Proof { after_n: u64::MAX, .. } => (Kind::Open, 1),
-            Request::Proof { .. } | Request::GroupFacts { .. } => (Kind::Proof, 1),
+            Request::Proof { .. } | Request::GroupFacts { .. } | Request::StoreFile { .. } => {
+                (Kind::Proof, 1)
+            }
+            Request::PutPiece { .. } | Request::GetPiece { .. } => (Kind::Piece, 1),
             Request::Open(_)
             | Request::EarlierEntries(_)
             | Request::Check { .. }
@@ -95,11 +101,13 @@ pub(crate) struct Lanes {
     all: BTreeMap<LaneId, Lane>,
     /// Those in which a call has ended.
     freed: BTreeSet<LaneId>,
+    pieces: usize,
 }
 
 impl Lanes {
     pub(super) fn end(&mut self, Cost(id, size): Cost) {
         self.all.entry(id).and_modify(|lane| lane.running -= usize::from(size));
+        self.pieces -= usize::from(id.1 == Kind::Piece);
         self.freed.insert(id);
     }
 
@@ -129,7 +137,16 @@ impl Gateway {
         let cost = asked.and_then(|(request, user)| Cost::of(request, user));
         if let Some(Cost(id @ (_, kind), size)) = cost {
             let lane = self.lanes.all.entry(id).or_default();
-            if lane.running >= kind.width() {
+            if kind == Kind::Piece {
+                if lane.running >= kind.width()
+                    || self.lanes.pieces >= self.config.limits.open_pieces
+                {
+                    self.lanes.freed.insert(id);
+                    let refusal = Err(unavailable(Outage::Overloaded));
+                    return self.answer(cx, Caller::of(conn, &call), refusal);
+                }
+                self.lanes.pieces += 1;
+            } else if lane.running >= kind.width() {
                 return lane.line.push_back((cx.now_ms, conn, call));
             }
             lane.running += usize::from(size);

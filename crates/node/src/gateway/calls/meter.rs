@@ -115,7 +115,11 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
             let is_exempt = !adds && changes().all(|it| it.is_departure() || it.is_root());
             (if is_exempt { Class::Exempt } else { Class::Limited }, stores(adds.into()))
         }
-        Request::GroupFacts { .. } => (Class::Exempt, Usage::default()),
+        // Files have a limit of their own.
+        Request::StoreFile { .. }
+        | Request::PutPiece { .. }
+        | Request::GetPiece { .. }
+        | Request::GroupFacts { .. } => (Class::Exempt, Usage::default()),
         // The account's shard counts these itself.
         Request::Submit(facts) | Request::Resubmit(facts) => {
             let mut changes = facts.iter().filter_map(|(fact, _)| fact.change());

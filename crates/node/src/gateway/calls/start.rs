@@ -239,6 +239,15 @@ impl Gateway {
                 let change = Command::ChangeGroup { append, hash, voucher, at_ms, new };
                 return Ok(Start::Plan(adder.add(&added, Step::Do(change))));
             }
+            Request::StoreFile { chat, .. }
+            | Request::PutPiece { chat, .. }
+            | Request::GetPiece { chat, .. } => {
+                let (shard, limit_bytes) =
+                    (chat.shard(shards), self.config.limits.account_file_bytes);
+                let call =
+                    plan::files::FileCall { account, asker, chat, shard, at_ms, limit_bytes };
+                return Ok(Start::Plan(call.plan(request)));
+            }
             Request::GroupFacts { chat, after } => {
                 let query = Query::GroupFacts { account, asker, chat, after };
                 return Ok(Start::Plan(plan::group::list(query, self.config.receipt_key.clone())));

@@ -18,6 +18,7 @@ pub(crate) fn errand(errand: Errand) -> Planned {
         }
         Errand::Assure { shard, shards, leap } => assure(shard, leap, 0..shards),
         Errand::Tick { shard, times } => Step::Do(Command::Tick { shard, times }).last(),
+        Errand::Expire { shard, at_ms } => super::files::expire(shard, at_ms),
     }
 }
 

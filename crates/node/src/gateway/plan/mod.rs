@@ -5,6 +5,7 @@ mod account;
 mod ballots;
 mod chat;
 mod errands;
+pub(crate) mod files;
 pub(crate) mod group;
 mod moved;
 mod requests;
@@ -53,6 +54,8 @@ pub(crate) enum Plan {
     Frame(Box<dyn FnOnce(u64) -> bytes::Bytes + Send>),
     /// Steps to take side by side, and what follows from their results, in the same order.
     Steps(Vec<Step>, Then),
+    /// Work for the node's file service, whose answer is the one result.
+    File(lanternpost_files::Task, Then),
     /// Waits until a following backup holds all that earlier steps saw of these shards.
     AwaitBackup(Vec<ShardId>, ThenBackedUp),
     /// Waits for a round, which finds how far each shard had come by now.

@@ -1,0 +1,25 @@
+//! The pieces of files, on a cluster. They stay out of the Raft log, and off its threads and links.
+//!
+//! A shard's pieces are kept by its *homes*, the nodes that the map names for it, or else in a bucket.
+//! Each node runs one [`FileService`], which has no sockets, threads or clock but its [`Runtime`]'s.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `piece`, `call`, `runtime` | Names, what nodes ask each other, and what the service runs on |
+//! | `service` | What a node knows, and its answers to peers |
+//! | `transfer` | Storing, finding and fetching pieces for devices |
+//! | `repair`, `hand_over` | Getting what a home lacks, and giving up what a former home has |
+
+mod call;
+mod hand_over;
+mod piece;
+mod repair;
+mod runtime;
+mod service;
+mod transfer;
+
+pub use call::{Call, MAX_CALL_BYTES, Reply};
+pub use piece::PieceName;
+pub use runtime::{Bucket, PieceDisk, Progress, Runtime};
+pub use service::{Config, FileService, FileStatus};
+pub use transfer::Task;

@@ -1,0 +1,230 @@
+//! A home makes its disk match its shards' file logs, and slowly reads it all to find damage.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream};
+use lanternpost_replica::ShardId;
+use lanternpost_store::{FileEvent, FileLog};
+use lanternpost_wire::{Denial, Failure};
+
+use crate::service::{COPIES, Home, RETRY_MS, State, in_turn};
+use crate::{Call, FileService, PieceName, Progress, Reply};
+
+/// A shard's log is not followed further while this many of its pieces are wanted. As many lost
+/// ones are remembered.
+const MOST_WANTED: usize = 1024;
+/// How many of a shard's wanted pieces are tried in one turn.
+const TURN_PIECES: usize = 64;
+const SCRUB_BYTES_PER_MS: usize = 10_000;
+/// How often lost pieces are looked for again, since a disk may have come back.
+const SEARCH_EVERY_MS: u64 = 60_000;
+const SCRUB_EVERY_MS: u64 = 7 * 24 * 60 * 60 * 1000;
+/// Progress is saved each time that it passes a multiple of so many of its shard's commands.
+const SAVE_EVERY: u64 = 1 << 12;
+
+/// A shard, for as long as this node stays its home. Its pieces may be deleted between two stays.
+#[derive(Clone, Copy)]
+struct Stay {
+    shard: ShardId,
+    since: u64,
+}
+
+impl Stay {
+    fn home(self, state: &mut State) -> Option<&mut Home> {
+        state.homes.get_mut(&self.shard).filter(|home| home.since == self.since)
+    }
+}
+
+impl FileService {
+    /// Waits for the next shard after `last` that has work. `is_due` is given its log's end.
+    async fn next_turn(&self, last: &mut ShardId, is_due: impl Fn(&Home, u64) -> bool) -> Stay {
+        let find = |state: &mut State| {
+            let (shard, home) = in_turn(&state.homes, *last).find(|(shard, home)| {
+                state.deleting != Some(*shard) && is_due(home, state.log_end(*shard))
+            })?;
+            Some(Stay { shard, since: home.since })
+        };
+        let stay = self.until(find).await;
+        *last = stay.shard;
+        stay
+    }
+
+    fn edit<T>(&self, stay: Stay, edit: impl FnOnce(&mut Home) -> T) -> Option<T> {
+        self.change(|state| stay.home(state).map(edit))
+    }
+
+    pub(crate) async fn follow_logs(self: Arc<Self>) {
+        let is_behind = |home: &Home, end| {
+            home.progress.unwrap_or_default().held < end && home.wanted.len() < MOST_WANTED
+        };
+        let mut last = 0;
+        loop {
+            let stay = self.next_turn(&mut last, is_behind).await;
+            if self.follow_page(stay).await.is_none() {
+                self.runtime.sleep(RETRY_MS).await;
+            }
+        }
+    }
+
+    async fn follow_page(&self, stay @ Stay { shard, .. }: Stay) -> Option<()> {
+        let Some(Progress { held, .. }) = self.edit(stay, |home| home.progress)? else {
+            let mut saved = self.on_disk(move |disk| Ok(disk.progress(shard))).await.ok()?;
+            saved.held = saved.held.min(self.state().log_end(shard));
+            return self.edit(stay, |home| home.progress = Some(saved));
+        };
+        let (whole, until) = self.read_log(stay, held).await?;
+        let names = if self.config.bucket.is_some() { Vec::new() } else { whole };
+        let asked = names.clone();
+        let has = self.on_disk(move |disk| disk.has(&asked)).await.ok()?;
+        let lacking = names.into_iter().zip(has).filter(|(_, has)| !has).map(|it| (it.0, 0));
+        self.edit(stay, |home| home.wanted.extend(lacking));
+        let held = until.min(self.state().log_end(shard));
+        self.advance(stay, |progress| Progress { held, ..progress }).await
+    }
+
+    /// Deletes what a page of the log says has expired. Returns the pieces to keep, and its end.
+    async fn read_log(&self, stay: Stay, after: u64) -> Option<(Vec<PieceName>, u64)> {
+        let page = self.runtime.file_log(stay.shard, after).await;
+        let FileLog { events, until } = page.filter(|page| page.until > after)?;
+        let mut whole = Vec::new();
+        for event in events {
+            match event {
+                FileEvent::Whole(upload) => whole.extend(PieceName::all(stay.shard, &upload)),
+                FileEvent::Expired(upload) => {
+                    for name in PieceName::all(stay.shard, &upload) {
+                        self.edit(stay, |home| {
+                            (home.wanted.remove(&name), home.lost.remove(&name))
+                        });
+                        let deleted = self.in_time(self.delete(name)).await;
+                        deleted
+                            .map_err(|error| tracing::warn!(%error, "can't delete a piece"))
+                            .ok()?;
+                    }
+                }
+            }
+        }
+        Some((whole, until))
+    }
+
+    async fn delete(&self, name: PieceName) -> io::Result<()> {
+        match &self.config.bucket {
+            Some(bucket) => bucket.delete(name).await,
+            None => self.on_disk(move |disk| disk.delete(&name)).await,
+        }
+    }
+
+    /// Wanted pieces are known only in memory, so no progress is saved past them.
+    async fn advance(&self, stay: Stay, step: impl FnOnce(Progress) -> Progress) -> Option<()> {
+        let rounded = |it: Progress| (it.held / SAVE_EVERY, it.scrubbed / SAVE_EVERY);
+        let unsaved = self.edit(stay, |home| {
+            home.progress = home.progress.map(step);
+            home.progress.filter(|it| home.wanted.is_empty() && rounded(*it) != rounded(home.saved))
+        })?;
+        let Some(progress) = unsaved else { return Some(()) };
+        let _saving = self.saving.lock().await;
+        self.edit(stay, |home| home.saved = progress)?;
+        self.on_disk(move |disk| disk.save_progress(stay.shard, progress)).await.ok()
+    }
+
+    pub(crate) async fn fetch_wanted(self: Arc<Self>) {
+        let mut last = 0;
+        loop {
+            let stay = self.next_turn(&mut last, |home, _| !home.wanted.is_empty()).await;
+            let by_tries = |home: &mut Home| home.wanted.iter().map(|it| (*it.1, *it.0)).collect();
+            let mut wanted: Vec<_> = self.edit(stay, by_tries).unwrap_or_default();
+            wanted.sort_unstable();
+            wanted.truncate(TURN_PIECES);
+            let fetches = stream::iter(wanted).map(|(_, name)| self.fetch(stay, name));
+            let settled: Vec<_> = fetches.buffer_unordered(COPIES).collect().await;
+            if !settled.contains(&true) {
+                self.runtime.sleep(RETRY_MS).await;
+            }
+        }
+    }
+
+    /// Returns whether the piece is no longer wanted.
+    async fn fetch(&self, stay: Stay, name: PieceName) -> bool {
+        let fetched = self.copy_here(name).await;
+        let note = |home: &mut Home| match fetched {
+            Ok(()) => home.lost.remove(&name) | home.wanted.remove(&name).is_some(),
+            Err(Failure::Denied(Denial::FileLost)) => {
+                if home.wanted.remove(&name).is_some() && home.lost.len() < MOST_WANTED {
+                    tracing::error!("no node has the piece {}", name.path());
+                    home.lost.insert(name);
+                }
+                true
+            }
+            Err(_) => {
+                home.wanted.entry(name).and_modify(|tries| *tries += 1);
+                false
+            }
+        };
+        self.edit(stay, note).unwrap_or(true)
+    }
+
+    async fn copy_here(&self, name: PieceName) -> Result<(), Failure> {
+        if let Ok(Some(_)) = self.on_own_disk(name).await {
+            return Ok(());
+        }
+        let (bytes, _) = self.find(name).await?;
+        let size = bytes.len();
+        let reply = self.answer(Call::Put(name, bytes)).await;
+        self.pace_copy(size).await;
+        (reply == Reply::Done).then_some(()).ok_or(Failure::Unknown)
+    }
+
+    /// A pass begins at each start, from where the last one was interrupted.
+    pub(crate) async fn scrub(self: Arc<Self>) {
+        let is_due = |home: &Home, _| {
+            home.progress.is_some_and(|it| it.held > 0)
+                && home.scrub_end != Some(0)
+                && home.wanted.len() < MOST_WANTED
+        };
+        let mut last = 0;
+        while self.config.bucket.is_none() {
+            let stay = self.next_turn(&mut last, is_due).await;
+            if self.scrub_page(stay).await.is_none() {
+                self.runtime.sleep(RETRY_MS).await;
+            }
+        }
+    }
+
+    async fn scrub_page(&self, stay: Stay) -> Option<()> {
+        let log_end = self.state().log_end(stay.shard);
+        let (progress, end) =
+            self.edit(stay, |home| (home.progress, *home.scrub_end.get_or_insert(log_end)))?;
+        let (names, mut scrubbed) = self.read_log(stay, progress?.scrubbed % end.max(1)).await?;
+        for name in names {
+            match self.on_own_disk(name).await.ok()? {
+                Some(bytes) => self.runtime.sleep((bytes.len() / SCRUB_BYTES_PER_MS) as u64).await,
+                None => self.edit(stay, |home| _ = home.wanted.entry(name).or_default())?,
+            }
+        }
+        if scrubbed >= end {
+            scrubbed = 0;
+            self.edit(stay, |home| home.scrub_end = Some(0));
+        }
+        self.advance(stay, |progress| Progress { scrubbed, ..progress }).await
+    }
+
+    /// Looks for lost pieces again, and begins each week's scrub.
+    pub(crate) async fn renew_upkeep(self: Arc<Self>) {
+        for round in 1.. {
+            self.runtime.sleep(SEARCH_EVERY_MS).await;
+            let is_scrub_due = round % (SCRUB_EVERY_MS / SEARCH_EVERY_MS) == 0;
+            let mut lost = Vec::new();
+            self.change(|state| {
+                for (&shard, home) in &mut state.homes {
+                    home.scrub_end.take_if(|end| *end == 0 && is_scrub_due);
+                    lost.extend(
+                        home.lost.iter().map(|it| (Stay { shard, since: home.since }, *it)),
+                    );
+                }
+            });
+            for (stay, name) in lost {
+                self.fetch(stay, name).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,340 @@
+//! One node's file service: what it knows of each shard, and its answers about its own pieces.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, Semaphore, oneshot};
+
+use crate::{Bucket, Call, PieceDisk, PieceName, Progress, Reply, Runtime};
+
+/// How many pieces are with the disk at once. More would lengthen its queue for the Raft log.
+const DISK_JOBS: usize = 8;
+/// How long a peer, the disk or the bucket may take.
+const PATIENCE_MS: u64 = 10_000;
+const SETTLE_MS: u64 = 200;
+/// How soon upkeep that has failed is tried again.
+pub(crate) const RETRY_MS: u64 = 500;
+/// How many pieces a repair or a hand-over moves at once.
+pub(crate) const COPIES: usize = 4;
+
+/// What a file service is started with.
+pub struct Config {
+    /// This node.
+    pub me: NodeId,
+    /// Its own pieces.
+    pub disk: Arc<dyn PieceDisk>,
+    /// If there is one, pieces are kept there, and those on the disk are moved there.
+    pub bucket: Option<Arc<dyn Bucket>>,
+    /// The pace of repairs, and that of hand-overs.
+    pub copy_bytes_per_s: u64,
+}
+
+/// How a node's pieces stand.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileStatus {
+    /// The shards of which it should have more pieces than it does, or has yet to check.
+    pub short: Vec<ShardId>,
+    /// How many shards' pieces it has yet to hand over.
+    pub handing_over: usize,
+    /// How many pieces it has found that no node has.
+    pub lost: usize,
+    /// Whether it keeps pieces in a bucket.
+    pub has_bucket: bool,
+}
+
+/// Stores, fetches and looks after pieces, for one node.
+pub struct FileService {
+    pub(crate) config: Config,
+    pub(crate) runtime: Arc<dyn Runtime>,
+    state: Mutex<State>,
+    disk_turns: Arc<Semaphore>,
+    /// Room for writes that go on after a majority has answered.
+    pub(crate) stragglers: Arc<Semaphore>,
+    /// Held while progress is written, so that none is saved after a hand-over has cleared it.
+    pub(crate) saving: tokio::sync::Mutex<()>,
+    /// Wakes all upkeep.
+    changed: Notify,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub map: Option<Arc<ClusterMap>>,
+    /// Where each shard's file log ends, by the local replica.
+    pub log_ends: BTreeMap<ShardId, u64>,
+    /// The shards that this node is a home of.
+    pub homes: BTreeMap<ShardId, Home>,
+    /// The shards whose pieces don't belong on this disk, and may be there. Each has a count of
+    /// the reasons to look.
+    pub strays: BTreeMap<ShardId, u64>,
+    /// The shard whose pieces a hand-over is deleting.
+    pub deleting: Option<ShardId>,
+    /// The peers that have yet to answer their last call.
+    pub laggards: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Home {
+    /// The version of the map that made it one.
+    pub since: u64,
+    /// `None` until it has been read from the disk.
+    pub progress: Option<Progress>,
+    pub saved: Progress,
+    /// Where the present scrub ends, or 0 once it has. `None` before it begins.
+    pub scrub_end: Option<u64>,
+    /// Pieces to fetch, with how often that has been tried.
+    pub wanted: BTreeMap<PieceName, u64>,
+    /// Pieces that every node has said it lacks.
+    pub lost: BTreeSet<PieceName>,
+}
+
+impl State {
+    pub fn log_end(&self, shard: ShardId) -> u64 {
+        self.log_ends.get(&shard).copied().unwrap_or(0)
+    }
+}
+
+impl FileService {
+    /// Starts its upkeep. It does nothing until it has a [map](Self::set_map).
+    pub fn start(config: Config, runtime: Arc<dyn Runtime>) -> Arc<Self> {
+        let service = Arc::new(Self {
+            config,
+            runtime,
+            state: Mutex::default(),
+            disk_turns: Arc::new(Semaphore::new(DISK_JOBS)),
+            stragglers: Arc::new(Semaphore::new(2 * DISK_JOBS)),
+            saving: Default::default(),
+            changed: Notify::new(),
+        });
+        service.runtime.spawn(Box::pin(service.clone().follow_logs()));
+        service.runtime.spawn(Box::pin(service.clone().fetch_wanted()));
+        service.runtime.spawn(Box::pin(service.clone().scrub()));
+        service.runtime.spawn(Box::pin(service.clone().renew_upkeep()));
+        service.runtime.spawn(Box::pin(service.clone().hand_over()));
+        service
+    }
+
+    /// Takes the newest map that the node has.
+    pub fn set_map(&self, map: &ClusterMap) {
+        self.change(|state| {
+            for (shard, homes) in (0..).zip(&map.placement) {
+                let is_home = homes.contains(&self.config.me);
+                let has_left = !is_home && state.homes.remove(&shard).is_some();
+                if is_home {
+                    let new = || Home { since: map.version, ..Home::default() };
+                    state.homes.entry(shard).or_insert_with(new);
+                }
+                if self.belongs_here(shard, state) {
+                    state.strays.remove(&shard);
+                } else if has_left || state.map.is_none() {
+                    *state.strays.entry(shard).or_default() += 1;
+                }
+            }
+            state.map = Some(Arc::new(map.clone()));
+        });
+    }
+
+    /// Takes the position at which the local replica's file log now ends.
+    pub fn set_log_end(&self, shard: ShardId, end: u64) {
+        self.change(|state| {
+            state.log_ends.insert(shard, end);
+            // The replica may have gone back to another history than the one that was followed.
+            let progress = state.homes.get_mut(&shard).and_then(|home| home.progress.as_mut());
+            progress.into_iter().for_each(|progress| progress.held = progress.held.min(end));
+        });
+    }
+
+    /// How its pieces stand at this moment.
+    pub fn status(&self) -> FileStatus {
+        let state = self.state();
+        self.status_up_to(&state.log_ends, &state)
+    }
+
+    /// The same, once it has had a moment for the latest files. A busy node is always a little behind.
+    pub async fn settled_status(&self) -> FileStatus {
+        let log_ends = self.state().log_ends.clone();
+        let caught_up =
+            |state: &mut State| self.status_up_to(&log_ends, state).short.is_empty().then_some(());
+        self.within(SETTLE_MS, self.until(caught_up)).await;
+        self.status_up_to(&log_ends, &self.state())
+    }
+
+    fn status_up_to(&self, log_ends: &BTreeMap<ShardId, u64>, state: &State) -> FileStatus {
+        let has_bucket = self.config.bucket.is_some();
+        let short = log_ends.iter().filter(|&(shard, &end)| {
+            state.homes.get(shard).filter(|_| !has_bucket).is_some_and(|home| {
+                home.progress.unwrap_or_default().held < end
+                    || home.wanted.keys().next().is_some_and(|name| name.upload < end)
+            })
+        });
+        FileStatus {
+            short: short.map(|(shard, _)| *shard).collect(),
+            handing_over: state.strays.len(),
+            lost: state.homes.values().map(|home| home.lost.len()).sum(),
+            has_bucket,
+        }
+    }
+
+    /// Whether `node` has left the cluster for good.
+    pub fn has_removed(&self, node: NodeId) -> bool {
+        self.map().is_some_and(|map| {
+            map.nodes.get(&node).is_some_and(|it| it.state == NodeState::Removed)
+        })
+    }
+
+    /// Answers a peer, or this node itself.
+    pub async fn answer(&self, call: Call) -> Reply {
+        match self.in_time(self.try_answer(call)).await {
+            Ok(reply) => reply,
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Reply::Full,
+            Err(error) => {
+                tracing::warn!(%error, "a piece could not be stored or read");
+                Reply::Failed
+            }
+        }
+    }
+
+    async fn try_answer(&self, call: Call) -> io::Result<Reply> {
+        Ok(match call {
+            Call::Put(name, bytes) => {
+                self.on_disk(move |disk| disk.write(&name, &bytes)).await?;
+                let mut state = self.state();
+                if !self.belongs_here(name.shard, &state) {
+                    *state.strays.entry(name.shard).or_default() += 1;
+                    self.changed.notify_waiters();
+                }
+                Reply::Done
+            }
+            Call::Get(name) => match self.in_bucket(name).await? {
+                Some(bytes) => Reply::Piece(bytes),
+                None => self.on_own_disk(name).await?.map_or(Reply::Missing, Reply::Piece),
+            },
+            Call::Has(names) => Reply::Held(self.on_disk(move |disk| disk.has(&names)).await?),
+            Call::Keeps(name, version) if self.keeps(name.shard, version) => {
+                let is_kept = self.on_disk(move |disk| disk.has(&[name])).await? == [true]
+                    && self.on_own_disk(name).await?.is_some();
+                if is_kept { Reply::Done } else { Reply::Missing }
+            }
+            Call::Keeps(..) => Reply::Failed,
+        })
+    }
+
+    /// Two nodes with different maps could otherwise each delete a piece on the other's word.
+    fn keeps(&self, shard: ShardId, map_version: u64) -> bool {
+        let state = self.state();
+        state.map.as_ref().is_some_and(|map| map.version == map_version)
+            && self.belongs_here(shard, &state)
+            && state.deleting != Some(shard)
+    }
+
+    pub(crate) fn belongs_here(&self, shard: ShardId, state: &State) -> bool {
+        self.config.bucket.is_none() && state.homes.contains_key(&shard)
+    }
+
+    /// The disk's copy, if it is sound. One that can't be read is as good as none.
+    pub(crate) async fn on_own_disk(&self, name: PieceName) -> io::Result<Option<Bytes>> {
+        let read = move |disk: &dyn PieceDisk| match disk.read(&name) {
+            Ok(bytes) if bytes.as_ref().is_none_or(|bytes| name.fits(bytes)) => Ok(bytes),
+            damaged => {
+                tracing::warn!(error = ?damaged.err(), "the piece {} is damaged", name.path());
+                Ok(None)
+            }
+        };
+        self.on_disk(read).await
+    }
+
+    async fn in_bucket(&self, name: PieceName) -> io::Result<Option<Bytes>> {
+        let Some(bucket) = &self.config.bucket else { return Ok(None) };
+        Ok(bucket.get(name).await?.filter(|bytes| name.fits(bytes)))
+    }
+
+    /// Asks a node, which may be this one.
+    pub(crate) async fn ask(&self, node: NodeId, call: Call) -> Reply {
+        let peer = self.map().and_then(|map| Some(map.nodes.get(&node)?.info.clone()));
+        self.state().laggards.insert(node);
+        let reply = match peer {
+            _ if node == self.config.me => self.answer(call).await,
+            Some(peer) => {
+                let reply = self.within(PATIENCE_MS, self.runtime.call(peer, call)).await;
+                reply.unwrap_or(Reply::Failed)
+            }
+            None => Reply::Failed,
+        };
+        if reply != Reply::Failed {
+            self.state().laggards.remove(&node);
+        }
+        reply
+    }
+
+    /// The work keeps its turn until it ends, so a disk that hangs holds only a few pieces.
+    pub(crate) async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn PieceDisk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let turn = self.disk_turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+        let (disk, (done, result)) = (self.config.disk.clone(), oneshot::channel());
+        self.runtime.offload(Box::new(move || {
+            done.send(work(&*disk)).ok();
+            drop(turn);
+        }));
+        result.await.map_err(io::Error::other)?
+    }
+
+    pub(crate) async fn within<T>(&self, ms: u64, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), self.runtime.sleep(ms)).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        }
+    }
+
+    pub(crate) async fn in_time<T>(
+        &self,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        self.within(PATIENCE_MS, work).await.ok_or(io::ErrorKind::TimedOut)?
+    }
+
+    /// Waits for as long as one of [`COPIES`] should take over a piece of `bytes`.
+    pub(crate) async fn pace_copy(&self, bytes: usize) {
+        let ms = 1000 * (COPIES * bytes) as u64 / self.config.copy_bytes_per_s.max(1);
+        self.runtime.sleep(ms).await;
+    }
+
+    /// Waits until `find` finds something.
+    pub(crate) async fn until<T>(&self, mut find: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(found) = find(&mut self.state()) {
+                return found;
+            }
+            changed.await;
+        }
+    }
+
+    pub(crate) fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let result = change(&mut self.state());
+        self.changed.notify_waiters();
+        result
+    }
+
+    pub(crate) fn map(&self) -> Option<Arc<ClusterMap>> {
+        self.state().map.clone()
+    }
+
+    pub(crate) fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The entries of `all`, beginning after `last`, so that shards take turns.
+pub(crate) fn in_turn<T>(
+    all: &BTreeMap<ShardId, T>,
+    last: ShardId,
+) -> impl Iterator<Item = (ShardId, &T)> {
+    all.range(last + 1..).chain(all.range(..=last)).map(|(shard, it)| (*shard, it))
+}

@@ -1,0 +1,165 @@
+//! Storing, finding and fetching pieces for devices, whom their gateway has already checked.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{StreamExt, TryStreamExt};
+use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_wire::{Answer, Denial, Failure, Outage};
+
+use crate::{Bucket, Call, FileService, PieceName, Reply};
+
+/// How long one node is waited for when others could answer.
+const HEDGE_MS: u64 = 250;
+/// How many questions about one file are with the bucket at once.
+const BUCKET_QUESTIONS: usize = 16;
+
+/// What a gateway asks for.
+#[derive(Clone, Debug)]
+pub enum Task {
+    /// Answered `Done` once a majority of the shard's homes has synced the piece.
+    Put(PieceName, Bytes),
+    /// Answered `Piece`.
+    Get(PieceName),
+    /// Answered `MissingPieces`, with those of a file's pieces that no majority has.
+    Check(ShardId, Vec<PieceName>),
+}
+
+fn unavailable(why: Outage) -> Failure {
+    Failure::Unavailable { why, retry_ms: if why == Outage::DiskFull { 1000 } else { 250 } }
+}
+
+fn bucket_failed(error: io::Error) -> Failure {
+    tracing::warn!(%error, "the bucket failed");
+    unavailable(Outage::Bucket)
+}
+
+fn missing(held: impl IntoIterator<Item = bool>) -> Answer {
+    Answer::MissingPieces((0..).zip(held).filter(|(_, is_held)| !is_held).map(|it| it.0).collect())
+}
+
+impl FileService {
+    /// Does a task. It ends, whatever happens to the disk and the peers.
+    pub async fn run(self: Arc<Self>, task: Task) -> Result<Answer, Failure> {
+        match (task, &self.config.bucket) {
+            (Task::Put(name, bytes), _) if !name.fits(&bytes) => {
+                Err(Denial::Malformed("the piece does not have its hash".into()).into())
+            }
+            (Task::Put(name, bytes), Some(bucket)) => {
+                self.in_time(bucket.put(name, bytes)).await.map_err(bucket_failed)?;
+                Ok(Answer::Done)
+            }
+            (Task::Put(name, bytes), None) => self.put(name, bytes).await,
+            (Task::Check(_, names), Some(bucket)) => {
+                self.in_time(check_bucket(&**bucket, names)).await.map_err(bucket_failed)
+            }
+            (Task::Check(shard, names), None) => self.check(shard, names).await,
+            (Task::Get(name), _) => self.get(name).await.map(Answer::Piece),
+        }
+    }
+
+    fn homes(&self, shard: ShardId) -> Vec<NodeId> {
+        self.map()
+            .and_then(|map| map.placement.get(usize::from(shard)).cloned())
+            .unwrap_or_default()
+    }
+
+    async fn put(self: &Arc<Self>, name: PieceName, bytes: Bytes) -> Result<Answer, Failure> {
+        let write = |node| {
+            let (service, call) = (self.clone(), Call::Put(name, bytes.clone()));
+            async move { service.ask(node, call).await }
+        };
+        let mut writes = FuturesUnordered::from_iter(self.homes(name.shard).into_iter().map(write));
+        let (mut needed, mut why) = (writes.len() / 2 + 1, Outage::NoMajority);
+        while (1..=writes.len()).contains(&needed) {
+            match writes.next().await {
+                Some(Reply::Done) => needed -= 1,
+                Some(Reply::Full) => why = Outage::DiskFull,
+                _ => {}
+            }
+        }
+        if needed > 0 {
+            return Err(unavailable(why));
+        }
+        // Without room, the slowest home is left to fetch the piece later.
+        if let Ok(room) = self.stragglers.clone().try_acquire_owned() {
+            self.runtime.spawn(Box::pin(async move {
+                writes.count().await;
+                drop(room);
+            }));
+        }
+        Ok(Answer::Done)
+    }
+
+    async fn check(&self, shard: ShardId, names: Vec<PieceName>) -> Result<Answer, Failure> {
+        let ask = |node| self.ask(node, Call::Has(names.clone()));
+        let mut asked = FuturesUnordered::from_iter(self.homes(shard).into_iter().map(ask));
+        let (majority, mut answers, mut copies) = (asked.len() / 2 + 1, 0, vec![0; names.len()]);
+        while copies.iter().any(|count| *count < majority) {
+            let reply = match answers < majority {
+                true => asked.next().await,
+                false => self.within(HEDGE_MS, asked.next()).await.flatten(),
+            };
+            match reply {
+                Some(Reply::Held(held)) => {
+                    answers += 1;
+                    copies.iter_mut().zip(held).for_each(|(sum, has)| *sum += usize::from(has));
+                }
+                Some(_) => {}
+                None if answers < majority => return Err(unavailable(Outage::NoMajority)),
+                None => break,
+            }
+        }
+        Ok(missing(copies.into_iter().map(|count| count >= majority)))
+    }
+
+    async fn get(&self, name: PieceName) -> Result<Bytes, Failure> {
+        let (bytes, lacking) = self.find(name).await?;
+        let homes = self.homes(name.shard);
+        if let Some(node) = lacking.into_iter().find(|node| homes.contains(node)) {
+            self.within(HEDGE_MS, self.ask(node, Call::Put(name, bytes.clone()))).await;
+        }
+        Ok(bytes)
+    }
+
+    /// A sound copy from any node, and the nodes that were found to lack one. A former home has
+    /// its pieces until it has handed them over, so the search goes on past the homes.
+    pub(crate) async fn find(&self, name: PieceName) -> Result<(Bytes, Vec<NodeId>), Failure> {
+        let sources = self.sources(name.shard);
+        let (mut unasked, mut asked) = (sources.iter().copied(), FuturesUnordered::new());
+        let mut lacking = Vec::new();
+        loop {
+            let ask = |node| async move { (node, self.ask(node, Call::Get(name)).await) };
+            asked.extend(unasked.next().map(ask));
+            match self.within(HEDGE_MS, asked.next()).await {
+                Some(Some((_, Reply::Piece(bytes)))) => return Ok((bytes, lacking)),
+                Some(Some((node, Reply::Missing))) => lacking.push(node),
+                Some(None) => break,
+                _ => {}
+            }
+        }
+        Err(match (lacking.len() == sources.len().max(1), &self.config.bucket) {
+            (true, _) => Denial::FileLost.into(),
+            (false, Some(_)) => unavailable(Outage::Bucket),
+            (false, None) => unavailable(Outage::NoMajority),
+        })
+    }
+
+    /// The homes, the other nodes, and the homes again, since a piece may be on its way to them.
+    fn sources(&self, shard: ShardId) -> Vec<NodeId> {
+        let (me, Some(map)) = (self.config.me, self.map()) else { return Vec::new() };
+        let mut homes = if self.config.bucket.is_some() { vec![me] } else { self.homes(shard) };
+        let members = map.nodes.iter().filter(|(_, member)| member.state.is_in_cluster());
+        let others = Vec::from_iter(members.map(|it| *it.0).filter(|id| !homes.contains(id)));
+        let state = self.state();
+        homes.sort_by_key(|node| (*node != me, state.laggards.contains(node)));
+        if others.is_empty() { homes } else { [&homes[..], &others, &homes].concat() }
+    }
+}
+
+async fn check_bucket(bucket: &dyn Bucket, names: Vec<PieceName>) -> io::Result<Answer> {
+    let held = stream::iter(names).map(|name| bucket.has(name)).buffered(BUCKET_QUESTIONS);
+    Ok(missing(held.try_collect::<Vec<_>>().await?))
+}

@@ -1,0 +1,108 @@
+//! Plans for files. Shards say who may do what, and the node's file service moves the pieces.
+
+use lanternpost_files::{PieceName, Task};
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Asker, Command, FileCharge, FileCommand, Outcome, Query, Upload};
+use lanternpost_wire::{Answer, ChatId, Denial, Failure, FileId, Piece, Request};
+
+use super::{Plan, Planned, Step, answer, unexpected};
+use crate::gateway::router::Freshness;
+
+/// A piece takes whole blocks of a disk.
+const BLOCK_BYTES: u64 = 4096;
+
+/// A member's call about a file of `chat`.
+#[derive(Clone, Copy)]
+pub(crate) struct FileCall {
+    pub account: AccountId,
+    pub asker: Asker,
+    pub chat: ChatId,
+    pub shard: ShardId,
+    pub at_ms: u64,
+    /// What an account's files may take by default.
+    pub limit_bytes: u64,
+}
+
+impl FileCall {
+    pub fn plan(self, request: Request) -> Planned {
+        let Self { account, asker, chat, .. } = self;
+        match request {
+            Request::StoreFile { pieces, .. } => self.store(pieces),
+            // If a replica is behind, the piece only goes to waste.
+            Request::PutPiece { file, index, ciphertext, .. } => {
+                let query = Query::OwnFile { account, asker, chat, file };
+                Step::Ask(query, Freshness::Any).then(move |outcome| {
+                    let (name, bytes) = self.piece(outcome, index)?;
+                    Denial::check_limit("the piece's size", ciphertext.len(), bytes as usize)?;
+                    run(Task::Put(name, ciphertext), answer)
+                })
+            }
+            Request::GetPiece { file, index, .. } => {
+                Step::current(Query::SentFile { account, asker, chat, file })
+                    .then(move |outcome| run(Task::Get(self.piece(outcome, index)?.0), answer))
+            }
+            _ => unexpected(),
+        }
+    }
+
+    /// A piece of the file that a shard has answered with, and the size that was charged for it.
+    fn piece(self, outcome: Outcome, index: u32) -> Result<(PieceName, u32), Failure> {
+        let Outcome::File(Upload { number, pieces }, _) = outcome else { return unexpected() };
+        let beyond = || Denial::Malformed("the file has no such piece".into());
+        let &Piece { hash, bytes } = pieces.get(index as usize).ok_or_else(beyond)?;
+        Ok((PieceName { shard: self.shard, upload: number, hash }, bytes))
+    }
+
+    fn store(self, pieces: Vec<Piece>) -> Planned {
+        let Self { account, asker, chat, .. } = self;
+        let file = FileId::of(&chat, &account, &pieces);
+        Step::current(Query::OwnFile { account, asker, chat, file }).with_result(move |found| {
+            match found {
+                Ok(Outcome::File(upload, is_whole)) => self.resume(file, &upload, is_whole),
+                Err(Failure::Denied(Denial::NoSuchFile)) => self.reserve(file, pieces),
+                found => found.and_then(|_| unexpected()),
+            }
+        })
+    }
+
+    fn reserve(self, file: FileId, pieces: Vec<Piece>) -> Planned {
+        let Self { account, chat, at_ms, limit_bytes: default_limit_bytes, .. } = self;
+        let size = |piece: &Piece| u64::from(piece.bytes.max(1)).next_multiple_of(BLOCK_BYTES);
+        let (charge, bytes) = (FileCharge { account, file, at_ms }, pieces.iter().map(size).sum());
+        let all = Answer::MissingPieces((0..pieces.len() as u32).collect());
+        change(FileCommand::Charge { charge, bytes, default_limit_bytes }).then(move |_| {
+            change(FileCommand::Reserve { chat, charge, pieces }).then(|_| Ok(Plan::Answer(all)))
+        })
+    }
+
+    /// A whole file is checked too, so that its sender can give back what has been lost.
+    fn resume(self, file: FileId, upload: &Upload, is_whole: bool) -> Planned {
+        let (Self { chat, shard, at_ms, .. }, number) = (self, upload.number);
+        run(Task::Check(shard, PieceName::all(shard, upload)), move |outcome| match &outcome {
+            Outcome::Answer(Answer::MissingPieces(missing)) if missing.is_empty() && !is_whole => {
+                change(FileCommand::Complete { chat, file, number, at_ms })
+                    .then(|_| answer(outcome))
+            }
+            _ => answer(outcome),
+        })
+    }
+}
+
+/// If this is cut short between its two steps, one file stays on its account's bill.
+pub(super) fn expire(shard: ShardId, at_ms: u64) -> Planned {
+    change(FileCommand::Expire { shard, at_ms }).then(move |outcome| match outcome {
+        Outcome::Refund(charge) => {
+            change(FileCommand::Refund(charge)).then(move |_| expire(shard, at_ms))
+        }
+        outcome => answer(outcome),
+    })
+}
+
+fn change(command: FileCommand) -> Step {
+    Step::Do(Command::File(command))
+}
+
+fn run(task: Task, then: impl FnOnce(Outcome) -> Planned + Send + 'static) -> Planned {
+    Ok(Plan::File(task, Box::new(|mut results| then(results.pop().unwrap_or_else(unexpected)?))))
+}

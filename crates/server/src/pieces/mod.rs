@@ -1,0 +1,40 @@
+//! Where files' pieces are kept: in a folder, or in a bucket.
+
+mod folder;
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::folder::PieceFolder;
+
+/// The folder of pieces in a node's data, and in a backup.
+pub const FOLDER: &str = "files";
+
+/// A node's settings under `[files]`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FileSettings {
+    /// What the files of an account may take, unless it has a limit of its own.
+    pub account_bytes: u64,
+    /// The free space that pieces leave on their disk. By default that follows the disk's size.
+    pub reserve_bytes: Option<u64>,
+}
+
+impl Default for FileSettings {
+    fn default() -> Self {
+        let account_bytes = lanternpost_node::Limits::default().account_file_bytes;
+        Self { account_bytes, reserve_bytes: None }
+    }
+}
+
+impl FileSettings {
+    /// The pieces of the node whose data is in `data`.
+    pub fn folder(&self, data: &Path) -> PieceFolder {
+        PieceFolder::new(data.join(FOLDER), self.reserve_bytes)
+    }
+
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}

@@ -1,0 +1,104 @@
+//! The threads of a node's [`FileService`]. The core only passes pieces on, by reference.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::BoxFuture;
+use lanternpost_files::{Call, Config, FileService, Reply, Runtime, Task};
+use lanternpost_node::Inquiry;
+use lanternpost_replica::{NodeId, NodeInfo, ShardId};
+use lanternpost_store::{FileLog, Outcome};
+use lanternpost_wire::{Answer, Failure};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio_rustls::server::TlsStream;
+
+use super::piece_links::{self, PieceLinks};
+use super::{Shared, orders, process, workers};
+use crate::control;
+use crate::pki::Credentials;
+
+/// A running file service.
+pub(super) struct Files {
+    pub service: Arc<FileService>,
+    threads: tokio::runtime::Runtime,
+}
+
+impl Files {
+    pub fn start(shared: &Arc<Shared>, credentials: &Credentials, cpus: usize) -> Result<Self> {
+        let threads = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(cpus.div_ceil(4).min(4))
+            .thread_name("files")
+            .on_thread_start(|| process::yield_cpu(process::FEEDER_NICENESS))
+            .enable_all()
+            .build()?;
+        let settings = &shared.settings;
+        let disk = settings.files.folder(&settings.data);
+        disk.tidy()
+            .with_context(|| format!("can't use the files in {}", settings.data.display()))?;
+        let config = Config {
+            me: settings.node.id,
+            disk: Arc::new(disk),
+            bucket: None,
+            copy_bytes_per_s: settings.tuning.copy_bytes_per_s,
+        };
+        let (links, handle) = (PieceLinks::new(credentials)?, threads.handle().clone());
+        let runtime = Threads { shared: shared.clone(), handle, links };
+        Ok(Self { service: FileService::start(config, Arc::new(runtime)), threads })
+    }
+
+    /// Does a gateway's task.
+    pub fn run(&self, task: Task, done: impl FnOnce(Result<Answer, Failure>) + Send + 'static) {
+        let running = self.service.clone().run(task);
+        self.threads.spawn(async { done(running.await) });
+    }
+
+    /// Takes over a peer's connection.
+    pub fn serve(&self, shared: Arc<Shared>, peer: NodeId, tls: TlsStream<TcpStream>) {
+        self.threads.spawn(piece_links::serve(shared, self.service.clone(), peer, tls));
+    }
+}
+
+struct Threads {
+    shared: Arc<Shared>,
+    handle: Handle,
+    links: PieceLinks,
+}
+
+impl Runtime for Threads {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.handle.spawn(task);
+    }
+
+    fn sleep(&self, ms: u64) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(Duration::from_millis(ms)))
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        let shared = self.shared.clone();
+        self.handle.spawn_blocking(move || {
+            workers::act_out_disk_delay(&shared);
+            work();
+        });
+    }
+
+    fn call(&self, peer: NodeInfo, call: Call) -> BoxFuture<'_, Reply> {
+        Box::pin(async move {
+            let reply = self.links.call(&self.shared, &peer, &call).await;
+            let note =
+                |error: &_| tracing::debug!("no piece from or to node {}: {error:#}", peer.id);
+            reply.inspect_err(note).unwrap_or(Reply::Failed)
+        })
+    }
+
+    fn file_log(&self, shard: ShardId, after: u64) -> BoxFuture<'_, Option<FileLog>> {
+        Box::pin(async move {
+            let reply =
+                orders::inquire(&self.shared, vec![Inquiry::AnyFileLog(shard, after)]).await;
+            let Ok(control::Reply::Outcomes(mut outcomes, ..)) = reply else { return None };
+            let Some(Ok(Outcome::FileLog(page))) = outcomes.pop() else { return None };
+            Some(page)
+        })
+    }
+}

@@ -1,0 +1,299 @@
+//! Which files a shard's conversations have. Their pieces are kept elsewhere.
+//!
+//! A file is *reserved*, is *whole* once a majority holds each piece, and is then sent with a message.
+//! One that is never sent expires. The shard's *file log* tells the nodes what to keep and to delete.
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, ShardId};
+use lanternpost_wire::limits::UPLOAD_LIFE_MS;
+use lanternpost_wire::{Answer, ChatId, Denial, FileId, Piece};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{Key, Space, decode};
+use crate::{FileCharge, Outcome, Placed, file_quota};
+
+/// The most events in a page of the file log.
+const PAGE_EVENTS: usize = 64;
+/// The most messages that carry one file.
+const MAX_SENDS: usize = 256;
+
+/// One reservation of a file. Its pieces are stored under its number, so deleting those of an
+/// expired upload can't touch a later upload of the same bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Upload {
+    /// The shard's index at the reservation. Its high bits count the eras.
+    #[n(0)]
+    pub number: u64,
+    /// In the file's order.
+    #[n(1)]
+    pub pieces: Vec<Piece>,
+}
+
+/// What has become of an upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub enum FileEvent {
+    /// Its pieces are to be kept.
+    #[n(0)]
+    Whole(#[n(0)] Upload),
+    /// Its pieces are to be deleted.
+    #[n(1)]
+    Expired(#[n(0)] Upload),
+}
+
+/// A page of a shard's file log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct FileLog {
+    /// Oldest first.
+    #[n(0)]
+    pub events: Vec<FileEvent>,
+    /// The position that the page reaches.
+    #[n(1)]
+    pub until: u64,
+}
+
+/// A change to a shard's files, or to an account's allowance for them.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum FileCommand {
+    /// Counts a file's `bytes` against its account, once. Denied past the account's limit.
+    #[n(0)]
+    Charge {
+        #[n(0)]
+        charge: FileCharge,
+        #[n(1)]
+        bytes: u64,
+        #[n(2)]
+        default_limit_bytes: u64,
+    },
+    /// Takes that back, unless the file has been charged again since.
+    #[n(1)]
+    Refund(#[n(0)] FileCharge),
+    /// Reserves a file that has been charged. Safe to repeat.
+    #[n(2)]
+    Reserve {
+        #[n(0)]
+        chat: ChatId,
+        #[n(1)]
+        charge: FileCharge,
+        #[n(2)]
+        pieces: Vec<Piece>,
+    },
+    /// Says that a majority holds each piece of the upload with this `number`. Safe to repeat.
+    #[n(3)]
+    Complete {
+        #[n(0)]
+        chat: ChatId,
+        #[n(1)]
+        file: FileId,
+        #[n(2)]
+        number: u64,
+        #[n(3)]
+        at_ms: u64,
+    },
+    /// Ends the oldest upload that was never sent, and is then answered [`Outcome::Refund`], if it is due.
+    #[n(4)]
+    Expire {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        at_ms: u64,
+    },
+}
+
+impl Placed for FileCommand {
+    fn shard(&self, shards: u16) -> ShardId {
+        match self {
+            Self::Charge { charge, .. } | Self::Refund(charge) => charge.account.shard(shards),
+            Self::Reserve { chat, .. } | Self::Complete { chat, .. } => chat.shard(shards),
+            Self::Expire { shard, .. } => *shard,
+        }
+    }
+}
+
+/// What a node must know of a shard's files without reading its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Files {
+    /// The position of the file log's last event, or 0.
+    pub log_end: u64,
+    /// No upload expires before this Unix time. `None` if none is left to expire.
+    pub expiry_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct File {
+    chat: ChatId,
+    charge: FileCharge,
+    upload: Upload,
+    expiry_ms: u64,
+    /// Where the log says that it is whole.
+    logged: Option<u64>,
+    /// The messages that carry it.
+    pub seqs: Vec<u64>,
+}
+
+impl File {
+    pub fn load(chat: &ChatId, id: &FileId, kv: &Kv) -> Result<Self, Denial> {
+        Space::File.of(id).get(kv).filter(|it: &Self| it.chat == *chat).ok_or(Denial::NoSuchFile)
+    }
+
+    /// A file that `sender` may go on with, after so many `restores`.
+    pub fn own(
+        (chat, id): (&ChatId, &FileId),
+        sender: &AccountId,
+        restores: u64,
+        kv: &Kv,
+    ) -> Result<Self, Denial> {
+        let file = Self::load(chat, id, kv)?;
+        let is_usable =
+            file.charge.account == *sender && file.counts_at(restores << INDEX_ERA_SHIFT);
+        is_usable.then_some(file).ok_or(Denial::NoSuchFile)
+    }
+
+    /// An unsent upload ends with its era. Another history may have sent it or deleted it, and
+    /// may share this one's bucket.
+    fn counts_at(&self, index: u64) -> bool {
+        !self.seqs.is_empty() || self.upload.number >> INDEX_ERA_SHIFT == index >> INDEX_ERA_SHIFT
+    }
+
+    pub fn outcome(self) -> Outcome {
+        Outcome::File(self.upload, self.logged.is_some())
+    }
+
+    fn is_whole(&self) -> bool {
+        self.logged.is_some()
+    }
+
+    pub fn sendable(self) -> Result<Self, Denial> {
+        Denial::check_limit("the number of one file's messages", self.seqs.len() + 1, MAX_SENDS)?;
+        self.is_whole().then_some(self).ok_or(Denial::NoSuchFile)
+    }
+
+    /// Keeps it for good, and opens it to the readers of the message at `seq`.
+    pub fn send(mut self, seq: u64, kv: &mut Kv) {
+        self.seqs.push(seq);
+        self.expiry_key().delete(kv);
+        self.save(kv);
+    }
+
+    fn save(&self, kv: &mut Kv) {
+        Space::File.of(self.charge.file).put(kv, self);
+        if self.seqs.is_empty() {
+            self.expiry_key().put(kv, &());
+        }
+    }
+
+    fn forget(&self, kv: &mut Kv) {
+        Space::File.of(self.charge.file).delete(kv);
+        self.expiry_key().delete(kv);
+        self.logged.into_iter().for_each(|position| log_key(position).delete(kv));
+    }
+
+    fn expiry_key(&self) -> Key {
+        Space::FileExpiry.of(self.expiry_ms.to_be_bytes()).and(self.charge.file)
+    }
+}
+
+fn log_key(position: u64) -> Key {
+    Space::FileLog.of(position.to_be_bytes())
+}
+
+/// The first upload to expire, given that none does before `from_ms`.
+fn next_to_expire(from_ms: u64, kv: &Kv) -> Option<(u64, FileId)> {
+    let (mut key, _) = Space::FileExpiry.key().page(kv, Some(&from_ms.to_be_bytes()), 1).pop()?;
+    Some((u64::from_be_bytes(key.take()), FileId(key.take())))
+}
+
+impl Files {
+    pub(crate) fn load(kv: &Kv) -> Self {
+        Space::Files.key().get(kv).unwrap_or_default()
+    }
+
+    fn save(&self, kv: &mut Kv) {
+        Space::Files.key().put(kv, self);
+    }
+
+    /// `index` is the shard's, as accounts know it.
+    pub(crate) fn execute(
+        &mut self,
+        command: FileCommand,
+        index: u64,
+        kv: &mut Kv,
+    ) -> Result<Outcome, Denial> {
+        match command {
+            FileCommand::Charge { charge, bytes, default_limit_bytes } => {
+                file_quota::charge(charge, bytes, default_limit_bytes, kv)?
+            }
+            FileCommand::Refund(charge) => file_quota::refund(charge, kv),
+            FileCommand::Reserve { chat, charge, pieces } => {
+                self.reserve(chat, charge, Upload { number: index, pieces }, kv)
+            }
+            FileCommand::Complete { chat, file, number, at_ms } => {
+                let file = File::load(&chat, &file, kv)?;
+                if file.upload.number != number || !file.counts_at(index) {
+                    return Err(Denial::NoSuchFile);
+                }
+                self.complete(file, index, at_ms, kv);
+            }
+            FileCommand::Expire { at_ms, .. } => return Ok(self.expire(index, at_ms, kv)),
+        }
+        Ok(Outcome::Answer(Answer::Done))
+    }
+
+    fn reserve(&mut self, chat: ChatId, charge: FileCharge, upload: Upload, kv: &mut Kv) {
+        match File::load(&chat, &charge.file, kv) {
+            Ok(mut file) if file.counts_at(upload.number) => {
+                file.charge.at_ms = file.charge.at_ms.max(charge.at_ms);
+                return file.save(kv);
+            }
+            Ok(outdated) => outdated.forget(kv),
+            Err(_) => {}
+        }
+        let expiry_ms = self.expiry_from(charge.at_ms);
+        File { chat, charge, upload, expiry_ms, logged: None, seqs: Vec::new() }.save(kv);
+        self.save(kv);
+    }
+
+    fn complete(&mut self, mut file: File, index: u64, at_ms: u64, kv: &mut Kv) {
+        if !file.is_whole() {
+            file.expiry_key().delete(kv);
+            (file.logged, file.expiry_ms) = (Some(index), self.expiry_from(at_ms));
+            file.save(kv);
+            self.log(index, &FileEvent::Whole(file.upload), kv);
+        }
+    }
+
+    fn expiry_from(&mut self, now_ms: u64) -> u64 {
+        let expiry_ms = now_ms.saturating_add(UPLOAD_LIFE_MS);
+        self.expiry_ms = Some(self.expiry_ms.map_or(expiry_ms, |next| next.min(expiry_ms)));
+        expiry_ms
+    }
+
+    fn expire(&mut self, index: u64, now_ms: u64, kv: &mut Kv) -> Outcome {
+        let next = self.expiry_ms.and_then(|from_ms| next_to_expire(from_ms, kv));
+        self.expiry_ms = next.map(|(expiry_ms, _)| expiry_ms);
+        self.save(kv);
+        let due = next.filter(|(expiry_ms, _)| *expiry_ms <= now_ms);
+        let Some(file) = due.and_then(|(_, id)| Space::File.of(id).get::<File>(kv)) else {
+            return Outcome::Answer(Answer::Done);
+        };
+        file.forget(kv);
+        if file.counts_at(index) {
+            self.log(index, &FileEvent::Expired(file.upload), kv);
+        }
+        Outcome::Refund(file.charge)
+    }
+
+    fn log(&mut self, position: u64, event: &FileEvent, kv: &mut Kv) {
+        log_key(position).put(kv, event);
+        self.log_end = position;
+        self.save(kv);
+    }
+
+    pub(crate) fn page(&self, after: u64, kv: &Kv) -> FileLog {
+        let mut rows = Space::FileLog.key().page(kv, Some(&after.to_be_bytes()), PAGE_EVENTS);
+        let last = rows.get_mut(PAGE_EVENTS - 1).map(|(key, _)| u64::from_be_bytes(key.take()));
+        let events = rows.iter().map(|(_, event)| decode(event)).collect();
+        FileLog { events, until: last.unwrap_or(self.log_end) }
+    }
+}
