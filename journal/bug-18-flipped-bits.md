@@ -114,15 +114,31 @@ The 14 were not read by any command. So the notes help less with the real store 
 
 The last row was a form that the toy had hidden. A replica that met its damage while the store was opened was set aside again at once, and never asked. One that comes back for its vote now stays, answers nothing, and opens its store as it applies a command: from memory, with each miss loaded or borrowed.
 
+## A damaged checkpoint, or index
+
+A replica whose checkpoint lay in the bad block lost all its keys, since nothing said what commands they were of. So did one whose index of history lay there.
+
+| Option | Verdict |
+|---|---|
+| Take the checkpoint from the log's note of the last flush. | Unsound. The note is written after the flush, so after a crash it names the one before. |
+| Write that note first. | It then names a flush that may not have happened, and each flush waits for the log. |
+| **Keep the checkpoint at both ends of the replica's keys, in the same write.** | Built. It adds about 25 bytes to a flush. A block that takes both leaves no key to trust either. |
+
+The salvage also asks only for the newest checkpoint now, where any damaged older one used to count. A lost index now makes the history part of the gap, and keeps the keys. Records are lent like keys.
+
+`a_copy_is_pieced_together_although_a_checkpoint_is_damaged_too`, and its twin for the index, still failed after that. The keys beside the checkpoint are those that every command reads, and each loan waited for a tick, so a replica
+applied nine entries a second. It now asks at once. The salvage's own test flips a bit in every block of three replicas.
+
 ## What is left
 
 Each needs a lost disk and damaged keys on both others. The first two have tests that begin with `known_issue_a_key_is_lent`.
 
 - The fellow has flushed both the command and a change to the key. Only if the command's result also fell into the fellow's own damage is the data really gone.
 - The fellow has flushed over 16 times since.
-- The replica's checkpoint is damaged too, so nothing says what commands its keys are of. We read this, and did not test it.
+- The command needs a record whose index is lost, and the fellow has flushed the command. No note says when a record was appended.
 
-The same key on both disks is gone in any case.
+The same key on both disks is gone in any case. A bad block that holds all of one replica's part of a table takes both checkpoints, and may hide a change to any key.
+That replica is then as lost as a disk. The cluster's map is so small that this is its usual case.
 
 ## Attempts to break it
 

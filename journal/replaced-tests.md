@@ -396,3 +396,8 @@ The second drops no assertion, but no test now opens a link while the worker is 
 |---|---|
 | `known_issue_*_line_of_65_devices` | Its story now must hold for 256 devices, and is a known issue at 257. |
 | `known_issue_*_loses_her_last_change_for_good` | Its story now must hold for 1 and 31 unseen changes, and is a known issue at 32. |
+
+## A salvage keeps more
+
+`a_slot_comes_out_whole_or_with_a_gap_or_with_only_its_history_or_empty` demanded that some bad block costs a replica its checkpoint, which [none now does](bug-18-flipped-bits.md#a-damaged-checkpoint-or-index).
+`a_bad_block_costs_only_the_keys_near_it_or_a_history_and_never_a_checkpoint` replaces it, with 90 places for 9. `a_slot_that_has_lost_both_checkpoints_is_no_replica_any_more` has the old outcome.

@@ -9,7 +9,7 @@ A bad run of history is fetched from another replica. But all replicas of a node
 | Fetch the block or the table from a peer | Tables differ from node to node. |
 | Drop the table, or skip the block | An older value of a key would come back from a lower level, with no sign. |
 | A tree for each replica | Seven syncs for each replica in each flush. Not built. |
-| **Copy what is sound into a new tree at the next start** | Chosen. At first a replica was kept whole, or lost all its keys. It now [loses only those near the block](bug-18-flipped-bits.md#two-trees-that-were-salvaged), unless its checkpoint or index is there too. |
+| **Copy what is sound into a new tree at the next start** | Chosen. At first a replica was kept whole, or lost all its keys. It now [loses only those near the block](bug-18-flipped-bits.md#two-trees-that-were-salvaged), unless both copies of its checkpoint are there too. |
 
 A replica that has lost its keys has no checkpoint, so it can't open or vote, like any damaged one. If its index of history reads whole, the copy that replaces it builds on that history.
 

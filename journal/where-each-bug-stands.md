@@ -60,7 +60,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 15 | [A past member's new device could not read a long group](bug-15-long-proof.md) | fixed |  |
 | 16 | [`node join` and `cluster init` overwrote keys that can't be replaced](bug-16-keys-overwritten.md) | fixed |  |
 | 17 | [One account could write a value too large to copy](bug-17-value-too-large-to-copy.md) | fixed |  |
-| 18 | [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md) | partly fixed | No copy is pieced together if a replica needs a damaged key for a command that its only fellow has flushed, along with a change to that key or over 16 flushes ago: *tried and failed*, with two kinds of loan. Nor if it has lost its checkpoint, which says what commands its keys are of: *not reached*. |
+| 18 | [One flipped bit failed every backup, two stopped a shard, and the scrub forgot its place](bug-18-flipped-bits.md) | partly fixed | No copy is pieced together if a replica needs a damaged key for a command that its only fellow has flushed, along with a change to that key or over 16 flushes ago: *tried and failed*, with two kinds of loan. The same goes for a record whose index it has lost. A lost checkpoint no longer matters. |
 | 19 | [New folders and a node's first log file were never synced](bug-19-unsynced-folders.md) | fixed |  |
 | 20 | [A removal is called confirmed from a count of facts](bug-20-confirmed-from-a-count.md) | fixed |  |
 | 21 | [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md) | partly fixed | A removal from 0.2.0 stays lost if it misses today's threshold, and waits if only its author has it: *impossible*. A late removal that would only void a policy stays lost, and stops no one: *impossible*. |

@@ -36,6 +36,7 @@ impl Flushed {
         if let Some(layout) = self.layout.get() {
             return Ok(layout);
         }
+        self.gap.as_ref().map_or(Ok(()), Gap::check_history)?;
         let first_runs = || self.version.range(Index::of(self.slot, 0).between((0, 0), END));
         let layout = match self.version.get(&key(self.slot, LAYOUT, &[]))? {
             Some(bytes) => stored::decode(&bytes)?,

@@ -14,8 +14,11 @@ const FIRST_RUNS: u8 = 2;
 pub(super) const LAYOUT: u8 = 3;
 /// Other runs, by generation, log and last position.
 const RUNS: u8 = 4;
-/// It sorts last, so that it is the last to be erased.
+/// It sorts after the keys and runs, so that it is the last to be erased.
 pub(super) const GAP: u8 = 5;
+/// The checkpoint again. With one at each end of the slot, a bad block that takes both leaves no key
+/// that can be trusted either.
+pub(super) const SPARE_CHECKPOINT: u8 = 6;
 pub(super) const PREFIX_BYTES: usize = 5;
 
 pub(super) fn key(slot: Slot, space: u8, rest: &[u8]) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! What a host needs of a disk: one shared log, and a store for applied state.
 
 mod cached;
+mod checkpoint;
 mod flushed;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
@@ -240,7 +241,7 @@ pub(crate) trait StateStore: Send + Sync {
     fn is_cut_short(&self, _: Slot) -> Result<bool, DiskError> {
         Ok(false)
     }
-    /// Whether a salvage has lost some of a slot's keys, and kept the others.
+    /// Whether a salvage has lost some of a slot's keys, or its history, and kept the rest.
     fn has_gap(&self, _: Slot) -> bool {
         false
     }

@@ -1,8 +1,8 @@
 //! Making a new tree from a damaged one, so that a bad block costs only the keys near it.
 //!
-//! A slot that is damaged only among its keys keeps all but a [`Gap`]. Any other loses its checkpoint
-//! and its keys, so it is no replica any more. It keeps its history if the index of that is whole, and
-//! a copy then has only the keys to bring.
+//! A damaged slot keeps all but a [`Gap`]. One that has lost both of its checkpoints loses its keys too,
+//! so it is no replica any more. Either keeps its history if the index of that is whole, and a copy then
+//! has only keys to bring.
 
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,10 +10,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::gap::Gap;
-use super::index::{CHECKPOINT, GAP, KEY, key};
+use super::index::{CHECKPOINT, GAP, KEY, SPARE_CHECKPOINT, key};
 use super::state::CONDEMNED;
 use super::tree::{Change, Changes, Tree, Version};
-use super::{DiskError, Pairs, Slot, read_twice, sync_folder};
+use super::{DiskError, Pairs, Slot, checkpoint, read_twice, sync_folder};
 use crate::stored::NO_CHECKPOINT;
 
 const STEP_BYTES: usize = 8 << 20;
@@ -51,35 +51,49 @@ pub(super) fn salvage(dir: &Path, slots: &[Slot], aside: &Path) -> Result<(), Di
 /// Says whether the slot keeps its history.
 fn copy_slot(old: &Arc<Version>, new: &Tree, slot: Slot) -> Result<bool, DiskError> {
     let [start, keys, index, gap_key, end] =
-        [CHECKPOINT, KEY, KEY + 1, GAP, GAP + 1].map(|space| key(slot, space, &[]));
-    let is_whole = |from: &[u8], to: &[u8]| match read_twice(|| {
-        old.sweep(from, to).try_for_each(|pair| pair.map(drop))
-    }) {
-        Err(DiskError::Damaged(_)) => Ok(false),
-        outcome => outcome.map(|()| true),
+        [CHECKPOINT, KEY, KEY + 1, GAP, SPARE_CHECKPOINT + 1].map(|space| key(slot, space, &[]));
+    let sweep = |from: &[u8], to: &[u8]| -> Pairs {
+        // Even an empty sweep would read the block that it lies in.
+        if from < to { old.sweep(from, to) } else { Box::new(std::iter::empty()) }
+    };
+    let is_whole = |from: &[u8], to: &[u8]| {
+        if_sound(|| sweep(from, to).try_for_each(|pair| pair.map(drop))).map(|it| it.is_some())
     };
     if is_whole(&start, &end)? {
-        return copy(old.sweep(&start, &end), new).map(|()| true);
+        return copy(sweep(&start, &end), new).map(|()| true);
     }
-    let keeps_history = is_whole(&index, &end)?;
-    if keeps_history && is_whole(&start, &keys)? {
-        let mut gap = Gap::find(old, slot)?;
-        if let Some(earlier) = Gap::load(old, slot)? {
-            gap = Gap { from: gap.from.min(earlier.from), until: gap.until.max(earlier.until) };
-        }
-        if is_whole(&start, &gap.from)? && is_whole(&gap.until, &gap_key)? {
-            tracing::error!(slot, "a replica has lost some of its keys");
-            new.write(vec![gap.put(slot)])?;
-            let sound = old.sweep(&start, &gap.from).chain(old.sweep(&gap.until, &gap_key));
-            return copy(Box::new(sound), new).map(|()| true);
+    let keeps_history = is_whole(&index, &gap_key)?;
+    if keeps_history {
+        copy(sweep(&index, &gap_key), new)?;
+    }
+    if let Some(Some(checkpoint)) = if_sound(|| checkpoint::load(old, slot))?
+        && let Some(earlier) = if_sound(|| Gap::load(old, slot))?
+    {
+        let among_keys = if is_whole(&keys, &index)? { None } else { Some(Gap::find(old, slot)?) };
+        let gaps = [earlier, among_keys, (!keeps_history).then(|| Gap::after_keys(slot))];
+        let gap = gaps.into_iter().flatten().reduce(Gap::join);
+        let (from, until) = gap.as_ref().map_or((&index, &index), |gap| (&gap.from, &gap.until));
+        if is_whole(&keys, from)? && is_whole(until, &index)? {
+            if let Some(gap) = &gap {
+                tracing::error!(slot, keeps_history, "a replica has lost some of its state");
+                new.write(vec![gap.put(slot)])?;
+            }
+            new.write(checkpoint::set(slot, Some(&checkpoint)).into())?;
+            let sound = sweep(&keys, from).chain(sweep(until, &index));
+            return copy(Box::new(sound), new).map(|()| keeps_history);
         }
     }
     tracing::error!(slot, keeps_history, "a replica has lost its keys");
-    new.write(vec![(start, Change::Put(NO_CHECKPOINT.into()))])?;
-    if keeps_history {
-        copy(old.sweep(&index, &gap_key), new)?;
-    }
+    new.write(checkpoint::set(slot, Some(&NO_CHECKPOINT.into())).into())?;
     Ok(keeps_history)
+}
+
+/// `None` if `read` meets damage.
+fn if_sound<T>(read: impl Fn() -> Result<T, DiskError>) -> Result<Option<T>, DiskError> {
+    match read_twice(read) {
+        Err(DiskError::Damaged(_)) => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }
 
 fn copy(pairs: Pairs, new: &Tree) -> Result<(), DiskError> {
@@ -98,6 +112,7 @@ fn copy(pairs: Pairs, new: &Tree) -> Result<(), DiskError> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::ops::Bound;
 
     use bytes::Bytes;
@@ -158,12 +173,12 @@ mod tests {
         }
     }
 
-    fn flip(dir: &Path, tenth: usize) {
+    fn flip(dir: &Path, percent: usize) {
         let tables = dir.join("state/tree/tables").read_dir().unwrap();
         let table =
             tables.map(|it| it.unwrap().path()).max_by_key(|it| it.metadata().unwrap().len());
         let mut bytes = fs::read(table.as_ref().unwrap()).unwrap();
-        let at = 100 + bytes.len() * tenth / 10;
+        let at = 100 + bytes.len() * percent / 100;
         bytes[at] ^= 1;
         fs::write(table.unwrap(), bytes).unwrap();
     }
@@ -191,38 +206,51 @@ mod tests {
     }
 
     #[test]
-    fn a_slot_comes_out_whole_or_with_a_gap_or_with_only_its_history_or_empty() {
-        let (mut rng, mut outcomes) = (StdRng::seed_from_u64(1), [0; 4]);
-        for tenth in 0..9 {
-            let dir = tempfile::tempdir().unwrap();
-            let disk = filled(dir.path(), &mut rng);
-            let (before, keys) = (contents(&disk), [1, 2, 3].map(|slot| keys_of(&disk, slot)));
-            drop(disk);
-            flip(dir.path(), tenth);
+    fn a_bad_block_costs_only_the_keys_near_it_or_a_history_and_never_a_checkpoint() {
+        let (sound, mut outcomes) = (tempfile::tempdir().unwrap(), BTreeSet::new());
+        let disk = filled(sound.path(), &mut StdRng::seed_from_u64(1));
+        let (before, keys) = (contents(&disk), [1, 2, 3].map(|slot| keys_of(&disk, slot)));
+        drop(disk);
+        // These steps are shorter than a block.
+        for percent in 0..90 {
+            let root = tempfile::tempdir().unwrap();
+            let dir = root.path().join("copy");
+            copy_folder(sound.path(), &dir);
+            flip(&dir, percent);
 
-            let (disk, whole) = (Disk::open(dir.path()).unwrap(), outcomes[0]);
-            for ((slot, (checkpoint, [all, history])), keys) in (1..).zip(before).zip(keys) {
+            let (disk, mut damaged) = (Disk::open(&dir).unwrap(), 0);
+            for ((slot, (checkpoint, [all, history])), keys) in (1..).zip(&before).zip(&keys) {
                 let from = |at| Part::whole(&*disk.state.snapshot(slot), at).map(|it| it.pieces);
-                let found = disk.state.checkpoint(slot).unwrap().unwrap();
-                let outcome = match from(Cursor::START) {
-                    Ok(left) if left == all => 0,
-                    Err(_) => {
-                        assert!((1..500).contains(&count_lost(&disk, slot, &keys)));
-                        assert!(
-                            disk.state.has_gap(slot) && from(Cursor::Record(0, 0)) == Ok(history)
-                        );
-                        1
-                    }
-                    Ok(left) if left == history => 2,
-                    Ok(left) if left.is_empty() => 3,
-                    Ok(_) => panic!("a part passes for the whole, at {tenth} tenths"),
-                };
-                assert_eq!(found, if outcome < 2 { checkpoint } else { NO_CHECKPOINT.into() });
-                outcomes[outcome] += 1;
+                let (left, left_history) = (from(Cursor::START), from(Cursor::Record(0, 0)));
+                assert_eq!(disk.state.checkpoint(slot).unwrap().as_ref(), Some(checkpoint));
+                assert!(left.iter().all(|it| it == all), "a part passes for the whole");
+                assert!(left_history.iter().all(|it| it == history), "some history is missed");
+                assert_eq!(disk.state.has_gap(slot), left.is_err());
+                let lost = if left.is_ok() { 0 } else { count_lost(&disk, slot, keys) };
+                assert!(lost < 500, "{lost} keys were lost at {percent}%");
+                damaged += usize::from(left.is_err());
+                outcomes.insert((lost > 0, left_history.is_err()));
             }
-            assert!((1..=2).contains(&(outcomes[0] - whole)), "at {tenth} tenths");
+            assert!((1..=2).contains(&damaged), "at {percent}%");
         }
-        assert!(outcomes.iter().all(|count| *count > 0), "{outcomes:?}");
+        assert_eq!(outcomes.len(), 4, "{outcomes:?}");
+    }
+
+    #[test]
+    fn a_slot_that_has_lost_both_checkpoints_is_no_replica_any_more() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(dir.path()).unwrap();
+        disk.log.write(&[LogOp::Put(1, 0, Vec::new())]).unwrap();
+        for bytes in [10, 1_000] {
+            let keys = Arc::new([("key".into(), Some(vec![7; bytes].into()))].into());
+            let write = StateWrite::of_checkpoint(1, bytes.to_string().into());
+            disk.state.write(&[StateWrite { keys, ..write }]).unwrap();
+        }
+        drop(disk);
+        flip(dir.path(), 0);
+        let state = Disk::open(dir.path()).unwrap().state;
+        assert_eq!(state.checkpoint(1), Ok(Some(NO_CHECKPOINT.into())));
+        assert_eq!(state.get(1, b"key"), Ok(None));
     }
 
     #[test]
@@ -239,8 +267,8 @@ mod tests {
         }
         let (keys, mut lost) = (keys_of(&disk, 1), 0);
         drop(disk);
-        for tenth in [3, 5] {
-            flip(dir.path(), tenth);
+        for percent in [30, 50] {
+            flip(dir.path(), percent);
             let now = count_lost(&Disk::open(dir.path()).unwrap(), 1, &keys);
             assert!((lost + 1..1_000).contains(&now), "{lost} keys were lost, and then {now}");
             lost = now;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::flushed::Flushed;
 use super::gap::Gap;
-use super::index::{CHECKPOINT, GAP, Index, KEY, LAYOUT, PREFIX_BYTES, key};
+use super::index::{GAP, Index, KEY, LAYOUT, PREFIX_BYTES, SPARE_CHECKPOINT, key};
 use super::layout::{Generation, Layout};
 use super::recent::RecentRuns;
 use super::regroup::Pins;
@@ -18,7 +18,7 @@ use super::segments::{self, Appended, Batch, Segments};
 use super::tree::{Change, Changes, Keys, Tree, Version};
 use super::{
     DiskError, Miss, Pairs, Regrouped, Slot, Snapshot, StateStore, StateWrite, Steps, Tiers,
-    read_twice, sync_folder,
+    checkpoint, read_twice, sync_folder,
 };
 use crate::stored;
 
@@ -117,17 +117,17 @@ impl State {
         for writes in writes.chunk_by(|a, b| a.slot == b.slot) {
             let (slot, mut batch) = (writes[0].slot, Batch::default());
             for StateWrite { checkpoint, keys, records, .. } in writes {
-                let checkpoint = checkpoint.clone().map(Change::Put);
                 pending
                     .changes
-                    .extend(checkpoint.map(|change| (key(slot, CHECKPOINT, &[]), change)));
+                    .extend(checkpoint.iter().flat_map(|it| checkpoint::set(slot, Some(it))));
                 pending.changes.extend(keys.iter().map(|(name, value)| {
                     (key(slot, KEY, name), value.clone().map_or(Change::Delete, Change::Put))
                 }));
                 records.iter().for_each(|(&(log, pos), record)| batch.push(log, pos, record));
                 batch.close();
             }
-            if !batch.bytes().is_empty() {
+            let has_history = self.gaps.get(&slot).is_none_or(|gap| gap.check_history().is_ok());
+            if has_history && !batch.bytes().is_empty() {
                 let flushed = self.flushed(slot);
                 let mut layout =
                     self.condemn_if_damaged(read_twice(|| flushed.layout().cloned()))?;
@@ -160,12 +160,16 @@ impl State {
     }
 
     fn erase_keys(&self, slot: Slot, from: Vec<u8>) -> Result<Option<Bytes>, DiskError> {
-        let mut pairs = self.between(from, key(slot + 1, 0, &[]));
+        let mut pairs = self.between(from, key(slot, SPARE_CHECKPOINT, &[]));
         let step = pairs
             .by_ref()
             .take(ERASE_STEP_KEYS)
             .map(|pair| pair.map(|(key, _)| (key.to_vec(), Change::Delete)));
-        self.tree.write(step.collect::<Result<_, _>>()?)?;
+        let mut changes = step.collect::<Result<Changes, _>>()?;
+        if !changes.is_empty() {
+            changes.push((key(slot, SPARE_CHECKPOINT, &[]), Change::Delete));
+        }
+        self.tree.write(changes)?;
         Ok(pairs.next().transpose()?.map(|(key, _)| key))
     }
 
@@ -255,7 +259,7 @@ impl StateStore for State {
     }
 
     fn checkpoint(&self, slot: Slot) -> Result<Option<Bytes>, DiskError> {
-        self.tree.version().get(&key(slot, CHECKPOINT, &[]))
+        checkpoint::load(&self.tree.version(), slot)
     }
 
     fn get(&self, slot: Slot, name: &[u8]) -> Result<Option<Bytes>, DiskError> {
@@ -373,7 +377,7 @@ impl StateStore for State {
         if from.is_empty() && self.tree.has_table_within(&keys) {
             // This comes first and lies outside `keys`, so that no crash leaves a checkpoint with
             // half a state. Whatever the other tables still show is deleted afterwards.
-            self.commit(vec![(key(slot, CHECKPOINT, &[]), Change::Delete)])?;
+            self.commit(checkpoint::set(slot, None).into())?;
             self.tree.drop_tables(keys)?;
         }
         let from = from.to_vec().max(key(slot, 0, &[]));

@@ -106,7 +106,7 @@ impl<M: Machine> Group<M> {
     }
 
     /// Takes the result of a [`Work::Load`].
-    pub(crate) fn take_loaded(&mut self, cx: &Context<M>, mut loaded: Loaded) {
+    pub(crate) fn take_loaded(&mut self, cx: &mut Context<M>, mut loaded: Loaded) {
         let backlog = &mut self.backlog;
         loaded.reads().for_each(|read| _ = backlog.loading.remove(read));
         if self.limping {
@@ -126,6 +126,7 @@ impl<M: Machine> Group<M> {
         }
         backlog.awaited.retain(|read| backlog.loading.contains(read));
         backlog.loaded.extend(loaded);
+        self.ask_for_loan(cx);
     }
 
     /// Has the reads that failed tried again, and says since when they have been failing.

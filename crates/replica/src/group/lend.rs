@@ -110,11 +110,18 @@ impl<M: Machine> Group<M> {
         }
         if cx.now_ms >= borrowing.since_ms + BORROW_MS {
             self.kv.mark_lost();
-        } else if cx.now_ms >= borrowing.ask_at_ms
-            && let Some(read) = KeyRead::of(&borrowing.read)
+        }
+        self.ask_for_loan(cx);
+    }
+
+    pub(super) fn ask_for_loan(&mut self, cx: &mut Context<M>) {
+        let shard = self.shard();
+        if let Some(borrowing) = &mut self.backlog.loans.borrowing
+            && cx.now_ms >= borrowing.ask_at_ms
+            && !self.kv.is_lost()
         {
             borrowing.ask_at_ms = cx.now_ms + ASK_EVERY_MS;
-            let question = Item::AskKeys(shard, self.applied.at, read);
+            let question = Item::AskKeys(shard, self.applied.at, KeyRead::of(&borrowing.read));
             for id in self.applied.members.all().filter(|id| *id != self.record.id) {
                 cx.send(node_of(id), &question);
             }

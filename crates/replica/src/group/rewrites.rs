@@ -75,6 +75,8 @@ pub(super) fn is_unchanged(
     let found: BTreeSet<_> = lent.keys().map(hash).collect();
     let (start, mut until) = (span.start, span.end);
     while let Some(note) = notes.iter().find(|note| note.until == until && note.after < until)
+        // No note says when a record was appended.
+        && !lent.has_records()
         && !note.put.iter().any(|hash| found.contains(hash))
         && !note.deleted.iter().any(|key| read.covers(key))
     {

@@ -1,4 +1,6 @@
-//! Reads of keys that one replica makes for another.
+//! Reads that one replica makes for another.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use lanternpost_cbor::bytes::Blob;
@@ -18,9 +20,12 @@ pub(crate) enum KeyRead {
     /// A prefix, and the key to begin after.
     #[n(1)]
     Scan(#[n(0)] Blob, #[n(1)] Option<Blob>),
+    /// A log, its positions, and how many bytes are enough.
+    #[n(2)]
+    Records(#[n(0)] u64, #[n(1)] Range<u64>, #[n(2)] usize),
 }
 
-/// The pairs that a [`KeyRead`] has found.
+/// What a [`KeyRead`] has found.
 #[derive(Encode, Decode)]
 pub(crate) struct Lent {
     #[n(0)]
@@ -29,9 +34,15 @@ pub(crate) struct Lent {
     pairs: Vec<(Blob, Blob)>,
     #[n(2)]
     is_all: bool,
+    #[n(3)]
+    records: Vec<(u64, Blob)>,
 }
 
 impl Lent {
+    pub(crate) fn has_records(&self) -> bool {
+        !self.records.is_empty()
+    }
+
     pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
         self.pairs.iter().map(|(key, _)| &key.0[..])
     }
@@ -43,14 +54,15 @@ impl KeyRead {
         match self {
             Self::Key(own) => own.0 == key,
             Self::Scan(prefix, _) => key.starts_with(&prefix.0),
+            Self::Records(..) => false,
         }
     }
 
-    pub(crate) fn of(read: &Read) -> Option<Self> {
+    pub(crate) fn of(read: &Read) -> Self {
         match read.clone() {
-            Read::Key(key) => Some(Self::Key(Blob(key))),
-            Read::Scan { prefix, after } => Some(Self::Scan(Blob(prefix), after.map(Blob))),
-            Read::Records { .. } => None,
+            Read::Key(key) => Self::Key(Blob(key)),
+            Read::Scan { prefix, after } => Self::Scan(Blob(prefix), after.map(Blob)),
+            Read::Records { log, from, to, max_bytes } => Self::Records(log, from..to, max_bytes),
         }
     }
 }
@@ -58,8 +70,12 @@ impl KeyRead {
 impl Kv {
     /// Waits for the disk. `None` if any read of this `Kv` has failed.
     pub(crate) fn lend(&self, read: &KeyRead) -> Option<Lent> {
-        let (mut pairs, mut is_all) = (Vec::new(), true);
+        let (mut pairs, mut is_all, mut records) = (Vec::new(), true, Vec::new());
         match read {
+            KeyRead::Records(log, positions, bytes) => {
+                let found = self.records(*log, positions.clone(), *bytes);
+                records.extend(found.into_iter().map(|(pos, record)| (pos, Blob(record))));
+            }
             KeyRead::Key(Blob(key)) => pairs.extend(self.get(key).map(|it| (key.clone(), it))),
             KeyRead::Scan(Blob(prefix), after) => {
                 let (mut after, mut bytes) = (after.clone().map(|key| key.0), 0);
@@ -73,7 +89,7 @@ impl Kv {
             }
         }
         let pairs = pairs.into_iter().map(|(key, value)| (Blob(key), Blob(value))).collect();
-        (!self.is_lost()).then(|| Lent { read: read.clone(), pairs, is_all })
+        (!self.is_lost()).then(|| Lent { read: read.clone(), pairs, is_all, records })
     }
 
     /// Lets `lent` stand for what is flushed. It is of this replica's present state, so it differs
@@ -81,6 +97,10 @@ impl Kv {
     pub(crate) fn borrow(&self, lent: Lent, loaded: &mut Loaded) -> Read {
         let mut pairs = lent.pairs.into_iter().map(|(key, value)| (key.0, value.0));
         let (read, found) = match lent.read {
+            KeyRead::Records(log, Range { start: from, end: to }, max_bytes) => {
+                let records = lent.records.into_iter().map(|(pos, record)| (pos, record.0));
+                (Read::Records { log, from, to, max_bytes }, Found::Records(records.collect()))
+            }
             KeyRead::Key(key) => (Read::Key(key.0), Found::Value(pairs.next().map(|it| it.1))),
             KeyRead::Scan(prefix, after) => {
                 let after: Option<Bytes> = after.map(|key| key.0);
@@ -92,11 +112,11 @@ impl Kv {
         read
     }
 
-    /// Takes the reads that have met damaged keys out of `loaded`, so that they don't lose the replica.
+    /// Takes the reads that have met damaged keys, or a damaged index of history, out of `loaded`, so
+    /// that they don't lose the replica.
     pub(crate) fn take_damaged_keys(&self, loaded: &mut Loaded) -> Vec<Read> {
-        let is_damaged = |(read, error): &mut (Read, DiskError)| {
-            read.is_of_keys() && matches!(error, DiskError::Damaged(_))
-        };
+        let is_damaged =
+            |(_, error): &mut (Read, DiskError)| matches!(error, DiskError::Damaged(_));
         loaded.failed.extract_if(.., is_damaged).map(|(read, _)| read).collect()
     }
 }

@@ -38,6 +38,10 @@ fn damaged_at(seed: u64, places: [u64; 2]) -> World {
 fn heal(world: &mut World) {
     world.run_until(60_000, World::is_whole);
     world.compare_states();
+    check_keys(world);
+}
+
+fn check_keys(world: &mut World) {
     // They are rebuilt from the pieced copy, so all would agree on a key that it had lost.
     for (id, shard) in world.running().into_iter().flat_map(|id| [(id, 0), (id, 1)]) {
         let is_right = world.host(id).read(shard, |_, kv| {
@@ -223,6 +227,39 @@ fn a_copy_is_pieced_together_from_two_trees_that_were_salvaged() {
     }
     assert!(world.host(3).leader(0).is_some(), "the shard has stopped");
     heal(&mut world);
+}
+
+/// One node also has a bad bit in the table of its last flush, where `place` says.
+fn salvage_with_more_damage(id: NodeId, place: impl Fn(&[u8]) -> Option<usize>) {
+    let root = TempDir::new().unwrap();
+    let mut world = damaged_tables(&root);
+    (1..=2).for_each(|id| world.kill(id));
+    let mut tables = files(&folder(&root, id).join("state/tree/tables")).into_iter();
+    let newest = tables.rfind(|it| place(&fs::read(it).unwrap()).is_some()).unwrap();
+    let mut bytes = fs::read(&newest).unwrap();
+    let at = place(&bytes).unwrap();
+    bytes[at] ^= 1;
+    fs::write(newest, bytes).unwrap();
+    (1..=3).for_each(|id| real_disk::start(&mut world, &root, id));
+    world.run(60_000);
+    assert!(world.host(3).applied(0).is_some(), "the shard has stopped");
+    // The bad block may also hold all of that node's map, which has then lost two replicas of three.
+    world.run_until(60_000, |world| (1..=3).all(|id| world.host(id).status().degraded == 0));
+    check_keys(&mut world);
+}
+
+#[test]
+fn a_copy_is_pieced_together_although_a_checkpoint_is_damaged_too() {
+    // The first key shares a block with the checkpoint.
+    salvage_with_more_damage(1, |table| table.windows(5).position(|it| it == b"chain"));
+}
+
+#[test]
+fn a_copy_is_pieced_together_although_an_index_of_history_is_damaged_too() {
+    // The index follows the last key.
+    salvage_with_more_damage(2, |table| {
+        Some(table.windows(99).rposition(|it| it == [7; 99])? + 200)
+    });
 }
 
 #[test]
