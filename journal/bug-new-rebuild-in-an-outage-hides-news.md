@@ -56,13 +56,39 @@ The rebuilt device has no margin, since a margin hides news. A clock that was se
 `a_small_step_of_a_clock_dates_no_message_before_peers_have_judged_it` fails without it, and the seed passes with it.
 The server had read its steady clock at the start of a turn and its wall clock after the input, so a slow turn would have looked like a step. It now reads them together.
 
-The wait is fixed, so peers that take longer to answer correct the clock too late. A node that starts with a wrong clock has seen no step and does not wait. In twelve scripted restarts it was corrected before it saved a message, but nothing enforces that order.
+## Slips, and a node that has just started
+A second model read that fix. It does what it says, and left six gaps.
+
+| Gap | How it showed |
+|---|---|
+| A slip of up to 100 ms was no step. | A rebuilt device showed a message again, in `a_rebuild_in_an_outage_tells_news_from_history_just_after_a_clock_has_slipped`. |
+| Slips added up, so 100 ms was no bound. | One of 90 ms in each tenth of a second dated a message about 180 ms ahead (`slips_that_add_up_date_no_message`). |
+| A clock within 20 ms was never corrected. | By reading |
+| A node did not wait at its start, nor at a step before its first vote. | By reading. No scripted restart gave a wrong date, since a sign-in needs the peers too. |
+| Only new calls waited. A sign-in that was under way at a step still got its time from that clock. | By reading |
+| A thread that lost its core for 100 ms between its two clocks held all calls for 500 ms. | By reading |
+
+| Option | Outcome |
+|---|---|
+| Lower the 100 ms, and keep the fixed wait | Not built. A machine whose clock is stepped by a few milliseconds every few seconds would stall for half a second each time. |
+| Take a slip back by the steady clock | Not built, as above: after a short suspension the steady clock is the wrong one. |
+| Bound each peer's clock from both sides, and wait for those bounds | Chosen |
+
+Readings had since come to prove their age. So one reading says both how early and how late a peer's clock can be, and a fast node needs no one to tell it. The message for that is gone, with its lifetime and its floor of 20 ms.
+Each date is the node's own time, moved into the bounds that most nodes' readings prove. The bounds run on by the steady clock, so they also catch a clock that creeps.
+
+A step is now any parting of over 2 ms, which is what rounding can cause. On one virtual machine the two clocks parted by 0.04 ms in 3 s. After a step or a start, the node drops its readings, and dates nothing until most nodes agree with its clock or all have answered.
+That is one round trip after the next sweep. The 500 ms remain only as a limit, which counts again from the first peer that is heard. The server reads its clocks again if over 0.5 ms passed between them.
+
+After a step, new calls wait for that. At first they did after a start too, pings included, and `idle_nodes_that_are_far_apart_keep_no_long_line` then failed with 21 devices left in line. So a node that starts only refuses what needs a date.
+That test passes narrowly: in eight seeds, with or without the wait, the answers levelled off after 12 to 19 s.
+
+With no vote, the bounds are those of the middle clock. That also mends seed 89296's kind where all nodes are in reach, so `a_rebuild_in_an_outage_shows_nothing_again_although_the_clocks_have_no_majority` now passes.
 
 ## What is left
 Both edges need a clock that no vote corrects, so half or more of the nodes' clocks must be wrong or out of reach. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
 - `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`
-- `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_the_clocks_have_no_majority`
 
 The simulator found both kinds again, in two seeds of `cluster` at `cda6ebc`, and we traced each to its end. In both, the device lost its cache and then its connection, so its search was late.
 
@@ -74,7 +100,7 @@ The simulator found both kinds again, in two seeds of `cluster` at `cda6ebc`, an
 We weighed two narrow fixes, and built neither. Taking a date far in the future for history would mend 89296, but the same node dated the next messages only 79 and 232 ms later, and those were news.
 Moving the line up to the device's own clock would mend 104732, but a device that is a little fast would then hide news, as the line at 2 s did.
 
-A clock that slips by 0.1 s or less is [no step](#the-moment-after-a-small-step), so it dates messages for a round of readings before it is corrected.
+A corrected clock can still be out by a reading's delay one way, plus 2 ms. No exchange can do better, since a slow clock and a slow link give the same readings. That is less than a message takes to be saved and shown, unless readings are held up and entries are not.
 
 **We first argued that no fix is possible.** Let a shard be out of reach of the device's node, and go on serving others. In one run a message is saved there a second before the rebuild, by a right clock. In another it is saved a second
 after, by a clock that is 2 s slow. No word passes between the two sides meanwhile, so we held that every node and device has the same bytes in both runs.

@@ -401,3 +401,11 @@ The second drops no assertion, but no test now opens a link while the worker is 
 
 `a_slot_comes_out_whole_or_with_a_gap_or_with_only_its_history_or_empty` demanded that some bad block costs a replica its checkpoint, which [none now does](bug-18-flipped-bits.md#a-damaged-checkpoint-or-index).
 `a_bad_block_costs_only_the_keys_near_it_or_a_history_and_never_a_checkpoint` replaces it, with 90 places for 9. `a_slot_that_has_lost_both_checkpoints_is_no_replica_any_more` has the old outcome.
+
+## After the bounds on clocks
+
+| Test | Change |
+|---|---|
+| `assert_dated_right_after` | A date may be 10 ms out, where 50 were allowed. |
+| `calls_wait_for_a_moment_after_a_step_and_not_after_a_slip` | It demanded the bug. Its successor demands the same wait after a step, and after a slip too. |
+| `only_a_majority_overrules_a_clock` | A clock 1 s ahead of both peers is now corrected by their readings. It used to be by a message that this test did not send. |

@@ -153,13 +153,19 @@ mod tests {
     #[test]
     fn unknown_messages_and_fields_are_skipped_and_a_malformed_field_is_an_error() {
         let between = |odd: cbor::Unknown| {
-            let [first, last] = [1, 3].map(|it| cbor::to_vec(&PeerMessage::ClockLead(it)));
+            let [first, last] = [1, 3].map(|it| cbor::to_vec(&PeerMessage::Unfollow { shard: it }));
             parse(&[first, cbor::to_vec(&odd), last].concat()).map(|it| format!("{it:?}")).ok()
         };
-        assert_eq!(between(cbor::Unknown::new(900, (2,))).unwrap(), "[ClockLead(1), ClockLead(3)]");
-        let longer = between(cbor::Unknown::new(50, (2, "later")));
-        assert_eq!(longer.unwrap(), "[ClockLead(1), ClockLead(2), ClockLead(3)]");
-        assert_eq!(between(cbor::Unknown::new(50, ("no time",))), None);
+        assert_eq!(
+            between(cbor::Unknown::new(900, (2,))).unwrap(),
+            "[Unfollow { shard: 1 }, Unfollow { shard: 3 }]"
+        );
+        let longer = between(cbor::Unknown::new(4, (2, "later")));
+        assert_eq!(
+            longer.unwrap(),
+            "[Unfollow { shard: 1 }, Unfollow { shard: 2 }, Unfollow { shard: 3 }]"
+        );
+        assert_eq!(between(cbor::Unknown::new(4, ("no time",))), None);
     }
 
     #[test]

@@ -71,9 +71,6 @@ pub(crate) enum PeerMessage {
     },
     #[n(6)]
     Clock(#[n(0)] Reading),
-    /// The receiver's last `Clock` was so many milliseconds ahead when it came.
-    #[n(50)]
-    ClockLead(#[n(0)] u64),
     #[n(8)]
     Backup(#[n(0)] Word),
     /// Begins a round. Answering it answers all earlier ones.
@@ -116,7 +113,6 @@ impl PeerMessage {
             // These matter only to what follows them on the link, or can wait.
             Self::Presence { .. }
             | Self::Clock(_)
-            | Self::ClockLead(_)
             | Self::RunningTime(_)
             | Self::Backup(_)
             | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,

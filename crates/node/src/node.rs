@@ -406,7 +406,6 @@ impl Node {
             }
 
             PeerMessage::Clock(reading) => self.time.hear_clock(from, reading, &mut self.links),
-            PeerMessage::ClockLead(lead_ms) => self.time.clocks.hear_lead(from, lead_ms, now),
             PeerMessage::RunningTime(count) => self.time.running.hear(count),
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }

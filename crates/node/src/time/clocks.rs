@@ -14,17 +14,14 @@ const TOLERANCE_MS: u64 = 2_000;
 const READING_LASTS_MS: u64 = 1_000;
 /// How long the last vote outweighs the nodes in reach, when those are too few for a new one.
 const VOTE_LASTS_MS: u64 = 3_600_000;
-/// A peer's word that this node's clock is ahead counts for this long.
-const LEAD_LASTS_MS: u64 = 300;
 /// How long after a break calls wait for a vote, and how long peers have to settle the time.
 const DOUBT_MS: u64 = 2_000;
-/// A *step* is a turn in which this node's two clocks part by more than this.
-const STEP_MS: u64 = 100;
-/// How long calls wait after a step. Peers' words on the earlier clock lapse, and new ones come.
-const STEP_DOUBT_MS: u64 = LEAD_LASTS_MS + 200;
-
-/// A clock that is ahead by no more than this is not told so.
-const TRIFLE_MS: u64 = 20;
+/// Clocks are read in whole milliseconds, so two that agree can seem this far apart.
+const ROUNDING_MS: u64 = 2;
+/// How long calls wait for peers to judge this node's clock.
+const JUDGING_MS: u64 = 500;
+/// A reading whose age is less by this much is worth a vote at once.
+const SHARPER_MS: u64 = 20;
 
 /// The earliest and the latest of some clocks that agree.
 type Bounds = (u64, u64);
@@ -35,6 +32,21 @@ struct Heard {
     at: Time,
     /// It was on its way for no longer than this.
     age_ms: u64,
+    /// Whether it answers a stamp. Otherwise its age is only that of this process.
+    is_answer: bool,
+}
+
+impl Heard {
+    /// What the peer's clock can show by now.
+    fn bounds(&self, now: Time) -> Bounds {
+        let passed_ms = now.steady_ms.saturating_sub(self.at.steady_ms);
+        let least_ms = self.at.unix_ms.saturating_add(passed_ms);
+        (least_ms, least_ms.saturating_add(self.age_ms))
+    }
+}
+
+fn allows((from, to): Bounds, unix_ms: u64) -> bool {
+    unix_ms.clamp(from, to).abs_diff(unix_ms) <= ROUNDING_MS
 }
 
 /// What peers have said the time is.
@@ -47,14 +59,13 @@ pub(crate) struct Clocks {
     stamps_ms: BTreeMap<NodeId, (u64, u64)>,
     /// The steady time of the first turn.
     started_ms: Option<u64>,
-    /// Earlier stamps prove nothing, since a break has followed them.
+    /// Earlier stamps prove nothing, since a break or a step has followed them.
     least_stamp_ms: u64,
     /// How exact the vote is, while it is only a peer's.
     borrowed_age_ms: Option<u64>,
-    /// How far ahead each peer has found this node's clock, with the steady time when that came.
-    leads_ms: BTreeMap<NodeId, (u64, u64)>,
-    /// What takes this node's clock to most others, although it is within the tolerance.
-    trim_ms: i64,
+    /// At the last sweep, most of the cluster's clocks were no earlier than the first of these
+    /// times, and most were no later than the second. This node's own is not among them.
+    proved_ms: Option<Bounds>,
     /// What most of the cluster's nodes last agreed on, run on to the last sweep.
     vote_ms: Option<Bounds>,
     /// What most of those in reach agree on. They may be the few whose clocks are wrong.
@@ -67,29 +78,39 @@ pub(crate) struct Clocks {
     /// The steady time of a *break* that no vote has followed. That is a leap forward of either
     /// clock, and only peers can say whether the node was frozen or suspended, or a clock has jumped.
     break_ms: Option<u64>,
-    /// The steady time of the last step. Only peers can say which of the two clocks was right.
-    step_ms: Option<u64>,
+    /// Whether peers have judged its clock since it started, and since the last *step*. That is a
+    /// turn in which its two clocks part, and only peers can say which was right.
+    is_judged: bool,
+    /// The steady time at which calls stop waiting for that.
+    judged_by_ms: u64,
     /// The last steady time at which it had no peer's reading.
     alone_ms: u64,
 }
 
 impl Clocks {
+    pub fn new(nodes: usize) -> Self {
+        Self { nodes, ..Self::default() }
+    }
+
     /// To be called at the start of each turn.
     pub fn advance(&mut self, now: Time) {
-        self.started_ms.get_or_insert(now.steady_ms);
         let last = std::mem::replace(&mut self.last, now);
-        let leap_ms =
-            (now.steady_ms - last.steady_ms).max(now.unix_ms.saturating_sub(last.unix_ms));
-        if leap_ms > TOLERANCE_MS && self.vote_ms.is_some() {
+        let passed_ms = now.steady_ms - last.steady_ms;
+        let leap_ms = passed_ms.max(now.unix_ms.saturating_sub(last.unix_ms));
+        let is_break = leap_ms > TOLERANCE_MS && self.vote_ms.is_some();
+        let is_step = now.unix_ms.abs_diff(last.unix_ms.saturating_add(passed_ms)) > ROUNDING_MS;
+        if is_break {
             (self.break_ms, self.voted_at_ms) = (Some(now.steady_ms), now.steady_ms);
+        }
+        if self.started_ms.is_none() {
+            (self.started_ms, self.judged_by_ms) =
+                (Some(now.steady_ms), now.steady_ms + JUDGING_MS);
+        } else if is_break || is_step {
+            (self.is_judged, self.judged_by_ms) = (false, now.steady_ms + JUDGING_MS);
             self.least_stamp_ms = last.steady_ms + 1;
             self.readings.clear();
             self.stamps_ms.clear();
             self.sweep(now, self.nodes);
-        }
-        let due_ms = last.unix_ms.saturating_add(now.steady_ms - last.steady_ms);
-        if now.unix_ms.abs_diff(due_ms) > STEP_MS && self.vote_ms.is_some() && self.nodes > 1 {
-            self.step_ms = Some(now.steady_ms);
         }
         if self.readings.is_empty() {
             self.alone_ms = now.steady_ms;
@@ -98,15 +119,22 @@ impl Clocks {
         self.break_ms.take_if(|_| now.steady_ms >= self.alone_ms + DOUBT_MS);
     }
 
-    /// Whether calls are to wait, since a vote may come at any moment.
+    /// Whether calls are to wait, since a vote may come at any moment. A node that has just started
+    /// holds none, or devices would take it for dead.
     pub fn are_in_doubt(&self) -> bool {
         self.break_ms.is_some_and(|at_ms| self.last.steady_ms < at_ms + DOUBT_MS)
-            || self.step_ms.is_some_and(|at_ms| self.last.steady_ms < at_ms + STEP_DOUBT_MS)
+            || (self.awaits_judgement() && self.least_stamp_ms > 0)
     }
 
-    /// The time for something that is kept. After a break there is none until peers are heard.
+    fn awaits_judgement(&self) -> bool {
+        self.nodes > 1 && !self.is_judged && self.last.steady_ms < self.judged_by_ms
+    }
+
+    /// The time for something that is kept. After a start, a step or a break there is none until peers
+    /// are heard.
     pub fn date(&self, now: Time) -> Result<u64, Failure> {
-        self.break_ms.map_or(Ok(self.unix_ms(now)), |_| Err(unavailable(Outage::NoMajority)))
+        let is_known = self.break_ms.is_none() && !self.awaits_judgement();
+        is_known.then(|| self.unix_ms(now)).ok_or_else(|| unavailable(Outage::NoMajority))
     }
 
     /// What to tell `peer` now.
@@ -133,45 +161,44 @@ impl Clocks {
             return;
         }
         let age_ms = now.steady_ms.saturating_sub(stamp_ms.saturating_add(held_ms));
-        let heard = Heard { at: Time { unix_ms: reading.unix_ms, ..now }, age_ms };
+        if self.readings.is_empty() && !self.is_judged {
+            self.judged_by_ms = now.steady_ms + JUDGING_MS;
+        }
+        let at = Time { unix_ms: reading.unix_ms, ..now };
+        let heard = Heard { at, age_ms, is_answer: !reading.is_first() };
         let earlier = self.readings.insert(peer, heard);
-        let is_sharper = earlier.is_some_and(|it| it.age_ms > age_ms + TRIFLE_MS);
-        if self.vote_ms.is_none() || self.break_ms.is_some() || is_sharper {
+        let is_sharper = earlier.is_some_and(|it| it.age_ms > age_ms + SHARPER_MS);
+        if self.vote_ms.is_none() || self.break_ms.is_some() || !self.is_judged || is_sharper {
             self.sweep(now, self.nodes);
         }
         if let Some(unix_ms) = reading.voted_ms {
             self.borrow_vote(unix_ms, age_ms, now);
+            let vote_ms = (unix_ms, unix_ms.saturating_add(age_ms));
+            self.is_judged |= !reading.is_first() && allows(vote_ms, now.unix_ms);
         }
     }
 
-    /// How far ahead a peer's clock must be, since its reading is of a time that is yet to come here.
-    pub fn lead_of(unix_ms: u64, now: Time) -> Option<u64> {
-        unix_ms.checked_sub(now.unix_ms).filter(|ms| *ms > TRIFLE_MS)
-    }
+    /// A reading's delay only widens its bounds, so no delay can move a clock that is right.
+    fn judge(&mut self, now: Time) {
+        let (mut earliest, mut latest): (Vec<u64>, Vec<u64>) =
+            self.readings.values().map(|heard| heard.bounds(now)).unzip();
+        earliest.sort_unstable();
+        latest.sort_unstable();
+        let half = self.nodes.max(earliest.len()) / 2;
+        self.proved_ms = earliest.into_iter().nth_back(half).zip(latest.into_iter().nth(half));
 
-    pub fn hear_lead(&mut self, peer: NodeId, lead_ms: u64, now: Time) {
-        self.leads_ms.insert(peer, (lead_ms, now.steady_ms));
-    }
-
-    /// A reading can be late, but never early. So only a clock that is seen to be ahead of another
-    /// proves anything, and no delay can move a clock that is right.
-    fn trim(&mut self, now: Time, times: &[u64]) {
-        self.leads_ms.retain(|_, (_, heard_ms)| now.steady_ms < *heard_ms + LEAD_LASTS_MS);
-        let proved_by_most = |mut gaps_ms: Vec<u64>| {
-            gaps_ms.sort_unstable();
-            let gap_ms = gaps_ms.into_iter().nth_back(self.nodes / 2);
-            gap_ms.filter(|ms| *ms <= TOLERANCE_MS).unwrap_or(0).cast_signed()
-        };
-        let behind = times.iter().filter_map(|unix_ms| Self::lead_of(*unix_ms, now));
-        let ahead = self.leads_ms.values().map(|(lead_ms, _)| *lead_ms);
-        self.trim_ms = proved_by_most(behind.collect()) - proved_by_most(ahead.collect());
+        let answers = self.readings.values().filter(|heard| heard.is_answer);
+        let agreeing = answers.clone().filter(|heard| allows(heard.bounds(now), now.unix_ms));
+        self.is_judged |= agreeing.count() >= self.nodes / 2 || answers.count() + 1 >= self.nodes;
     }
 
     /// Goes on as if `ms` had passed on every clock.
     pub fn skip(&mut self, ms: u64) {
         let heard = self.readings.values_mut().map(|heard| &mut heard.at);
         heard.chain([&mut self.last]).for_each(|it| it.unix_ms += ms);
-        for (from, to) in self.vote_ms.iter_mut().chain(&mut self.guess_ms) {
+        for (from, to) in
+            [&mut self.vote_ms, &mut self.guess_ms, &mut self.proved_ms].into_iter().flatten()
+        {
             (*from, *to) = (*from + ms, *to + ms);
         }
     }
@@ -191,13 +218,13 @@ impl Clocks {
         self.nodes = nodes;
         self.readings.retain(|_, heard| now.steady_ms <= heard.at.steady_ms + READING_LASTS_MS);
         // A peer's clock is taken to be as near to this one as the reading's age allows.
-        let run_on = |Heard { at, age_ms }: &Heard| {
-            let least_ms = at.unix_ms.saturating_add(now.steady_ms.saturating_sub(at.steady_ms));
-            now.unix_ms.clamp(least_ms, least_ms.saturating_add(*age_ms))
+        let run_on = |heard: &Heard| {
+            let (from, to) = heard.bounds(now);
+            now.unix_ms.clamp(from, to)
         };
         let mut times: Vec<u64> = self.readings.values().map(run_on).chain([now.unix_ms]).collect();
         times.sort_unstable();
-        self.trim(now, &times);
+        self.judge(now);
         let most_of = |count: usize| {
             let mut spans = times.windows(count / 2 + 1).map(|span| (span[0], span[count / 2]));
             spans.find(|(from, to)| count > 0 && to - from <= TOLERANCE_MS)
@@ -216,13 +243,16 @@ impl Clocks {
     /// This node's own time, unless most clocks say that it is ahead, or that it is behind.
     pub fn unix_ms(&self, now: Time) -> u64 {
         let run_on = |ms: u64| ms.saturating_add(now.steady_ms.saturating_sub(self.swept_ms));
-        let bounds_ms = self.vote_ms.or(self.guess_ms).map(|(from, to)| (run_on(from), run_on(to)));
-        let agreed_ms = bounds_ms.map_or(now.unix_ms, |(from, to)| now.unix_ms.clamp(from, to));
-        if agreed_ms.abs_diff(now.unix_ms) > TOLERANCE_MS {
-            agreed_ms
-        } else {
-            now.unix_ms.saturating_add_signed(self.trim_ms)
-        }
+        let by_now = |bounds: Option<Bounds>| bounds.map(|(from, to)| (run_on(from), run_on(to)));
+        let nearest = |unix_ms: u64| move |(from, to): Bounds| unix_ms.clamp(from, to);
+        let agreed_ms = by_now(self.vote_ms.or(self.guess_ms)).map(nearest(now.unix_ms));
+        let overruled_ms = agreed_ms.filter(|ms| ms.abs_diff(now.unix_ms) > TOLERANCE_MS);
+        let rough_ms = overruled_ms.unwrap_or(now.unix_ms);
+        let proved_ms =
+            by_now(self.proved_ms).filter(|it| self.nodes > 0 && !allows(*it, rough_ms));
+        // Clocks that agree on nothing don't outweigh the last vote.
+        let is_likely = |ms: &u64| self.vote_ms.is_none() || ms.abs_diff(rough_ms) <= TOLERANCE_MS;
+        proved_ms.map(nearest(rough_ms)).filter(is_likely).unwrap_or(rough_ms)
     }
 }
 
@@ -250,7 +280,7 @@ mod tests {
     fn only_a_majority_overrules_a_clock() {
         assert_eq!([label_s(900, &[50, 51], 0), label_s(1, &[50, 51], 0)], [51, 50]);
         assert_eq!(label_s(900, &[50, 50, 51, 900], 0), 51);
-        assert_eq!(label_s(52, &[50, 51], 0), 52);
+        assert_eq!(label_s(52, &[50, 51], 0), 51);
         assert_eq!([label_s(50, &[900], 0), label_s(50, &[50, 900, 900], 0)], [50, 50]);
         assert_eq!(label_s(900, &[50, 51], READING_LASTS_MS + 1), 52);
     }
@@ -327,8 +357,8 @@ mod tests {
     }
 
     #[test]
-    fn calls_wait_for_a_moment_after_a_step_and_not_after_a_slip() {
-        for (by_ms, waits_ms) in [(STEP_MS, 0), (STEP_MS + 1, STEP_DOUBT_MS)] {
+    fn calls_wait_for_a_moment_after_a_step_and_not_for_rounding() {
+        for (by_ms, waits_ms) in [(ROUNDING_MS, 0), (ROUNDING_MS + 1, 500), (101, 500)] {
             let (mut clocks, start) = (Clocks::default(), Time { steady_ms: 0, unix_ms: 50_000 });
             clocks.advance(start);
             clocks.hear(1, answer(start.unix_ms, 0), start);
@@ -337,6 +367,24 @@ mod tests {
                 clocks.advance(Time { steady_ms: ms, unix_ms: start.unix_ms + ms + by_ms });
                 assert_eq!(clocks.are_in_doubt(), ms < waits_ms);
             }
+        }
+    }
+
+    #[test]
+    fn a_node_that_starts_dates_nothing_until_peers_have_judged_its_clock() {
+        for (ahead_ms, alone_ms) in [(0, 0), (1_779, 0), (1_779, 1_500), (900_000, 0)] {
+            let mut clocks = Clocks::new(3);
+            let at = |ms: u64| Time { steady_ms: ms, unix_ms: 50_000 + ahead_ms + ms };
+            clocks.advance(at(0));
+            assert!(clocks.date(at(0)).is_err() && !clocks.are_in_doubt());
+            let (now, right_ms) = (at(alone_ms), 50_000 + alone_ms);
+            clocks.advance(now);
+            clocks.hear(1, Reading { echo_ms: None, ..answer(right_ms, 0) }, now);
+            assert!(clocks.date(now).is_err(), "a reading of unknown age has judged it");
+            clocks.hear(1, answer(right_ms, alone_ms), now);
+            assert_eq!(clocks.date(now).is_err(), ahead_ms > 0);
+            clocks.hear(2, answer(right_ms, alone_ms), now);
+            assert_eq!((clocks.are_in_doubt(), clocks.date(now)), (false, Ok(right_ms)));
         }
     }
 

@@ -25,7 +25,8 @@ pub(crate) struct Timekeeper {
 impl Timekeeper {
     pub fn open(host: &Host) -> Self {
         let running = RunningTime::from_saved(host.saved_running_time());
-        Self { now: Time::default(), clocks: Clocks::default(), running, nodes: node_count(host) }
+        let nodes = node_count(host);
+        Self { now: Time::default(), clocks: Clocks::new(nodes), running, nodes }
     }
 
     /// To be called at the start of each turn.
@@ -53,9 +54,6 @@ impl Timekeeper {
         self.clocks.hear(from, reading, self.now);
         if reading.is_first() {
             links.send(from, self.clock_for(from));
-        }
-        if let Some(lead_ms) = Clocks::lead_of(reading.unix_ms, self.now) {
-            links.send(from, PeerMessage::ClockLead(lead_ms));
         }
     }
 

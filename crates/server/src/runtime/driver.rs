@@ -177,11 +177,15 @@ impl Driver {
 
     /// Reads both clocks together, since the node takes a gap between them for a step of one.
     fn time(&self) -> Time {
-        let unix_ms =
-            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        Time {
-            steady_ms: self.steady_ms(Instant::now()),
-            unix_ms: unix_ms.saturating_add_signed(self.faults.wall_offset_ms),
+        loop {
+            let (before, wall) = (Instant::now(), SystemTime::now());
+            // Otherwise the thread lost its core between the two.
+            if before.elapsed() < Duration::from_micros(500) {
+                let unix_ms =
+                    wall.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+                let unix_ms = unix_ms.saturating_add_signed(self.faults.wall_offset_ms);
+                return Time { steady_ms: self.steady_ms(before), unix_ms };
+            }
         }
     }
 

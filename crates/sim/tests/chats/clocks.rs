@@ -143,7 +143,7 @@ fn assert_dated_right_after(fault: impl Fn(&mut World, NodeId)) {
         fault(&mut world, node);
         let sent_ms = world.now_ms() + offset_ms;
         let label_ms = last_label_ms(&mut world, ada);
-        let right_ms = sent_ms - 50..world.now_ms() + offset_ms + 50;
+        let right_ms = sent_ms - 10..world.now_ms() + offset_ms + 10;
         assert!(right_ms.contains(&label_ms), "{label_ms} is not in {right_ms:?}");
     }
 }
@@ -236,5 +236,24 @@ fn a_node_that_starts_with_its_clock_a_little_ahead_dates_no_message() {
         world.restart(ada);
         let label_ms = last_label_ms(&mut world, ada);
         assert!(label_ms < world.now_ms() + offset_ms + 50, "a message was dated ahead");
+    }
+}
+
+#[test]
+fn a_slip_of_a_clock_dates_no_message() {
+    for by_ms in [100, -100, 40, -40, 19, -19] {
+        assert_dated_right_after(|world, node| world.skew_clock(node, by_ms));
+    }
+}
+
+#[test]
+fn slips_that_add_up_date_no_message() {
+    for by_ms in [90, -90, 1, -1] {
+        assert_dated_right_after(|world, node| {
+            for slips in 1..=20 {
+                world.run_for(100);
+                world.skew_clock(node, slips * by_ms);
+            }
+        });
     }
 }

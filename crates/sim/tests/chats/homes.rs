@@ -3,6 +3,7 @@
 use lanternpost_client::{Command, Error, Reply, Sent, Warning};
 
 use lanternpost_store::Placed;
+use lanternpost_wire::NodeId;
 
 use super::*;
 
@@ -527,6 +528,39 @@ fn a_rebuild_in_an_outage_shows_what_is_sent_a_second_later() {
     assert_news_is_shown_after_a_rebuild_in_an_outage(1_000, 0);
 }
 
+/// Ada writes through one node, and bob reads through another. `fault` strikes the clock of one of
+/// them just before she writes and he is rebuilt. She writes again as soon as he has signed in.
+fn assert_a_rebuild_tells_news_from_history_after(fault: impl Fn(&mut World, NodeId)) {
+    for struck in [1, 2] {
+        let (mut world, [ada, bob], club) = club(37);
+        for (who, node) in [(ada, 1), (bob, 2)] {
+            (1..=3).for_each(|other| world.set_reachable(other, other == node));
+            world.restart(who);
+            world.sync(who);
+        }
+        world.set_reachable(1, true);
+        fault(&mut world, struck);
+        world.say(ada, "club", "old");
+        world.sync(bob);
+        lose_shard(&mut world, vec![bob], club);
+        world.set_reachable(1, false);
+        world.rebuild(bob);
+        world.run_for(40);
+        world.say(ada, "club", "new");
+        world.run_for(3_000);
+        world.release();
+        assert_eq!(world.texts(bob, "club"), ["old", "new"]);
+        assert_eq!(world.shown(bob), ["old", "new"], "node {struck} was struck");
+    }
+}
+
+#[test]
+fn a_rebuild_in_an_outage_tells_news_from_history_just_after_a_clock_has_slipped() {
+    for by_ms in [100, -100, 60, -60, 19, -19] {
+        assert_a_rebuild_tells_news_from_history_after(|world, node| world.skew_clock(node, by_ms));
+    }
+}
+
 #[test]
 #[should_panic(expected = "news was taken for history")]
 fn known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back() {
@@ -555,8 +589,7 @@ fn known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_st
 
 /// The nodes restart with clocks of which no two agree, so there is no vote. Bob's own node is right.
 #[test]
-#[should_panic(expected = "a message was shown again")]
-fn known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_the_clocks_have_no_majority() {
+fn a_rebuild_in_an_outage_shows_nothing_again_although_the_clocks_have_no_majority() {
     let (mut world, [ada, bob], club) = club(35);
     let nodes = world.node_ids();
     nodes.iter().for_each(|node| world.kill_node(*node));
