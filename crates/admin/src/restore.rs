@@ -3,15 +3,16 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use lanternpost_replica::DiskError;
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
 use lanternpost_server::settings::Settings;
 use lanternpost_server::token::Restore;
 
-use crate::archive::Backup;
+use crate::archive::{Backup, Pieces};
 
 /// Loads a founder's share of `backup` into its empty data folder.
 pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path) -> Result<()> {
-    let backup = Backup::open(backup)?;
+    let (from, backup, mut unreadable) = (backup, Backup::open(backup)?, 0);
     ensure!(backup.id == restore.backup, "this token was made for another backup");
     let data = dir.join(&settings.data);
     let restored = disk_to_restore(&data, settings).and_then(|disk| {
@@ -24,7 +25,18 @@ pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path
             backup.active_version(),
             chunks,
         )?;
+        // The replay ends by marking the folder as restored.
+        let (pieces, folder) = (Pieces::of(from), settings.files.folder(&data));
+        for shard in loaded.shards() {
+            let failed = |error| DiskError::Failed(format!("can't copy the files: {error:#}"));
+            unreadable += pieces.copy_to(shard, &folder).map_err(failed)?;
+        }
         backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era))
     });
+    if unreadable > 0 {
+        eprintln!(
+            "{unreadable} pieces of files are damaged or missing in the backup, and were left out."
+        );
+    }
     restored.with_context(|| format!("can't restore into {}", data.display()))
 }

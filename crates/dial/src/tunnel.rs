@@ -25,7 +25,7 @@ const BUFFER_BYTES: usize = 4096;
 const STALL: Duration = Duration::from_secs(120);
 
 /// The system's authorities, or those that `SSL_CERT_FILE` names.
-static WEB: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+pub static WEB: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     ClientConfig::builder_with_provider(provider())

@@ -60,9 +60,8 @@ impl FileService {
 
     /// `None` if this node's copy is still needed. A damaged one is of no use to anyone.
     async fn give(&self, name: PieceName, map: &ClusterMap) -> Option<()> {
-        let read = move |disk: &dyn PieceDisk| Ok(disk.read(&name)?.filter(|it| name.fits(it)));
         if let Some(bucket) = &self.config.bucket {
-            let Some(bytes) = self.on_disk(read).await.ok()? else { return Some(()) };
+            let Some(bytes) = self.on_own_disk(name).await.ok()? else { return Some(()) };
             return self.in_time(bucket.put(name, bytes)).await.ok();
         }
         let homes = map.placement.get(usize::from(name.shard));
@@ -70,7 +69,7 @@ impl FileService {
             let keeps = || self.ask(home, Call::Keeps(name, map.version));
             let mut reply = keeps().await;
             if reply == Reply::Missing {
-                let Some(bytes) = self.on_disk(read).await.ok()? else { return Some(()) };
+                let Some(bytes) = self.on_own_disk(name).await.ok()? else { return Some(()) };
                 self.pace_copy(bytes.len()).await;
                 self.ask(home, Call::Put(name, bytes)).await;
                 reply = keeps().await;

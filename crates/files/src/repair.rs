@@ -196,7 +196,7 @@ impl FileService {
             self.edit(stay, |home| (home.progress, *home.scrub_end.get_or_insert(log_end)))?;
         let (names, mut scrubbed) = self.read_log(stay, progress?.scrubbed % end.max(1)).await?;
         for name in names {
-            match self.on_own_disk(name).await.ok()? {
+            match self.on_own_disk(name).await.ok().flatten() {
                 Some(bytes) => self.runtime.sleep((bytes.len() / SCRUB_BYTES_PER_MS) as u64).await,
                 None => self.edit(stay, |home| _ = home.wanted.entry(name).or_default())?,
             }

@@ -236,14 +236,14 @@ impl FileService {
         self.config.bucket.is_none() && state.homes.contains_key(&shard)
     }
 
-    /// The disk's copy, if it is sound. One that can't be read is as good as none.
+    /// The disk's copy, if it is sound.
     pub(crate) async fn on_own_disk(&self, name: PieceName) -> io::Result<Option<Bytes>> {
-        let read = move |disk: &dyn PieceDisk| match disk.read(&name) {
-            Ok(bytes) if bytes.as_ref().is_none_or(|bytes| name.fits(bytes)) => Ok(bytes),
-            damaged => {
-                tracing::warn!(error = ?damaged.err(), "the piece {} is damaged", name.path());
-                Ok(None)
+        let read = move |disk: &dyn PieceDisk| {
+            let mut copy = disk.read(&name)?;
+            if copy.take_if(|bytes| !name.fits(bytes)).is_some() {
+                tracing::warn!("the piece {} is damaged", name.path());
             }
+            Ok(copy)
         };
         self.on_disk(read).await
     }

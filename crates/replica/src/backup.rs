@@ -168,6 +168,11 @@ struct Replica<M> {
 }
 
 impl<M: Machine> Restore<M> {
+    /// The shards that this founder is to hold.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.replicas.keys().copied()
+    }
+
     /// Loads an export of each shard that this founder is to hold, of `config.shards` in all. The new
     /// cluster has the backup's `active_version`, if that records one.
     pub fn begin(

@@ -165,6 +165,7 @@ impl Settings {
         let mut settings = parse(&files::read_text(&path)?)
             .with_context(|| format!("can't use {}", path.display()))?;
         settings.data = dir.join(&settings.data);
+        settings.files.s3.iter_mut().for_each(|s3| s3.credentials = dir.join(&s3.credentials));
         settings.faults = settings.faults.map(|faults| dir.join(faults));
         Ok(settings)
     }

@@ -23,4 +23,6 @@ mod world;
 
 pub use order::{Overtaken, SendOrder};
 pub use run::{Marks, Mode, Passed, run};
-pub use world::{Backup, Drag, Frame, Setup, Straggler, Ticket, Verdict, Weather, Who, World};
+pub use world::{
+    Backup, Drag, Frame, Setup, Straggler, Ticket, Upload, Verdict, Weather, Who, World,
+};

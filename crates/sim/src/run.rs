@@ -6,6 +6,7 @@ mod agreement;
 mod audit;
 mod burglar;
 mod faults;
+mod files;
 mod follows;
 mod groups;
 mod ledger;
@@ -61,11 +62,13 @@ pub enum Mode {
     /// The same as `cluster`, while nodes and devices go to the next version and back, and an operator
     /// tries to activate it.
     Upgrades,
+    /// The same as `cluster`, while files are sent and their pieces are damaged. It ends in a restore.
+    Files,
 }
 
 impl Mode {
     fn has_node_faults(self) -> bool {
-        matches!(self, Self::Cluster | Self::Upgrades)
+        matches!(self, Self::Cluster | Self::Upgrades | Self::Files)
     }
 }
 
@@ -130,7 +133,7 @@ impl Run {
     fn new(mode: Mode, seed: u64) -> Self {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed ^ (mode as u64) << 60);
         let nodes = match mode {
-            Mode::Cluster | Mode::Upgrades => rng.random_range(3..=5),
+            Mode::Cluster | Mode::Upgrades | Mode::Files => rng.random_range(3..=5),
             Mode::Slow => rng.random_range(3..=9),
             _ => [1, 1, 1, 3][rng.random_range(0..4)],
         };
@@ -177,6 +180,7 @@ impl Run {
         self.watch_wire();
         self.world.check_current(true);
         self.introduce_people();
+        let mut files = (self.mode == Mode::Files).then(|| files::Files::new(&mut self.world));
         if self.new_eras > 0 {
             self.mark("the story was played on a restored cluster");
             let backup = self.world.back_up();
@@ -208,6 +212,7 @@ impl Run {
             if self.mode == Mode::Upgrades {
                 self.upgrade_step();
             }
+            files.iter_mut().try_for_each(|files| self.file_step(files))?;
             let pause_ms = self.world.rng.random_range(0..=gap_ms);
             self.wait(pause_ms);
             if let Some(map) = map.as_ref().filter(|_| self.mode == Mode::Slow) {
@@ -239,6 +244,7 @@ impl Run {
             }
         }
         self.marks.insert("a device said \"current\", and was", self.world.current_claims());
+        files.iter().try_for_each(|files| self.check_files(files))?;
         Ok(Passed { digest: self.world.digest(), marks: self.marks, agreed_ms })
     }
 

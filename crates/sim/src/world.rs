@@ -13,6 +13,7 @@ mod nodes;
 mod peers;
 mod script;
 mod tears;
+mod uploads;
 
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -27,6 +28,7 @@ use lanternpost_wire::{ChatId, NodeId};
 pub use peers::Straggler;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+pub use uploads::Upload;
 
 /// The Unix time at which every world begins.
 const START_UNIX_MS: u64 = 1_800_000_000_000;

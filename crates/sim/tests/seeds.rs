@@ -45,6 +45,18 @@ fn every_promise_holds_through_node_faults() {
 }
 
 #[test]
+fn every_saved_file_stays_whole() {
+    let reached = [
+        "a file was saved",
+        "bits flipped in a node's pieces",
+        "a node's disk was wiped",
+        "a node's disk was rolled back",
+        "a node was drained",
+    ];
+    all_pass(Mode::Files, 40, &reached);
+}
+
+#[test]
 fn every_promise_holds_among_mixed_versions() {
     let reached = [
         "a device was updated",

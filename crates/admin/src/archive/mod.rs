@@ -6,6 +6,7 @@
 //! | `shard-S-N` | Copy number N, of shard S: in full, or what it adds to an earlier one. It never changes. |
 //! | `shard-S-N.inventory` | What that copy holds, so that the next need only add to it. |
 //! | `log-N` | All shards' entries since their copies. Only the last of these files grows. |
+//! | `files/` | The [pieces] of files, with a list for each shard. No manifest names them. |
 //! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
 //! | `restored-N` | Nothing. The cluster's restore number N was begun from this folder. |
 //!
@@ -16,6 +17,7 @@ mod chunks;
 mod copy;
 mod log;
 mod migrate;
+mod pieces;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +34,7 @@ use self::chunks::{ChunkFile, unreadable};
 
 pub(crate) use self::chunks::{read_chunk, write_chunk};
 pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
+pub(crate) use self::pieces::{ListEnd, Pieces};
 pub(crate) use self::writer::Writer;
 use lanternpost_server::files;
 
@@ -149,7 +152,13 @@ pub struct BackupSummary {
 
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
-    verify_with(dir, |file| file.verify(dir))
+    let summary = verify_with(dir, |file| file.verify(dir))?;
+    let (pieces, mut bytes) = (Pieces::of(dir), summary.bytes);
+    for shard in 0..Backup::open(dir)?.cut.points.len() as ShardId {
+        let read = |name| pieces.read(&name).map(|piece| bytes += piece.len() as u64);
+        pieces.walk(shard, read).context("a restore from the backup would lack a file")?;
+    }
+    Ok(BackupSummary { bytes, ..summary })
 }
 
 /// No finished file is read twice, or a large backup that keeps changing might never be got through.

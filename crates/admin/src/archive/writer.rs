@@ -189,6 +189,9 @@ impl Writer {
                 File::open(to)?.sync_all()?;
             }
         }
+        if self.dir.join(lanternpost_server::pieces::FOLDER).exists() {
+            super::Pieces::share_with(kept)?;
+        }
         let folder = File::open(kept)?;
         folder.sync_all()?;
         self.saved.save(&folder, kept)?;

@@ -101,6 +101,9 @@ pub(super) struct NewLimits {
     /// All that it may store, such as 50GiB
     #[arg(long, value_name = "SIZE", value_parser = size)]
     total: Option<u64>,
+    /// What its files may take
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    files: Option<u64>,
     /// What it may store in a second, once its burst is used
     #[arg(long, value_name = "SIZE", value_parser = size)]
     rate: Option<u64>,
@@ -114,7 +117,7 @@ pub(super) struct NewLimits {
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     burst_chats: Option<u64>,
     /// Make every limit follow the cluster's default again
-    #[arg(long, conflicts_with_all = ["total", "rate", "burst", "chats_per_hour", "burst_chats"])]
+    #[arg(long, conflicts_with_all = ["total", "files", "rate", "burst", "chats_per_hour", "burst_chats"])]
     default: bool,
 }
 
@@ -124,6 +127,13 @@ fn size(text: &str) -> Result<u64, &'static str> {
 }
 
 impl NewLimits {
+    fn apply(&self, operator: &Operator, name: &str) -> Result<AccountInfo> {
+        if let Some(bytes) = self.files {
+            operator.restrict(name, Restriction::FileBytes(bytes))?;
+        }
+        operator.restrict(name, self.restriction())
+    }
+
     fn restriction(&self) -> Restriction {
         if self.default {
             return Restriction::DefaultLimits;
@@ -202,7 +212,7 @@ impl AccountCommand {
                 return Ok(());
             }
             Self::Show(who) => operator.account(&who.name),
-            Self::Limit { who, limits } => operator.restrict(&who.name, limits.restriction()),
+            Self::Limit { who, limits } => limits.apply(operator, &who.name),
             Self::Suspend(who) => operator.restrict(&who.name, Restriction::Suspend),
             Self::Resume(who) => operator.restrict(&who.name, Restriction::Resume),
             Self::Close { who, yes } => {
@@ -221,12 +231,14 @@ impl AccountCommand {
         }
         let limits = info.limits;
         let text = format!(
-            "{}\nIt may store {} at once, and then {} a second.\nIt may start {} conversations at once, and then {} an hour.",
+            "{}\nIt may store {} at once, and then {} a second.\nIt may start {} conversations at once, and then {} an hour.\nIts files take {} of {}.",
             usage(&info).trim_start(),
             ByteSize(limits.burst_bytes),
             ByteSize(limits.bytes_per_s),
             limits.burst_chats,
             limits.chats_per_hour,
+            ByteSize(info.file_bytes),
+            ByteSize(info.file_limit_bytes),
         );
         say(json, to_value(&info)?, text)
     }

@@ -27,6 +27,10 @@ pub struct AccountInfo {
     pub devices: u32,
     /// All that it has stored, counting each byte once whatever the number of replicas.
     pub stored_bytes: u64,
+    /// What its files take.
+    pub file_bytes: u64,
+    /// What they may take.
+    pub file_limit_bytes: u64,
     /// Whether it is suspended.
     pub suspended: bool,
     /// Whether it is closed.
@@ -40,6 +44,7 @@ pub(super) struct Desk {
     line: Line,
     /// That node's default limits, once it has answered.
     defaults: AccountLimits,
+    default_file_bytes: u64,
 }
 
 impl Desk {
@@ -86,13 +91,25 @@ impl Desk {
     pub fn describe(&mut self, accounts: Vec<AccountId>) -> Result<Vec<AccountInfo>> {
         let profiles = self.ask_all(accounts.iter().copied().map(Inquiry::Profile))?;
         let info = |(account, profile)| {
-            let Ok(Outcome::Profile { name, devices, quota, closure, .. }) = profile else {
+            let Ok(Outcome::Profile { name, devices, quota, closure, files, .. }) = profile else {
                 return None;
             };
             let Quota { stored_bytes, is_suspended: suspended, .. } = *quota;
             let limits = quota.limits(&self.defaults);
             let closed = closure.is_some_and(|it| it.signature.is_some());
-            Some(AccountInfo { name, account, devices, stored_bytes, suspended, closed, limits })
+            let (file_bytes, file_limit_bytes) =
+                (files.stored_bytes, files.limit_bytes.unwrap_or(self.default_file_bytes));
+            Some(AccountInfo {
+                name,
+                account,
+                devices,
+                stored_bytes,
+                file_bytes,
+                file_limit_bytes,
+                suspended,
+                closed,
+                limits,
+            })
         };
         Ok(accounts.into_iter().zip(profiles).filter_map(info).collect())
     }
@@ -150,8 +167,11 @@ impl Operator {
     }
 
     pub(super) fn desk(&self) -> Result<Desk> {
-        let line = self.call(self.status()?.best_addr()?, ORDER_TIMEOUT)?;
-        Ok(Desk { line, defaults: AccountLimits::default() })
+        let status = self.status()?;
+        let line = self.call(status.best_addr()?, ORDER_TIMEOUT)?;
+        let mut reports = status.nodes.iter().flat_map(|node| &node.report);
+        let default_file_bytes = reports.next().map_or(0, |report| report.account_file_bytes);
+        Ok(Desk { line, default_file_bytes, defaults: AccountLimits::default() })
     }
 
     /// First has every node that answers report what accounts have used there.

@@ -17,6 +17,7 @@ use lanternpost_server::counter::BOOT_ID;
 use lanternpost_wire::{cbor, next::version_from_env};
 use rustls::ClientConfig;
 
+use super::backup_pieces::PieceCopier;
 use super::{Line, ORDER_TIMEOUT, Operator};
 use crate::archive::{
     Backup, BackupSummary, CopyError, CopyFiles, NewCopy, Writer, read_chunk, write_chunk,
@@ -64,6 +65,10 @@ struct Driver<'a> {
     tls: Arc<ClientConfig>,
     follower: Follower,
     writer: Writer,
+    /// `None` if the cluster keeps files in a bucket, where a restored one finds them again.
+    pieces: Option<PieceCopier>,
+    /// Whether all is ready but the files, and if so since when.
+    awaits_files: Option<Instant>,
     inputs: Sender<Input>,
     /// A thread for each node, which takes its address and a question.
     askers: BTreeMap<NodeId, Sender<(String, Ask)>>,
@@ -127,7 +132,11 @@ impl Operator {
         ensure!(writer.catalog().era == status.era, outdated(dir));
         let follower = follower_of(dir, writer.catalog(), goal, nodes)?;
         let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
+        let mut files = status.nodes.iter().flat_map(|node| &node.report).map(|it| &it.files);
+        let is_on_disks = files.any(|it| !it.has_bucket || it.handing_over > 0);
         let mut driver = Driver {
+            pieces: is_on_disks.then(|| PieceCopier::start(dir, self.tls.clone())).transpose()?,
+            awaits_files: None,
             dir,
             tls: self.tls.clone(),
             follower,
@@ -147,9 +156,18 @@ impl Operator {
             while let Some(action) = driver.follower.next_action(now_ms()) {
                 has_cut |= matches!(action, Action::Save { is_current: true, .. });
                 if matches!(action, Action::Ready) && goal == Goal::Once {
-                    return Ok(());
+                    return driver
+                        .pieces
+                        .iter()
+                        .try_for_each(|it| it.finish(driver.shards(), STUCK));
                 }
                 driver.act(action)?;
+            }
+            let waited = driver.awaits_files.map(|since| since.elapsed());
+            let file_lag = driver.pieces.as_ref().and_then(PieceCopier::lag);
+            if file_lag < waited {
+                driver.awaits_files = None;
+                (driver.tell)(BackupEvent::Ready)?;
             }
             let is_stuck = driver.copying == 0 && driver.moved.elapsed() >= STUCK;
             if goal == Goal::Once && is_stuck {
@@ -159,6 +177,7 @@ impl Operator {
                 );
             }
             let lags = if has_cut { driver.cut.elapsed() >= LATE } else { is_stuck };
+            let lags = lags || has_cut && file_lag >= Some(FILES_LATE);
             if std::mem::replace(&mut is_behind, lags) != lags {
                 let event = if lags {
                     BackupEvent::Behind(driver.trouble())
@@ -184,6 +203,8 @@ impl Operator {
 
 /// A following backup that has had no whole cut for this long no longer keeps its promise.
 const LATE: Duration = Duration::from_millis(super::backup_status::KEEPS_UP_MS);
+/// The largest file takes longer than that to copy.
+const FILES_LATE: Duration = Duration::from_secs(20);
 
 fn outdated(dir: &Path) -> String {
     format!(
@@ -202,6 +223,7 @@ impl Driver<'_> {
             }
             Action::Copy { node, shard, copy, cut } => self.start_copy(node, shard, copy, cut),
             Action::Append(stretch) => {
+                self.pieces.iter().for_each(|it| it.look_at([stretch.shard]));
                 self.writer.append(&stretch)?;
                 if self.follower.leaderless().is_empty() {
                     self.moved = Instant::now();
@@ -229,7 +251,10 @@ impl Driver<'_> {
                  trust-disk` would give those entries up, and could let removed devices back in",
                 self.dir.display()
             ),
-            Action::Ready => (self.tell)(BackupEvent::Ready)?,
+            Action::Ready => {
+                self.pieces.iter().for_each(|it| it.look_at(self.shards()));
+                self.awaits_files = Some(Instant::now());
+            }
             Action::Outdated => bail!(outdated(self.dir)),
             Action::TooOld(version) => bail!(
                 "the cluster has been upgraded to protocol version {version}; run the backup with the newer release"
@@ -240,8 +265,12 @@ impl Driver<'_> {
 
     fn take(&mut self, input: Input) -> Result<()> {
         match input {
-            Input::Answered(node, Ok(answer)) => self.follower.answered(node, answer),
+            Input::Answered(node, Ok(answer)) => {
+                self.pieces.iter().for_each(|it| it.set_node(node, Some(self.address(node))));
+                self.follower.answered(node, answer)
+            }
             Input::Answered(node, Err(error)) => {
+                self.pieces.iter().for_each(|it| it.set_node(node, None));
                 self.follower.unanswered(node);
                 self.last_error = Some(error.context(format!("node {node}")));
             }
@@ -249,6 +278,9 @@ impl Driver<'_> {
             Input::Copied { files: Err(CopyError::Folder(error)), .. } => return Err(error),
             Input::Copied { node, copy, files } => {
                 self.copying -= 1;
+                if self.copying == 0 {
+                    self.pieces.iter().for_each(|it| it.look_at(self.shards()));
+                }
                 self.follower.copy_ended(node, files.as_ref().ok().map(CopyFiles::bytes));
                 self.writer.end_copy(copy, files.as_ref().ok().cloned());
                 match files {
@@ -260,6 +292,10 @@ impl Driver<'_> {
             }
         }
         Ok(())
+    }
+
+    fn shards(&self) -> std::ops::Range<ShardId> {
+        0..self.writer.catalog().heads.len() as ShardId
     }
 
     fn address(&self, node: NodeId) -> String {
@@ -285,6 +321,12 @@ impl Driver<'_> {
         let cause = self.last_error.as_ref().map_or(String::new(), |error| format!(" ({error:#})"));
         let Catalog { heads, .. } = self.writer.catalog();
         match (self.follower.leaderless().len(), heads.len() - self.writer.catalog().copied()) {
+            (0, 0)
+                if self.cut.elapsed() < LATE
+                    && let Some(pieces) = &self.pieces =>
+            {
+                pieces.trouble()
+            }
             (0, 0) => format!("it is fetching the shards' logs{cause}"),
             (0, uncopied) => format!("{uncopied} shards are yet to be copied{cause}"),
             (shards, _) => {

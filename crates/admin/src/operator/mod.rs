@@ -2,6 +2,7 @@
 
 mod accounts;
 mod backup;
+mod backup_pieces;
 mod backup_status;
 mod closures;
 mod contact;

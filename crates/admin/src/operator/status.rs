@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Context, Result};
+use lanternpost_files::FileStatus;
 use lanternpost_replica::{
     ClusterMap, Liveness, NodeId, NodeInfo, NodeState, Role, ShardId, ShardStatus, Slow,
 };
@@ -109,9 +110,40 @@ impl NodeStatus {
         self.report.as_ref().map_or(&[], |report| &report.status.damaged_histories)
     }
 
+    fn files(&self) -> Option<&FileStatus> {
+        self.report.as_ref().map(|report| &report.files)
+    }
+
+    /// Whether its replica votes, but is no whole copy.
+    fn lacks_part_of(&self, shard: ShardId) -> bool {
+        self.damaged_histories().contains(&shard)
+            || self.files().is_some_and(|it| it.short.contains(&shard))
+    }
+
+    fn is_handing_over(&self) -> bool {
+        self.files().is_some_and(|it| it.handing_over > 0)
+    }
+
+    fn file_problems(&self) -> impl Iterator<Item = String> {
+        let FileStatus { short, handing_over, lost, .. } =
+            self.files().cloned().unwrap_or_default();
+        let all = [
+            (short.len(), format!("it is fetching the files of {} shards", short.len())),
+            (handing_over, format!("it is handing over the files of {handing_over} shards")),
+            (lost, format!("no node has {lost} pieces of its files")),
+        ];
+        all.into_iter().filter(|(count, _)| *count > 0).map(|(_, text)| text)
+    }
+
     fn problems(&self) -> Vec<String> {
         let Some(report) = &self.report else { return self.error.iter().cloned().collect() };
-        report.unready.iter().chain(&report.status.waiting).cloned().collect()
+        report
+            .unready
+            .iter()
+            .chain(&report.status.waiting)
+            .cloned()
+            .chain(self.file_problems())
+            .collect()
     }
 }
 
@@ -234,8 +266,7 @@ impl ClusterStatus {
             let healthy = writing.min(held().count());
             let homes = map.and_then(|map| map.placement.get(usize::from(shard.shard)));
             let possible = homes.map_or(0, Vec::len).max(shard.voters.len());
-            // A replica with damaged history votes, but is no whole copy.
-            let is_damaged = voters().any(|node| node.damaged_histories().contains(&shard.shard));
+            let is_damaged = voters().any(|node| node.lacks_part_of(shard.shard));
             if is_damaged || healthy < possible.max(map.map_or(0, |map| map.replicas.into())) {
                 status.degraded += 1;
                 status.too_few_nodes += usize::from(healthy == possible && !is_damaged);
@@ -346,6 +377,14 @@ impl ClusterStatus {
         (busy > 0)
             .then(|| self.progress())
             .or_else(|| self.map_shortage().filter(|_| leaving.is_empty()))
+            .or_else(|| self.files_to_hand_over(leaving))
+    }
+
+    fn files_to_hand_over(&self, leaving: &[NodeId]) -> Option<String> {
+        let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
+        let mut nodes = self.nodes.iter().filter(is_meant);
+        let node = nodes.find(|node| node.is_in_cluster() && node.is_handing_over())?;
+        Some(format!("{} is still handing over files", node.info.name))
     }
 
     /// The summary, why each node that should have answered has not, and how repairs stand.
@@ -398,7 +437,7 @@ impl fmt::Display for ClusterStatus {
                 _ if node.has_full_disk() => "disk full",
                 _ if node.has_hung_disk() => "disk hung",
                 (Some(NodeState::Draining), _) => {
-                    if node.replicas == 0 {
+                    if node.replicas == 0 && !node.is_handing_over() {
                         "drained"
                     } else {
                         "draining"

@@ -3,9 +3,11 @@
 
 mod addresses;
 mod backup;
+mod bucket;
 mod commands;
 mod connecting;
 mod failures;
+mod files;
 mod founding;
 mod growth;
 mod health;
@@ -17,4 +19,5 @@ mod raw;
 mod restore;
 mod slow;
 mod tools;
+mod uploader;
 mod world;

@@ -1,11 +1,14 @@
 //! Where files' pieces are kept: in a folder, or in a bucket.
 
+mod bucket;
 mod folder;
 
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::bucket::S3Bucket;
+pub use self::bucket::S3Settings;
 pub use self::folder::PieceFolder;
 
 /// The folder of pieces in a node's data, and in a backup.
@@ -19,12 +22,16 @@ pub struct FileSettings {
     pub account_bytes: u64,
     /// The free space that pieces leave on their disk. By default that follows the disk's size.
     pub reserve_bytes: Option<u64>,
+    // It takes files off the nodes' disks, which at 3 TB a day would fill in weeks. It is off because
+    // it needs a store of the operator's. Turn it on before the disks fill. See journal/files-on-nodes.md.
+    /// The bucket to keep pieces in, in place of the nodes' disks. Give every node the same.
+    pub s3: Option<S3Settings>,
 }
 
 impl Default for FileSettings {
     fn default() -> Self {
         let account_bytes = lanternpost_node::Limits::default().account_file_bytes;
-        Self { account_bytes, reserve_bytes: None }
+        Self { account_bytes, reserve_bytes: None, s3: None }
     }
 }
 

@@ -17,6 +17,7 @@ use tokio_rustls::server::TlsStream;
 use super::piece_links::{self, PieceLinks};
 use super::{Shared, orders, process, workers};
 use crate::control;
+use crate::pieces::S3Bucket;
 use crate::pki::Credentials;
 
 /// A running file service.
@@ -26,7 +27,12 @@ pub(super) struct Files {
 }
 
 impl Files {
-    pub fn start(shared: &Arc<Shared>, credentials: &Credentials, cpus: usize) -> Result<Self> {
+    pub fn start(
+        shared: &Arc<Shared>,
+        credentials: &Credentials,
+        cluster_key: &[u8],
+        cpus: usize,
+    ) -> Result<Self> {
         let threads = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(cpus.div_ceil(4).min(4))
             .thread_name("files")
@@ -37,10 +43,12 @@ impl Files {
         let disk = settings.files.folder(&settings.data);
         disk.tidy()
             .with_context(|| format!("can't use the files in {}", settings.data.display()))?;
+        let bucket =
+            settings.files.s3.as_ref().map(|s3| S3Bucket::open(s3, cluster_key)).transpose()?;
         let config = Config {
             me: settings.node.id,
             disk: Arc::new(disk),
-            bucket: None,
+            bucket: bucket.map(|bucket| Arc::new(bucket) as _),
             copy_bytes_per_s: settings.tuning.copy_bytes_per_s,
         };
         let (links, handle) = (PieceLinks::new(credentials)?, threads.handle().clone());

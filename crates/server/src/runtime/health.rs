@@ -41,7 +41,9 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
 
 async fn status(shared: &Shared) -> Result<Status> {
     orders::probe_disk(shared).await?;
-    orders::visit(shared, |node| node.host().status()).await
+    let mut status = orders::visit(shared, |node| node.host().status()).await?;
+    status.any_degraded |= !shared.files.wait().service.settled_status().await.short.is_empty();
+    Ok(status)
 }
 
 /// Orchestrators stop the next node once a restarted one is ready, so that waits for its replicas.

@@ -183,7 +183,10 @@ fn serve(dir: &Path) -> Result<()> {
     crew::start(&shared, device_polls)?;
     let readers = (READERS_PER_CPU * cpus).min(most_threads).clamp(2, 16);
     let workers = workers::Workers::start(&shared, readers, cpus.clamp(2, 8))?;
-    shared.files.set(file_service::Files::start(&shared, &credentials, cpus)?).ok();
+    shared
+        .files
+        .set(file_service::Files::start(&shared, &credentials, &InvitationKey::load(dir)?.0, cpus)?)
+        .ok();
     let front_key = FrontKey::of_cluster(&InvitationKey::load(dir)?.0);
     let dialler = front::start(&shared, &credentials, front_key, front_threads)?;
     process::watch_for_stop(&shared, signals)?;

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use lanternpost_files::{PieceDisk, PieceName, Task};
 use lanternpost_node::Node;
 use lanternpost_node::backup::{Action, Ask, Catalog, Follower, Goal, LogLimit, Point, Stretch};
 use lanternpost_replica::{Export, MemoryDisk, Restore, ShardId};
-use lanternpost_store::{Query, Reply};
-use lanternpost_wire::NodeId;
+use lanternpost_store::{FileEvent, Outcome, Query, Reply};
+use lanternpost_wire::{Answer, NodeId};
 use rand::RngExt;
 
 use super::World;
@@ -24,6 +25,9 @@ pub struct Backup {
     /// Each shard's newest copy, with its inventory.
     newest: BTreeMap<ShardId, (u64, Vec<Bytes>)>,
     log: Vec<Stretch>,
+    /// Files' pieces, and how far into each shard's file log they reach.
+    pieces: BTreeMap<PieceName, Bytes>,
+    file_logs: BTreeMap<ShardId, u64>,
     cut_ms: u64,
     before_fork: Option<Box<Self>>,
 }
@@ -118,6 +122,10 @@ impl World {
         let has_ended = |process: &Process| process.is_ready || process.has_failed;
         let is_done = self.run_until(20_000, |world| has_ended(&world.backups.running[&run]));
         assert!(is_done, "the backup did not end");
+        let has_files = |world: &mut Self| {
+            world.backups.running[&run].has_failed || world.pieces_to_back_up(run).is_empty()
+        };
+        assert!(self.run_until(20_000, has_files), "the backup did not get its files");
         let process = self.backups.running.remove(&run).expect("it is running");
         (process.folder, process.is_ready)
     }
@@ -199,6 +207,11 @@ impl World {
                     &mut |shard| Box::new(copy(shard).into_iter().map(Ok)),
                 )
                 .and_then(|restore| {
+                    let is_own =
+                        |(name, _): &(&PieceName, _)| restore.shards().any(|it| it == name.shard);
+                    for (name, bytes) in backup.pieces.iter().filter(is_own) {
+                        super::files::Pieces(disk.clone()).write(name, bytes)?;
+                    }
                     cut.replay(
                         backup.log.iter().cloned().map(Ok),
                         restore,
@@ -251,6 +264,8 @@ impl World {
             copies: BTreeMap::new(),
             newest: BTreeMap::new(),
             log: Vec::new(),
+            pieces: BTreeMap::new(),
+            file_logs: BTreeMap::new(),
             cut_ms: 0,
             before_fork: None,
         });
@@ -309,10 +324,52 @@ impl World {
                     let wake_ms = process.follower.wake_at_ms();
                     if std::mem::replace(&mut process.wake_ms, wake_ms) != wake_ms {
                         self.after(wake_ms - now_ms, move |world| world.drive_backup(run));
+                        self.back_up_pieces(run);
                     }
                     return;
                 }
             }
+        }
+    }
+
+    /// Follows the shards' file logs as far as the backup has their pieces. Returns the next that it
+    /// lacks, each with a node to ask.
+    fn pieces_to_back_up(&mut self, run: u64) -> Vec<(NodeId, PieceName)> {
+        let mut lacking = Vec::new();
+        for shard in 0..self.setup.shards {
+            while let after =
+                self.backups.running[&run].folder.file_logs.get(&shard).copied().unwrap_or(0)
+                && let Some(leader) = self.leader(shard)
+                && let Some(process) = &mut self.slot(leader).process
+                && process.node.host_mut().read(shard, |it, _| it.files().log_end) > Some(after)
+                && let Some(Ok(Outcome::FileLog(page))) =
+                    self.query(&Query::FileLog { shard, after })
+                && let Some(Process { folder, .. }) = self.backups.running.get_mut(&run)
+            {
+                let names = page.events.iter().flat_map(|event| match event {
+                    FileEvent::Whole(upload) => PieceName::all(shard, upload),
+                    FileEvent::Expired(_) => Vec::new(),
+                });
+                let names = Vec::from_iter(names.filter(|name| !folder.pieces.contains_key(name)));
+                if !names.is_empty() {
+                    lacking.extend(names.into_iter().map(|name| (leader, name)));
+                    break;
+                }
+                folder.file_logs.insert(shard, page.until);
+            }
+        }
+        lacking
+    }
+
+    fn back_up_pieces(&mut self, run: u64) {
+        for (node, name) in self.pieces_to_back_up(run) {
+            self.run_file_task(node, Task::Get(name), move |world, result| {
+                if let (Ok(Answer::Piece(bytes)), Some(process)) =
+                    (result, world.backups.running.get_mut(&run))
+                {
+                    process.folder.pieces.insert(name, bytes);
+                }
+            });
         }
     }
 

@@ -8,6 +8,7 @@ mod crowd;
 mod cut_link;
 mod cut_link_leaders;
 mod edges;
+mod files;
 mod group_guards;
 mod guards;
 mod guests;

@@ -1,0 +1,181 @@
+//! The pieces of files in a backup's folder. They are only ever added to.
+//!
+//! Each shard has a list of those that have been copied. It is a row of records, each of which ends in
+//! its own checksum: a piece, or the position in the shard's file log that those before it cover.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use lanternpost_crypto::Hash;
+use lanternpost_files::{PieceDisk, PieceName};
+use lanternpost_replica::{ShardId, sync_path};
+use lanternpost_server::pieces::{FOLDER, PieceFolder};
+
+/// Eight bytes of upload or position, a hash that is zero for a position, and eight of checksum.
+const RECORD_BYTES: usize = 48;
+
+pub(crate) struct Pieces {
+    root: PathBuf,
+    folder: PieceFolder,
+}
+
+/// How far a shard's pieces have been copied.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct ListEnd {
+    /// In the shard's file log.
+    pub position: u64,
+    bytes: u64,
+}
+
+fn record(number: u64, hash: Hash) -> Vec<u8> {
+    let fields = [&number.to_be_bytes()[..], &hash.0].concat();
+    [&fields[..], &blake3::hash(&fields).as_bytes()[..8]].concat()
+}
+
+fn parse(bytes: &[u8; RECORD_BYTES]) -> Option<(u64, Hash)> {
+    let (number, rest) = bytes.split_first_chunk()?;
+    let (number, hash) = (u64::from_be_bytes(*number), Hash(*rest.first_chunk()?));
+    (record(number, hash) == bytes).then_some((number, hash))
+}
+
+impl Pieces {
+    /// Pieces may fill the disk up to the default reserve, so that the rest of the backup goes on.
+    pub fn of(backup: &Path) -> Self {
+        let root = backup.join(FOLDER);
+        Self { folder: PieceFolder::new(root.clone(), None), root }
+    }
+
+    pub fn tidy(&self) -> io::Result<()> {
+        self.folder.tidy()
+    }
+
+    fn list_path(&self, shard: ShardId) -> PathBuf {
+        self.root.join(format!("list-{shard}"))
+    }
+
+    /// Gives `visit` each listed piece. A crash can have torn only what follows the last position.
+    pub fn walk(
+        &self,
+        shard: ShardId,
+        mut visit: impl FnMut(PieceName) -> Result<()>,
+    ) -> Result<ListEnd> {
+        let (path, mut end) = (self.list_path(shard), ListEnd::default());
+        let mut list = match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(end),
+            file => BufReader::new(file?),
+        };
+        let (mut bytes, mut read, mut page) = ([0; RECORD_BYTES], 0, Vec::new());
+        loop {
+            match list.read_exact(&mut bytes) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(end),
+                result => result?,
+            }
+            read += RECORD_BYTES as u64;
+            match parse(&bytes) {
+                Some((position, hash)) if hash == Hash::default() => {
+                    for name in page.drain(..) {
+                        let name: Option<PieceName> = name;
+                        visit(name.with_context(|| format!("{} is damaged", path.display()))?)?;
+                    }
+                    end = ListEnd { position, bytes: read };
+                }
+                piece => page.push(piece.map(|(upload, hash)| PieceName { shard, upload, hash })),
+            }
+        }
+    }
+
+    /// Lists pieces that have been written, which cover the file log up to `position`.
+    pub fn extend(
+        &self,
+        shard: ShardId,
+        end: ListEnd,
+        names: &[PieceName],
+        position: u64,
+    ) -> io::Result<ListEnd> {
+        fs::create_dir_all(&self.root)?;
+        let list =
+            File::options().write(true).create(true).truncate(false).open(self.list_path(shard))?;
+        if end.bytes == 0 {
+            sync_path(&self.root)?;
+        }
+        list.set_len(end.bytes)?;
+        let mut bytes = end.bytes;
+        let page = names.iter().flat_map(|name| record(name.upload, name.hash)).collect();
+        for records in [page, record(position, Hash::default())] {
+            list.write_all_at(&records, bytes)?;
+            list.sync_data()?;
+            bytes += records.len() as u64;
+        }
+        Ok(ListEnd { position, bytes })
+    }
+
+    pub fn write(&self, name: &PieceName, bytes: &Bytes) -> Result<()> {
+        self.folder
+            .write(name, bytes)
+            .with_context(|| format!("can't write to {}", self.root.display()))
+    }
+
+    pub fn read(&self, name: &PieceName) -> Result<Bytes> {
+        let path = self.folder.path(name);
+        let bytes =
+            self.folder.read(name)?.with_context(|| format!("{} is missing", path.display()))?;
+        ensure!(name.fits(&bytes), "{} is damaged", path.display());
+        Ok(bytes)
+    }
+
+    /// Copies a shard's pieces to a node's folder.
+    /// Returns how many could not be read. One bad file must not stand in the way of all the rest.
+    pub fn copy_to(&self, shard: ShardId, to: &PieceFolder) -> Result<usize> {
+        let mut unreadable = 0;
+        self.walk(shard, |name| {
+            match self.read(&name) {
+                Ok(bytes) => to.write(&name, &bytes)?,
+                Err(_) => unreadable += 1,
+            }
+            Ok(())
+        })?;
+        Ok(unreadable)
+    }
+
+    /// Has the backup in `dir`, which is inside this one's folder, use the same pieces.
+    pub fn share_with(dir: &Path) -> io::Result<()> {
+        std::os::unix::fs::symlink(Path::new("..").join(FOLDER), dir.join(FOLDER))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_survives_a_torn_end_and_shows_other_damage() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let pieces = Pieces::of(dir.path());
+        let name = |upload| PieceName { shard: 2, upload, hash: Hash([7; 32]) };
+        let listed = || {
+            let mut uploads = Vec::new();
+            let end = pieces.walk(2, |name| {
+                uploads.push(name.upload);
+                Ok(())
+            });
+            end.map(|end| (uploads, end))
+        };
+        let first = pieces.extend(2, ListEnd::default(), &[name(1), name(2)], 5)?;
+        pieces.extend(2, first, &[name(6), name(7)], 9)?;
+        let mut bytes = fs::read(pieces.list_path(2))?;
+        for length in first.bytes as usize..bytes.len() {
+            fs::write(pieces.list_path(2), &bytes[..length])?;
+            assert_eq!(listed()?, (vec![1, 2], first));
+        }
+        let second = pieces.extend(2, first, &[name(8)], 10)?;
+        assert_eq!(listed()?, (vec![1, 2, 8], second));
+        bytes[50] ^= 1;
+        fs::write(pieces.list_path(2), bytes)?;
+        assert!(listed().is_err());
+        Ok(())
+    }
+}

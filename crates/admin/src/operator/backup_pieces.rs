@@ -1,0 +1,219 @@
+//! Copies files' pieces into a backup. It has threads and connections of its own, so no cut waits for it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternpost_files::PieceName;
+use lanternpost_node::Inquiry;
+use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_server::control::{Order, Reply};
+use lanternpost_store::{FileEvent, FileLog, Outcome};
+use rustls::ClientConfig;
+
+use super::Line;
+use crate::archive::{ListEnd, Pieces, read_chunk};
+
+const THREADS: usize = 4;
+const RETRY: Duration = Duration::from_millis(100);
+/// Longer than a node looks for a piece.
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Its threads end when it is dropped.
+pub(super) struct PieceCopier(Arc<Shared>);
+
+struct Shared {
+    pieces: Pieces,
+    tls: Arc<ClientConfig>,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    nodes: BTreeMap<NodeId, String>,
+    /// The shards that may have new files, and those being copied, each with since when.
+    due: BTreeMap<ShardId, Instant>,
+    busy: BTreeMap<ShardId, Instant>,
+    ends: BTreeMap<ShardId, ListEnd>,
+    progressed: Option<Instant>,
+    error: Option<String>,
+    has_ended: bool,
+}
+
+impl PieceCopier {
+    pub fn start(backup: &Path, tls: Arc<ClientConfig>) -> Result<Self> {
+        let pieces = Pieces::of(backup);
+        pieces.tidy()?;
+        let shared =
+            Arc::new(Shared { pieces, tls, state: Mutex::default(), changed: Condvar::new() });
+        for turn in 0..THREADS {
+            let worker = Worker { shared: shared.clone(), line: None, turn };
+            std::thread::Builder::new().spawn(|| worker.run())?;
+        }
+        Ok(Self(shared))
+    }
+
+    /// Any node can fetch any piece. `None` for one that has stopped answering.
+    pub fn set_node(&self, node: NodeId, addr: Option<String>) {
+        let nodes = &mut self.0.state().nodes;
+        nodes.remove(&node);
+        nodes.extend(addr.map(|addr| (node, addr)));
+    }
+
+    /// Has it copy every file that these shards have by now.
+    pub fn look_at(&self, shards: impl IntoIterator<Item = ShardId>) {
+        let mut state = self.0.state();
+        shards
+            .into_iter()
+            .for_each(|shard| _ = state.due.entry(shard).or_insert_with(Instant::now));
+        self.0.changed.notify_all();
+    }
+
+    /// For how long a shard has been waiting. `None` if all are done.
+    pub fn lag(&self) -> Option<Duration> {
+        let state = self.0.state();
+        state.due.values().chain(state.busy.values()).map(Instant::elapsed).max()
+    }
+
+    /// Waits until it has every file that the `shards` have by now, or has got nowhere for `patience`.
+    pub fn finish(
+        &self,
+        shards: impl IntoIterator<Item = ShardId>,
+        patience: Duration,
+    ) -> Result<()> {
+        self.look_at(shards);
+        self.0.state().progressed = Some(Instant::now());
+        while self.lag().is_some() {
+            let is_stuck = self.0.state().progressed.is_some_and(|at| at.elapsed() >= patience);
+            ensure!(
+                !is_stuck,
+                "the backup is unfinished, since {}; run it again to go on",
+                self.trouble()
+            );
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    }
+
+    pub fn trouble(&self) -> String {
+        let cause = self.0.state().error.as_ref().map(|error| format!(" ({error})"));
+        format!("files are yet to be copied{}", cause.unwrap_or_default())
+    }
+}
+
+impl Drop for PieceCopier {
+    fn drop(&mut self) {
+        self.0.state().has_ended = true;
+        self.0.changed.notify_all();
+    }
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The first shard after `last` that is due and free.
+    fn next_shard(&self, last: ShardId) -> Option<(ShardId, Instant)> {
+        let mut state = self.state();
+        while !state.has_ended {
+            let mut in_turn = state.due.range(last + 1..).chain(state.due.range(..=last));
+            if let Some((&shard, &since)) = in_turn.find(|(it, _)| !state.busy.contains_key(it)) {
+                state.due.remove(&shard);
+                state.busy.insert(shard, since);
+                return Some((shard, since));
+            }
+            state = self.changed.wait(state).unwrap_or_else(PoisonError::into_inner);
+        }
+        None
+    }
+}
+
+struct Worker {
+    shared: Arc<Shared>,
+    line: Option<Line>,
+    /// Chooses its node.
+    turn: usize,
+}
+
+impl Worker {
+    fn run(mut self) {
+        let mut last = 0;
+        while let Some((shard, since)) = self.shared.next_shard(last) {
+            last = shard;
+            let error = self.copy_shard(shard).err().map(|error| format!("{error:#}"));
+            if error.is_some() {
+                (self.line, self.turn) = (None, self.turn + 1);
+                std::thread::sleep(RETRY);
+            }
+            let mut state = self.shared.state();
+            state.busy.remove(&shard);
+            if error.is_some() {
+                state.due.insert(shard, since);
+                state.error = error;
+            }
+        }
+    }
+
+    fn copy_shard(&mut self, shard: ShardId) -> Result<()> {
+        let shared = self.shared.clone();
+        let known = shared.state().ends.get(&shard).copied();
+        let mut end = known.map_or_else(|| shared.pieces.walk(shard, |_| Ok(())), Ok)?;
+        loop {
+            shared.state().ends.insert(shard, end);
+            let FileLog { events, until } = self.file_log(shard, end.position)?;
+            if until <= end.position {
+                return Ok(());
+            }
+            let mut copied = Vec::new();
+            for event in events {
+                let FileEvent::Whole(upload) = event else { continue };
+                for name in PieceName::all(shard, &upload) {
+                    copied.extend(self.copy_piece(name)?.then_some(name));
+                    shared.state().progressed = Some(Instant::now());
+                }
+            }
+            ensure!(!shared.state().has_ended, "the backup has ended");
+            end = shared.pieces.extend(shard, end, &copied, until)?;
+        }
+    }
+
+    fn file_log(&mut self, shard: ShardId, after: u64) -> Result<FileLog> {
+        let reply = self.line()?.ask(&Order::Inquire(vec![Inquiry::FileLog(shard, after)]))?;
+        if let Reply::Outcomes(mut outcomes, ..) = reply
+            && let Some(Outcome::FileLog(page)) = outcomes.pop().transpose()?
+        {
+            return Ok(page);
+        }
+        bail!("the node's answer does not fit the question")
+    }
+
+    /// False if the cluster no longer has it.
+    fn copy_piece(&mut self, name: PieceName) -> Result<bool> {
+        if self.shared.pieces.read(&name).is_ok() {
+            return Ok(true);
+        }
+        let line = self.line()?;
+        if matches!(line.ask(&Order::Piece(name))?, Reply::Lost) {
+            return Ok(false);
+        }
+        let bytes = read_chunk(&mut line.stream)?.unwrap_or_default();
+        ensure!(name.fits(&bytes), "a node sent a damaged piece");
+        self.shared.pieces.write(&name, &bytes).map(|()| true)
+    }
+
+    fn line(&mut self) -> Result<&mut Line> {
+        ensure!(!self.shared.state().has_ended, "the backup has ended");
+        let open = || {
+            let nodes = self.shared.state().nodes.clone();
+            let addr =
+                nodes.values().nth(self.turn % nodes.len().max(1)).context("no node answers")?;
+            Line::open(self.shared.tls.clone(), addr, TIMEOUT)
+        };
+        let line = self.line.take().map_or_else(open, Ok)?;
+        Ok(self.line.insert(line))
+    }
+}

@@ -1,0 +1,149 @@
+//! Files' pieces in a real S3 server, Garage, which the test starts on loopback.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use lanternpost_server::pieces::S3Settings;
+use lanternpost_wire::{Failure, Outage};
+use tempfile::TempDir;
+
+use crate::commands::free_addr;
+use crate::files::pieces_in;
+use crate::uploader::Uploader;
+use crate::world::{Cluster, PATIENCE, wait_until};
+
+const KEY_ID: &str = "GK0123456789abcdef01234567";
+
+struct Garage {
+    dir: TempDir,
+    server: Option<Child>,
+    s3: S3Settings,
+}
+
+impl Garage {
+    fn new() -> Self {
+        let (dir, rpc, api) = (tempfile::tempdir().unwrap(), free_addr(), free_addr());
+        let [secret, rpc_secret] = [(); 2].map(|()| hex::encode(rand::random::<[u8; 32]>()));
+        let (place, credentials) = (dir.path().display(), dir.path().join("credentials"));
+        let settings = format!(
+            "metadata_dir = '{place}/meta'\ndata_dir = '{place}/data'\ndb_engine = 'sqlite'\n\
+             metadata_fsync = true\ndata_fsync = true\nreplication_factor = 1\n\
+             rpc_bind_addr = '{rpc}'\nrpc_public_addr = '{rpc}'\nrpc_secret = '{rpc_secret}'\n\
+             [s3_api]\ns3_region = 'garage'\napi_bind_addr = '{api}'\n"
+        );
+        fs::write(dir.path().join("garage.toml"), settings).unwrap();
+        fs::write(&credentials, format!("{KEY_ID}\r\n{secret}\r\n")).unwrap();
+        let (endpoint, region, bucket) = (format!("http://{api}"), "garage".into(), "files".into());
+        let mut garage =
+            Self { dir, server: None, s3: S3Settings { endpoint, region, bucket, credentials } };
+        garage.start();
+        let node = garage.run("node id -q").unwrap();
+        for line in [
+            &format!("layout assign -z here -c 1G {}", &node[..16]),
+            "layout apply --version 1",
+            "bucket create files",
+            &format!("key import --yes {KEY_ID} {secret}"),
+            &format!("bucket allow --read --write files --key {KEY_ID}"),
+        ] {
+            garage.run(line).unwrap();
+        }
+        garage
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new("garage");
+        command.arg("-c").arg(self.dir.path().join("garage.toml")).args(line.split(' '));
+        command
+    }
+
+    fn run(&self, line: &str) -> Result<String, String> {
+        let output = self.command(line).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    fn start(&mut self) {
+        self.server = Some(self.command("server").stderr(Stdio::null()).spawn().unwrap());
+        let api = self.s3.endpoint.trim_start_matches("http://");
+        wait_until("Garage serves", || {
+            std::net::TcpStream::connect(api).is_ok() && self.run("status").is_ok()
+        });
+    }
+
+    fn kill(&mut self) {
+        if let Some(mut server) = self.server.take() {
+            server.kill().and_then(|()| server.wait()).unwrap();
+        }
+    }
+}
+
+impl Drop for Garage {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+fn restart_with(cluster: &mut Cluster, nodes: &[usize], s3: &S3Settings) {
+    for &node in nodes {
+        cluster.kill(node).unwrap();
+        cluster.configure(node, |settings| settings.files.s3 = Some(s3.clone())).unwrap();
+        cluster.restart(node).unwrap();
+    }
+}
+
+fn blames_bucket(result: Result<(), Failure>) -> bool {
+    matches!(result, Err(Failure::Unavailable { why: Outage::Bucket, .. }))
+}
+
+#[test]
+#[ignore = "it needs the program `garage`, which .ci/run installs"]
+fn files_move_to_garage_and_outlast_its_death_and_a_restore() {
+    let (mut garage, mut cluster) = (Garage::new(), Cluster::new(3));
+    let mut uploader = Uploader::sign_up(&cluster);
+    uploader.send(&cluster, 0).unwrap();
+    restart_with(&mut cluster, &[0, 1, 2], &garage.s3);
+    cluster.wait_ready(PATIENCE).unwrap();
+    uploader.send(&cluster, 1).unwrap();
+    cluster.wait_settled(PATIENCE).unwrap();
+    let on_disks = Vec::from_iter(cluster.nodes().iter().flat_map(|node| pieces_in(&node.data)));
+    assert_eq!(on_disks, Vec::<PathBuf>::new());
+
+    garage.kill();
+    assert!(
+        blames_bucket(uploader.send(&cluster, 0)) && blames_bucket(uploader.check(&cluster, 0))
+    );
+    uploader.say(&cluster, 0, None);
+    garage.start();
+    uploader.send(&cluster, 2).unwrap();
+
+    cluster.follow(PATIENCE).unwrap();
+    assert_eq!(pieces_in(&cluster.backup_dir()), Vec::<PathBuf>::new());
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    let new = cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    restart_with(
+        &mut cluster,
+        &new,
+        &S3Settings { bucket: "mistyped".into(), ..garage.s3.clone() },
+    );
+    assert!(blames_bucket(uploader.check(&cluster, new[0])));
+    restart_with(&mut cluster, &new, &garage.s3);
+    uploader.check(&cluster, new[0]).unwrap();
+}
+
+#[test]
+fn a_node_does_not_start_without_the_buckets_credentials() {
+    let mut cluster = Cluster::new(1);
+    let credentials = cluster.dir().join("credentials");
+    fs::write(&credentials, "only-a-secret\n").unwrap();
+    let endpoint = format!("http://{}", free_addr());
+    let s3 = S3Settings { endpoint, region: "here".into(), bucket: "files".into(), credentials };
+    restart_with(&mut cluster, &[0], &s3);
+    wait_until("the node ends", || !cluster.is_running(0));
+    let log = cluster.log_tail(0);
+    assert!(
+        log.contains("must hold an access key's id") && !log.contains("only-a-secret"),
+        "{log}"
+    );
+}

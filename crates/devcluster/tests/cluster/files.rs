@@ -1,0 +1,105 @@
+//! Files' pieces on real disks, and in real backups.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use lanternpost_wire::{Failure, Outage};
+
+use crate::commands::Shell;
+use crate::uploader::Uploader;
+use crate::world::{Cluster, PATIENCE, wait_until};
+
+/// The pieces in a node's data, or in a backup.
+pub fn pieces_in(dir: &Path) -> Vec<PathBuf> {
+    let all = walkdir::WalkDir::new(dir.join("files")).min_depth(3).into_iter().flatten();
+    all.map(walkdir::DirEntry::into_path).collect()
+}
+
+fn flip_a_bit(path: &Path) -> Vec<u8> {
+    let sound = fs::read(path).unwrap();
+    fs::write(path, [&[sound[0] ^ 1], &sound[1..]].concat()).unwrap();
+    sound
+}
+
+#[test]
+fn a_settled_cluster_has_every_piece_after_wipes_damage_and_the_loss_of_its_founders() {
+    let mut cluster = Cluster::new(3);
+    let mut uploader = Uploader::sign_up(&cluster);
+    let on = |cluster: &Cluster, node: usize| pieces_in(&cluster.nodes()[node].data);
+    cluster.kill(2).unwrap();
+    uploader.send(&cluster, 0).unwrap();
+    cluster.revive(2);
+    wait_until("the node has what it missed", || on(&cluster, 2).len() == 2);
+    for node in 0..2 {
+        cluster.wipe(node).unwrap();
+        cluster.revive(node);
+        wait_until("the node has its pieces again", || on(&cluster, node).len() == 2);
+    }
+    cluster.kill(2).unwrap();
+    let path = on(&cluster, 2).remove(0);
+    let sound = flip_a_bit(&path);
+    cluster.revive(2);
+    wait_until("the scrub mends the piece", || fs::read(&path).unwrap() == sound);
+
+    let new = [(); 3].map(|()| cluster.add_node().unwrap());
+    cluster.wait_ready(PATIENCE).unwrap();
+    cluster.drain(&[0, 1, 2], 2 * PATIENCE).unwrap();
+    assert_eq!(Vec::from_iter((0..6).map(|node| on(&cluster, node).len())), [0, 0, 0, 2, 2, 2]);
+    uploader.check(&cluster, new[1]).unwrap();
+}
+
+#[test]
+fn files_are_backed_up_verified_and_restored() {
+    let mut cluster = Cluster::new(3);
+    let (shell, dir) = (Shell::new(), cluster.backup_dir());
+    let operator = format!("cluster --operator {}", cluster.dir().join("operator").display());
+    let (mut uploader, verify) =
+        (Uploader::sign_up(&cluster), format!("cluster verify {}", dir.display()));
+    uploader.send(&cluster, 0).unwrap();
+    shell.run(&format!("{operator} backup {}", dir.display()));
+    let [path, _] = pieces_in(&dir).try_into().unwrap();
+    let sound = flip_a_bit(&path);
+    shell.fails(&verify, "would lack a file");
+    fs::write(path, sound).unwrap();
+
+    uploader.send(&cluster, 1).unwrap();
+    cluster.follow(PATIENCE).unwrap();
+    assert_eq!(pieces_in(&dir).len(), 4);
+    uploader.send(&cluster, 2).unwrap();
+    wait_until("the follower has the third file", || pieces_in(&dir).len() == 6);
+    cluster.kill_follower().unwrap();
+    cluster.follow(PATIENCE).unwrap();
+    shell.run(&verify);
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    let new = cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    uploader.check(&cluster, new[0]).unwrap();
+}
+
+#[test]
+fn texts_go_on_when_files_reach_their_limit_or_the_disks_reserve() {
+    let mut cluster = Cluster::new(1);
+    let (shell, mut uploader) = (Shell::new(), Uploader::sign_up(&cluster));
+    let operator = cluster.dir().join("operator");
+    let limit = |how| {
+        shell
+            .run(&format!("cluster --operator {} account limit uploader {how}", operator.display()))
+    };
+    uploader.send(&cluster, 0).unwrap();
+    limit("--files 2MiB");
+    let refusal = uploader.send(&cluster, 0).unwrap_err().to_string();
+    assert!(refusal.contains("files would pass their limit of 2.0 MiB"), "{refusal}");
+    uploader.say(&cluster, 0, None);
+
+    limit("--default");
+    cluster.configure(0, |settings| settings.files.reserve_bytes = Some(1 << 60)).unwrap();
+    cluster.kill(0).unwrap();
+    cluster.revive(0);
+    let refusal = uploader.send(&cluster, 0);
+    assert!(
+        matches!(refusal, Err(Failure::Unavailable { why: Outage::DiskFull, .. })),
+        "{refusal:?}"
+    );
+    uploader.say(&cluster, 0, None);
+    uploader.check(&cluster, 0).unwrap();
+}

@@ -1,0 +1,300 @@
+//! Files' pieces: who gets them, what they survive, and when they go.
+
+use lanternpost_client::{ChatCommand, ChatRef};
+use lanternpost_node::Inquiry;
+use lanternpost_replica::{Admin, DiskError, MemoryDisk};
+use lanternpost_sim::{Setup, Upload, Who, World};
+use lanternpost_store::Restriction;
+use lanternpost_wire::limits::{MAX_FILE_PIECES, MAX_PIECES_IN_FLIGHT, UPLOAD_LIFE_MS};
+use lanternpost_wire::{Answer, ChatId, Denial, Failure, Limit, Outage, Request};
+
+const NO_SUCH_FILE: Failure = Failure::Denied(Denial::NoSuchFile);
+
+/// Ada has a file of three pieces for Bob.
+fn scene(setup: Setup) -> (World, Upload, Who) {
+    let mut world = World::with(1, setup);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "hello");
+    let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
+    let upload = world.new_upload(ada, chat, 3);
+    world.crash(ada);
+    (world, upload, bob)
+}
+
+fn save(world: &mut World, upload: &Upload) {
+    assert_eq!(upload.complete(world, 1).and_then(|()| upload.send(world, 1)), Ok(()));
+}
+
+fn get_as(world: &mut World, who: Who, upload: &Upload) -> Result<(), Failure> {
+    let (account, keys) = world.keys(who);
+    world.ask(2, account, &keys, upload.get(0)).map(drop)
+}
+
+/// How many sound pieces each node has.
+fn sound(world: &mut World) -> Vec<usize> {
+    let count = |id| world.pieces_on(id).iter().filter(|(_, is_sound)| *is_sound).count();
+    Vec::from_iter((1..=3).map(count))
+}
+
+fn await_pieces(world: &mut World, each: usize) {
+    let has_them = world.run_until(20_000, |world| world.is_serving() && sound(world) == [each; 3]);
+    assert!(has_them, "the nodes have {:?} pieces", sound(world));
+}
+
+fn outage(result: Result<Answer, Failure>) -> Option<Outage> {
+    if let Err(Failure::Unavailable { why, .. }) = result { Some(why) } else { None }
+}
+
+#[test]
+fn a_file_is_sent_only_once_whole_and_fetched_only_once_sent() {
+    let (mut world, upload, bob) = scene(Setup::default());
+    assert_eq!(upload.ask(&mut world, 1, upload.put(0)), Err(NO_SUCH_FILE));
+    assert_eq!(upload.ask(&mut world, 1, upload.store()), Ok(Answer::MissingPieces(vec![0, 1, 2])));
+    assert_eq!(upload.ask(&mut world, 2, upload.put(1)), Ok(Answer::Done));
+    assert_eq!(upload.ask(&mut world, 3, upload.store()), Ok(Answer::MissingPieces(vec![0, 2])));
+    assert_eq!(upload.send(&mut world, 1), Err(NO_SUCH_FILE));
+    assert_eq!(upload.complete(&mut world, 2), Ok(()));
+    assert_eq!(get_as(&mut world, bob, &upload), Err(NO_SUCH_FILE));
+    assert_eq!(upload.send(&mut world, 3), Ok(()));
+    assert_eq!(get_as(&mut world, bob, &upload), Ok(()));
+}
+
+#[test]
+fn pieces_that_are_not_the_reserved_ones_are_refused() {
+    let (mut world, upload, _) = scene(Setup::default());
+    assert!(upload.ask(&mut world, 1, upload.store()).is_ok());
+    let put = |index, bytes: usize| Request::PutPiece {
+        chat: upload.chat,
+        file: upload.id(),
+        index,
+        ciphertext: vec![1; bytes].into(),
+    };
+    let [empty, long] =
+        [0, MAX_FILE_PIECES + 1].map(|it| world.another_upload(&upload, it).store());
+    for call in [put(0, 24), put(0, 25), put(3, 24), empty, long] {
+        assert!(matches!(upload.ask(&mut world, 1, call), Err(Failure::Denied(_))));
+    }
+    assert_eq!(sound(&mut world), [0; 3]);
+}
+
+#[test]
+fn only_those_who_may_read_the_message_get_its_file() {
+    let mut world = World::new(2, 3);
+    let [ada, bob, cy, di, eve] = ["ada", "bob", "cyd", "dia", "eve"].map(|it| world.sign_up(it).0);
+    let phone = world.link(&[bob]);
+    let group = world.create_group(ada, "club", &["bob", "cyd"]);
+    world.say(ada, "club", "hello");
+    let upload = world.new_upload(cy, group, 1);
+    world.crash(cy);
+    save(&mut world, &upload);
+    let people = |name: &str| vec![name.parse().expect("a name")];
+    world.chat(ada, ChatCommand::AddToGroup { chat: ChatRef::Id(group), people: people("@dia") });
+    world.chat(
+        ada,
+        ChatCommand::RemoveFromGroup { chat: ChatRef::Id(group), people: people("@bob") },
+    );
+    world.say(ada, "club", "again");
+    let later = world.another_upload(&upload, 1);
+    save(&mut world, &later);
+    let mut gets =
+        |file| [ada, bob, phone, di, eve].map(|who| get_as(&mut world, who, file).is_ok());
+    assert_eq!(gets(&upload), [true, true, true, false, false]);
+    assert_eq!(gets(&later), [true, false, false, true, false]);
+
+    let (account, keys) = world.keys(phone);
+    world.remove(&[bob, phone], phone);
+    for node in 1..=3 {
+        assert_eq!(world.ask(node, account, &keys, upload.get(0)), Err(Denial::Removed.into()));
+    }
+}
+
+#[test]
+fn a_piece_needs_a_majority_of_disks() {
+    let (mut world, upload, _) = scene(Setup::default());
+    assert!(upload.ask(&mut world, 1, upload.store()).is_ok());
+    world.disk(3).set_fault(Some(DiskError::Full));
+    assert_eq!(upload.ask(&mut world, 1, upload.put(0)), Ok(Answer::Done));
+    world.disk(2).set_fault(Some(DiskError::Full));
+    assert_eq!(outage(upload.ask(&mut world, 1, upload.put(1))), Some(Outage::DiskFull));
+    (2..=3).for_each(|id| world.disk(id).set_fault(None));
+    world.run_for(2_000);
+    assert_eq!(upload.ask(&mut world, 1, upload.store()), Ok(Answer::MissingPieces(vec![1, 2])));
+}
+
+#[test]
+fn a_node_gets_the_pieces_that_it_missed_or_lost_with_its_disk() {
+    let (mut world, upload, _) = scene(Setup::default());
+    let old = world.disk(1).copy();
+    world.kill_node(3);
+    world.run_for(1_000);
+    save(&mut world, &upload);
+    assert_eq!(sound(&mut world), [3, 3, 0]);
+    world.start_node(3);
+    for (id, disk) in [(2, MemoryDisk::new()), (1, old)] {
+        await_pieces(&mut world, 3);
+        world.run_for(5_000);
+        world.kill_node(id);
+        *world.disk(id) = disk;
+        world.start_node(id);
+    }
+    await_pieces(&mut world, 3);
+    assert_eq!(upload.fetch(&mut world, 2), Ok(()));
+}
+
+#[test]
+fn a_flipped_bit_is_mended_by_a_read_or_by_the_scrub() {
+    let (mut world, upload, _) = scene(Setup::default());
+    save(&mut world, &upload);
+    await_pieces(&mut world, 3);
+    world.run_for(1_000);
+    (1..=2).for_each(|id| world.damage_pieces(id));
+    assert_eq!(upload.fetch(&mut world, 1), Ok(()));
+    assert_eq!(sound(&mut world), [3, 0, 3]);
+    world.kill_node(2);
+    world.start_node(2);
+    await_pieces(&mut world, 3);
+}
+
+#[test]
+fn a_piece_is_called_lost_only_if_every_node_says_so_and_its_sender_can_give_it_back() {
+    let (mut world, upload, _) = scene(Setup::default());
+    save(&mut world, &upload);
+    await_pieces(&mut world, 3);
+    (1..=3).for_each(|id| world.damage_pieces(id));
+    world.kill_node(3);
+    world.run_for(1_000);
+    assert_eq!(outage(upload.ask(&mut world, 1, upload.get(0))), Some(Outage::NoMajority));
+    world.start_node(3);
+    assert!(world.run_until(20_000, |world| world.file_status(3).is_some_and(|it| it.lost == 3)));
+    assert_eq!(upload.fetch(&mut world, 1), Err(Denial::FileLost.into()));
+    (0..3).for_each(|index| assert!(upload.ask(&mut world, 1, upload.put(index)).is_ok()));
+    assert_eq!(upload.fetch(&mut world, 1), Ok(()));
+    assert!(world.run_until(70_000, |world| world.file_status(3).is_some_and(|it| it.lost == 0)));
+}
+
+#[test]
+fn former_homes_keep_and_serve_pieces_until_all_the_new_ones_have_them() {
+    let (mut world, upload, _) = scene(Setup::default());
+    save(&mut world, &upload);
+    let unsent = world.another_upload(&upload, 2);
+    assert!(
+        [unsent.store(), unsent.put(0)].into_iter().all(|it| unsent.ask(&mut world, 1, it).is_ok())
+    );
+    let new = [(); 3].map(|()| world.add_node());
+    let mut fewest = 3;
+    for id in [None, Some(1), Some(2), Some(3)] {
+        id.into_iter().for_each(|id| world.admin(4, Admin::Drain(id)));
+        world.run_until(6_000, |world| {
+            let hash = lanternpost_wire::Piece::of(&upload.pieces[0]).hash;
+            let copies = (1..=6).flat_map(|id| world.pieces_on(id)).filter(|it| it.0.hash == hash);
+            fewest = fewest.min(copies.count());
+            false
+        });
+        assert_eq!(upload.fetch(&mut world, 1), Ok(()));
+    }
+    assert_eq!((fewest, sound(&mut world)), (3, vec![0; 3]));
+    assert_eq!(new.map(|id| world.pieces_on(id).len()), [4; 3]);
+    assert_eq!(world.file_status(1), Some(Default::default()));
+    assert_eq!(unsent.ask(&mut world, 5, unsent.store()), Ok(Answer::MissingPieces(vec![1])));
+}
+
+#[test]
+fn files_come_back_from_a_single_backup_and_from_one_that_follows() {
+    let (mut world, first, _) = scene(Setup::default());
+    save(&mut world, &first);
+    let single = world.back_up();
+    world.follow();
+    let second = world.another_upload(&first, 2);
+    save(&mut world, &second);
+    world.run_for(1_000);
+    let following = world.backup_so_far();
+    for (backup, has_second) in [(following, Ok(())), (single, Err(NO_SUCH_FILE))] {
+        world.restore(&backup);
+        world.run_for(3_000);
+        assert_eq!((first.fetch(&mut world, 1), second.fetch(&mut world, 2)), (Ok(()), has_second));
+    }
+}
+
+#[test]
+fn an_upload_from_before_a_restore_has_to_be_made_again() {
+    let (mut world, upload, _) = scene(Setup::default());
+    assert_eq!(upload.complete(&mut world, 1), Ok(()));
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(3_000);
+    assert_eq!(upload.send(&mut world, 1), Err(NO_SUCH_FILE));
+    save(&mut world, &upload);
+    world.skip(2 * UPLOAD_LIFE_MS);
+    world.run_for(3_000);
+    assert_eq!(upload.fetch(&mut world, 3), Ok(()));
+}
+
+#[test]
+fn abandoned_uploads_give_back_their_disk_and_their_quota() {
+    let mut setup = Setup::default();
+    setup.limits.account_file_bytes = 8 * 4096;
+    let (mut world, sent, _) = scene(setup);
+    let [whole, begun, next] = [3, 2, 4].map(|pieces| world.another_upload(&sent, pieces));
+    save(&mut world, &sent);
+    assert_eq!(whole.complete(&mut world, 1), Ok(()));
+    assert!(
+        [begun.store(), begun.put(0)].into_iter().all(|it| begun.ask(&mut world, 1, it).is_ok())
+    );
+    world.skip(UPLOAD_LIFE_MS - 60_000);
+    world.run_for(3_000);
+    assert_eq!(sound(&mut world), [7; 3]);
+    assert_eq!(
+        next.complete(&mut world, 1),
+        Err(Denial::Limit(Limit::Files { bytes: 8 * 4096 }).into())
+    );
+
+    world.skip(60_000);
+    await_pieces(&mut world, 3);
+    assert_eq!(whole.send(&mut world, 1), Err(NO_SUCH_FILE));
+    save(&mut world, &next);
+    assert_eq!(sent.fetch(&mut world, 2), Ok(()));
+}
+
+#[test]
+fn a_node_that_hears_late_of_an_expiry_keeps_the_same_file_sent_since() {
+    let (mut world, upload, _) = scene(Setup::default());
+    assert_eq!(upload.complete(&mut world, 1), Ok(()));
+    await_pieces(&mut world, 3);
+    world.kill_node(3);
+    world.skip(UPLOAD_LIFE_MS);
+    assert!(world.run_until(20_000, |world| sound(world) == [0, 0, 3]));
+    save(&mut world, &upload);
+    (1..=3).for_each(|id| world.kill_node(id));
+    (1..=3).for_each(|id| world.start_node(id));
+    world.run_for(10_000);
+    assert_eq!((sound(&mut world), world.pieces_on(3)), (vec![3; 3], world.pieces_on(1)));
+}
+
+#[test]
+fn an_account_whose_files_are_at_their_limit_still_sends_texts_until_that_is_raised() {
+    let mut setup = Setup::default();
+    setup.limits.account_file_bytes = 4096;
+    let (mut world, like, bob) = scene(setup);
+    let upload = world.new_upload(bob, like.chat, 2);
+    assert!(matches!(upload.complete(&mut world, 1), Err(Failure::Denied(Denial::Limit(_)))));
+    world.say(bob, "@ada", "no room for the photo");
+    let raise = Inquiry::Restrict(world.keys(bob).0, Restriction::FileBytes(8192), u64::MAX);
+    world.operate(1, |node| node.inquire(raise, drop));
+    world.run_for(500);
+    assert_eq!(upload.complete(&mut world, 1), Ok(()));
+}
+
+#[test]
+fn a_gateway_holds_only_a_few_of_one_devices_pieces() {
+    let (mut world, upload, _) = scene(Setup::default());
+    assert!(upload.ask(&mut world, 1, upload.store()).is_ok());
+    let mut hasty = upload.clone();
+    hasty.patience_ms = 30;
+    (1..=3).for_each(|id| world.disk(id).set_hung(true));
+    let outages = Vec::from_iter((0..12).map(|_| outage(hasty.ask(&mut world, 1, upload.put(0)))));
+    assert_eq!(outages[..MAX_PIECES_IN_FLIGHT], [None; MAX_PIECES_IN_FLIGHT]);
+    assert_eq!(outages[MAX_PIECES_IN_FLIGHT..], [Some(Outage::Overloaded); 4]);
+    (1..=3).for_each(|id| world.disk(id).set_hung(false));
+    world.run_for(1_000);
+    save(&mut world, &upload);
+}
