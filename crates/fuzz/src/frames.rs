@@ -77,6 +77,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
             |it| it.approve(&facts::FIXTURE.proposal, 0, 0),
         ))),
         Request::Secrets(vec![epoch]),
+        Request::StoreFile { chat, pieces: vec![lanternpost_wire::Piece::of(b"piece")] },
+        Request::PutPiece { chat, file: Default::default(), index: 0, ciphertext: "piece".into() },
         Request::Register { chat, accounts: vec![account] },
         Request::Moved {
             cursor: vec![1, 2, 3].into(),

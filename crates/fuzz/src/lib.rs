@@ -10,6 +10,7 @@ pub mod device;
 pub mod entries;
 pub mod facts;
 pub mod frames;
+pub mod pieces;
 
 use lanternpost_replica::fuzzing;
 use rand::SeedableRng;
@@ -26,8 +27,9 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 6] = [
+pub const TARGETS: [Target; 7] = [
     Target { name: "frames", check: frames::check, seeds: frames::seeds },
+    Target { name: "pieces", check: pieces::check, seeds: pieces::seeds },
     Target { name: "facts", check: facts::check, seeds: facts::seeds },
     Target { name: "entries", check: entries::check, seeds: entries::seeds },
     Target { name: "device", check: device::check, seeds: device::seeds },

@@ -383,7 +383,8 @@ impl ClusterStatus {
     fn files_to_hand_over(&self, leaving: &[NodeId]) -> Option<String> {
         let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
         let mut nodes = self.nodes.iter().filter(is_meant);
-        let node = nodes.find(|node| node.is_in_cluster() && node.is_handing_over())?;
+        let node = nodes
+            .find(|node| node.is_in_cluster() && node.is_handing_over() && !node.has_hung_disk())?;
         Some(format!("{} is still handing over files", node.info.name))
     }
 

@@ -87,6 +87,8 @@ impl Run {
 
     /// Every saved file is whole and on its homes, and is so again after a restore.
     pub(super) fn check_files(&mut self, files: &Files) -> Checked {
+        // The operator may have yet to trust the disks, which closes every connection.
+        self.world.run_for(3_000);
         files.check(&mut self.world)?;
         let backup = self.world.back_up();
         self.world.restore(&backup);

@@ -1,0 +1,61 @@
+# Files on the nodes
+
+## The problem
+
+"Saved" has to cover a file, through everything that a message survives. At the target, files are 3 TB a day. A piece of 1 MiB
+must not stand ahead of a vote or a text on a link, a thread or a disk. [The manual](../docs/file-storage.md) has the result.
+
+The options below were weighed by argument, and only the chosen ones were built.
+
+## Where pieces travel
+
+| Option | Verdict |
+|---|---|
+| In the Raft log | Every byte would be written up to five times, behind the one sync that all shards share. |
+| On the links' bulk connections | The core thread encrypts for its links, so each piece would hold it up once for each copy. |
+| A separate server, with its own sign-in | The rules for removed, barred and suspended devices would exist twice. |
+| Ordinary calls, which the gateway checks and then passes by reference to a file service | Chosen. The core never touches a piece's bytes. |
+
+The file service is asynchronous code over a small `Runtime` trait, where the rest of a node is a state machine. Its work is chains of
+waits with time limits, which futures say briefly. The simulator polls the same tasks itself, so a seed still replays them. It sends no
+message and draws no random number while a cluster has no files, so the earlier stories are as they were.
+
+## Who checks that a file is whole
+
+The first design had the leader check the pieces when the message arrived. That would have delayed one entry in a device's
+pipeline, and the texts behind it would have overtaken it and been refused. So the check is a call of its own, whose result is a Raft
+command. The message then takes the plain path, and every replica decides alike. It costs one more commit for each file.
+
+The first design also listed the pieces in the signed entry. Nodes only need to know which message opens which file, and readers
+take the hashes from the encrypted content. So the file's id travels beside the entry, and no stored format of entries changed.
+
+## Moving a shard
+
+The first design held a shard's change of members until the new replicas had every piece. That would make Raft wait for terabytes.
+Instead pieces follow the map, and a former home deletes a piece only when every present home has read back a sound copy. A home gives that
+word only under the same version of the map, and not while it is deleting. Otherwise two nodes could each delete on the other's word.
+Only the operator's `wait` and `remove` wait for pieces.
+
+At first they waited for a node whose disk hung, too. An existing test of removing such a node caught that.
+
+## Deleting
+
+Naming pieces by their hash alone would let an expiry delete the pieces of a later upload of the same bytes, at a node that hears of it late.
+So a name also holds the shard's index at the reservation. A node deletes a piece only on a committed expiry of that very upload, and never because its shard
+does not know the piece: a shard on old disks doesn't know many.
+
+An unsent upload ends with its era, and its pieces stay. A restored cluster may share a bucket with a history in which that upload was sent,
+and a later restore may bring that history back.
+
+## Backups
+
+If a cut waited for its files, a removal would wait behind a video, and more texts would be lost with the cluster. A message
+without its file is still more than no message. So cuts don't wait, and the follower copies pieces beside them.
+
+## What is left
+
+- A restore from a following backup can bring back one of the last messages without its file.
+- A backup does not try again for a piece that every node has once said it lacks.
+- Pieces of uploads that a restore or `trust-disk` ended are never deleted. One that arrives after its expiry stays until the next scrub, or for good in a bucket.
+- A file stays on its account's bill if a leader dies between its expiry and its refund, or if its sender gives up between the charge and the reservation.
+- Nothing deletes a file that has been sent.
