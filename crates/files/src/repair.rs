@@ -177,8 +177,8 @@ impl FileService {
     /// A pass begins at each start, from where the last one was interrupted.
     pub(crate) async fn scrub(self: Arc<Self>) {
         let is_due = |home: &Home, _| {
-            home.progress.is_some_and(|it| it.held > 0)
-                && home.scrub_end != Some(0)
+            home.progress
+                .is_some_and(|it| it.scrubbed < it.held.min(home.scrub_end.unwrap_or(it.held)))
                 && home.wanted.len() < MOST_WANTED
         };
         let mut last = 0;
@@ -191,40 +191,42 @@ impl FileService {
     }
 
     async fn scrub_page(&self, stay: Stay) -> Option<()> {
-        let log_end = self.state().log_end(stay.shard);
-        let (progress, end) =
-            self.edit(stay, |home| (home.progress, *home.scrub_end.get_or_insert(log_end)))?;
-        let (names, mut scrubbed) = self.read_log(stay, progress?.scrubbed % end.max(1)).await?;
+        let progress = self.edit(stay, |home| home.progress)??;
+        let (names, scrubbed) = self.read_log(stay, progress.scrubbed).await?;
         for name in names {
             match self.on_own_disk(name).await.ok().flatten() {
                 Some(bytes) => self.runtime.sleep((bytes.len() / SCRUB_BYTES_PER_MS) as u64).await,
                 None => self.edit(stay, |home| _ = home.wanted.entry(name).or_default())?,
             }
         }
-        if scrubbed >= end {
-            scrubbed = 0;
-            self.edit(stay, |home| home.scrub_end = Some(0));
-        }
         self.advance(stay, |progress| Progress { scrubbed, ..progress }).await
     }
 
-    /// Looks for lost pieces again, and begins each week's scrub.
+    /// Ends and begins scrubs, and looks for lost pieces again.
     pub(crate) async fn renew_upkeep(self: Arc<Self>) {
         for round in 1.. {
             self.runtime.sleep(SEARCH_EVERY_MS).await;
             let is_scrub_due = round % (SCRUB_EVERY_MS / SEARCH_EVERY_MS) == 0;
-            let mut lost = Vec::new();
-            self.change(|state| {
-                for (&shard, home) in &mut state.homes {
-                    home.scrub_end.take_if(|end| *end == 0 && is_scrub_due);
-                    lost.extend(
-                        home.lost.iter().map(|it| (Stay { shard, since: home.since }, *it)),
-                    );
+            let stay = |(&shard, home): (_, &Home)| Stay { shard, since: home.since };
+            let stays = Vec::from_iter(self.state().homes.iter().map(stay));
+            for stay in stays {
+                if self.edit(stay, |home| review_scrub(home, is_scrub_due)) == Some(true) {
+                    self.advance(stay, |progress| Progress { scrubbed: 0, ..progress }).await;
                 }
-            });
-            for (stay, name) in lost {
-                self.fetch(stay, name).await;
+                for name in self.edit(stay, |home| home.lost.clone()).unwrap_or_default() {
+                    self.fetch(stay, name).await;
+                }
             }
         }
     }
+}
+
+/// Returns whether a pass has ended. Its end is set late, once the replica has replayed its log.
+fn review_scrub(home: &mut Home, is_next_due: bool) -> bool {
+    let Progress { held, scrubbed } = home.progress.unwrap_or_default();
+    let has_ended = scrubbed >= held.min(*home.scrub_end.get_or_insert(held));
+    if has_ended {
+        home.scrub_end = (!is_next_due && held > 0).then_some(0);
+    }
+    has_ended
 }

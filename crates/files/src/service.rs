@@ -85,7 +85,7 @@ pub(crate) struct Home {
     /// `None` until it has been read from the disk.
     pub progress: Option<Progress>,
     pub saved: Progress,
-    /// Where the present scrub ends, or 0 once it has. `None` before it begins.
+    /// Where the present scrub ends, or 0 once it has. `None` in its first minute.
     pub scrub_end: Option<u64>,
     /// Pieces to fetch, with how often that has been tried.
     pub wanted: BTreeMap<PieceName, u64>,

@@ -155,7 +155,7 @@ pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     let summary = verify_with(dir, |file| file.verify(dir))?;
     let (pieces, mut bytes) = (Pieces::of(dir), summary.bytes);
     for shard in 0..Backup::open(dir)?.cut.points.len() as ShardId {
-        let read = |name| pieces.read(&name).map(|piece| bytes += piece.len() as u64);
+        let read = |name: Result<_>| pieces.read(&name?).map(|piece| bytes += piece.len() as u64);
         pieces.walk(shard, read).context("a restore from the backup would lack a file")?;
     }
     Ok(BackupSummary { bytes, ..summary })

@@ -61,7 +61,7 @@ impl Pieces {
     pub fn walk(
         &self,
         shard: ShardId,
-        mut visit: impl FnMut(PieceName) -> Result<()>,
+        mut visit: impl FnMut(Result<PieceName>) -> Result<()>,
     ) -> Result<ListEnd> {
         let (path, mut end) = (self.list_path(shard), ListEnd::default());
         let mut list = match File::open(&path) {
@@ -79,7 +79,7 @@ impl Pieces {
                 Some((position, hash)) if hash == Hash::default() => {
                     for name in page.drain(..) {
                         let name: Option<PieceName> = name;
-                        visit(name.with_context(|| format!("{} is damaged", path.display()))?)?;
+                        visit(name.with_context(|| format!("{} is damaged", path.display())))?;
                     }
                     end = ListEnd { position, bytes: read };
                 }
@@ -132,8 +132,8 @@ impl Pieces {
     pub fn copy_to(&self, shard: ShardId, to: &PieceFolder) -> Result<usize> {
         let mut unreadable = 0;
         self.walk(shard, |name| {
-            match self.read(&name) {
-                Ok(bytes) => to.write(&name, &bytes)?,
+            match name.and_then(|name| Ok((name, self.read(&name)?))) {
+                Ok((name, bytes)) => to.write(&name, &bytes)?,
                 Err(_) => unreadable += 1,
             }
             Ok(())
@@ -159,7 +159,7 @@ mod tests {
         let listed = || {
             let mut uploads = Vec::new();
             let end = pieces.walk(2, |name| {
-                uploads.push(name.upload);
+                uploads.push(name?.upload);
                 Ok(())
             });
             end.map(|end| (uploads, end))
