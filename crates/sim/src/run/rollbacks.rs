@@ -59,7 +59,7 @@ struct OtherHome {
 /// The cluster as it once was.
 enum Past {
     Disks(Vec<MemoryDisk>),
-    Backup(Backup),
+    Backup(Box<Backup>),
 }
 
 struct Story {
@@ -183,7 +183,7 @@ impl Story {
         let Some((past, sends)) = self.past.take() else {
             let past = match self.world.chance(0.8) {
                 true => Past::Disks(self.world.copy_disks()),
-                false => Past::Backup(self.world.back_up()),
+                false => Past::Backup(self.world.back_up().into()),
             };
             self.past = Some((past, self.sends.len()));
             return Ok(());
