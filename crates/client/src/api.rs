@@ -105,6 +105,13 @@ pub enum Command {
     /// As `UseCluster`, ahead of a sign-up, a link or a recovery. Another way into the device's
     /// cluster lasts only if that one takes effect, and a member does not even try it.
     TryCluster(ClusterFile),
+    PushKey,
+    Subscribe(Option<lanternpost_wire::Subscription>),
+    /// Tells the cluster all the conversations that are to wake no device. `turn` is as in `SetStance`.
+    SetMuted {
+        chats: Vec<ChatId>,
+        turn: u64,
+    },
 }
 
 /// The answer to a [`Command`].

@@ -34,6 +34,11 @@ pub struct DevArgs {
     /// Make a new cluster ask for an invitation at sign-up
     #[arg(long)]
     invitations: bool,
+    // It lets a test play the push service, which has no figure. It is off because browsers use their
+    // makers' services. Turn it on to see what a node posts. See journal/wake-ups.md.
+    /// Make a new cluster post wake-ups only to this address on loopback, over plain HTTP
+    #[arg(long, value_name = "IP:PORT")]
+    push_stub: Option<std::net::SocketAddr>,
 }
 
 impl DevArgs {
@@ -53,6 +58,7 @@ impl DevArgs {
         let mut options = LocalOptions::new(std::env::current_exe()?, self.dir, self.nodes.into());
         options.shards = self.shards.unwrap_or(options.shards);
         options.invitations = self.invitations;
+        options.push_stub = self.push_stub;
         options.lasts = true;
         let mut cluster = LocalCluster::start(options)?;
         let mut running: Vec<usize> =

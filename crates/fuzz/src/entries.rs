@@ -53,7 +53,7 @@ pub fn check(mut input: &[u8]) -> bool {
         (entry.chat, entry.n, entry.prev) = (chat(), tip.n + 1, tip.hash);
         let (n, hash) = (entry.n, entry.hash());
         let command = Command::Append { append, hash, voucher: 1, at_ms: index };
-        if let Some(Change::Entry { saved, audience }) =
+        if let Some(Change::Entry { saved, audience, .. }) =
             shard.apply(index, &command.encode(), &mut kv).change
         {
             assert_eq!(saved.seq, log.len() as u64 + 1);

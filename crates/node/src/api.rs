@@ -25,6 +25,8 @@ pub struct Config {
     pub receipt_key: Secret,
     /// What the closing of an account must be signed with.
     pub operator_key: lanternpost_crypto::OperatorKey,
+    /// How devices are woken.
+    pub wakeups: crate::WakeupConfig,
     /// Bounds on load.
     pub limits: Limits,
 }
@@ -137,6 +139,8 @@ pub enum Output {
         /// How.
         result: Result<(), AdminError>,
     },
+    /// Post this to a push service, then call [`crate::Node::wakeup_done`].
+    Wakeup(Box<crate::WakeupJob>),
     /// The process must exit.
     Fatal(DiskError),
 }

@@ -1,7 +1,7 @@
 //! Work that a shard's leader has for other shards. The gateway takes it there, as it does a call.
 
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Command, Leap, Times};
+use lanternpost_store::{Caller, Command, Leap, Times, WakeupChange, WakeupQuery};
 
 /// A shard, and one that it owes.
 pub(crate) type Debt = (ShardId, ShardId);
@@ -9,6 +9,10 @@ pub(crate) type Debt = (ShardId, ShardId);
 pub(crate) enum Errand {
     /// Has the shard that is owed do `tell`, and then gives the debtor its receipt, `told`.
     Carry { debt: Debt, tell: Box<Command>, told: Box<Command> },
+    /// Asks a shard, and brings the answer back under this number.
+    WhomToWake(WakeupQuery, u64),
+    /// Records what a push service has answered.
+    Woken(Caller, WakeupChange),
     /// Checks a shard's standings and claims with the other shards, after a leap.
     Check { shard: ShardId, shards: u16, leap: Leap },
     /// Ends a shard's doubt, once all others have been checked.
@@ -23,6 +27,8 @@ pub(crate) enum Errand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ErrandId {
     Carry(Debt),
+    /// Any number of these are, and nothing waits for their ends.
+    Wakeups,
     Check(ShardId),
     Assure(ShardId),
     Tick(ShardId),
@@ -33,6 +39,7 @@ impl Errand {
     pub fn id(&self) -> ErrandId {
         match *self {
             Self::Carry { debt, .. } => ErrandId::Carry(debt),
+            Self::WhomToWake(..) | Self::Woken(..) => ErrandId::Wakeups,
             Self::Check { shard, .. } => ErrandId::Check(shard),
             Self::Assure { shard, .. } => ErrandId::Assure(shard),
             Self::Tick { shard, .. } => ErrandId::Tick(shard),

@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `outage`, `invitation`, `summary`, `errand` | Values that the rest pass around |
+//! | `wakeup`, `outage`, `invitation`, `summary`, `errand` | Values that the rest pass around |
 //! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
 //! | `message` | What gateways and shards say to each other |
 //! | `read` | Reads that run on other threads |
@@ -31,6 +31,7 @@ mod shard;
 mod summary;
 mod time;
 mod view;
+mod wakeup;
 
 pub use api::{Channel, Config, ConnId, Host, Limits, Output, Stats, Time};
 pub use gateway::{Checked, Door, Gate, Inquiry, Parsed, Visit};
@@ -39,3 +40,4 @@ pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;
 pub use node::Node;
 pub use read::{ReadDone, ReadJob};
+pub use wakeup::{Addressee, PushServices, WakeupConfig, WakeupFate, WakeupJob, is_public};

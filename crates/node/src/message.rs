@@ -94,6 +94,8 @@ pub(crate) enum PeerMessage {
     /// It is sent as a link opens, and now and then.
     #[n(11)]
     RunningTime(#[n(0)] Count),
+    #[n(120)]
+    Wakeup(#[n(0)] crate::wakeup::Word),
 }
 
 /// Whether a message is worth a packet of its own.
@@ -115,6 +117,7 @@ impl PeerMessage {
             | Self::Clock(_)
             | Self::RunningTime(_)
             | Self::Backup(_)
+            | Self::Wakeup(_)
             | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
             _ => Haste::Urgent,
         }

@@ -17,6 +17,7 @@ use crate::{
     shard::{self, Backups, Shards},
     time::Timekeeper,
     view::ClusterView,
+    wakeup::{Addressee, WakeupFate, Word},
 };
 
 /// The gap between rounds of housekeeping.
@@ -107,6 +108,11 @@ impl Node {
                 Err(error) => tracing::error!(from, %error, "a peer's frame is malformed"),
             },
         }
+    }
+
+    /// Takes the result of an [`Output::Wakeup`].
+    pub fn wakeup_done(&mut self, to: Addressee, fate: WakeupFate) {
+        self.links.send(self.links.me, PeerMessage::Wakeup(Word::Ended(to.into(), fate)));
     }
 
     /// Takes the result of an [`Output::Job`].
@@ -407,6 +413,12 @@ impl Node {
 
             PeerMessage::Clock(reading) => self.time.hear_clock(from, reading, &mut self.links),
             PeerMessage::RunningTime(count) => self.time.running.hear(count),
+            PeerMessage::Wakeup(word) => {
+                if let Word::Watch(shard, is_on) = word {
+                    self.gateway.watch_devices(shard, from, is_on);
+                }
+                self.shards(|it, cx| it.wakeups.hear(cx, from, &word));
+            }
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
     }

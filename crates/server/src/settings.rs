@@ -82,6 +82,9 @@ pub struct Settings {
     /// Where files are kept, and how much of them.
     #[serde(default, skip_serializing_if = "crate::pieces::FileSettings::is_default")]
     pub files: crate::pieces::FileSettings,
+    /// The push services through which devices are woken.
+    #[serde(default)]
+    pub wakeups: lanternpost_node::PushServices,
     /// Replication's timings and bounds.
     #[serde(default)]
     pub tuning: Tuning,
@@ -195,6 +198,16 @@ impl Settings {
                 || self.moved_to().iter().chain([&self.listen]).all(|addr| addr.ip().is_loopback()),
             "`faults` is only for nodes that listen on loopback; delete that line"
         );
+        let is_local = |stub| [stub, self.listen].iter().chain(&self.moved_to()).all(|it| it.ip().is_loopback());
+        ensure!(
+            self.wakeups.stub.is_none_or(is_local),
+            "`wakeups.stub` and the node must both be on loopback; delete that line"
+        );
+        let is_address = |it: &String| it.starts_with("mailto:") || it.starts_with("https://");
+        ensure!(
+            self.wakeups.contact.as_ref().is_none_or(is_address),
+            "`wakeups.contact` must begin with mailto: or https://"
+        );
         self.cluster.check()?;
         ensure!(self.limits.memory_mib >= 64, "`limits.memory_mib` must be at least 64");
         let AccountLimits { total_bytes, bytes_per_s, burst_bytes, chats_per_hour, burst_chats } =
@@ -220,6 +233,7 @@ impl Settings {
             ("limits", toml::Table::try_from(Limits::default())?),
             ("load", toml::Table::try_from(lanternpost_node::Limits::default())?),
             ("accounts", toml::Table::try_from(AccountLimits::default())?),
+            ("wakeups", toml::Table::try_from(lanternpost_node::PushServices::default())?),
             ("tuning", toml::Table::try_from(Tuning::default())?),
         ];
         for (section, defaults) in defaults {

@@ -67,6 +67,7 @@ impl Token {
         let listen = settings::listen_for(&self.node.addr);
         let port = listen.port();
         Settings {
+            wakeups: Default::default(),
             version: settings::VERSION,
             listen,
             joined_at: Some(self.node.addr.clone()),

@@ -11,6 +11,7 @@ mod drag;
 mod files;
 mod nodes;
 mod peers;
+mod push;
 mod script;
 mod tears;
 mod uploads;
@@ -128,6 +129,7 @@ pub struct World {
     digest: DefaultHasher,
     nodes: BTreeMap<NodeId, nodes::Slot>,
     peers: peers::Peers,
+    push: push::PushService,
     devices: devices::Devices,
     connections: connections::Connections,
     tears: tears::Tears,
@@ -163,6 +165,7 @@ impl World {
             digest: DefaultHasher::new(),
             nodes: BTreeMap::new(),
             peers: peers::Peers::default(),
+            push: push::PushService::default(),
             devices: devices::Devices::default(),
             connections: connections::Connections::default(),
             tears: tears::Tears::default(),

@@ -400,6 +400,9 @@ pub enum Command {
         #[n(1)]
         times: Times,
     },
+    /// Changes how a device is woken.
+    #[n(120)]
+    Wakeups(#[n(0)] Caller, #[n(1)] crate::WakeupChange),
     /// As `Append`, for an entry that brings `new` facts into a group.
     #[n(80)]
     ChangeGroup {
@@ -558,6 +561,7 @@ impl Placed for Command {
             Self::File(command) => command.shard(shards),
             Self::Cast { cast, .. } => cast.signed.ballot.account.shard(shards),
             Self::BeginRun { caller, .. }
+            | Self::Wakeups(caller, _)
             | Self::ReturnBallots { caller, .. }
             | Self::HoldFacts { caller, .. } => caller.account.shard(shards),
             Self::GiveUpLink(word) => word.account.shard(shards),

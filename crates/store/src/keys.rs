@@ -93,6 +93,12 @@ pub(crate) enum Space {
     Invitation = 61,
     /// A number of commands, divided by 256: part of the running hash after each of those.
     Trail = 52,
+    /// Account: its devices' subscriptions to wake-ups.
+    Subscribers = 120,
+    /// Account: true. One of those is owed an alert.
+    Alerts = 121,
+    /// Account: a turn, and the conversations that wake none of its devices.
+    Muted = 122,
     /// Group: what its facts come to.
     Group = 80,
     /// Group, fact: true. The fact is held.

@@ -29,6 +29,7 @@ mod served;
 mod shard;
 mod strangers;
 
+pub use account::wakeups::{Cause, Subscriber, WakeupChange, WakeupList, WakeupQuery};
 pub use chat::{Asker, Bar, Commit, ShardCursor};
 pub use chat::{Consent, NewFacts, Offered};
 pub use closure::Closure;

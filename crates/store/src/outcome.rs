@@ -120,6 +120,9 @@ pub enum Outcome {
     /// The stance that is now in force, and the groups that the other account has added this one to.
     #[n(19)]
     Stance(#[n(0)] lanternpost_wire::Taken, #[n(1)] Vec<ChatId>),
+    /// Whom to wake.
+    #[n(120)]
+    Wakeups(#[n(0)] Vec<crate::WakeupList>),
     /// Facts of a group.
     #[n(80)]
     GroupFactIds(#[n(0)] Vec<lanternpost_wire::GroupFactId>),
@@ -294,6 +297,8 @@ pub enum Change {
         saved: SavedEntry,
         /// The accounts that may read it, in rising order. Those that it removes are among them.
         audience: Arc<[AccountId]>,
+        /// Set for a message that may wake their devices.
+        cause: Option<crate::Cause>,
     },
     /// An account's facts or proposals changed.
     Account(AccountChange),
@@ -303,6 +308,8 @@ pub enum Change {
     Restricted(AccountId, Box<Quota>),
     /// This shard has been told these standings, which a gateway may not have heard from their accounts.
     Standings(Vec<(AccountId, Standing)>),
+    /// How the account's devices are woken has changed. No device is told.
+    Subscribers(AccountId),
     /// An operator has closed the account.
     Closed(AccountId),
     /// One command has done all of these.

@@ -272,6 +272,9 @@ pub enum Query {
         #[n(3)]
         after: FactCursor,
     },
+    /// Answered [`Outcome::Wakeups`](crate::Outcome::Wakeups).
+    #[n(120)]
+    Wakeups(#[n(0)] crate::WakeupQuery),
     /// Which of these facts a group lacks. Answered [`Outcome::GroupFactIds`](crate::Outcome::GroupFactIds).
     #[n(81)]
     LacksFacts {
@@ -345,6 +348,7 @@ impl Placed for Query {
     fn shard(&self, shards: u16) -> ShardId {
         match self {
             Self::Find(claim) => claim.shard(shards),
+            Self::Wakeups(query) => query.shard,
             Self::Quotas { shard, .. }
             | Self::Leap { shard }
             | Self::LastFacts { shard, .. }

@@ -5,7 +5,7 @@ use lanternpost_identity::{AccountId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
 use lanternpost_wire::{Answer, Denial, ERA_SHIFT, LogHash, Version};
 
-use crate::account::{self, Accounts, Terms};
+use crate::account::{self, Accounts, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::files::{File, Files};
 use crate::keys::Space;
@@ -45,6 +45,7 @@ pub struct Shard {
     kept: (u64, LogHash, Leap, Watch, Files),
     flushed_hash: LogHash,
     trail: Trail,
+    has_subscribers: bool,
     accounts: Accounts,
     chats: Chats,
 }
@@ -69,6 +70,7 @@ impl Machine for Shard {
             kept: (applied, log_hash, leap, watch, files),
             flushed_hash: log_hash,
             trail: Trail::open(applied, kv),
+            has_subscribers: wakeups::has_subscribers(kv),
             accounts: Accounts::open(kv),
             chats,
         }
@@ -89,6 +91,9 @@ impl Machine for Shard {
             let (work, change) = self.execute(version, command, bytes, kv)?;
             if let Some(Change::Account(change)) = change.as_ref().filter(|_| version > 1) {
                 quota::follow(change, bytes, self.account_index(), kv);
+                if self.has_subscribers {
+ wakeups::follow(change, self.account_index(), kv);
+}
             }
             Ok((work, change))
         });
@@ -150,6 +155,11 @@ impl Shard {
     /// Whether it has stood at `moment`, however long ago.
     pub fn has_passed(&self, moment: Moment, kv: &Kv) -> bool {
         moment.commands <= self.applied && self.trail.has(moment, kv)
+    }
+
+    /// False only if no device of its accounts has a subscription to wake-ups.
+    pub fn has_subscribers(&self) -> bool {
+        self.has_subscribers
     }
 
     /// How far it has leapt.
@@ -300,6 +310,10 @@ impl Shard {
                 result
             }
             Command::HoldFacts { caller, times } => done(accounts.hold_facts(&caller, times, kv)?),
+            Command::Wakeups(caller, change) => {
+                self.has_subscribers |= matches!(change, crate::WakeupChange::Subscribe(Some(_)));
+                (Answer::Done, Some(accounts.change_wakeups(caller, change, account_index, kv)?))
+            }
             Command::GiveUpLink(word) => accounts.give_up_link(word, kv)?,
             Command::Tick { times, .. } => {
                 self.watch = Served::note(times, 0, kv);
@@ -454,6 +468,7 @@ impl Shard {
             Query::HeldFacts { account, ids } => {
                 Outcome::HeldFacts(accounts.held_facts(account, ids, kv)?)
             }
+            Query::Wakeups(query) => Outcome::Wakeups(wakeups::answer(query, kv)),
             Query::Leap { .. } => Outcome::Leap(self.leap),
             Query::Find(claim) if self.leap.doubts(claim, kv) => Outcome::InDoubt,
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),

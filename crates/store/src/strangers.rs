@@ -134,6 +134,10 @@ impl GroupRequest {
     }
 }
 
+pub(crate) fn stance(of: &AccountId, on: &AccountId, kv: &Kv) -> Stance {
+    Space::Acquaintance.of(of).and(on).get::<Acquaintance>(kv).unwrap_or_default().stance
+}
+
 pub(crate) fn acquaintances(
     of: &AccountId,
     after: Option<AccountId>,

@@ -176,6 +176,9 @@ pub enum Answer {
     /// A piece of a file.
     #[n(71)]
     Piece(#[cbor(n(0), with = "cbor::bytes")] Bytes),
+    /// The uncompressed P-256 point by which push services know the cluster (RFC 8292).
+    #[n(120)]
+    PushKey(#[cbor(n(0), with = "cbor::bytes")] Bytes),
 }
 
 /// What a signed-in key may do.

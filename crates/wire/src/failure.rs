@@ -225,6 +225,10 @@ pub enum Denial {
     #[error("the cluster has lost a part of this file")]
     #[n(71)]
     FileLost,
+    /// A subscription to wake-ups can't be used.
+    #[error("the subscription is refused: {0}")]
+    #[n(120)]
+    Endpoint(#[n(0)] String),
 }
 
 impl Denial {

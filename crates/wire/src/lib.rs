@@ -28,6 +28,7 @@ mod request;
 #[cfg(test)]
 mod tests;
 mod version;
+mod wakeup;
 
 pub use answer::*;
 pub use backlog::*;
@@ -49,3 +50,4 @@ pub use pending::*;
 pub use quota::*;
 pub use request::*;
 pub use version::*;
+pub use wakeup::*;

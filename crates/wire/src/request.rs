@@ -266,6 +266,22 @@ pub enum Request {
         #[n(2)]
         cuts: Vec<crate::Entry>,
     },
+    /// Answered `PushKey`.
+    #[n(120)]
+    PushKey,
+    /// Replaces or ends the device's subscription to wake-ups. Answered `Done`.
+    #[n(121)]
+    Subscribe(#[n(0)] Option<crate::Subscription>),
+    /// Replaces the list of conversations that wake none of the account's devices. Answered `Done`.
+    #[n(122)]
+    SetMuted {
+        /// All of them.
+        #[n(0)]
+        chats: Vec<ChatId>,
+        /// As in `SetStance`.
+        #[n(1)]
+        turn: u64,
+    },
     /// Replaces the caller's ballot. Safe to repeat. Answered `Pending`, with the ballot that stands.
     #[n(50)]
     Cast(#[n(0)] Box<Cast>),
@@ -445,6 +461,10 @@ pub struct Append {
     /// Beside a message, the number of the run that chose its hints. `None` is not checked.
     #[n(5)]
     pub run: Option<u64>,
+    /// `Some(true)` beside a message that is to wake no one, such as a reaction.
+    #[n(8)]
+    #[serde(skip)]
+    pub is_quiet: Option<bool>,
     /// Beside a change that names no key record, the `seq` up to which its author has read all that
     /// an earlier version may not skip. `None` is not checked.
     #[n(6)]

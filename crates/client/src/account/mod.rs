@@ -441,6 +441,9 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::SetStance { account, stance, turn } => {
             people::tell(Request::SetStance { account, stance, turn })
         }
+        Command::PushKey => people::push_key(),
+        Command::Subscribe(new) => people::tell(Request::Subscribe(new)),
+        Command::SetMuted { chats, turn } => people::tell(Request::SetMuted { chats, turn }),
         Command::StanceTurn => people::stance_turn(),
         Command::CountRemoved => done(Reply::Count(env.journal()?.out_devices().len() as u64)),
         Command::Acquaintances { after } => people::acquaintances(after),

@@ -40,6 +40,13 @@ pub(super) fn tell(request: Request) -> Flow {
     call(request, |_, _| done(Reply::Done))
 }
 
+pub(super) fn push_key() -> Flow {
+    call(Request::PushKey, |_, answer| match answer {
+        Answer::PushKey(key) => done(Reply::Bytes(key)),
+        _ => Err(unexpected()),
+    })
+}
+
 pub(super) fn stance_turn() -> Flow {
     call(Request::StanceTurn, |_, answer| match answer {
         Answer::Turn(turn) => done(Reply::Count(turn)),

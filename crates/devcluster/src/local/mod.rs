@@ -66,6 +66,8 @@ pub struct LocalOptions {
     pub load: lanternpost_node::Limits,
     /// The limits of an account that has none of its own.
     pub accounts: lanternpost_node::AccountLimits,
+    /// The one push service that new nodes call, in place of the usual ones.
+    pub push_stub: Option<std::net::SocketAddr>,
     /// Each node's replication timings.
     pub tuning: Tuning,
 }
@@ -87,6 +89,7 @@ impl LocalOptions {
             limits: Limits::default(),
             accounts: Default::default(),
             load: Default::default(),
+            push_stub: None,
             tuning: Tuning::default(),
         }
     }
@@ -243,6 +246,7 @@ impl LocalCluster {
         settings.limits = self.options.limits.clone();
         settings.accounts = self.options.accounts;
         settings.load = self.options.load;
+        settings.wakeups.stub = self.options.push_stub;
         settings.tuning = self.options.tuning.clone();
         settings.faults = Some("faults.json".into());
         token.install(&dir, &settings)?;

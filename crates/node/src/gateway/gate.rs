@@ -135,6 +135,10 @@ impl Gate {
             {
                 Err(Denial::Malformed("only a message can carry a file".into()))
             }
+            Request::SetMuted { chats, .. } => {
+                let most = lanternpost_wire::MAX_MUTED_CHATS;
+                Denial::check_limit("the number of muted chats", chats.len(), most)
+            }
             Request::FindName(name) => Denial::check_limit("a name's bytes", name.len(), 1024),
             Request::PutOffer { ciphertext, .. } => {
                 Denial::check_limit("an offer's bytes", ciphertext.len(), MAX_OFFER_BYTES)

@@ -23,6 +23,7 @@ mod sessions;
 mod shun;
 mod summary;
 mod told;
+mod wakeups;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -91,6 +92,7 @@ pub(crate) struct Gateway {
     ended_errands: VecDeque<(ErrandId, bool)>,
     resyncs: BTreeSet<ConnId>,
     told: Told,
+    watchers: wakeups::Watchers,
     /// Connections whose keys' roles are to be asked again, since no current answer has come.
     doubted: BTreeSet<ConnId>,
     withheld: Withheld,
@@ -124,6 +126,7 @@ impl Gateway {
             ended_errands: VecDeque::new(),
             resyncs: BTreeSet::new(),
             told: Told::default(),
+            watchers: Default::default(),
             doubted: BTreeSet::new(),
             withheld: Withheld::default(),
             lost_track: false,
@@ -148,6 +151,7 @@ impl Gateway {
         if let Some(user) = self.sessions.user(conn) {
             self.lanes.forget(conn, user);
         }
+        self.tell_of_leaving(cx, conn);
         self.sessions.set_user(conn, None, cx.links);
         self.sessions.by_conn.remove(&conn);
         self.doubted.remove(&conn);
@@ -172,6 +176,7 @@ impl Gateway {
         self.router.lost(peer, now_ms);
         self.follower.link_down(peer);
         self.rounds.link_down(peer);
+        self.watchers.link_down(peer);
     }
 
     /// Some frame has come from `peer`.
@@ -292,6 +297,7 @@ impl Gateway {
         self.close_idle_guests(cx);
         self.sweep_shunned(cx);
         self.sweep_homes(cx);
+        self.tell_new_watchers(cx);
     }
 
     fn announce_version(&mut self, cx: &mut Context) {

@@ -253,6 +253,7 @@ fn readers_at(presence: &Presence, node: NodeId, change: &Change) -> Option<Vec<
         | Change::Registered(account)
         | Change::Closed(account)
         | Change::Restricted(account, _) => std::slice::from_ref(account),
+        Change::Subscribers(_) => return None,
         // Every node is told, since word of a sign-in there may still be on its way.
         Change::Standings(_) => return Some(Vec::new()),
         Change::Several(all) => {
@@ -284,6 +285,7 @@ fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery
         Change::Registered(account) => Delivery::Registered(*account),
         Change::Restricted(account, quota) => Delivery::Restricted(*account, quota.clone()),
         Change::Standings(all) => Delivery::Standings(all.clone()),
+        Change::Subscribers(_) => Delivery::Several(Vec::new()),
         Change::Closed(account) => Delivery::Closed(*account),
         Change::Several(all) => {
             let part = |change: &Change| {

@@ -12,6 +12,7 @@ mod outbox;
 mod periods;
 mod reconcile;
 mod serve;
+mod wakeups;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -55,6 +56,7 @@ pub(crate) struct Shards {
     server: Server,
     feed: Feed,
     outbox: Outbox,
+    pub wakeups: wakeups::Wakeups,
     reconciling: Reconciling,
     /// Each gateway's latest round that has yet to be answered.
     rounds: BTreeMap<NodeId, (u64, Haste)>,
@@ -68,6 +70,7 @@ impl Shards {
             server: Server::new(limits.open_reads),
             feed: Feed::default(),
             outbox: Outbox::default(),
+            wakeups: Default::default(),
             reconciling: Reconciling::default(),
             rounds: BTreeMap::new(),
             files: Default::default(),
@@ -126,6 +129,7 @@ impl Shards {
     /// A question on a link that has gone may be from a process that has gone too.
     pub fn link_down(&mut self, peer: NodeId) {
         self.feed.link_down(peer);
+        self.wakeups.link_down(peer);
         self.rounds.remove(&peer);
     }
 
@@ -149,6 +153,7 @@ impl Shards {
         if matches!(change, Some(Change::Account(_))) {
             self.outbox.may_owe(at.0);
         }
+        change.iter().for_each(|change| self.wakeups.applied(cx, at.0, change));
         self.feed.applied(at, change, gateway, cx.now_ms, cx.links);
     }
 
@@ -182,13 +187,16 @@ impl Shards {
         (0..cx.shards()).any(|shard| self.reconciling.must_leap(cx, shard))
     }
 
-    /// The standings that are due to be carried.
+    /// The standings that are due to be carried, and the errands for wake-ups.
     pub fn take_debts(&mut self, cx: &mut Context) -> Vec<Errand> {
-        self.outbox.take(cx.links.me, cx.host)
+        let mut errands = self.outbox.take(cx.links.me, cx.host);
+        errands.append(&mut self.wakeups.errands);
+        errands
     }
 
     pub fn errand_ended(&mut self, errand: ErrandId, has_succeeded: bool, now_ms: u64) {
         match errand {
+            ErrandId::Wakeups => {}
             ErrandId::Carry(debt) => self.outbox.ended(debt, has_succeeded),
             _ => self.reconciling.ended(errand, now_ms),
         }
@@ -198,6 +206,7 @@ impl Shards {
         self.feed.sweep(cx.now_ms, self.limits.ring_bytes, cx.links);
         self.feed.summarise(cx.now_ms, self.limits.summary_period_ms, cx.host, cx.links);
         self.outbox.retry_failed();
+        self.wakeups.sweep(cx);
     }
 
     /// Looks at how far one shard has come since its last leap, and says what is due.
@@ -213,6 +222,9 @@ impl Shards {
         let expire = self.files.review(cx, shard);
         if !cx.leads(shard) {
             return Vec::new();
+        }
+        if cx.host.read(shard, |machine, _| machine.has_subscribers()) == Some(true) {
+            self.wakeups.lead(shard, cx.now_ms);
         }
         let shards = cx.shards();
         let mend = match leap.is_unreconciled {

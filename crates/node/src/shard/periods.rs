@@ -48,6 +48,7 @@ impl Periods {
             Change::Several(all) => return all.iter().for_each(|it| self.note(it)),
             Change::Closed(_)
             | Change::Account(_)
+            | Change::Subscribers(_)
             | Change::Restricted(..)
             | Change::Standings(_) => return,
         };

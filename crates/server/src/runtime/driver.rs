@@ -266,6 +266,7 @@ impl Driver {
                     // The operator may have hung up.
                     self.changes.remove(&token).map(|answer| answer.send(result));
                 }
+                Output::Wakeup(job) => super::wakeups::post(&self.shared, job),
                 Output::Fatal(error) => {
                     bail!("stopping, since {error} ({})", self.shared.settings.data.display())
                 }

@@ -27,6 +27,8 @@ pub(super) struct Counters {
     pub malformed: AtomicU64,
     pub dropped: AtomicU64,
     pub shed: AtomicU64,
+    pub wakeups: AtomicU64,
+    pub failed_wakeups: AtomicU64,
     pub core_rounds: Timings,
     pub log_writes: Timings,
 }
@@ -70,6 +72,8 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("limited_total", "Calls refused because their account is past a limit or suspended.", stats.limited),
         ("unconfirmed_total", "Calls whose outcome was unknown.", stats.unknown),
         ("pushes_total", "Entries pushed to devices.", stats.pushes),
+        ("wakeups_total", "Wake-ups that push services have taken.", counters.wakeups.load(Relaxed)),
+        ("failed_wakeups_total", "Wake-ups that they have not.", counters.failed_wakeups.load(Relaxed)),
         ("resyncs_total", "Times that a device was told it may have missed pushes.", stats.resyncs),
         ("shards_asked_total", "Shards asked what had moved for a returning device.", stats.shards_asked),
         ("shards_passed_over_total", "Shards not asked, since their summaries showed nothing.", stats.shards_passed_over),

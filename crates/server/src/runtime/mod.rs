@@ -6,6 +6,7 @@
 //! | devices | Established devices' sockets, frames and signature checks |
 //! | core | The [`Node`](lanternpost_node::Node), and the links to its peers |
 //! | files | Files' pieces: their hashes, their disk, and their own connections to peers |
+//! | wakeups | Requests to push services |
 //! | log, state, bulk, load, read, page | Whatever waits for the disk |
 //!
 //! Threads pass each other whole batches, and wake each other only when asleep. Under steady load they
@@ -42,6 +43,7 @@ mod sources;
 mod standing;
 mod stranded;
 mod stream;
+mod wakeups;
 mod websocket;
 mod workers;
 
@@ -105,6 +107,7 @@ struct Shared {
     round_us: AtomicU64,
     faults: watch::Sender<Faults>,
     counters: Counters,
+    wakeups: wakeups::Wakeups,
 }
 
 /// Runs the node in `dir` until it is told to stop.
@@ -179,6 +182,7 @@ fn serve(dir: &Path) -> Result<()> {
         round_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),
         counters: Counters::default(),
+        wakeups: wakeups::Wakeups::new(lanternpost_crypto::Secret::from_bytes(InvitationKey::load(dir)?.0)),
     });
     crew::start(&shared, device_polls)?;
     let readers = (READERS_PER_CPU * cpus).min(most_threads).clamp(2, 16);

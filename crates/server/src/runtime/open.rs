@@ -56,6 +56,10 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
         lanternpost_node::Config {
             me: settings.node.id,
             invitation_key,
+            wakeups: lanternpost_node::WakeupConfig {
+                key: lanternpost_push::VapidKey::of_cluster(&cluster_key).public(),
+                services: settings.wakeups.clone(),
+            },
             receipt_key: cluster_key,
             operator_key: Credentials::load(dir)?.operator_key()?,
             limits,

@@ -181,6 +181,7 @@ impl World {
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
                 receipt_key: cluster_key(),
+                wakeups: super::push::config(),
                 operator_key: operator_key(),
                 limits: self.setup.limits,
             },
@@ -438,6 +439,7 @@ impl World {
                 Output::FileLogEnd(shard, end) => self.set_file_log_end(id, shard, end),
                 Output::MapChanged => self.give_files_the_map(id),
                 Output::AdminDone { .. } => {}
+                Output::Wakeup(job) => self.post_wakeup(id, run, *job),
             }
         }
         self.poll_files(id);

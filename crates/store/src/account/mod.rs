@@ -12,6 +12,7 @@ mod reconcile;
 mod recovering;
 mod ruling;
 mod v3_votes;
+pub(crate) mod wakeups;
 
 use std::collections::BTreeSet;
 

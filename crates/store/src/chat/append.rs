@@ -149,7 +149,7 @@ impl Chats {
             after.key = KeyState::Stale;
         }
         let Proposed {
-            append: Append { hints, seals, .. },
+            append: Append { hints, seals, is_quiet, .. },
             hash,
             voucher,
             at_ms,
@@ -192,6 +192,9 @@ impl Chats {
         if is_screened {
             audience = self.screen((&saved.entry, bytes), (index, at_ms), audience, kv);
         }
+        let wakes = matches!(saved.entry.body, Body::Message { .. }) && is_quiet != Some(true);
+        let is_unanswered = wakes && is_screened && self.is_unanswered(&saved.entry, kv);
+        let cause = wakes.then_some(crate::Cause { chat, author: who.account, is_unanswered });
         saved.bars = self.bars.among(&audience, index);
         if let Body::Cut { device, .. } = saved.entry.body {
             self.cut(&Caller { device, ..who }, &chat, seq, kv);
@@ -201,7 +204,7 @@ impl Chats {
         }
         Ok((
             Answer::Saved(Saved { seq, at_ms, hash, tip }),
-            Some(Change::Entry { saved, audience }),
+            Some(Change::Entry { saved, audience, cause }),
         ))
     }
 

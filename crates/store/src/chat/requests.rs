@@ -201,6 +201,10 @@ impl Chats {
         audience.iter().filter(hears).copied().collect()
     }
 
+    pub(super) fn is_unanswered(&self, entry: &Entry, kv: &Kv) -> bool {
+        self.circles.peek(&entry.chat, kv).is_some_and(|it| it.screen.is_alone(&entry.account))
+    }
+
     /// Whether `account` has accepted the conversation, or one of its devices has a message there.
     pub(crate) fn is_answered(&self, chat: &ChatId, account: &AccountId, kv: &Kv) -> bool {
         let has_written =

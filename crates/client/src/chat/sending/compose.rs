@@ -19,6 +19,7 @@ use crate::chat::chains::proof::ProofStep;
 use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
 use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
+use crate::chat::content::is_quiet;
 use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
 use crate::chat::log::Lane;
@@ -159,6 +160,8 @@ impl Sender<'_> {
         }
         let tip = entry.sign(&cx.me().signing);
         let read_to = matches!(entry.body, Body::Group { .. }).then(|| self.log.control_reach());
+        let task = &self.outbox.jobs[index].task;
+        let is_quiet = matches!(task, Task::Message { envelope, .. } if is_quiet(envelope)).then_some(true);
         let (attempt, entry) = (0, Arc::new(entry));
         let append = Append { attempt, entry, seals, hints, key_record, run, read_to, file: None };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);

@@ -173,6 +173,9 @@ impl Gateway {
                 Err(unavailable(Outage::RateLimited))
             }
             (Ok(Plan::Answer(answer)), _) => Ok(answer),
+            (Ok(Plan::Wakeup(word)), _) => {
+                return cx.links.send(cx.links.me, crate::message::PeerMessage::Wakeup(word));
+            }
             (Ok(Plan::Frame(frame)), _) => match owner {
                 Owner::Call(caller) => return self.answer_with_frame(cx, caller, frame(caller.id)),
                 _ => unexpected(),

@@ -52,8 +52,10 @@ impl Gateway {
         self.sessions.by_conn.entry(caller.conn).and_modify(|session| session.watches = None);
         self.advise(cx, caller.conn);
         self.withheld.forget(caller.conn);
+        self.tell_of_leaving(cx, caller.conn);
         // Presence goes first, so that a removal after the answer is pushed here.
         self.sessions.set_user(caller.conn, Some(user), cx.links);
+        self.tell_of_arrival(cx, store::Caller { account, device: DeviceId(key.0) });
         let query = Query::SignIn { account, key };
         let waiter = Waiter::SignIn { caller, nodes_version };
         // A barrier takes fewer packets than a round, unless the round is going anyway.
@@ -86,6 +88,7 @@ impl Gateway {
                 self.resume_as_checked(cx, conn, current);
             }
             Err(failure) => {
+                self.tell_of_leaving(cx, conn);
                 self.sessions.set_user(conn, None, cx.links);
                 self.answer(cx, caller, Err(failure.clone()));
                 if !matches!(failure, Failure::Denied(_)) {

@@ -270,6 +270,17 @@ impl Gateway {
                 let taken = lanternpost_wire::Taken { other, stance, turn };
                 return Ok(Start::Plan(plan::set_stance(who, taken)));
             }
+            Request::PushKey => {
+                let key = Answer::PushKey(self.config.wakeups.key.clone());
+                return Ok(Start::Plan(Ok(Plan::Answer(key))));
+            }
+            Request::Subscribe(new) => {
+                let services = &self.config.wakeups.services;
+                return Ok(Start::Plan(plan::wakeups::subscribe(who, new, services)));
+            }
+            Request::SetMuted { chats, turn } => {
+                Step::Do(Command::Wakeups(who, store::WakeupChange::Mute(chats, turn)))
+            }
             Request::StanceTurn => Step::Do(Command::StanceTurn { account }),
             Request::Acquaintances { after } => {
                 Step::current(Query::Acquaintances { account, after })

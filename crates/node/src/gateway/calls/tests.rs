@@ -38,6 +38,7 @@ fn serving() -> Node {
         me: 1,
         invitation_key: None,
         receipt_key,
+        wakeups: Default::default(),
         operator_key: Default::default(),
         limits: Default::default(),
     };

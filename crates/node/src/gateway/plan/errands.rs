@@ -13,6 +13,8 @@ use crate::{Invitation, errand::Errand};
 pub(crate) fn errand(errand: Errand) -> Planned {
     match errand {
         Errand::Carry { tell, told, .. } => Step::Do(*tell).then(|_| Step::Do(*told).last()),
+        Errand::WhomToWake(query, number) => super::wakeups::whom_to_wake(query, number),
+        Errand::Woken(who, change) => Step::Do(Command::Wakeups(who, change)).last(),
         Errand::Check { shard, shards, leap } => {
             Check { shard, shards, by: leap.by, has_failed: false }.page(None)
         }

@@ -9,6 +9,7 @@ pub(crate) mod files;
 pub(crate) mod group;
 mod moved;
 mod requests;
+pub(crate) mod wakeups;
 
 pub(crate) use account::{
     get_offer, give_back, give_back_together, removal, revoke, sign_up, submit, submit_as_guest,
@@ -50,6 +51,8 @@ pub(crate) type Planned = Result<Plan, Failure>;
 
 pub(crate) enum Plan {
     Answer(Answer),
+    /// Ends with a word for this node's own shards.
+    Wakeup(crate::wakeup::Word),
     /// The same, as the frame for the call with a given id.
     Frame(Box<dyn FnOnce(u64) -> bytes::Bytes + Send>),
     /// Steps to take side by side, and what follows from their results, in the same order.

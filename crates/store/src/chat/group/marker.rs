@@ -164,7 +164,7 @@ impl Chats {
         let (prev_seq, hints, seals) = Default::default();
         let saved = SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars };
         record::write(kv, &self.authors, shelf, &mut Writer::default(), &saved);
-        (Commit { index, hash }, Change::Entry { saved, audience })
+        (Commit { index, hash }, Change::Entry { saved, audience, cause: None })
     }
 
     /// Notes the markers that one command has written.

@@ -1,0 +1,72 @@
+//! Tells the leaders of accounts' shards which devices are connected, so that those are not woken.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_identity::DeviceId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{Caller, Placed};
+use lanternpost_wire::NodeId;
+
+use super::{Context, Gateway};
+use crate::{ConnId, message::PeerMessage, wakeup::Word};
+
+/// The nodes that have asked, and for which shards.
+#[derive(Default)]
+pub(crate) struct Watchers {
+    all: BTreeSet<(ShardId, NodeId)>,
+    /// Those that have yet to be told who was connected before.
+    new: BTreeSet<(ShardId, NodeId)>,
+}
+
+impl Watchers {
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.all.retain(|it| it.1 != peer);
+    }
+
+    fn tell(&self, cx: &mut Context, who: Caller, word: impl Fn(ShardId) -> Word) {
+        let Ok(shard) = cx.cluster.shards().map(|all| who.account.shard(all)) else { return };
+        for (_, node) in self.all.range((shard, 0)..=(shard, NodeId::MAX)) {
+            cx.links.send(*node, PeerMessage::Wakeup(word(shard)));
+        }
+    }
+}
+
+impl Gateway {
+    pub(crate) fn watch_devices(&mut self, shard: ShardId, node: NodeId, is_on: bool) {
+        for set in [&mut self.watchers.all, &mut self.watchers.new] {
+            _ = if is_on { set.insert((shard, node)) } else { set.remove(&(shard, node)) };
+        }
+    }
+
+    /// To be called once a connection has a user.
+    pub(crate) fn tell_of_arrival(&mut self, cx: &mut Context, who: Caller) {
+        self.watchers.tell(cx, who, |shard| Word::Connected(shard, vec![who.device]));
+    }
+
+    /// To be called before a connection loses its user.
+    pub(crate) fn tell_of_leaving(&mut self, cx: &mut Context, conn: ConnId) {
+        if let Some(session) = self.sessions.by_conn.get(&conn)
+            && let Some(user) = &session.user
+            && self.sessions.of(&user.account).all(|it| it.0 == conn || it.1.key != user.key)
+        {
+            let who = Caller { account: user.account, device: DeviceId(user.key.0) };
+            let silent_ms = cx.now_ms.saturating_sub(session.last_call_ms);
+            self.watchers.tell(cx, who, |_| Word::Left(who, silent_ms));
+        }
+    }
+
+    pub(crate) fn tell_new_watchers(&mut self, cx: &mut Context) {
+        let (Ok(shards), false) = (cx.cluster.shards(), self.watchers.new.is_empty()) else { return };
+        let new = &std::mem::take(&mut self.watchers.new) & &self.watchers.all;
+        let mut devices = BTreeMap::from_iter(new.iter().map(|it| (it.0, Vec::new())));
+        for user in self.sessions.by_conn.values().filter_map(|it| it.user.as_ref()) {
+            if let Some(list) = devices.get_mut(&user.account.shard(shards)) {
+                list.push(DeviceId(user.key.0));
+            }
+        }
+        devices.values_mut().for_each(|list| list.sort_unstable());
+        for (shard, node) in new {
+            cx.links.send(node, PeerMessage::Wakeup(Word::Connected(shard, devices[&shard].clone())));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Decides which devices to wake: the shards' side of [`crate::wakeup`].
+//!
+//! All of it is in memory, so a leader that dies loses the wake-ups for messages that it was holding.
+//! Alerts are in the shard until a push service has them. A shard with no subscriber costs nothing.
+
+mod recipient;
+mod relay;
+mod waker;
+
+use std::collections::BTreeMap;
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::ShardId;
+use lanternpost_store::{AccountChange, Change, Placed, WakeupChange};
+use lanternpost_wire::NodeId;
+
+use self::{relay::Relay, waker::Waker};
+use super::Context;
+use crate::{
+    errand::Errand,
+    message::PeerMessage,
+    wakeup::{Addressee, WakeupFate, Word},
+};
+
+#[derive(Default)]
+pub(crate) struct Wakeups {
+    relay: Relay,
+    /// For each shard that is led here and has subscribers.
+    wakers: BTreeMap<ShardId, Waker>,
+    pub errands: Vec<Errand>,
+}
+
+impl Wakeups {
+    pub fn applied(&mut self, cx: &mut Context, shard: ShardId, change: &Change) {
+        match change {
+            Change::Entry { saved, audience, cause: Some(cause) } => {
+                self.relay.note(cx, shard, saved, audience, *cause);
+            }
+            Change::Account(AccountChange { account, .. }) | Change::Subscribers(account) => {
+                if let Some(waker) = self.wakers.get_mut(&shard) {
+                    waker.look_again(*account, cx.now_ms);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn hear(&mut self, cx: &mut Context, from: NodeId, word: &Word) {
+        match word {
+            Word::Watch(shard, is_on) => self.relay.want(*shard, from, *is_on),
+            Word::Connected(shard, devices) => {
+                if let Some(waker) = self.wakers.get_mut(shard) {
+                    waker.connected(from, devices);
+                }
+            }
+            Word::Left(who, silent_ms) => {
+                if let Some(waker) = self.waker_of(cx, &who.account) {
+                    waker.left(from, *who, *silent_ms, cx.now_ms);
+                }
+            }
+            Word::Saved(saved, readers) => {
+                for reader in readers {
+                    if let Some(waker) = self.waker_of(cx, reader) {
+                        waker.note(*reader, saved, cx.now_ms);
+                    }
+                }
+            }
+            Word::Lists(shard, number, lists) => {
+                if let Some(waker) = self.wakers.get_mut(shard).filter(|_| from == cx.links.me) {
+                    waker.answered(cx, *number, lists.as_deref());
+                }
+            }
+            Word::Ended(to, fate) => self.ended(cx, to, *fate),
+        }
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.relay.link_down(peer);
+        self.wakers.values_mut().for_each(|waker| waker.link_down(peer));
+    }
+
+    pub fn sweep(&mut self, cx: &mut Context) {
+        self.relay.flush(cx);
+        self.wakers.retain(|&shard, waker| {
+            let leads = cx.leads(shard);
+            match leads {
+                true => self.errands.extend(waker.sweep(cx, shard)),
+                false => cx.links.broadcast(PeerMessage::Wakeup(Word::Watch(shard, false))),
+            }
+            leads
+        });
+    }
+
+    /// This node leads the shard, which has subscribers.
+    pub fn lead(&mut self, shard: ShardId, now_ms: u64) {
+        self.wakers.entry(shard).or_insert_with(|| Waker::new(now_ms));
+    }
+
+    fn ended(&mut self, cx: &Context, to: &Addressee, fate: WakeupFate) {
+        let change = match (fate, to.alert) {
+            (WakeupFate::Gone, _) => WakeupChange::Gone(to.subscription.clone()),
+            (WakeupFate::Taken, Some(index)) => WakeupChange::Alerted(index),
+            (WakeupFate::Failed, None) if let Some(waker) = self.waker_of(cx, &to.who.account) => {
+                return waker.failed(to.who, cx.now_ms);
+            }
+            _ => return,
+        };
+        self.errands.push(Errand::Woken(to.who, change));
+    }
+
+    fn waker_of(&mut self, cx: &Context, account: &AccountId) -> Option<&mut Waker> {
+        self.wakers.get_mut(&account.shard(cx.shards()))
+    }
+}

@@ -1,0 +1,158 @@
+//! Posts wake-ups to push services (RFC 8030), encrypted to their subscriptions (RFC 8291).
+//!
+//! Devices choose the addresses. So the client follows no redirect, uses no proxy, dials only public
+//! addresses, and tells no one what a service has answered.
+
+mod resolver;
+mod vapid;
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::Bytes;
+use http::{Request, StatusCode, Uri};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use lanternpost_node::{PushServices, WakeupFate};
+use lanternpost_wire::{Subscription, Wakeup};
+use tokio::sync::Semaphore;
+
+use crate::resolver::PublicResolver;
+pub use crate::vapid::VapidKey;
+
+/// For one request, with its wait for a turn.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// A service that stalls can hold up only its own requests.
+const REQUESTS_PER_SERVICE: usize = 128;
+/// Each can take a socket.
+const REQUESTS: usize = 512;
+const IDLE_CONNECTION: Duration = Duration::from_secs(30);
+const MAX_ANSWER_BYTES: usize = 8 << 10;
+/// How long a service keeps a wake-up: as long as a device has to answer a removal.
+const TTL_S: u64 = lanternpost_wire::limits::REMOVAL_WAIT_MS / 1000;
+/// A token is used for this long, and is good for twice that.
+const TOKEN_S: u64 = 6 * 60 * 60;
+const MAX_SERVICES: usize = 1024;
+const WARNING_GAP_S: u64 = 60;
+
+struct Service {
+    authorization: String,
+    renew_at_s: u64,
+    turns: Semaphore,
+}
+
+/// A node's client for push services.
+pub struct Pusher {
+    key: VapidKey,
+    allowed: PushServices,
+    client: Client<HttpsConnector<HttpConnector<PublicResolver>>, Full<Bytes>>,
+    /// By origin.
+    services: Mutex<HashMap<String, Arc<Service>>>,
+    turns: Semaphore,
+    warned_at: AtomicU64,
+}
+
+impl Pusher {
+    /// Trusts the system's certificate authorities.
+    pub fn new(key: VapidKey, allowed: PushServices) -> Self {
+        let mut tcp = HttpConnector::new_with_resolver(PublicResolver);
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        let tls = HttpsConnectorBuilder::new().with_tls_config(lanternpost_dial::tunnel::web_tls());
+        let client = Client::builder(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION)
+            .http2_keep_alive_interval(TIMEOUT)
+            .build(tls.https_or_http().enable_all_versions().wrap_connector(tcp));
+        let (services, warned_at) = Default::default();
+        Self { key, allowed, client, services, turns: Semaphore::new(REQUESTS), warned_at }
+    }
+
+    /// Makes one attempt.
+    pub async fn post(&self, to: &Subscription, wakeup: &Wakeup) -> WakeupFate {
+        let Ok(uri) = self.allowed.check(&to.endpoint) else {
+            return self.failed("a subscription's host", "it is not in `wakeups.hosts`");
+        };
+        let Some(body) = encrypt(to, wakeup) else { return WakeupFate::Gone };
+        let origin = origin(&uri);
+        // A service keeps only the latest of each topic, and no message may replace an alert.
+        let topic = if *wakeup == Wakeup::Alert { "acct" } else { "chat" };
+        match tokio::time::timeout(TIMEOUT, self.request(&origin, uri, topic, body)).await {
+            Ok(Ok(status)) if status.is_success() => WakeupFate::Taken,
+            Ok(Ok(StatusCode::NOT_FOUND | StatusCode::GONE)) => WakeupFate::Gone,
+            Ok(Ok(status)) => self.failed(&origin, &format!("it answers {status}")),
+            Ok(Err(error)) => {
+                let causes = std::iter::successors(Some(&*error as &dyn std::error::Error), |it| (*it).source());
+                self.failed(&origin, &causes.last().map(ToString::to_string).unwrap_or_default())
+            }
+            Err(_) => self.failed(&origin, "it does not answer"),
+        }
+    }
+
+    async fn request(
+        &self,
+        origin: &str,
+        uri: Uri,
+        topic: &str,
+        body: Vec<u8>,
+    ) -> Result<StatusCode, Box<dyn std::error::Error + Send + Sync>> {
+        let service = self.service(origin);
+        let _turns = (service.turns.acquire().await?, self.turns.acquire().await?);
+        let request = Request::post(uri)
+            .header("authorization", &service.authorization)
+            .header("content-encoding", "aes128gcm")
+            .header("content-type", "application/octet-stream")
+            .header("topic", topic)
+            .header("ttl", TTL_S)
+            .header("urgency", "high");
+        let (head, body) = self.client.request(request.body(body.into())?).await?.into_parts();
+        // Only a connection whose answer has been read is used again.
+        Limited::new(body, MAX_ANSWER_BYTES).collect().await.ok();
+        Ok(head.status)
+    }
+
+    fn service(&self, origin: &str) -> Arc<Service> {
+        let mut services = self.services.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = services.get(origin).filter(|it| now_s() < it.renew_at_s) {
+            return known.clone();
+        }
+        if services.len() >= MAX_SERVICES {
+            services.retain(|_, it| Arc::strong_count(it) > 1);
+        }
+        let (contact, renew_at_s) = (self.allowed.contact.as_deref(), now_s() + TOKEN_S);
+        let authorization = self.key.header(origin, contact, renew_at_s + TOKEN_S);
+        let turns = Semaphore::new(REQUESTS_PER_SERVICE);
+        let service = Arc::new(Service { authorization, renew_at_s, turns });
+        services.insert(origin.into(), service.clone());
+        service
+    }
+
+    /// The rest of an endpoint is a secret, so only its origin is logged.
+    fn failed(&self, origin: &str, why: &str) -> WakeupFate {
+        let spell = now_s() / WARNING_GAP_S;
+        if self.warned_at.swap(spell, Relaxed) != spell {
+            tracing::warn!("a wake-up through {origin} failed, and will be tried again: {why}");
+        }
+        WakeupFate::Failed
+    }
+}
+
+/// `None` if the subscription's key is no point on the curve.
+fn encrypt(to: &Subscription, wakeup: &Wakeup) -> Option<Vec<u8>> {
+    let key = p256::PublicKey::from_sec1_bytes(&to.p256dh).ok()?;
+    web_push_native::encrypt(wakeup.to_bytes(), &key, &to.auth).ok()
+}
+
+fn origin(uri: &Uri) -> String {
+    let authority = uri.authority().map_or("", |it| it.as_str().trim_end_matches(":443"));
+    format!("{}://{authority}", uri.scheme_str().unwrap_or_default()).to_ascii_lowercase()
+}
+
+fn now_s() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}

@@ -1,0 +1,181 @@
+//! An account's subscriptions to wake-ups, and what deserves one.
+
+use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_replica::{Kv, ShardId};
+use lanternpost_wire::{ChatId, Denial, Stance, Subscription};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use super::{Accounts, Dispute, require_holder};
+use crate::keys::Space;
+use crate::{AccountChange, Caller, Change, Quota, closure, strangers};
+
+/// A change to how a device is woken.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum WakeupChange {
+    /// From the device: replaces or ends its subscription.
+    #[n(0)]
+    Subscribe(#[n(0)] Option<Subscription>),
+    /// From the device: replaces its account's muted conversations, unless those are of a later turn.
+    #[n(1)]
+    Mute(#[n(0)] Vec<ChatId>, #[n(1)] u64),
+    /// Its push service has had the alert with this index.
+    #[n(2)]
+    Alerted(#[n(0)] u64),
+    /// Its push service no longer knows this subscription.
+    #[n(3)]
+    Gone(#[n(0)] Subscription),
+}
+
+/// A device with a subscription.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Subscriber {
+    /// The device.
+    #[n(0)]
+    pub device: DeviceId,
+    /// Where it is woken.
+    #[n(1)]
+    pub subscription: Subscription,
+    /// The shard's index at the latest removal or bar, while the device has yet to be alerted to it.
+    #[n(2)]
+    pub alert: Option<u64>,
+}
+
+/// All that decides whether a message deserves a wake-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Cause {
+    /// Its conversation.
+    #[n(0)]
+    pub chat: ChatId,
+    /// Its author.
+    #[n(1)]
+    pub author: AccountId,
+    /// Whether the author founded the conversation, and no one has answered.
+    #[n(2)]
+    pub is_unanswered: bool,
+}
+
+/// Asks whom to wake.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct WakeupQuery {
+    /// The shard of the accounts.
+    #[n(0)]
+    pub shard: ShardId,
+    /// Each with its messages, oldest first.
+    #[n(1)]
+    pub accounts: Vec<(AccountId, Vec<Cause>)>,
+    /// Whether to add every account that is owed an alert.
+    #[n(2)]
+    pub with_alerts: bool,
+}
+
+/// Whom of one account to wake.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct WakeupList {
+    /// The account.
+    #[n(0)]
+    pub account: AccountId,
+    /// Its devices that have subscriptions.
+    #[n(1)]
+    pub subscribers: Vec<Subscriber>,
+    /// Those that are woken only for alerts.
+    #[n(2)]
+    pub barred: Vec<DeviceId>,
+    /// The place in the question of the last message that deserves a wake-up.
+    #[n(3)]
+    pub latest: Option<usize>,
+}
+
+fn load(account: &AccountId, kv: &Kv) -> Vec<Subscriber> {
+    Space::Subscribers.of(account).get(kv).unwrap_or_default()
+}
+
+fn edit(account: &AccountId, kv: &mut Kv, change: impl FnOnce(&mut Vec<Subscriber>)) {
+    let before = load(account, kv);
+    let mut all = before.clone();
+    change(&mut all);
+    if all == before {
+        return;
+    }
+    let (row, alerts) = (Space::Subscribers.of(account), Space::Alerts.of(account));
+    if all.is_empty() { row.delete(kv) } else { row.put(kv, &all) }
+    if all.iter().any(|it| it.alert.is_some()) { alerts.put(kv, &true) } else { alerts.delete(kv) }
+}
+
+pub(crate) fn has_subscribers(kv: &Kv) -> bool {
+    !Space::Subscribers.key().page(kv, None, 1).is_empty()
+}
+
+impl Accounts {
+    pub(crate) fn change_wakeups(
+        &mut self,
+        Caller { account, device }: Caller,
+        change: WakeupChange,
+        index: u64,
+        kv: &mut Kv,
+    ) -> Result<Change, Denial> {
+        require_holder(self.load(&account, kv)?.1, &device.key())?;
+        match change {
+            WakeupChange::Subscribe(new) => edit(&account, kv, |all| {
+                let old = all.extract_if(.., |it| it.device == device).last();
+                let alert = old.and_then(|it| it.alert);
+                all.extend(new.map(|subscription| Subscriber { device, subscription, alert }));
+            }),
+            WakeupChange::Mute(chats, turn) => {
+                let (key, turn) = (Space::Muted.of(account), turn.min(index));
+                if key.get::<u64>(kv) <= Some(turn) {
+                    key.put(kv, &(turn, chats));
+                }
+            }
+            WakeupChange::Alerted(index) => edit(&account, kv, |all| {
+                let own = all.iter_mut().filter(|it| (it.device, it.alert) == (device, Some(index)));
+                own.for_each(|it| it.alert = None);
+            }),
+            WakeupChange::Gone(gone) => {
+                edit(&account, kv, |all| all.retain(|it| it.subscription != gone));
+            }
+        }
+        Ok(Change::Subscribers(account))
+    }
+}
+
+/// In the step that removes or bars a device, ends a removed one's subscription and alerts the rest.
+pub(crate) fn follow(change: &AccountChange, index: u64, kv: &mut Kv) {
+    if !change.out.is_empty() || change.bars.iter().any(|(_, by)| by.is_some()) {
+        edit(&change.account, kv, |all| {
+            all.retain(|it| !change.out.contains(&it.device.key()));
+            all.iter_mut().for_each(|it| it.alert = Some(index));
+        });
+    }
+}
+
+/// Those that are only owed an alert come last.
+pub(crate) fn answer(query: &WakeupQuery, kv: &Kv) -> Vec<WakeupList> {
+    let mut lists = Vec::from_iter(query.accounts.iter().map(|(id, all)| list(*id, all, kv)));
+    if query.with_alerts {
+        let owed = Space::Alerts.key().all(kv);
+        lists.extend(owed.map(|(mut rest, _)| list(AccountId(rest.take()), &[], kv)));
+    }
+    lists
+}
+
+fn list(account: AccountId, causes: &[Cause], kv: &Kv) -> WakeupList {
+    let subscribers = load(&account, kv);
+    if subscribers.is_empty() || closure::check_open(&account, &[account], kv).is_err() {
+        return WakeupList { account, ..WakeupList::default() };
+    }
+    let (_, muted): (u64, Vec<ChatId>) = Space::Muted.of(account).get(kv).unwrap_or_default();
+    let deserves = |cause: &Cause| {
+        !muted.contains(&cause.chat)
+            && match strangers::stance(&account, &cause.author, kv) {
+                Stance::Known => true,
+                Stance::Stranger => !cause.is_unanswered,
+                Stance::Blocked => false,
+            }
+    };
+    let is_suspended = Quota::load(&account, kv).is_suspended;
+    let latest = causes.iter().rposition(deserves).filter(|_| !is_suspended);
+    let (dispute, devices) = (Dispute::load(&account, kv), subscribers.iter().map(|it| it.device));
+    let barred = devices.filter(|it| dispute.barred_by(*it).is_some()).collect();
+    WakeupList { account, subscribers, barred, latest }
+}
