@@ -108,6 +108,39 @@ pub enum Command {
         /// @name, or a group's name or id
         chat: String,
     },
+    /// Stop notifications from a conversation, on all your devices
+    Mute {
+        /// @name, or a group's name or id
+        chat: String,
+    },
+    /// Undo a mute
+    Unmute {
+        /// @name, or a group's name or id
+        chat: String,
+    },
+    /// Keep a conversation at the top of the list
+    Pin {
+        /// @name, or a group's name or id
+        chat: String,
+    },
+    /// Undo a pin
+    Unpin {
+        /// @name, or a group's name or id
+        chat: String,
+    },
+    /// Put a conversation away until its next message, or for good if it is muted
+    Archive {
+        /// @name, or a group's name or id
+        chat: String,
+    },
+    /// Bring a conversation back from the archive
+    Unarchive {
+        /// @name, or a group's name or id
+        chat: String,
+    },
+    /// Have this device woken through a push service, such as a UnifiedPush distributor's
+    #[command(subcommand, after_help = "Example:\n  lanternpost wakeups on 'https://ntfy.sh/upAbC123?up=1'")]
+    Wakeups(WakeupsCommand),
     /// List, add or forget contacts
     #[command(subcommand)]
     Contact(ContactCommand),
@@ -512,6 +545,36 @@ pub enum SharesCommand {
     Kit { shares: Vec<String>, need: u8 },
 }
 
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WakeupsCommand {
+    /// Have the cluster post to an endpoint when there is news and this device is not connected
+    On {
+        /// The address that the push service gave
+        endpoint: String,
+        /// If there are none, the device draws its own, and `Open` decrypts.
+        #[arg(skip)]
+        keys: Option<PushKeys>,
+    },
+    /// Stop that
+    Off,
+    /// Print the cluster's VAPID key, which some push services ask for
+    Key,
+    /// Decrypt a wake-up, and print its notification
+    #[serde(skip)]
+    Open {
+        /// The body that was posted, or /dev/stdin
+        file: PathBuf,
+    },
+}
+
+/// A subscription's keys in base64url, as browsers and UnifiedPush connectors give them.
+#[derive(Clone, Deserialize)]
+pub struct PushKeys {
+    pub p256dh: String,
+    pub auth: String,
+}
+
 /// How many shares a command takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SharesWanted {
@@ -557,6 +620,13 @@ impl Command {
                 | Self::Search(_)
                 | Self::Export { .. }
                 | Self::Read { .. }
+                | Self::Wakeups(_)
+                | Self::Mute { .. }
+                | Self::Unmute { .. }
+                | Self::Pin { .. }
+                | Self::Unpin { .. }
+                | Self::Archive { .. }
+                | Self::Unarchive { .. }
                 | Self::Unsettled
                 | Self::Unsent
                 | Self::Requests

@@ -28,6 +28,7 @@ mod command;
 mod device;
 mod drafts;
 mod entrusting;
+mod flags;
 mod groups;
 mod held;
 mod home;
@@ -66,6 +67,7 @@ mod turn;
 mod unicode;
 mod unread;
 mod unsent;
+mod wakeups;
 
 use std::fmt::Display;
 use std::path::Path;
@@ -88,6 +90,7 @@ pub use crate::labels::default_label;
 pub use crate::line::*;
 #[cfg(not(target_family = "wasm"))]
 pub use crate::native::{Credentials, Prompt};
+use crate::note::Flag;
 pub use crate::note::{Target, text_of};
 pub use crate::out::{Lines, Out};
 pub use crate::page::ending;
@@ -95,6 +98,7 @@ pub use crate::protection::{Protection, passphrase_key};
 pub use crate::sending::Input;
 use crate::short_id::by_part;
 pub use crate::unsent::Queued;
+pub use crate::wakeups::Notification;
 
 /// An open home. Clones share it.
 #[derive(Clone)]
@@ -197,6 +201,13 @@ impl App {
             Command::Requests => self.list_chats(true, out).await,
             Command::Read { chat, seq } => self.mark_read(&chat, seq, out).await,
             Command::Seen { chat, seq } => self.mark_seen(&chat, seq).await,
+            Command::Mute { chat } => self.set_flag(&chat, Flag::Muted, true, out).await,
+            Command::Unmute { chat } => self.set_flag(&chat, Flag::Muted, false, out).await,
+            Command::Pin { chat } => self.set_flag(&chat, Flag::Pinned, true, out).await,
+            Command::Unpin { chat } => self.set_flag(&chat, Flag::Pinned, false, out).await,
+            Command::Archive { chat } => self.set_flag(&chat, Flag::Archived, true, out).await,
+            Command::Unarchive { chat } => self.set_flag(&chat, Flag::Archived, false, out).await,
+            Command::Wakeups(command) => self.manage_wakeups(command, out).await,
             Command::Accept { chat } => self.accept(&chat, out).await,
             Command::Group(command) => {
                 let gives_title =

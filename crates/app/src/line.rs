@@ -38,6 +38,10 @@ pub enum Line {
     Kit {
         kit: String,
     },
+    PushKey {
+        key: String,
+    },
+    Notification(crate::Notification),
     Linking {
         device: DeviceId,
         code: String,
@@ -435,6 +439,19 @@ pub struct Chat {
     pub first_unread: Option<u64>,
     pub last: Option<Quote>,
     pub last_at_ms: u64,
+    #[serde(flatten)]
+    pub flags: Flags,
+}
+
+/// What the user has set for a conversation. Each is left out while it is false.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Flags {
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub muted: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub pinned: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub archived: bool,
 }
 
 /// What an account thinks of another.

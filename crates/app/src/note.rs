@@ -133,6 +133,19 @@ pub(crate) enum Setting {
         title: Title,
         chat: ChatId,
     },
+    Flag {
+        flag: Flag,
+        chat: ChatId,
+        is_on: bool,
+    },
+}
+
+/// Something that the user turns on or off for one conversation.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Flag {
+    Muted,
+    Pinned,
+    Archived,
 }
 
 /// Stands for a group's title, however it is typed.

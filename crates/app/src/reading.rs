@@ -12,7 +12,7 @@ use crate::device::{Device, ask_chat};
 use crate::index::{Index, ReadMarks, Seen, Walk};
 use crate::names::{Circle, Welcome};
 use crate::unread::unread;
-use crate::{App, Chat, Event, History, Line, Out, Outcome};
+use crate::{App, Chat, Event, Flags, History, Line, Out, Outcome};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// How many more timeouts a backlog may take to shrink, while a long answer is still coming in.
@@ -276,12 +276,13 @@ impl App {
             let request = welcome <= Welcome::Request && !info.has_quit;
             let own = !info.group && info.members.len() == 1;
             let marks = settings.read_marks(&info).and(unsaved.get(&info.chat));
-            let chat = summarise(index, me, info, &marks, request).await?;
+            let mut chat = summarise(index, me, info, &marks, request).await?;
+            chat.flags = Flags::of(chat.chat, chat.last_at_ms, settings);
             if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
                 chats.push(chat);
             }
         }
-        chats.sort_by_key(|chat| std::cmp::Reverse(chat.last_at_ms));
+        chats.sort_by_key(|it| (it.flags.archived, !it.flags.pinned, std::cmp::Reverse(it.last_at_ms)));
         Ok(chats)
     }
 }
@@ -302,7 +303,7 @@ async fn summarise(
     }
     let ((unread, first_unread), last) = (unread(index, chat, marks).await?, None);
     let mut summary =
-        Chat { chat, title, group, members, left, request, unread, first_unread, last, last_at_ms };
+        Chat { chat, title, group, members, left, request, unread, first_unread, last, last_at_ms, flags: Flags::default() };
     let mut walk = Walk::newest_first(chat);
     while let Some(page) = walk.next(index).await? {
         if let Some(post) = page.posts().rfind(|post| !index.hides(*post)) {

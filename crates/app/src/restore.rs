@@ -19,7 +19,7 @@ impl App {
         if corrected == Ok(true) || told == Ok(true) {
             return Ok(true);
         }
-        let marked = self.offer_marks().await;
+        let marked = self.offer_marks().await.and(self.tell_wakeups().await);
         let Err(error) = kept.and(corrected).and(told).and(marked) else { return Ok(false) };
         let message = format!("blocks, contacts and read marks are not yet saved again: {error}");
         out.emit(Event::Warning { message }).await.map(|()| false)

@@ -127,7 +127,8 @@ impl App {
                 sleep(gap).await;
                 let news = |now: &Pulse| (now.chats, now.vault);
                 let seen = news(&pulse.borrow_and_update());
-                if self.tell_stances().await.and(self.offer_marks().await).is_err() {
+                let told = self.tell_stances().await.and(self.tell_wakeups().await);
+                if told.and(self.offer_marks().await).is_err() {
                     gap = MAX_TELLING_GAP.min(2 * gap);
                     continue;
                 }
@@ -145,7 +146,7 @@ impl App {
     }
 
     /// Returns a turn once the index has every setting that was saved before it.
-    async fn take_turn(&self) -> Result<u64, Error> {
+    pub(crate) async fn take_turn(&self) -> Result<u64, Error> {
         let turn = ask!(self.device, Command::StanceTurn, Reply::Count(it) => it).await?;
         match self.read_settings().await? {
             read if read.is_current => Ok(turn),

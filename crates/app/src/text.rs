@@ -100,6 +100,8 @@ impl Display for Line {
                 (1..).zip(shares).try_for_each(|(n, share)| write!(f, "\n  {n}: {share}\n"))
             }
             Self::Unconfirmed { shares, .. } => f.write_str(&shares.join("\n")),
+            Self::PushKey { key } => f.write_str(key),
+            Self::Notification(it) => write!(f, "{}: {}", Safe(&it.title), Safe(&it.body)),
             Self::Kit { kit } => f.write_str(kit),
             Self::Linking { code, .. } => {
                 write!(f, "On a device that is already linked, run:\n\n")?;
@@ -288,6 +290,9 @@ impl Display for Chat {
         }
         f.write_str(if self.left { "  left" } else { "" })?;
         f.write_str(if self.request { "  request" } else { "" })?;
+        f.write_str(if self.flags.pinned { "  pinned" } else { "" })?;
+        f.write_str(if self.flags.muted { "  muted" } else { "" })?;
+        f.write_str(if self.flags.archived { "  archived" } else { "" })?;
         match self.unread {
             0 => Ok(()),
             crate::unread::MAX_UNREAD => write!(f, "  {}+ unread", self.unread - 1),

@@ -27,7 +27,7 @@ mod storage;
 
 pub use api::*;
 pub use chat::api::*;
-pub use chat::cipher;
+pub use chat::{Preview, cipher};
 pub use config::{Config, Failover};
 pub use confirm::WithBackup;
 pub(crate) use ctx::Ctx;
@@ -37,7 +37,7 @@ pub use device::{Device, Input, LinkId, Output};
 pub use error::Error;
 pub use lanternpost_crypto::Secret;
 pub use lanternpost_identity::{AccountId, DeviceId, ProposalId};
-pub use lanternpost_wire::ClusterFile;
+pub use lanternpost_wire::{ClusterFile, Subscription, Wakeup};
 pub use pool::JournalPool;
 pub use runtime::{ByteStream, Client, Opening, Options, Pending, StorageOptions, Transport};
 #[cfg(feature = "testing")]

@@ -36,6 +36,11 @@ pub static WEB: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
         .into()
 });
 
+/// TLS that trusts the authorities of the web.
+pub fn web_tls() -> ClientConfig {
+    ClientConfig::clone(&WEB)
+}
+
 /// The cryptography of the outer TLS, at both ends.
 pub fn provider() -> Arc<CryptoProvider> {
     #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]

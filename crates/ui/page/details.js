@@ -2,7 +2,7 @@
 
 import { one, printed } from "./api.js";
 import { button, dialog, download, h, notice } from "./dom.js";
-import { chatNamed, model } from "./model.js";
+import { chatNamed, loadChats, model } from "./model.js";
 
 /** @param {string} [chat] Leave it out for all conversations. */
 export function exportButtons(chat) {
@@ -18,6 +18,18 @@ export function exportButtons(chat) {
     button("Export as text", as("txt", "text/plain")),
     button("Export as JSON", as("jsonl", "application/jsonl")),
   );
+}
+
+/**
+ * Mute, pin and archive.
+ * @param {string} name
+ * @param {() => void} close
+ */
+export function flagButtons(name, close) {
+  const { chat, muted, pinned, archived } = chatNamed(name) ?? {};
+  const labels = [muted ? "Unmute" : "Mute", pinned ? "Unpin" : "Pin", archived ? "Unarchive" : "Archive"];
+  const set = (/** @type {string} */ label) => one({ [label.toLowerCase()]: { chat } }).then(loadChats).then(close);
+  return chat && h("div", "row", ...labels.map((it) => button(`${it} chat`, () => set(it))));
 }
 
 /** @param {string} name */
@@ -47,6 +59,7 @@ export async function personDetails(name) {
       h("code", "secret", person.safety_number),
       h("p", "", standing === "verified" ? "✓ You have verified this safety number." : advice),
       person.name !== model.me.name && choices,
+      flagButtons(`@${person.name}`, close),
       chatNamed(`@${person.name}`) && exportButtons(`@${person.name}`),
     ];
   });

@@ -3,12 +3,18 @@
 import { browser, inBrowser, Unreachable } from "./api.js";
 import { ask, button, field, fill, form, h, input, toast } from "./dom.js";
 import { loadStatus, model } from "./model.js";
+import { serviceWorker } from "./offline.js";
 import { card } from "./welcome.js";
 
 function erase() {
   const what =
     "This browser forgets the device's keys, its history and its unsent messages. To come back, link it from another device, or use your recovery shares. Remove the old device there too.";
-  ask("Erase this device?", "Erase", () => browser().ask({ kind: "erase" }), h("p", "", what));
+  const act = async () => {
+    const stop = async () => (await serviceWorker()?.pushManager?.getSubscription())?.unsubscribe();
+    await stop().catch(console.warn);
+    await browser().ask({ kind: "erase" });
+  };
+  ask("Erase this device?", "Erase", act, h("p", "", what));
 }
 
 /**

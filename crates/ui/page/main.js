@@ -11,7 +11,7 @@ import { askToPersist } from "./install.js";
 import { followFront, takeLink } from "./link.js";
 import { unlock } from "./lock.js";
 import { linkTo, loadChats, loadStatus, model, modelEvents, nameAt } from "./model.js";
-import { notify } from "./notify.js";
+import { notify, renewWakeups } from "./notify.js";
 import { keepOffline } from "./offline.js";
 import { peoplePane } from "./people.js";
 import { showNewShares, unconfirmedShares } from "./shares.js";
@@ -149,6 +149,7 @@ async function shell(root) {
       refreshVault();
     }
     if (now.caught_up !== seen?.caught_up) {
+      if (inBrowser && now.caught_up) renewWakeups();
       clearTimeout(timer);
       const show = () => {
         offline = !now.caught_up;

@@ -1,20 +1,40 @@
 // Notifications of messages that arrive while the user is looking elsewhere.
 
 import { browser, inBrowser } from "./api.js";
-import { ask, button, h, toast } from "./dom.js";
+import { ask, button, coalesce, describe, h, toast } from "./dom.js";
 import { linkTo, model, nameOf } from "./model.js";
 import { serviceWorker } from "./offline.js";
+import { setWakeups } from "./wakeups.js";
 
 /** @typedef {import("./types").Chat} Chat */
 
 const MUTED = "muted";
 /** Names the device whose user has chosen previews, so that the choice is erased with it. */
 const PREVIEWS = "previews";
+const PREVIEW_KEYS_EVERY_MS = 1500;
 const permission = () => globalThis.Notification?.permission;
 const isOn = () => permission() === "granted" && !localStorage.getItem(MUTED);
 
 /** @type {Map<string, {close: () => void, of: import("./types").Quote}>} By chat. */
 const shown = new Map();
+
+/** Whether the cluster has been told how the switch stands, since the page was loaded. */
+let hasTold = false;
+
+/** @param {boolean} isPressed */
+async function tellOfSwitch(isPressed) {
+  hasTold = true;
+  await navigator.locks.request("wakeups", () => setWakeups(isOn())).catch((error) => {
+    hasTold = false;
+    if (isPressed && isOn()) toast(`You are notified only while the app is open. ${describe(error)}`);
+  });
+}
+
+/** To be called whenever a browser's device has caught up. Its subscription may have changed since the last visit. */
+export function renewWakeups() {
+  closeWakeups();
+  if (!hasTold && permission() === "granted") tellOfSwitch(false);
+}
 
 /** The switch. A browser asks for permission only after a click. */
 export function notificationsButton() {
@@ -26,6 +46,7 @@ export function notificationsButton() {
     if (permission() === "default") await Notification.requestPermission();
     if (permission() === "denied") toast("The browser blocks notifications from this page.");
     draw();
+    if (inBrowser) await tellOfSwitch(true);
   };
   const node = button("", toggle, "quiet");
   node.hidden = !permission();
@@ -38,6 +59,14 @@ const wantsPreviews = () => localStorage.getItem(PREVIEWS) === model.me.device;
 /** A browser writes a service worker's notifications into its profile, where no page can erase them. */
 const showsPreviews = () => !inBrowser || (wantsPreviews() && browser().isUnprotected());
 
+const keepPreviewKeys = () => browser().ask({ kind: "previews", isOn: showsPreviews() });
+
+/** Any change of a chat may have changed its key. */
+const renewPreviewKeys = coalesce(async () => {
+  await keepPreviewKeys().catch(console.warn);
+  await new Promise((resolve) => setTimeout(resolve, PREVIEW_KEYS_EVERY_MS));
+});
+
 /** The switch for names and text in notifications. */
 export function previewsButton() {
   const draw = () => {
@@ -45,6 +74,7 @@ export function previewsButton() {
   };
   const set = async (/** @type {string} */ device) => {
     localStorage.setItem(PREVIEWS, device);
+    await keepPreviewKeys();
     draw();
   };
   const warning =
@@ -64,6 +94,15 @@ export function previewsButton() {
  */
 function inTurn(work) {
   navigator.locks.request("notifications", work);
+}
+
+/** The list of chats now says what these did. */
+function closeWakeups() {
+  const worker = serviceWorker();
+  if (!worker || document.hidden) return;
+  inTurn(async () => {
+    for (const it of await worker.getNotifications()) if (it.tag.startsWith("wakeup")) it.close();
+  });
 }
 
 /**
@@ -96,7 +135,8 @@ function show(title, body, tag, link) {
  */
 export function notify(before) {
   const earlier = new Map(before.map((chat) => [chat.chat, chat]));
-  const unread = model.chats.filter((chat) => chat.unread > 0 && !chat.request);
+  const unread = model.chats.filter((chat) => chat.unread > 0 && !chat.request && !chat.muted);
+  if (inBrowser && showsPreviews()) renewPreviewKeys();
   for (const [chat, { close, of }] of shown) {
     const last = unread.find((it) => it.chat === chat)?.last;
     if (last?.id === of.id && last.excerpt === of.excerpt) continue;

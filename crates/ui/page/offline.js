@@ -27,7 +27,7 @@ export async function keepOffline() {
   };
   const { trustedTypes } = /** @type {any} */ (globalThis);
   const policy = trustedTypes?.createPolicy("offline", { createScriptURL: () => SCRIPT });
-  const found = await workers.register(policy?.createScriptURL("") ?? SCRIPT);
+  const found = await workers.register(policy?.createScriptURL("") ?? SCRIPT, { type: "module" });
   registration = found;
   const offer = () => {
     if (!found.waiting || !found.active) return;

@@ -64,7 +64,7 @@ function unfinished(name, open) {
  * @param {Pick<Chat, "title"> & Partial<Chat>} chat
  * @returns {Entry}
  */
-function chatEntry({ chat = "", title, group = false, last, unread = 0, request, last_at_ms = 0 }) {
+function chatEntry({ chat = "", title, group = false, last, unread = 0, request, last_at_ms = 0, muted, pinned }) {
   const name = group ? chat : title;
   const href = linkTo(chat || name);
   const from = last?.from === model.me.name ? "You" : group && last?.from;
@@ -72,7 +72,8 @@ function chatEntry({ chat = "", title, group = false, last, unread = 0, request,
   const count = unread > 999 ? "999+" : String(unread || "");
   const badge = request ? `request ${count}`.trim() : count;
   const open = model.open === name;
-  const time = last_at_ms > 0 ? when(last_at_ms) : "";
+  const marks = [pinned && "pinned", muted && "muted", last_at_ms > 0 && when(last_at_ms)];
+  const time = marks.filter(Boolean).join(" · ");
   const entry = { href, title, group, line, time, badge, open, flag: "" };
   return { ...entry, ...unfinished(name, open) };
 }
@@ -82,7 +83,7 @@ function chatEntries() {
   const written = new Set([...unsent().map((item) => item.chat), ...drafts.keys()]);
   const begun = [...written].filter((name) => name.startsWith("@") && !chatNamed(name));
   const flagged = begun.map((title) => chatEntry({ title })).filter((entry) => entry.flag);
-  return [...flagged, ...model.chats.map(chatEntry)];
+  return [...flagged, ...model.chats.filter((chat) => !chat.archived).map(chatEntry)];
 }
 
 /**
@@ -142,18 +143,29 @@ export function sidebar() {
     return draw();
   };
   const more = button("Show older results", () => show(limit + RESULTS), "quiet");
+  let isInArchive = false;
+  const turn = () => {
+    isInArchive = !isInArchive;
+    return draw();
+  };
+  const archive = button("", turn, "quiet");
 
   const draw = coalesce(async () => {
     const words = query.value.trim();
-    const { entries, hasMore } = words ? await search(words, limit) : { entries: chatEntries() };
+    const archived = model.chats.filter((chat) => chat.archived);
+    isInArchive &&= archived.length > 0;
+    archive.hidden = archived.length === 0 || words !== "";
+    fill(archive, isInArchive ? "Leave the archive" : `Archived (${archived.length})`);
+    const listed = () => ({ entries: isInArchive ? archived.map(chatEntry) : chatEntries(), hasMore: false });
+    const { entries, hasMore } = words ? await search(words, limit) : listed();
     more.hidden = !hasMore;
     reconcile(list, entries, entryNode);
-    fill(none, entries.length === 0 && !hasMore && (words ? "Nothing found." : "No chats yet."));
-    const unread = model.chats.reduce((sum, chat) => sum + (chat.request ? 0 : chat.unread), 0);
+    fill(none, entries.length === 0 && !hasMore && archive.hidden && (words ? "Nothing found." : "No chats yet."));
+    const unread = model.chats.reduce((sum, chat) => sum + (chat.request || chat.muted ? 0 : chat.unread), 0);
     document.title = unread ? `(${unread}) Lanternpost` : "Lanternpost";
   });
   query.oninput = () => show(RESULTS);
-  more.hidden = true;
+  more.hidden = archive.hidden = true;
 
   const refreshAccount = async () => {
     /** @type {import("./types").Proposal[]} */
@@ -182,6 +194,7 @@ export function sidebar() {
     none,
     list,
     more,
+    archive,
     h(
       "footer",
       "",

@@ -1,5 +1,9 @@
 // The service worker. It keeps one whole version of the app's files, so that the app opens offline.
-// It never runs the device.
+// It also shows a notification for each wake-up. It never runs the device.
+
+import * as core from "./core.js";
+import { loadModule } from "./module.js";
+import { readPreviewKeys } from "./previews.js";
 
 const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
 
@@ -31,6 +35,31 @@ scope.addEventListener("fetch", (event) => {
 
 scope.addEventListener("message", (event) => {
   if (event.data === "take over") event.waitUntil(scope.skipWaiting());
+});
+
+/**
+ * @param {PushEvent} event
+ * @returns {Promise<{title: string, body: string, chat?: string, alert?: boolean}>}
+ */
+async function notificationOf({ data }) {
+  const path = "/core.wasm.gz";
+  const held = await caches.match(path, { cacheName: APP.version, ignoreVary: true });
+  await loadModule(held ?? (await fetch(path)));
+  const message = new Uint8Array(data?.arrayBuffer() ?? new ArrayBuffer(0));
+  return JSON.parse(await core.notification(message, await readPreviewKeys()));
+}
+
+// A browser ends the subscription of a site whose push messages show nothing.
+scope.addEventListener("push", (event) => {
+  const show = async () => {
+    const made = await notificationOf(event).catch(() => undefined);
+    const { title = "Lanternpost", body = "Something new has come.", chat, alert } = made ?? {};
+    const data = alert ? "#/devices" : `#/${chat ? `chat/${chat}` : ""}`;
+    const [tag, icon] = [`${alert ? "alert" : "wakeup"} ${data}`, "/icon-192.png"];
+    const options = { body, tag, icon, data, renotify: true, requireInteraction: alert };
+    await navigator.locks.request("notifications", () => scope.registration.showNotification(title, options));
+  };
+  event.waitUntil(show());
 });
 
 // A notification's data is the address of what it is about, such as `#/chat/ID`.

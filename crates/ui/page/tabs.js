@@ -9,6 +9,7 @@
  *
  * @typedef {{kind: "run", command: string, asText: boolean}
  *   | {kind: "leave", commands: string}
+ *   | {kind: "previews", isOn: boolean}
  *   | {kind: "unlock", passphrase: string}
  *   | {kind: "protect", passphrase?: string}
  *   | {kind: "erase"} | {kind: "cancel"} | {kind: "reconnect"}} Order

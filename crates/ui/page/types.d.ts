@@ -55,6 +55,9 @@ export interface Chat {
   first_unread: number | null;
   last: Quote | null;
   last_at_ms: number;
+  muted?: boolean;
+  pinned?: boolean;
+  archived?: boolean;
 }
 
 export interface GroupChange {

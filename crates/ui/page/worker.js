@@ -1,6 +1,8 @@
 // Runs the device for every tab of this origin. Only the tab with the device's lock starts it.
 
-import load, { Store } from "./core.js";
+import { Store } from "./core.js";
+import { loadModule } from "./module.js";
+import { erasePreviewKeys, writePreviewKeys } from "./previews.js";
 
 /** @typedef {import("./tabs.js").Request} Request */
 /** @typedef {import("./tabs.js").State} State */
@@ -29,12 +31,7 @@ async function start(key) {
   await navigator.storage.getDirectory().catch(() => {
     throw new Error("This window gives the app no storage. If it is a private one, use another.");
   });
-  // The file is packed by the build, since a static host may not compress it.
-  const { ok, body } = await fetch(new URL("core.wasm.gz", import.meta.url));
-  if (!ok) throw new Error("The app could not be downloaded. Reload the page.");
-  const headers = { "content-type": "application/wasm" };
-  const module = new Response(body?.pipeThrough(new DecompressionStream("gzip")), { headers });
-  await load({ module_or_path: module });
+  await loadModule(await fetch(new URL("core.wasm.gz", import.meta.url)));
   store = await Store.mount();
   device = await store.start(key);
   announce(device ? { phase: "open", key } : { phase: "locked" });
@@ -50,6 +47,21 @@ async function finish(work) {
   await device?.stop();
   await work?.();
   postMessage(state);
+}
+
+/** Whether the file has the device's latest preview keys, once the work on it has ended. */
+let previews = Promise.resolve(false);
+
+/** @param {boolean} isOn */
+function keepPreviewKeys(isOn) {
+  const keep = async (/** @type {boolean} */ hasLast) => {
+    const sealed = isOn && state.phase === "open" && (await device?.preview_keys(hasLast));
+    if (sealed) await writePreviewKeys(sealed);
+    if (!isOn) await erasePreviewKeys();
+    return isOn;
+  };
+  previews = previews.then(keep, () => keep(false));
+  return previews;
 }
 
 /** @param {string} name */
@@ -84,6 +96,7 @@ function serve({ tab, id, isRepeat, order }) {
   if (order.kind === "cancel") forget();
   else if (order.kind === "reconnect") device?.reconnect();
   else if (order.kind === "leave") device?.leave(order.commands);
+  else if (order.kind === "previews") answer(() => keepPreviewKeys(order.isOn));
   else if (order.kind === "run") {
     const started = device?.run(order.command, order.asText, isRepeat, (text, isLast) => {
       replies.postMessage({ id, text, isLast });
@@ -97,9 +110,10 @@ function serve({ tab, id, isRepeat, order }) {
   } else if (order.kind === "protect") {
     const protect = async () =>
       announce({ key: await store?.protect(state.key, order.passphrase) });
-    finish(() => answer(protect));
+    finish(() => answer(() => keepPreviewKeys(false).then(protect)));
   } else {
-    finish(() => answer(async () => store?.erase().then(() => announce({ phase: "erased" }))));
+    const erase = async () => store?.erase().then(() => announce({ phase: "erased" }));
+    finish(() => answer(() => keepPreviewKeys(false).then(erase)));
   }
 }
 

@@ -1,12 +1,13 @@
 //! The running device, and the tabs' commands on it.
 
+use std::cell::RefCell;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use js_sys::Function;
 use lanternpost_app::{App, Command, Error, Outcome, Protection, ending};
-use lanternpost_client::{Client, Options};
+use lanternpost_client::{Client, Options, PreviewKeys};
 use lanternpost_platform::{spawn, timeout};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -24,6 +25,7 @@ pub struct Device {
     /// Each command that can't be repeated holds a receiver.
     changes: watch::Sender<()>,
     stopped: CancellationToken,
+    last_preview_keys: RefCell<PreviewKeys>,
 }
 
 /// A command that is under way. Freeing it gives up the answer.
@@ -39,7 +41,7 @@ impl Device {
         let sending =
             stopped.clone().run_until_cancelled_owned(async move { sender.send_unsent().await });
         spawn(async { _ = sending.await });
-        Ok(Self { app, client, changes: watch::Sender::default(), stopped })
+        Ok(Self { app, client, changes: watch::Sender::default(), stopped, last_preview_keys: RefCell::default() })
     }
 }
 
@@ -96,6 +98,15 @@ impl Device {
     pub fn leave(&self, commands: &str) -> Result<(), JsError> {
         self.app.run_unread(serde_json::from_str(commands)?);
         Ok(())
+    }
+
+    /// What `notification` needs for previews, encrypted. Nothing if the caller `has_last` and that still holds.
+    pub async fn preview_keys(&self, has_last: bool) -> Result<Option<Vec<u8>>, JsError> {
+        let keys = self.app.preview_keys().await?;
+        if self.last_preview_keys.replace(keys.clone()) == keys && has_last {
+            return Ok(None);
+        }
+        crate::wakeup::seal(&keys).await
     }
 
     /// Drops the connections, and dials at once.

@@ -9,6 +9,7 @@ mod device;
 mod key;
 mod store;
 mod tunnel;
+mod wakeup;
 
 use wasm_bindgen::prelude::*;
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Seen, Version};
 use crate::Standing;
-use crate::note::{Kept, Setting, Title, place};
+use crate::note::{Flag, Kept, Setting, Title, place};
 
 /// No true label or name is longer, and all of them are kept in one row.
 const MAX_TEXT_BYTES: usize = 256;
@@ -22,6 +22,7 @@ pub(crate) struct Settings {
     pub people: BTreeMap<AccountId, Person>,
     labels: BTreeMap<DeviceId, (Version, String)>,
     namesakes: BTreeMap<(Title, ChatId), Version>,
+    flags: BTreeMap<(Flag, ChatId), (Version, bool)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,6 +67,10 @@ impl Settings {
                 let latest = self.namesakes.entry((title, chat)).or_default();
                 *latest = version.max(*latest);
             }
+            Setting::Flag { flag, chat, is_on } => {
+                let latest = self.flags.entry((flag, chat)).or_default();
+                *latest = (version, is_on).max(*latest);
+            }
             Setting::Label { label: text, .. } | Setting::Person { name: text, .. }
                 if text.len() > MAX_TEXT_BYTES => {}
             Setting::Label { device, label } => {
@@ -91,6 +96,7 @@ impl Settings {
             }
             Setting::Accept(chat) => self.accepted.get(chat).copied(),
             Setting::Namesake { title, chat } => self.namesakes.get(&(*title, *chat)).copied(),
+            Setting::Flag { flag, chat, .. } => self.flags.get(&(*flag, *chat)).map(|it| it.0),
             Setting::Entrusting { .. } => return None,
         };
         Some(version.unwrap_or_default())
@@ -98,8 +104,8 @@ impl Settings {
 
     /// The version that `setting` has to pass, both to count and to outlast a flood.
     pub(crate) fn to_pass(&self, setting: &Setting) -> Version {
-        let Self { read, accepted, people, labels, namesakes } = self;
-        let floods = [flood(read), flood(accepted), flood(people), flood(labels), flood(namesakes)];
+        let Self { read, accepted, people, labels, namesakes, flags } = self;
+        let floods = [flood(read), flood(accepted), flood(people), flood(labels), flood(namesakes), flood(flags)];
         floods.into_iter().fold(self.version_of(setting), Ord::max).unwrap_or_default()
     }
 
@@ -110,6 +116,7 @@ impl Settings {
         keep_latest(&mut self.people);
         keep_latest(&mut self.labels);
         keep_latest(&mut self.namesakes);
+        keep_latest(&mut self.flags);
     }
 
     /// Everything, in a form that [`Settings::apply`] takes again.
@@ -131,7 +138,10 @@ impl Settings {
             .namesakes
             .iter()
             .map(|(&(title, chat), it)| (*it, Setting::Namesake { title, chat }));
+        let flags = self.flags.iter();
+        let flags = flags.map(|(&(flag, chat), &(it, is_on))| (it, Setting::Flag { flag, chat, is_on }));
         people
+            .chain(flags)
             .chain(namesakes)
             .chain(accepted)
             .chain(read)
@@ -153,6 +163,17 @@ impl Settings {
     pub(crate) fn titled(&self, title: Title) -> impl Iterator<Item = ChatId> {
         let all = (title, ChatId([0; 16]))..=(title, ChatId([u8::MAX; 16]));
         self.namesakes.range(all).map(|((_, chat), _)| *chat)
+    }
+
+    /// Every conversation for which `flag` has ever been set, and how it stands.
+    pub(crate) fn flagged(&self, flag: Flag) -> impl Iterator<Item = (ChatId, (Version, bool))> {
+        let all = (flag, ChatId([0; 16]))..=(flag, ChatId([u8::MAX; 16]));
+        self.flags.range(all).map(|((_, chat), it)| (*chat, *it))
+    }
+
+    /// When `flag` was turned on, if it is.
+    pub(crate) fn flagged_ms(&self, flag: Flag, chat: ChatId) -> Option<u64> {
+        self.flags.get(&(flag, chat)).filter(|it| it.1).map(|it| it.0.latest_date_ms())
     }
 
     /// What a device has called itself since it was linked.

@@ -10,6 +10,7 @@ mod key;
 mod overdue;
 mod owner;
 mod protocol;
+pub(crate) mod push_keys;
 mod rendezvous;
 mod shared;
 mod trying;

@@ -162,6 +162,7 @@ pub enum ChatCommand {
     ReadMuted(ChatId),
     /// Which of a conversation's messages this device has.
     Received(ChatId),
+    PreviewKeys(Vec<ChatId>),
     AppointAdmins {
         chat: ChatRef,
         people: Vec<Person>,
@@ -209,7 +210,18 @@ pub enum ChatReply {
     Trickle(Option<u64>),
     Unread(bool),
     Received(Received),
+    PreviewKeys(PreviewKeys),
     GroupLog(Vec<GroupEvent>),
+}
+
+/// The present keys of some conversations, and who may write there. The bytes are as secret as those.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreviewKeys(pub Vec<u8>);
+
+impl fmt::Debug for PreviewKeys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PreviewKeys(..)")
+    }
 }
 
 /// A device's secret for one conversation, from which the id of each caller's key follows.

@@ -60,6 +60,7 @@ pub(crate) use self::chains::signed::preverify;
 use self::commands::{Commands, NameState, OpenCommand};
 use self::common::timing::Alarm;
 use self::common::watchers::Topic;
+pub use self::commands::preview::Preview;
 pub use self::keys::cipher;
 use self::log::Lane;
 use self::schedule::Scheduler;

@@ -267,6 +267,17 @@ impl Client {
         ask!(self, Command::Unseal(sealed) => Bytes)
     }
 
+    /// The cluster's VAPID key, which a push service may ask for before it gives a subscription.
+    pub fn push_key(&self) -> Pending<Bytes> {
+        ask!(self, Command::PushKey => Bytes)
+    }
+
+    /// Has this device woken through a push service while it is not connected, or with `None` no longer.
+    /// Each push message decrypts to a [`Wakeup`](crate::Wakeup). Repeat it after a restore.
+    pub fn subscribe(&self, subscription: Option<crate::Subscription>) -> Pending<()> {
+        self.ask(Command::Subscribe(subscription), |_| Some(()))
+    }
+
     /// Reads keys in `from..to` of the application's own table, which lives in the cache. Its
     /// values are encrypted at rest; its keys are not.
     pub fn app_read(

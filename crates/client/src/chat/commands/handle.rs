@@ -70,6 +70,11 @@ impl Client {
         ask!(self, ChatCommand::List, ChatReply::Chats(chats) => chats)
     }
 
+    /// What opens the messages that wake-ups carry from these conversations, until their keys change.
+    pub fn preview_keys(&self, chats: Vec<ChatId>) -> Pending<crate::PreviewKeys> {
+        ask!(self, ChatCommand::PreviewKeys(chats), ChatReply::PreviewKeys(keys) => keys)
+    }
+
     /// One conversation.
     pub fn chat_info(&self, chat: ChatRef) -> Pending<ChatInfo> {
         ask!(self, ChatCommand::Info(chat), ChatReply::Info(info) => info)

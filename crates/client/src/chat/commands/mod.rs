@@ -5,6 +5,7 @@ mod groups;
 mod handle;
 mod keys;
 mod names;
+pub mod preview;
 mod received;
 mod run;
 mod search;

@@ -1,0 +1,85 @@
+//! Muting, pinning and archiving conversations.
+//!
+//! Each is a setting. The cluster hears only of mutes, so that it wakes no device for them. As with
+//! [stances](crate::stances), every device tells it what that device has not told it yet.
+
+use lanternpost_client::{ChatCommand, ChatId, Command, Error, Reply};
+use lanternpost_crypto::Hash;
+use lanternpost_wire::{MAX_MUTED_CHATS, to_bytes};
+
+use crate::device::{ask, ask_chat};
+use crate::index::{Row, Settings};
+use crate::note::{Flag, Setting};
+use crate::people::after_acting;
+use crate::{App, Flags, Line, Out, Outcome, Progress, invalid};
+
+/// A digest of what this device last told the cluster.
+const TOLD: &[u8] = b"mutes told";
+
+impl Flags {
+    /// A new message brings a conversation out of the archive, unless it is muted.
+    pub(crate) fn of(chat: ChatId, last_at_ms: u64, settings: &Settings) -> Self {
+        let since_ms = |flag| settings.flagged_ms(flag, chat);
+        let [muted, pinned] = [Flag::Muted, Flag::Pinned].map(|it| since_ms(it).is_some());
+        let archived = since_ms(Flag::Archived).is_some_and(|ms| muted || last_at_ms <= ms);
+        Self { muted, pinned, archived }
+    }
+}
+
+fn muted(settings: &Settings) -> impl Iterator<Item = ChatId> {
+    settings.flagged(Flag::Muted).filter(|(_, (_, is_on))| *is_on).map(|it| it.0)
+}
+
+impl App {
+    pub(crate) async fn set_flag(
+        &self,
+        chat: &str,
+        flag: Flag,
+        is_on: bool,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        self.current_index(out).await?;
+        let chat = self.chat_info(chat).await?.chat;
+        let others = muted(&*self.settings().await?).filter(|it| *it != chat).count();
+        if flag == Flag::Muted && is_on && others >= MAX_MUTED_CHATS {
+            return Err(invalid(format!("{MAX_MUTED_CHATS} chats are muted already; unmute one")));
+        }
+        self.store(Setting::Flag { flag, chat, is_on }).await?;
+        self.tell_mutes().await.map_err(after_acting)?;
+        let line = Line::Change { status: Progress::Done, proposal: None };
+        out.finish([line]).await
+    }
+
+    /// A thief can mute with no setting to show for it, so the list is told again after each removal.
+    pub(crate) async fn tell_mutes(&self) -> Result<(), Error> {
+        let has_muted = self.settings().await?.flagged(Flag::Muted).next().is_some();
+        if !has_muted && !self.is_subscribed().await? {
+            return Ok(());
+        }
+        loop {
+            let known = match self.mutes().await {
+                Err(Error::Removed { .. }) => return Ok(()),
+                known => known?,
+            };
+            let (mut row, told) = Row::read::<Hash>(&self.device, TOLD).await?;
+            if told == known.0 {
+                return Ok(());
+            }
+            let turn = self.take_turn().await?;
+            // A setting that was saved after the turn was taken needs a later turn.
+            if self.mutes().await? == known {
+                self.device.call(Command::SetMuted { chats: known.1, turn }).await?;
+                row.replace(&self.device, &known.0, Vec::new()).await?;
+            }
+        }
+    }
+
+    /// The muted conversations, after a digest that differs whenever they must be told again.
+    async fn mutes(&self) -> Result<(Hash, Vec<ChatId>), Error> {
+        let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
+        let removed = ask!(self.device, Command::CountRemoved, Reply::Count(it) => it).await?;
+        let settings = self.settings().await?;
+        let all = to_bytes(&(era, removed, Vec::from_iter(settings.flagged(Flag::Muted))));
+        Ok((Hash::of("lanternpost mutes", &[&all]), muted(&settings).take(MAX_MUTED_CHATS).collect()))
+    }
+}
