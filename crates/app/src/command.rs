@@ -139,7 +139,10 @@ pub enum Command {
         chat: String,
     },
     /// Have this device woken through a push service, such as a UnifiedPush distributor's
-    #[command(subcommand, after_help = "Example:\n  lanternpost wakeups on 'https://ntfy.sh/upAbC123?up=1'")]
+    #[command(
+        subcommand,
+        after_help = "Example:\n  lanternpost wakeups on 'https://ntfy.sh/upAbC123?up=1'"
+    )]
     Wakeups(WakeupsCommand),
     /// List, add or forget contacts
     #[command(subcommand)]

@@ -80,6 +80,9 @@ impl App {
         let removed = ask!(self.device, Command::CountRemoved, Reply::Count(it) => it).await?;
         let settings = self.settings().await?;
         let all = to_bytes(&(era, removed, Vec::from_iter(settings.flagged(Flag::Muted))));
-        Ok((Hash::of("lanternpost mutes", &[&all]), muted(&settings).take(MAX_MUTED_CHATS).collect()))
+        Ok((
+            Hash::of("lanternpost mutes", &[&all]),
+            muted(&settings).take(MAX_MUTED_CHATS).collect(),
+        ))
     }
 }

@@ -282,7 +282,9 @@ impl App {
                 chats.push(chat);
             }
         }
-        chats.sort_by_key(|it| (it.flags.archived, !it.flags.pinned, std::cmp::Reverse(it.last_at_ms)));
+        chats.sort_by_key(|it| {
+            (it.flags.archived, !it.flags.pinned, std::cmp::Reverse(it.last_at_ms))
+        });
         Ok(chats)
     }
 }
@@ -302,8 +304,19 @@ async fn summarise(
         }
     }
     let ((unread, first_unread), last) = (unread(index, chat, marks).await?, None);
-    let mut summary =
-        Chat { chat, title, group, members, left, request, unread, first_unread, last, last_at_ms, flags: Flags::default() };
+    let mut summary = Chat {
+        chat,
+        title,
+        group,
+        members,
+        left,
+        request,
+        unread,
+        first_unread,
+        last,
+        last_at_ms,
+        flags: Flags::default(),
+    };
     let mut walk = Walk::newest_first(chat);
     while let Some(page) = walk.next(index).await? {
         if let Some(post) = page.posts().rfind(|post| !index.hides(*post)) {

@@ -446,6 +446,7 @@ mod tests {
         let (members, left, request, unread, first_unread, last, last_at_ms) = Default::default();
         let group = true;
         let heading = Chat {
+            flags: Default::default(),
             chat,
             title,
             group,

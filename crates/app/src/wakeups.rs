@@ -46,7 +46,12 @@ pub struct Notification {
 impl Notification {
     /// For the plaintext of a push message. It names no conversation that `keys` lack.
     pub fn of(plaintext: &[u8], keys: &PreviewKeys) -> Self {
-        let plain = |body: &str, alert| Self { title: "Lanternpost".into(), body: body.into(), chat: None, alert };
+        let plain = |body: &str, alert| Self {
+            title: "Lanternpost".into(),
+            body: body.into(),
+            chat: None,
+            alert,
+        };
         let (chat, entry) = match Wakeup::parse(plaintext) {
             Some(Wakeup::Messages { chat, entry }) => (chat, entry),
             Some(Wakeup::Alert) => return plain(ALERT, true),
@@ -77,13 +82,19 @@ impl App {
     pub async fn preview_keys(&self) -> Result<PreviewKeys, Error> {
         let (settings, infos) = (self.settings().await?, self.chat_infos().await?);
         let circle = Circle::new(self.me().await?.account, &settings, &infos);
-        let welcome = infos.iter().filter(|it| !it.left && circle.welcome_by_host(it) > Welcome::Request);
-        let heard = welcome.map(|it| it.chat).filter(|it| settings.flagged_ms(Flag::Muted, *it).is_none());
+        let welcome =
+            infos.iter().filter(|it| !it.left && circle.welcome_by_host(it) > Welcome::Request);
+        let heard =
+            welcome.map(|it| it.chat).filter(|it| settings.flagged_ms(Flag::Muted, *it).is_none());
         let chats = heard.take(MAX_PREVIEWED_CHATS).collect();
         ask_chat!(self.device, ChatCommand::PreviewKeys(chats) => PreviewKeys).await
     }
 
-    pub(crate) async fn manage_wakeups(&self, command: WakeupsCommand, out: &Out) -> Result<Outcome, Error> {
+    pub(crate) async fn manage_wakeups(
+        &self,
+        command: WakeupsCommand,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
         match command {
             WakeupsCommand::Key => {
                 let key = ask!(self.device, Command::PushKey, Reply::Bytes(key) => key).await?;
@@ -105,7 +116,8 @@ impl App {
             #[cfg(not(target_family = "wasm"))]
             WakeupsCommand::Open { file } => {
                 let secret = self.kept_subscription().await?.and_then(|it| it.secret);
-                let secret = secret.ok_or(invalid("this device has no subscription; run `wakeups on`"))?;
+                let secret =
+                    secret.ok_or(invalid("this device has no subscription; run `wakeups on`"))?;
                 let plaintext = push_keys::open(&file, &secret)?;
                 let notification = Notification::of(&plaintext, &self.preview_keys().await?);
                 return out.finish([Line::Notification(notification)]).await;
@@ -130,7 +142,11 @@ impl App {
         Ok(self.kept_subscription().await?.is_some())
     }
 
-    async fn subscribe(&self, new: Option<Subscription>, secret: Option<Secret>) -> Result<(), Error> {
+    async fn subscribe(
+        &self,
+        new: Option<Subscription>,
+        secret: Option<Secret>,
+    ) -> Result<(), Error> {
         let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
         self.device.call(Command::Subscribe(new.clone())).await?;
         let new = new.map(|subscription| Kept { subscription, secret, era });

@@ -76,6 +76,7 @@ fn vectors(version: u8) -> Value {
     let hint = Hint { target: Target::new(group, 300, &tip.hash), audience: Audience::Everyone };
     let append = Append {
         run: None,
+        is_quiet: None,
         read_to: None,
         file: None,
         attempt: 0,

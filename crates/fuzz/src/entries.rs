@@ -165,6 +165,7 @@ pub(crate) fn script() -> Vec<Append> {
     let append =
         |(id, (account, body, sealed_to)): (u8, (AccountId, Body, Vec<AccountId>))| Append {
             run: None,
+            is_quiet: None,
             read_to: None,
             file: None,
             attempt: 0,

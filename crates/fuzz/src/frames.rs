@@ -1,9 +1,9 @@
-//! Frames in both directions, and the cluster file.
+//! Frames in both directions, wake-ups and their endpoints, and the cluster file.
 
-use lanternpost_node::Gate;
+use lanternpost_node::{Gate, PushServices};
 use lanternpost_wire::{
     Act, Answer, Call, Cast, ChatId, ClusterFile, ENTRY_VERSION, End, Facts, Filter, FromNode,
-    Notice, Page, Read, Request, SignIn, SignUp, Stored, decode, encode,
+    Notice, Page, Read, Request, SignIn, SignUp, Stored, WAKEUP_BYTES, Wakeup, decode, encode,
 };
 
 use crate::{device, entries, facts};
@@ -28,6 +28,14 @@ pub fn check(input: &[u8]) -> bool {
     let from_node = decode::<FromNode>(input);
     if let Ok(frame) = &from_node {
         assert_eq!(decode::<FromNode>(&encode(frame)).as_ref(), Ok(frame));
+    }
+    if let Some(wakeup) = Wakeup::parse(&[input, &[0; WAKEUP_BYTES]].concat()) {
+        assert_eq!(Wakeup::parse(&wakeup.to_bytes()), Some(wakeup));
+    }
+    let services = PushServices { hosts: vec!["*.example".into()], ..PushServices::default() };
+    if let Ok(uri) = services.check(&format!("https://{}", String::from_utf8_lossy(input))) {
+        assert!(uri.host().is_some_and(|it| it.to_ascii_lowercase().ends_with(".example")));
+        assert_eq!(uri.port_u16().unwrap_or(443), 443);
     }
     let file = ClusterFile::parse(&String::from_utf8_lossy(input));
     call.is_ok() || from_node.is_ok() || file.is_ok()

@@ -87,7 +87,9 @@ impl Pusher {
             Ok(Ok(StatusCode::NOT_FOUND | StatusCode::GONE)) => WakeupFate::Gone,
             Ok(Ok(status)) => self.failed(&origin, &format!("it answers {status}")),
             Ok(Err(error)) => {
-                let causes = std::iter::successors(Some(&*error as &dyn std::error::Error), |it| (*it).source());
+                let causes = std::iter::successors(Some(&*error as &dyn std::error::Error), |it| {
+                    (*it).source()
+                });
                 self.failed(&origin, &causes.last().map(ToString::to_string).unwrap_or_default())
             }
             Err(_) => self.failed(&origin, "it does not answer"),

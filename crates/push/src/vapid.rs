@@ -12,7 +12,8 @@ impl VapidKey {
     /// Derived from the secret that all nodes share, so it is the same on each and outlasts a restore.
     pub fn of_cluster(secret: &Secret) -> Self {
         // One number in 2^32 is too large for the curve.
-        let tries = (0..=u8::MAX).map(|count| secret.derive("lanternpost 1 vapid key", &[&[count]]));
+        let tries =
+            (0..=u8::MAX).map(|count| secret.derive("lanternpost 1 vapid key", &[&[count]]));
         let mut keys = tries.filter_map(|it| SigningKey::from_slice(it.as_bytes()).ok());
         Self(keys.next().expect("one of 256 tries fits"))
     }

@@ -198,7 +198,9 @@ impl Settings {
                 || self.moved_to().iter().chain([&self.listen]).all(|addr| addr.ip().is_loopback()),
             "`faults` is only for nodes that listen on loopback; delete that line"
         );
-        let is_local = |stub| [stub, self.listen].iter().chain(&self.moved_to()).all(|it| it.ip().is_loopback());
+        let is_local = |stub| {
+            [stub, self.listen].iter().chain(&self.moved_to()).all(|it| it.ip().is_loopback())
+        };
         ensure!(
             self.wakeups.stub.is_none_or(is_local),
             "`wakeups.stub` and the node must both be on loopback; delete that line"

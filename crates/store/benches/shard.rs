@@ -153,6 +153,7 @@ impl Bench {
         let (append, at_ms) = (
             Append {
                 run: None,
+                is_quiet: None,
                 read_to: None,
                 file: None,
                 attempt: 0,

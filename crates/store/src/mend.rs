@@ -49,6 +49,7 @@ impl Mend {
             }
             // These rest on nothing elsewhere, or on facts, which only devices can give back.
             Command::Append { .. }
+            | Command::Wakeups(..)
             | Command::Echo { .. }
             | Command::ChangeGroup { .. }
             | Command::ReturnFacts { .. }

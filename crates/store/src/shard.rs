@@ -92,8 +92,8 @@ impl Machine for Shard {
             if let Some(Change::Account(change)) = change.as_ref().filter(|_| version > 1) {
                 quota::follow(change, bytes, self.account_index(), kv);
                 if self.has_subscribers {
- wakeups::follow(change, self.account_index(), kv);
-}
+                    wakeups::follow(change, self.account_index(), kv);
+                }
             }
             Ok((work, change))
         });

@@ -20,7 +20,7 @@ import { storageState } from "./install.js";
 import { keptLink } from "./link.js";
 import { lockButtons } from "./lock.js";
 import { loadStatus, model } from "./model.js";
-import { previewsButton } from "./notify.js";
+import { previewsButton, wakeupsState } from "./notify.js";
 import { page, section } from "./people.js";
 import { qrCode, scanButton } from "./scan.js";
 import { entrustShare, replaceShares, SHARE_STATES, useShares } from "./shares.js";
@@ -360,7 +360,7 @@ export function devicesPane() {
         ...lockButtons(),
       ),
     ),
-    ...(inBrowser ? [section("Notifications", h("div", "row", previewsButton()))] : []),
+    ...(inBrowser ? [section("Notifications", wakeupsState, h("div", "row", previewsButton()))] : []),
     ...(inBrowser ? [section("Storage", storageState())] : []),
     section("Latest changes", log),
   );

@@ -1,7 +1,7 @@
 // About one group: its members and admins, and the changes that the user may make to them.
 
 import { NOT_BACKED_UP, one } from "./api.js";
-import { exportButtons, personDetails } from "./details.js";
+import { flagButtons, exportButtons, personDetails } from "./details.js";
 import {
   ask,
   button,
@@ -100,8 +100,9 @@ export function groupDetails(group) {
   const hint = "Search members";
   const query = input({ type: "search", placeholder: hint, ariaLabel: hint, required: false });
   const [list, rest] = [h("ul", "list members"), h("small", "")];
-  const node = dialog(group.title, () => [
+  const node = dialog(group.title, (close) => [
     h("div", "row", renaming, leaving),
+    flagButtons(chat, close),
     exportButtons(chat),
     adding,
     query,

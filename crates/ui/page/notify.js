@@ -11,6 +11,7 @@ import { setWakeups } from "./wakeups.js";
 const MUTED = "muted";
 /** Names the device whose user has chosen previews, so that the choice is erased with it. */
 const PREVIEWS = "previews";
+const OFF = "They are off. Press Notify me, above your chats.";
 const PREVIEW_KEYS_EVERY_MS = 1500;
 const permission = () => globalThis.Notification?.permission;
 const isOn = () => permission() === "granted" && !localStorage.getItem(MUTED);
@@ -21,13 +22,19 @@ const shown = new Map();
 /** Whether the cluster has been told how the switch stands, since the page was loaded. */
 let hasTold = false;
 
+/** Says what came of that. */
+export const wakeupsState = h("p", "muted", OFF);
+
 /** @param {boolean} isPressed */
 async function tellOfSwitch(isPressed) {
   hasTold = true;
+  let state = "You are notified even while the app is closed.";
   await navigator.locks.request("wakeups", () => setWakeups(isOn())).catch((error) => {
     hasTold = false;
-    if (isPressed && isOn()) toast(`You are notified only while the app is open. ${describe(error)}`);
+    state = `You are notified only while the app is open. ${describe(error)}`;
+    if (isPressed && isOn()) toast(state);
   });
+  wakeupsState.textContent = isOn() ? state : OFF;
 }
 
 /** To be called whenever a browser's device has caught up. Its subscription may have changed since the last visit. */

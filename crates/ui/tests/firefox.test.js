@@ -5,7 +5,7 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
-import { PATIENCE_MS } from "./harness.js";
+import { PATIENCE_MS, until } from "./harness.js";
 import { Site } from "./site.js";
 
 const ENTER = "\uE007";
@@ -28,7 +28,14 @@ async function startFirefox() {
     return response.ok ? value : assert.fail(`${JSON.stringify(body)}: ${value.message}`);
   };
   const binary = execFileSync("which", ["firefox-esr"], { encoding: "utf8" }).trim();
-  const options = { "moz:firefoxOptions": { binary, args: ["-headless"] } };
+  const prefs = {
+    "dom.push.serverURL": `ws://${site.push.address}/`,
+    "dom.push.testing.allowInsecureServerURL": true,
+    "dom.push.connection.enabled": true,
+    "permissions.default.desktop-notification": 1,
+    "alerts.useSystemBackend": false,
+  };
+  const options = { "moz:firefoxOptions": { binary, prefs, args: ["-headless"] } };
   const alwaysMatch = { ...options, timeouts: { implicit: PATIENCE_MS } };
   base += `/${(await call("", { capabilities: { alwaysMatch } })).sessionId}`;
   /** @param {string} value */
@@ -49,7 +56,7 @@ async function startFirefox() {
   };
 }
 
-test("Firefox signs up, sends, receives, and shows its history with no front in reach", async (context) => {
+test("Firefox signs up, sends, receives, shows its history with no front in reach, and is woken", async (context) => {
   const firefox = await startFirefox();
   context.after(() => firefox.stop());
   site.signUp("bob");
@@ -66,7 +73,16 @@ test("Firefox signs up, sends, receives, and shows its history with no front in 
   site.run("bob", ["send", "@ada", "to Firefox"]);
   await firefox.find('//article//*[.="to Firefox"]');
 
+  await firefox.call(`${await firefox.find('//a[@href="#/devices"]')}/click`);
+  await firefox.find('//p[.="You are notified even while the app is closed."]');
+  await firefox.call("/back");
+
   site.cutOff(true);
   await firefox.call("/refresh");
   await firefox.find('//article//*[.="to Firefox"]');
+
+  site.run("bob", ["send", "@ada", "by the push service"]);
+  const script = `return navigator.serviceWorker.ready.then((it) => it.getNotifications())
+    .then((all) => all.map((it) => it.body))`;
+  await until(async () => String(await firefox.call("/execute/sync", { script, args: [] })).includes("New message"));
 });

@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { appendFileSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { connect, createServer as createBalancer } from "node:net";
 import { basename, extname, join } from "node:path";
 import { chromium } from "playwright-core";
 import { CHROMIUM, firstRun, PATIENCE_MS, press, Stage } from "./harness.js";
+import { BYTES_FROM_TEXT, PushService } from "./push.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 /** @typedef {import("node:net").Socket} Socket */
@@ -55,6 +56,7 @@ export class Site extends Stage {
   url = "";
   /** How long bytes take between a browser and a front, each way. */
   delayMs = 0;
+  push = new PushService();
   /** @type {{child: import("node:child_process").ChildProcess, port: number}[]} The first takes all callers. */
   #fronts = [];
   #isCut = false;
@@ -74,7 +76,8 @@ export class Site extends Stage {
    * @param {string} [module] The folder of a module to use in place of the committed one.
    */
   async start(args = [], module = process.env.LANTERNPOST_MODULE) {
-    await super.start(args);
+    await this.push.start();
+    await super.start([...args, "--push-stub", this.push.address]);
     const [operator, files] = [join(this.folder, "dev", "operator"), join(this.folder, "site")];
     this.#module = module;
     const front = ["--json", "front", "--cluster", this.clusterFile, "--listen", "127.0.0.1:0"];
@@ -101,6 +104,7 @@ export class Site extends Stage {
     this.#balancer = createBalancer({ noDelay: true }, (caller) => this.#pass(caller));
     this.url = `${this.url.split("&front=")[0]}&front=${await listen(this.#balancer)}`;
     this.run("operator", ["web", "export", files, "--cluster", this.url]);
+    appendFileSync(join(files, "sw.js"), BYTES_FROM_TEXT);
     if (this.#module) this.useModule(this.#module);
     const listed = readFileSync(join(files, "_headers"), "utf8").matchAll(/^ +(.*?): (.*)$/gm);
     this.#headers = Object.fromEntries([...listed].map(([, name, value]) => [name, value]));
@@ -164,6 +168,7 @@ export class Site extends Stage {
     this.#profiles.push(profile);
     profile.setDefaultTimeout(PATIENCE_MS);
     profile.on("weberror", (error) => this.faults.push(String(error.error().stack)));
+    await this.push.standIn(profile, name);
     const page = await profile.newPage();
     await page.goto(this.url);
     return page;

@@ -22,12 +22,18 @@ function openDevices(page) {
  * @param {string} label
  */
 async function link(member, label) {
-  const page = await site.browse(label);
+  const page = await site.browse(label, { permissions: ["notifications"] });
   await firstRun(page, "Link to my account", { "Your name": "ada", "device's name": label });
   await openDevices(member);
   await member.getByLabel("Link code").fill(await page.locator("code.secret").innerText());
   await press(member, "Approve");
   return page;
+}
+
+/** @param {Page} page */
+async function subscribed(page) {
+  await openDevices(page);
+  await page.getByText("You are notified even while the app is closed.").waitFor();
 }
 
 /**
@@ -40,7 +46,7 @@ async function assertHistory(page, texts) {
   assert.deepEqual(await page.locator("article .text").allInnerTexts(), texts);
 }
 
-test("sign up, link, chat through faults, remove a stolen phone, and recover all", async () => {
+test("sign up, link, chat through faults, be woken, remove a stolen phone, and recover all", async () => {
   const [{ page: ada, shares }, { page: bob }] = await Promise.all([
     site.join("ada"),
     site.join("bob"),
@@ -68,7 +74,9 @@ test("sign up, link, chat through faults, remove a stolen phone, and recover all
   await openDevices(phone);
   await press(phone, "Sign");
   await entry(laptop, "@bob").waitFor();
-  await laptop.context().close();
+  await subscribed(laptop);
+  await laptop.close();
+  const wakeLaptop = () => site.push.deliver(laptop.context(), "laptop");
   for (const page of [ada, phone, tablet]) await entry(page, "@bob").click();
 
   site.signalNodes("SIGKILL", 1);
@@ -76,25 +84,58 @@ test("sign up, link, chat through faults, remove a stolen phone, and recover all
   await Promise.all([site.killFront(), write(bob, "while the front dies")]);
   await write(tablet, "through the other front");
   for (const page of [ada, bob, phone, tablet]) await assertHistory(page, said);
+  assert.equal(await wakeLaptop(), "Lanternpost: New message");
 
   await openDevices(ada);
   await press(ada, "Remove phone");
   await press(ada.getByLabel("Remove phone?", { exact: true }), "Remove");
   await ada.getByText("Removal confirmed").waitFor();
   await phone.locator(".banner").getByText("This device was removed by ada").waitFor();
+  assert.match(await wakeLaptop(), /One of your devices was removed/);
   const beforeRemoval = [...said];
   await write(bob, "not for the thief");
   await message(tablet, "not for the thief").waitFor();
   await phone.reload();
   await assertHistory(phone, beforeRemoval);
 
-  await Promise.all([ada, phone, tablet].map((page) => page.context().close()));
+  await Promise.all([ada, phone, tablet, laptop].map((page) => page.context().close()));
   const found = await site.browse("found");
   await firstRun(found, "Recover my account", { "Recovery shares": shares.slice(1).join("\n") });
   await entry(found, "@bob").click();
   await assertHistory(found, said);
   await write(found, "back again");
   await assertHistory(bob, said);
+});
+
+test("a closed app shows a message's text once asked to, but not with a passphrase or from a muted chat", async () => {
+  let { page } = await site.join("ida", { permissions: ["notifications"] });
+  const profile = page.context();
+  for (const name of ["jan", "kit"]) {
+    site.signUp(name);
+    await fillDialog(page, "New chat", { "Their name": name });
+    await page.getByRole("heading", { name: `@${name}` }).waitFor();
+    await say(page, `hello ${name}`);
+  }
+  await press(page, "Details");
+  await press(page, "Mute chat");
+  await page.locator("dialog").waitFor({ state: "detached" });
+  await entry(page, "@kit").getByText("muted").waitFor();
+  await subscribed(page);
+  await press(page, "Show previews");
+  await press(page, "Show them");
+  await page.getByText("Hide previews").waitFor();
+  await page.close();
+  site.run("jan", ["send", "@ida", "Grüße from the mill"]);
+  site.run("kit", ["send", "@ida", "muted"]);
+  assert.equal(await site.push.deliver(profile, "ida"), "@jan: Grüße from the mill");
+
+  page = await profile.newPage();
+  await page.goto(new URL(site.url).origin);
+  await subscribed(page);
+  await fillDialog(page, "Passphrase", { "New passphrase": "owl", "Once more": "owl" });
+  await page.close();
+  site.run("jan", ["send", "@ida", "Under the bridge"]);
+  assert.equal(await site.push.deliver(profile, "ida"), "Lanternpost: New message");
 });
 
 test("the committed module signs up and sends", async (context) => {

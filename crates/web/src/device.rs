@@ -41,7 +41,13 @@ impl Device {
         let sending =
             stopped.clone().run_until_cancelled_owned(async move { sender.send_unsent().await });
         spawn(async { _ = sending.await });
-        Ok(Self { app, client, changes: watch::Sender::default(), stopped, last_preview_keys: RefCell::default() })
+        Ok(Self {
+            app,
+            client,
+            changes: watch::Sender::default(),
+            stopped,
+            last_preview_keys: RefCell::default(),
+        })
     }
 }
 

@@ -105,7 +105,14 @@ impl Settings {
     /// The version that `setting` has to pass, both to count and to outlast a flood.
     pub(crate) fn to_pass(&self, setting: &Setting) -> Version {
         let Self { read, accepted, people, labels, namesakes, flags } = self;
-        let floods = [flood(read), flood(accepted), flood(people), flood(labels), flood(namesakes), flood(flags)];
+        let floods = [
+            flood(read),
+            flood(accepted),
+            flood(people),
+            flood(labels),
+            flood(namesakes),
+            flood(flags),
+        ];
         floods.into_iter().fold(self.version_of(setting), Ord::max).unwrap_or_default()
     }
 
@@ -139,7 +146,8 @@ impl Settings {
             .iter()
             .map(|(&(title, chat), it)| (*it, Setting::Namesake { title, chat }));
         let flags = self.flags.iter();
-        let flags = flags.map(|(&(flag, chat), &(it, is_on))| (it, Setting::Flag { flag, chat, is_on }));
+        let flags =
+            flags.map(|(&(flag, chat), &(it, is_on))| (it, Setting::Flag { flag, chat, is_on }));
         people
             .chain(flags)
             .chain(namesakes)

@@ -28,7 +28,8 @@ pub(crate) fn subscription(endpoint: &str, secret: &Secret) -> Subscription {
 /// Decrypts the push message in a file.
 pub(crate) fn open(file: &Path, secret: &Secret) -> Result<Vec<u8>, Error> {
     let (mut body, (key, auth)) = (Vec::new(), keys(secret));
-    let read = std::fs::File::open(file).and_then(|it| it.take(MAX_BODY_BYTES).read_to_end(&mut body));
+    let read =
+        std::fs::File::open(file).and_then(|it| it.take(MAX_BODY_BYTES).read_to_end(&mut body));
     read.map_err(|cause| invalid(format!("cannot read {}: {cause}", file.display())))?;
     web_push_native::decrypt(body, &key, &auth).map_err(|_| {
         invalid("that is no wake-up for this device; give the body's own bytes, and not base64")

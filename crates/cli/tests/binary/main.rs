@@ -20,6 +20,7 @@ mod terminal;
 mod unsent;
 mod upgrade;
 mod versions;
+mod wakeups;
 
 use std::path::Path;
 use std::process::Command;

@@ -23,7 +23,8 @@ pub(crate) const NAMESAKE: [u8; 2] = [VERSION, 3];
 
 /// Whether a message is to wake no device: it is a reaction, an edit or a deletion, or is never shown.
 pub(crate) fn is_quiet(envelope: &[u8]) -> bool {
-    envelope.starts_with(&[VERSION, Content::FIRST_APP_KIND, MARK]) || envelope.starts_with(&DISCLOSURE)
+    envelope.starts_with(&[VERSION, Content::FIRST_APP_KIND, MARK])
+        || envelope.starts_with(&DISCLOSURE)
 }
 
 /// An edit or a deletion from the command line or the page.

@@ -164,6 +164,7 @@ impl Member {
         self.tip = entry.sign(self.keys.signing());
         Append {
             run: None,
+            is_quiet: None,
             read_to: None,
             file: None,
             attempt: 0,

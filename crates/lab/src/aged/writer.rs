@@ -167,6 +167,7 @@ impl Conversation {
         };
         let append = Append {
             run: None,
+            is_quiet: None,
             read_to: None,
             file: None,
             attempt,

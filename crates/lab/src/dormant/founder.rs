@@ -267,6 +267,7 @@ impl Founder {
         (
             Append {
                 run: None,
+                is_quiet: None,
                 read_to: None,
                 file: None,
                 attempt: 0,

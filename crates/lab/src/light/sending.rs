@@ -161,7 +161,7 @@ impl Visit<'_> {
                 self.me.sign(nth, after, chat, id, Body::Message { generation, ciphertext });
             ledger.vouch(message, &append.entry, &tip.hash);
             let hints = self.device.outbox.hints(&append.entry, &current.readers);
-            (Append { hints, run: Some(RUN.number), read_to: None, ..append }, tip)
+            (Append { hints, run: Some(RUN.number), is_quiet: None, read_to: None, ..append }, tip)
         };
         offer.copy = Some((append.entry.clone(), tip));
         Some(Request::Append(Append { key_record: current.record, ..append }))

@@ -120,6 +120,7 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
             | Plan::Consult(_)
             | Plan::Charge(..)
             | Plan::Frame(_)
+            | Plan::Wakeup(_)
             | Plan::File(..),
         ) => {
             unreachable!("only devices' calls need these")

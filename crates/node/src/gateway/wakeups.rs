@@ -56,7 +56,9 @@ impl Gateway {
     }
 
     pub(crate) fn tell_new_watchers(&mut self, cx: &mut Context) {
-        let (Ok(shards), false) = (cx.cluster.shards(), self.watchers.new.is_empty()) else { return };
+        let (Ok(shards), false) = (cx.cluster.shards(), self.watchers.new.is_empty()) else {
+            return;
+        };
         let new = &std::mem::take(&mut self.watchers.new) & &self.watchers.all;
         let mut devices = BTreeMap::from_iter(new.iter().map(|it| (it.0, Vec::new())));
         for user in self.sessions.by_conn.values().filter_map(|it| it.user.as_ref()) {
@@ -66,7 +68,8 @@ impl Gateway {
         }
         devices.values_mut().for_each(|list| list.sort_unstable());
         for (shard, node) in new {
-            cx.links.send(node, PeerMessage::Wakeup(Word::Connected(shard, devices[&shard].clone())));
+            cx.links
+                .send(node, PeerMessage::Wakeup(Word::Connected(shard, devices[&shard].clone())));
         }
     }
 }

@@ -73,7 +73,9 @@ impl PushServices {
         let authority = uri.authority().map_or("", |it| it.as_str()).to_ascii_lowercase();
         if let Some(stub) = self.stub {
             let is_stub = uri.scheme_str() == Some("http") && authority == stub.to_string();
-            return is_stub.then_some(uri).ok_or("this cluster calls only its stub of a push service");
+            return is_stub
+                .then_some(uri)
+                .ok_or("this cluster calls only its stub of a push service");
         }
         let host = authority.strip_suffix(":443").unwrap_or(&authority);
         if uri.scheme_str() != Some("https") || !is_domain(host) {
@@ -142,7 +144,8 @@ mod tests {
             https://8.8.8.8/ https://a.example@10.0.0.1/ https://user@a.example/ https://a%2eexample/ \
             https://10.0.0.1#.a.example https://10.0.0.1\\.a.example/ https://10.0.0.1?.a.example";
         let long = format!("https://a.example/{}", "x".repeat(MAX_ENDPOINT_BYTES));
-        for endpoint in refused.split_whitespace().chain(["", &long, "https://a.example/\r\nA: b"]) {
+        for endpoint in refused.split_whitespace().chain(["", &long, "https://a.example/\r\nA: b"])
+        {
             assert!(any.check(endpoint).is_err(), "{endpoint}");
         }
         assert!(any.check("https://A.example:443/up?x=1").is_ok());

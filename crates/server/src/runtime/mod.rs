@@ -182,7 +182,9 @@ fn serve(dir: &Path) -> Result<()> {
         round_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),
         counters: Counters::default(),
-        wakeups: wakeups::Wakeups::new(lanternpost_crypto::Secret::from_bytes(InvitationKey::load(dir)?.0)),
+        wakeups: wakeups::Wakeups::new(lanternpost_crypto::Secret::from_bytes(
+            InvitationKey::load(dir)?.0,
+        )),
     });
     crew::start(&shared, device_polls)?;
     let readers = (READERS_PER_CPU * cpus).min(most_threads).clamp(2, 16);

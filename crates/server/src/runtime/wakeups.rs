@@ -33,13 +33,15 @@ impl Wakeups {
 /// Never waits.
 pub(super) fn post(shared: &Arc<Shared>, job: Box<WakeupJob>) {
     let Wakeups { thread, room, .. } = &shared.wakeups;
-    let (Some(thread), Ok(place)) = (thread.get_or_init(start), room.clone().try_acquire_owned()) else {
+    let (Some(thread), Ok(place)) = (thread.get_or_init(start), room.clone().try_acquire_owned())
+    else {
         return finish(shared, *job, WakeupFate::Failed);
     };
     let shared = shared.clone();
     thread.spawn(async move {
         let Wakeups { cluster_key, pusher, .. } = &shared.wakeups;
-        let open = || Pusher::new(VapidKey::of_cluster(cluster_key), shared.settings.wakeups.clone());
+        let open =
+            || Pusher::new(VapidKey::of_cluster(cluster_key), shared.settings.wakeups.clone());
         let fate = pusher.get_or_init(open).post(&job.to.subscription, &job.wakeup).await;
         drop(place);
         finish(&shared, *job, fate);

@@ -25,7 +25,8 @@ fn endpoint(who: Who) -> String {
 impl World {
     /// Has a device subscribe to wake-ups.
     pub fn subscribe(&mut self, who: Who) {
-        let new = Subscription { endpoint: endpoint(who), p256dh: vec![4; 65].into(), auth: [0; 16] };
+        let new =
+            Subscription { endpoint: endpoint(who), p256dh: vec![4; 65].into(), auth: [0; 16] };
         self.call(who, Command::Subscribe(Some(new))).expect("the cluster takes it");
     }
 
@@ -40,7 +41,12 @@ impl World {
         own.map(|(at_ms, _, wakeup)| (at_ms, wakeup)).collect()
     }
 
-    pub(super) fn post_wakeup(&mut self, id: NodeId, run: u64, WakeupJob { wakeup, to }: WakeupJob) {
+    pub(super) fn post_wakeup(
+        &mut self,
+        id: NodeId,
+        run: u64,
+        WakeupJob { wakeup, to }: WakeupJob,
+    ) {
         self.push.posted.push((self.now_ms, to.subscription.endpoint.clone(), wakeup));
         let fate = self.push.answer.unwrap_or(WakeupFate::Taken);
         self.after(50, move |world| world.feed_node(id, run, move |it| it.wakeup_done(to, fate)));

@@ -72,6 +72,7 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
             let (seals, hints) = Default::default();
             let append = Append {
                 run: None,
+                is_quiet: None,
                 read_to: None,
                 file: None,
                 attempt: 0,

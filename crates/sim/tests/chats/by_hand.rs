@@ -73,7 +73,17 @@ impl Pen {
             self.open(world, chat).map(|it| (it.tip, it.attempt)).unwrap_or_default();
         let (entry, (seals, hints, key_record, run)) =
             (self.entry(chat, tip, body).into(), Default::default());
-        Append { attempt, entry, seals, hints, key_record, run, read_to: None, file: None }
+        Append {
+            attempt,
+            entry,
+            seals,
+            hints,
+            key_record,
+            run,
+            is_quiet: None,
+            read_to: None,
+            file: None,
+        }
     }
 }
 

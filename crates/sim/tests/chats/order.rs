@@ -371,6 +371,7 @@ fn hints_past_their_limits_are_refused() {
         let hints = vec![Hint { target: Target::new(y, 1, &Default::default()), audience }; count];
         let append = Append {
             run: None,
+            is_quiet: None,
             read_to: None,
             file: None,
             attempt: 0,

@@ -29,6 +29,7 @@ pub(super) fn seal(world: &mut World, who: Who, log: &[Stored], envelope: Option
 pub(super) fn save(world: &mut World, who: Who, stored: Stored) {
     let append = Append {
         run: None,
+        is_quiet: None,
         read_to: None,
         file: None,
         attempt: 0,

@@ -213,6 +213,7 @@ fn nodes_refuse_kinds_and_fields_that_are_invented_or_not_yet_active() {
             hints,
             key_record,
             run,
+            is_quiet: None,
             read_to: None,
             file: None,
         };

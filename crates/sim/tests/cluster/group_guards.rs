@@ -38,6 +38,7 @@ fn a_node_takes_only_facts_that_every_member_can_verify() {
             hints,
             key_record,
             run,
+            is_quiet: None,
             read_to: None,
             file: None,
         }

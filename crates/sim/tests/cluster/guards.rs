@@ -40,6 +40,7 @@ fn a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked() {
             let (key_record, seals, hints) = Default::default();
             Request::Append(Append {
                 run: None,
+                is_quiet: None,
                 read_to: None,
                 file: None,
                 attempt: 0,

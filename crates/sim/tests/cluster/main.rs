@@ -25,5 +25,6 @@ mod suspension;
 mod trusted_disks;
 mod turns;
 mod upgrades;
+mod wakeups;
 mod witness;
 mod zones;

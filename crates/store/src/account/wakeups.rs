@@ -98,7 +98,11 @@ fn edit(account: &AccountId, kv: &mut Kv, change: impl FnOnce(&mut Vec<Subscribe
         return;
     }
     let (row, alerts) = (Space::Subscribers.of(account), Space::Alerts.of(account));
-    if all.is_empty() { row.delete(kv) } else { row.put(kv, &all) }
+    if all.is_empty() {
+        row.delete(kv)
+    } else {
+        row.put(kv, &all)
+    }
     if all.iter().any(|it| it.alert.is_some()) { alerts.put(kv, &true) } else { alerts.delete(kv) }
 }
 
@@ -128,7 +132,8 @@ impl Accounts {
                 }
             }
             WakeupChange::Alerted(index) => edit(&account, kv, |all| {
-                let own = all.iter_mut().filter(|it| (it.device, it.alert) == (device, Some(index)));
+                let own =
+                    all.iter_mut().filter(|it| (it.device, it.alert) == (device, Some(index)));
                 own.for_each(|it| it.alert = None);
             }),
             WakeupChange::Gone(gone) => {

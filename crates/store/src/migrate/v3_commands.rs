@@ -30,6 +30,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
                 hints,
                 key_record,
                 run: None,
+                is_quiet: None,
                 read_to: None,
                 file: None,
             };
@@ -45,6 +46,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
                 hints,
                 key_record,
                 run: None,
+                is_quiet: None,
                 read_to: None,
                 file: None,
             };

@@ -185,7 +185,8 @@ fn a_shard_whose_registration_is_overtaken_takes_no_message_of_an_ended_run() {
         panic!("the account's own report has registered it")
     };
     let mut pen = bob.pen(w, 0, chat);
-    let append = Append { run: Some(0), read_to: None, ..pen.draft(w, pen.message(10)) };
+    let append =
+        Append { run: Some(0), is_quiet: None, read_to: None, ..pen.draft(w, pen.message(10)) };
     assert_eq!(stale(pen.post(w, &append)), StaleReason::Run { least: 2 });
 }
 

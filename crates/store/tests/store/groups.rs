@@ -20,7 +20,9 @@ fn an_account_reads_from_its_joining_to_its_leaving() {
     assert_eq!(w.read(bob.id, everything(chat)).unwrap().entries[0].prev_seq, 2);
 
     assert_eq!(a.rekey(w, &[], &[bob.id]).seq, 5);
-    let Some(store::Change::Entry { audience, saved: entry, .. }) = w.change.clone() else { panic!() };
+    let Some(store::Change::Entry { audience, saved: entry, .. }) = w.change.clone() else {
+        panic!()
+    };
     assert!(audience.contains(&bob.id) && entry.for_reader(&bob.id).seal.is_none());
     let (heads, cursor) = w.moved(chat.shard(SHARDS), bob.id, Default::default());
     assert_eq!(heads[0].seq, 5);

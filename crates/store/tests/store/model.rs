@@ -125,7 +125,9 @@ impl Run {
     }
 
     fn note_push(&mut self) {
-        let Some(store::Change::Entry { saved, audience, .. }) = &self.world.change else { panic!() };
+        let Some(store::Change::Entry { saved, audience, .. }) = &self.world.change else {
+            panic!()
+        };
         for account in audience.iter() {
             self.pushed.entry(*account).or_default().push(saved.for_reader(account));
         }

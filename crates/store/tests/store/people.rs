@@ -160,6 +160,7 @@ impl Pen {
         };
         Append {
             run: None,
+            is_quiet: None,
             read_to: None,
             file: None,
             attempt: self.attempt,

@@ -70,7 +70,8 @@ pub fn preview_keys(cx: &mut Ctx, scheduler: &mut Scheduler, chats: &[ChatId]) -
 impl Table {
     fn add_author(&mut self, cx: &mut Ctx, account: AccountId) -> Option<()> {
         if !self.authors.contains_key(&account) {
-            let journal = (self.authors.len() < MAX_AUTHORS).then(|| facts::journal(cx, account))??;
+            let journal =
+                (self.authors.len() < MAX_AUTHORS).then(|| facts::journal(cx, account))??;
             let (name, epoch) = (journal.name().to_owned(), journal.sending_epoch()?);
             let (root, devices) = (journal.root_at(epoch)?, journal.members());
             self.authors.insert(account, Author { name, epoch, root, devices });

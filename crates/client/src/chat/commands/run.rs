@@ -188,9 +188,9 @@ impl Runner<'_> {
                 }
                 ChatReply::Unread(is_unread)
             }
-            ChatCommand::PreviewKeys(chats) => {
-                ChatReply::PreviewKeys(super::preview::preview_keys(cx, self.names.scheduler, chats))
-            }
+            ChatCommand::PreviewKeys(chats) => ChatReply::PreviewKeys(
+                super::preview::preview_keys(cx, self.names.scheduler, chats),
+            ),
             ChatCommand::Received(chat) => {
                 ChatReply::Received(super::received::received(cx, self.names.scheduler, *chat))
             }

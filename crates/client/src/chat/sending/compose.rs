@@ -161,9 +161,11 @@ impl Sender<'_> {
         let tip = entry.sign(&cx.me().signing);
         let read_to = matches!(entry.body, Body::Group { .. }).then(|| self.log.control_reach());
         let task = &self.outbox.jobs[index].task;
-        let is_quiet = matches!(task, Task::Message { envelope, .. } if is_quiet(envelope)).then_some(true);
+        let is_quiet =
+            matches!(task, Task::Message { envelope, .. } if is_quiet(envelope)).then_some(true);
         let (attempt, entry) = (0, Arc::new(entry));
-        let append = Append { attempt, entry, seals, hints, key_record, run, read_to, file: None };
+        let append =
+            Append { attempt, entry, seals, hints, key_record, run, is_quiet, read_to, file: None };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, facts: group_facts, tip, generation, coverage })
     }

@@ -11,7 +11,11 @@ use crate::{
 
 const POINT_BYTES: usize = 65;
 
-pub(crate) fn subscribe(who: Caller, new: Option<Subscription>, services: &PushServices) -> Planned {
+pub(crate) fn subscribe(
+    who: Caller,
+    new: Option<Subscription>,
+    services: &PushServices,
+) -> Planned {
     if let Some(new) = &new {
         services.check(&new.endpoint).map_err(|why| Denial::Endpoint(why.into()))?;
         if new.p256dh.len() != POINT_BYTES {

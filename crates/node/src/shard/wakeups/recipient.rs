@@ -118,7 +118,12 @@ impl Recipient {
     }
 
     /// Takes the shard's answer.
-    pub fn wake(&mut self, list: &WakeupList, connected: &[DeviceId], now_ms: u64) -> Vec<WakeupJob> {
+    pub fn wake(
+        &mut self,
+        list: &WakeupList,
+        connected: &[DeviceId],
+        now_ms: u64,
+    ) -> Vec<WakeupJob> {
         let asked = ..self.asked.take().unwrap_or(0);
         let latest = self.messages.drain(asked).nth(list.latest.unwrap_or(usize::MAX));
         let (before, mut jobs) = (std::mem::take(&mut self.sleepers), Vec::new());
@@ -168,7 +173,8 @@ impl Recipient {
             () => owed.map(|it| it.backoff).chain(alerts).map(|it| it.next_ms.max(now_ms)).min(),
         };
         // One that is overdue keeps its place in line.
-        let due_ms = due_ms.map(|ms| self.due_ms.filter(|it| *it < ms && ms == now_ms).unwrap_or(ms));
+        let due_ms =
+            due_ms.map(|ms| self.due_ms.filter(|it| *it < ms && ms == now_ms).unwrap_or(ms));
         if self.asked.is_none() && due_ms.is_none_or(|ms| ms >= now_ms + FRESH_MS) {
             self.messages.iter_mut().for_each(|it| it.entry = None);
         }

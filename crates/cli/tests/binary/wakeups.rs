@@ -1,0 +1,103 @@
+//! Wake-ups through a push service that this test plays, and the settings of a chat.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lanternpost::stage::{Home, Stage};
+use serde_json::Value;
+
+use crate::PROGRAM;
+
+struct Service {
+    stage: Stage,
+    addr: SocketAddr,
+    /// Each request's path and body.
+    posted: Receiver<(String, Vec<u8>)>,
+}
+
+/// Answers with the status that the path names.
+fn serve(socket: &TcpStream) -> Result<(String, Vec<u8>)> {
+    let mut reader = BufReader::new(socket);
+    let head = reader.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty());
+    let head = Vec::from_iter(head);
+    let length = head.iter().find_map(|it| it.strip_prefix("content-length: "));
+    let mut body = vec![0; length.context("no length")?.parse()?];
+    reader.read_exact(&mut body)?;
+    let path = head[0].split(' ').nth(1).context("no path")?;
+    let rest = "location: /201\r\ncontent-length: 0\r\nconnection: close\r\n";
+    write!(reader.into_inner(), "HTTP/1.1 {} X\r\n{rest}\r\n", &path[1..])?;
+    Ok((path.into(), body))
+}
+
+impl Service {
+    fn start() -> Result<Self> {
+        let (listener, (post, posted)) = (TcpListener::bind("127.0.0.1:0")?, channel());
+        let (addr, key) = (listener.local_addr()?, hex::encode(rand::random::<[u8; 32]>()));
+        std::thread::spawn(move || {
+            listener.incoming().flatten().flat_map(|it| serve(&it)).try_for_each(|it| post.send(it))
+        });
+        let stage = Stage::within(PROGRAM.as_ref(), tempfile::tempdir()?, key, |options| {
+            (options.shards, options.push_stub) = (6, Some(addr));
+        })?;
+        Ok(Self { stage, addr, posted })
+    }
+
+    /// Alice's phone, which has written to bob and has subscribed, her shares, and bob.
+    fn friends(&self, status: u16) -> Result<(Home, Vec<String>, Home)> {
+        let (phone, shares) = self.stage.sign_up("alice", "phone")?;
+        let (bob, _) = self.stage.sign_up("bob", "bob")?;
+        phone.send("@bob", "hello")?;
+        phone.run(&["wakeups", "on", &format!("http://{}/{status}", self.addr)])?.done()?;
+        Ok((phone, shares, bob))
+    }
+
+    fn next(&self) -> Result<(String, Vec<u8>)> {
+        Ok(self.posted.recv_timeout(Duration::from_secs(120))?)
+    }
+
+    fn notification(&self, home: &Home) -> Result<Value> {
+        let file = self.stage.home("body").dir;
+        std::fs::write(&file, self.next()?.1)?;
+        Ok(home.run(&["wakeups", "open", &file.to_string_lossy()])?.done()?.last()?.clone())
+    }
+}
+
+#[test]
+fn a_mute_on_one_device_spares_another_and_outlasts_a_recovery() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, shares, bob) = service.friends(201)?;
+    let laptop = service.stage.link("alice", "laptop", &[&phone])?;
+    phone.run(&["group", "create", "hikers", "@bob"])?.done()?;
+    for args in [["mute", "hikers"], ["archive", "hikers"], ["pin", "@bob"], ["archive", "@bob"]] {
+        laptop.run(&args)?.done()?;
+    }
+    bob.run(&["accept", "hikers"])?.done()?;
+    for chat in ["hikers", "@alice", "hikers"] {
+        bob.send(chat, "lunch?")?;
+    }
+    assert_eq!(service.notification(&phone)?["title"], "@bob");
+    phone.run(&["device", "remove", "laptop"])?.done()?;
+    assert_eq!(service.notification(&phone)?["alert"], true);
+
+    let (heir, _) = service.stage.join("heir", &["recover"], &shares.join("\n"))?;
+    let flags = || {
+        let of = |chat: &Value| ["muted", "pinned", "archived"].map(|it| chat[it] == true);
+        let chats = heir.run(&["chats"])?.done()?.lines;
+        anyhow::Ok(Vec::from_iter(chats.iter().filter(|it| it["title"].is_string()).map(of)))
+    };
+    assert_eq!(flags()?, [[false, true, false], [true, false, true]]);
+    heir.run(&["unmute", "hikers"])?.done()?;
+    assert_eq!(flags()?[1], [false; 3]);
+    Ok(())
+}
+
+#[test]
+fn a_node_follows_no_redirect() -> Result<()> {
+    let service = Service::start()?;
+    service.friends(307)?.2.send("@alice", "lunch?")?;
+    assert_eq!([service.next()?.0, service.next()?.0], ["/307"; 2]);
+    Ok(())
+}

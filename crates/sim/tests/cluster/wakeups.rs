@@ -1,0 +1,243 @@
+//! Which devices are woken, when, and with what.
+
+use lanternpost_client::{
+    ChatCommand, ChatId, ChatReply, Command, Content, MessageId, Stance, Subscription, Wakeup,
+};
+use lanternpost_node::WakeupFate;
+use lanternpost_sim::{Setup, Who, World};
+use lanternpost_store::Placed;
+use lanternpost_wire::{NodeId, to_bytes};
+
+/// Ada and bob have written to each other, and her phone has subscribed.
+fn friends(seed: u64) -> (World, Who, Who) {
+    let mut world = World::with(seed, Setup { nodes: 5, miss_rate: 0.3, ..Setup::default() });
+    let [phone, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(phone, "@bob", "hello");
+    world.say(bob, "@ada", "hello");
+    world.subscribe(phone);
+    (world, phone, bob)
+}
+
+fn sleep(world: &mut World, who: Who) {
+    world.run_for(1_000);
+    world.sync(who);
+    world.set_online(who, false);
+    world.run_for(2_000);
+}
+
+/// What is posted for a device within `ms`.
+fn woken(world: &mut World, who: Who, ms: u64) -> Vec<Wakeup> {
+    world.run_for(ms);
+    world.take_wakeups(who).into_iter().map(|it| it.1).collect()
+}
+
+fn direct(world: &mut World, a: Who, b: Who) -> ChatId {
+    ChatId::direct(&world.keys(a).0, &world.keys(b).0)
+}
+
+fn home(world: &mut World, who: Who) -> NodeId {
+    let shard = world.keys(who).0.shard(Setup::default().shards);
+    world.node(1).and_then(|it| it.host().leader(shard)).expect("the shard has a leader")
+}
+
+#[test]
+fn only_a_sleeping_device_is_woken_and_it_reads_the_message() {
+    for seed in 0..8 {
+        let (mut world, phone, bob) = friends(seed);
+        let laptop = world.link(&[phone]);
+        world.subscribe(laptop);
+        world.say(bob, "@ada", "while awake");
+        sleep(&mut world, phone);
+        world.say(laptop, "@bob", "her own");
+        assert_eq!(woken(&mut world, phone, 3_000), []);
+
+        let chats = vec![direct(&mut world, phone, bob)];
+        let ChatReply::PreviewKeys(keys) = world.chat(phone, ChatCommand::PreviewKeys(chats))
+        else {
+            panic!()
+        };
+        world.say(bob, "@ada", "are you there?");
+        let all = woken(&mut world, phone, 1_000);
+        let [Wakeup::Messages { chat, entry: Some(entry) }] = &all[..] else { panic!("{all:?}") };
+        let read = |entry: &[u8]| keys.open(*chat, Some(entry)).unwrap().message;
+        assert_eq!(read(entry), Some(("bob".into(), "are you there?".into())));
+        for at in 0..entry.len() {
+            let mut forged = entry.to_vec();
+            forged[at] ^= 1;
+            assert_eq!(read(&forged), None, "byte {at}");
+        }
+        assert_eq!(woken(&mut world, phone, 30_000), []);
+        assert_eq!(woken(&mut world, laptop, 0), []);
+    }
+}
+
+#[test]
+fn the_gap_doubles_until_the_device_connects_and_a_message_that_has_waited_is_not_carried() {
+    let (mut world, phone, bob) = friends(1);
+    sleep(&mut world, phone);
+    for _ in 0..100 {
+        world.say(bob, "@ada", "more");
+        world.run_for(500);
+    }
+    world.run_for(200_000);
+    let all = world.take_wakeups(phone);
+    let gaps_s = Vec::from_iter(all.windows(2).map(|pair| (pair[1].0 - pair[0].0) / 1000));
+    assert_eq!(gaps_s, [5, 10, 20, 40]);
+    assert!(matches!(all[4].1, Wakeup::Messages { entry: None, .. }));
+    world.say(bob, "@ada", "begins a gap of 160 s");
+    assert_eq!(woken(&mut world, phone, 1_000).len(), 1);
+    world.set_online(phone, true);
+    sleep(&mut world, phone);
+    world.say(bob, "@ada", "comes at once");
+    assert_eq!(woken(&mut world, phone, 1_000).len(), 1);
+}
+
+#[test]
+fn mutes_blocks_requests_and_reactions_wake_no_one_and_hide_no_other_message() {
+    let (mut world, phone, bob) = friends(2);
+    let ([pest, stranger], laptop) =
+        (["pest", "cy"].map(|it| world.sign_up(it).0), world.link(&[phone]));
+    let loud =
+        Vec::from_iter((0..40).map(|n| world.create_group(laptop, &format!("g{n}"), &["bob"])));
+    world.create_group(laptop, "all", &["bob", "pest"]);
+    let block =
+        Command::SetStance { account: world.keys(pest).0, stance: Stance::Blocked, turn: u64::MAX };
+    world.call(laptop, block).unwrap();
+    world.call(laptop, Command::SetMuted { chats: loud.clone(), turn: u64::MAX }).unwrap();
+    world.call(laptop, Command::SetMuted { chats: Vec::new(), turn: 1 }).unwrap();
+    [bob, pest].into_iter().for_each(|who| world.sync(who));
+    sleep(&mut world, phone);
+    let noise = |world: &mut World| {
+        loud.iter().for_each(|chat| _ = world.say(bob, &chat.to_string(), "muted"));
+        ["@ada", "all"].into_iter().for_each(|chat| _ = world.say(pest, chat, "blocked"));
+        world.say(stranger, "@ada", "a request");
+        let bytes = to_bytes(&(1u8, 1u64, MessageId([0; 16]), 1u8, "+"));
+        let (chat, content) =
+            ("@ada".parse().unwrap(), Content::App { kind: Content::FIRST_APP_KIND, bytes });
+        world.chat(bob, ChatCommand::Send { chat, content, key: None });
+    };
+    noise(&mut world);
+    assert_eq!(woken(&mut world, phone, 20_000), []);
+    for text in ["at once", "after the gap"] {
+        world.say(bob, "all", text);
+        noise(&mut world);
+        world.run_for(1_000);
+    }
+    assert_eq!(woken(&mut world, phone, 30_000).len(), 2);
+    world.call(laptop, Command::SetMuted { chats: Vec::new(), turn: u64::MAX }).unwrap();
+    world.say(bob, "g0", "unmuted");
+    assert_eq!(woken(&mut world, phone, 1_000).len(), 1);
+}
+
+#[test]
+fn a_new_group_wakes_only_those_who_have_written_to_its_founder() {
+    let (mut world, phone, bob) = friends(3);
+    let stranger = world.sign_up("cy").0;
+    sleep(&mut world, phone);
+    for (founder, title, count) in [(stranger, "spam", 0), (bob, "hike", 1)] {
+        world.create_group(founder, title, &["ada"]);
+        world.say(founder, title, "welcome");
+        assert_eq!(woken(&mut world, phone, 2_000).len(), count, "{title}");
+    }
+}
+
+#[test]
+fn a_removal_alerts_the_rest_at_once_and_the_removed_device_never_again() {
+    let (mut world, phone, bob) = friends(4);
+    let laptop = world.link(&[phone]);
+    let stolen = world.link(&[phone, laptop]);
+    world.subscribe(stolen);
+    [phone, stolen].into_iter().for_each(|who| sleep(&mut world, who));
+    world.say(bob, "@ada", "begins a gap");
+    assert_eq!([phone, stolen].map(|who| woken(&mut world, who, 1_000).len()), [1, 1]);
+    world.say(bob, "@ada", "waits for its end");
+    world.remove(&[laptop], stolen);
+    assert_eq!(woken(&mut world, phone, 1_000), [Wakeup::Alert]);
+    world.say(bob, "@ada", "afterwards");
+    assert_eq!(woken(&mut world, stolen, 60_000), []);
+    assert!(!woken(&mut world, phone, 0).contains(&Wakeup::Alert));
+}
+
+#[test]
+fn a_barred_device_is_alerted_and_woken_for_no_message() {
+    let (mut world, phone, bob) = friends(5);
+    let thief = world.link(&[phone]);
+    let tablet = world.link(&[phone, thief]);
+    world.subscribe(tablet);
+    [phone, tablet].into_iter().for_each(|who| sleep(&mut world, who));
+    let both = [phone, tablet].map(|who| world.keys(who).1.id());
+    world.call(thief, Command::Remove(both.into())).unwrap();
+    world.say(bob, "@ada", "not for them");
+    for who in [phone, tablet] {
+        assert_eq!(woken(&mut world, who, 20_000), [Wakeup::Alert]);
+    }
+}
+
+#[test]
+fn an_alert_outlasts_an_outage_of_the_push_service_and_of_every_node() {
+    let (mut world, phone, _) = friends(6);
+    let laptop = world.link(&[phone]);
+    let stolen = world.link(&[phone, laptop]);
+    sleep(&mut world, phone);
+    world.answer_wakeups(WakeupFate::Failed);
+    world.remove(&[laptop], stolen);
+    assert_eq!(woken(&mut world, phone, 20_000).len(), 3);
+    world.node_ids().into_iter().for_each(|node| world.kill_node(node));
+    world.answer_wakeups(WakeupFate::Taken);
+    world.node_ids().into_iter().for_each(|node| world.start_node(node));
+    assert_eq!(woken(&mut world, phone, 120_000), [Wakeup::Alert]);
+}
+
+#[test]
+fn a_failure_is_tried_again_and_a_subscription_that_is_gone_is_dropped() {
+    let (mut world, phone, bob) = friends(7);
+    sleep(&mut world, phone);
+    world.answer_wakeups(WakeupFate::Failed);
+    world.say(bob, "@ada", "one");
+    assert_eq!(woken(&mut world, phone, 1_000).len(), 1);
+    world.answer_wakeups(WakeupFate::Gone);
+    assert_eq!(woken(&mut world, phone, 30_000).len(), 1);
+    world.say(bob, "@ada", "two");
+    assert_eq!(woken(&mut world, phone, 30_000), []);
+}
+
+#[test]
+fn a_new_leader_wakes_the_sleeping_and_not_the_connected() {
+    for seed in 0..10 {
+        let (mut world, phone, bob) = friends(seed);
+        let laptop = world.link(&[phone]);
+        world.subscribe(laptop);
+        sleep(&mut world, phone);
+        let leader = home(&mut world, phone);
+        if seed % 2 == 0 {
+            world.kill_node(leader)
+        } else {
+            world.partition(&[leader])
+        }
+        world.say(bob, "@ada", "during the election");
+        assert_eq!(woken(&mut world, phone, 40_000).len(), 1, "seed {seed}");
+        world.sync(laptop);
+        woken(&mut world, laptop, 2_000);
+        world.say(bob, "@ada", "after it");
+        assert_eq!([phone, laptop].map(|who| woken(&mut world, who, 2_000).len()), [1, 0]);
+    }
+}
+
+#[test]
+fn a_message_that_went_into_a_dead_connection_wakes_once_that_is_closed() {
+    let (mut world, phone, bob) = friends(8);
+    world.run_for(5_000);
+    world.say(bob, "@ada", "pushed, and never answered");
+    assert_eq!(woken(&mut world, phone, 2_000), []);
+    world.crash(phone);
+    assert_eq!(woken(&mut world, phone, 3_000).len(), 1);
+}
+
+#[test]
+fn an_endpoint_outside_the_list_is_refused() {
+    let (mut world, phone, _) = friends(9);
+    let endpoint = "https://other.example/".into();
+    let new = Subscription { endpoint, p256dh: vec![4; 65].into(), auth: [0; 16] };
+    let Err(error) = world.call(phone, Command::Subscribe(Some(new))) else { panic!() };
+    assert!(error.to_string().contains("wakeups.hosts"), "{error}");
+}
