@@ -112,6 +112,7 @@ impl PeerMessage {
         match self {
             Self::AskTerms { haste, .. } | Self::Terms { haste, .. } => *haste,
             Self::Ask { work, .. } => work.haste(),
+            Self::Wakeup(crate::wakeup::Word::Watch(..)) => Haste::Urgent,
             // These matter only to what follows them on the link, or can wait.
             Self::Presence { .. }
             | Self::Clock(_)

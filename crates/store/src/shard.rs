@@ -312,7 +312,7 @@ impl Shard {
             Command::HoldFacts { caller, times } => done(accounts.hold_facts(&caller, times, kv)?),
             Command::Wakeups(caller, change) => {
                 self.has_subscribers |= matches!(change, crate::WakeupChange::Subscribe(Some(_)));
-                (Answer::Done, Some(accounts.change_wakeups(caller, change, account_index, kv)?))
+                (Answer::Done, accounts.change_wakeups(caller, change, account_index, kv)?)
             }
             Command::GiveUpLink(word) => accounts.give_up_link(word, kv)?,
             Command::Tick { times, .. } => {

@@ -13,6 +13,10 @@ export class Device {
      */
     leave(commands: string): void;
     /**
+     * What `notification` needs for previews, encrypted. Nothing if the caller `has_last` and that still holds.
+     */
+    preview_keys(has_last: boolean): Promise<Uint8Array | undefined>;
+    /**
      * Drops the connections, and dials at once.
      */
     reconnect(): void;
@@ -67,6 +71,11 @@ export class Store {
     unlock(passphrase: string): Uint8Array;
 }
 
+/**
+ * The notification for a push message, as JSON. `sealed` is from `Device.preview_keys`, or empty.
+ */
+export function notification(message: Uint8Array | number[], sealed: Uint8Array | number[]): Promise<string>;
+
 export function start(): void;
 
 export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembly.Module;
@@ -77,9 +86,11 @@ export interface InitOutput {
     readonly __wbg_running_free: (a: number, b: number) => void;
     readonly __wbg_store_free: (a: number, b: number) => void;
     readonly device_leave: (a: number, b: number, c: number) => [number, number];
+    readonly device_preview_keys: (a: number, b: number) => any;
     readonly device_reconnect: (a: number) => void;
     readonly device_run: (a: number, b: number, c: number, d: number, e: number, f: any) => number;
     readonly device_stop: (a: number) => any;
+    readonly notification: (a: number, b: number, c: number, d: number) => any;
     readonly start: () => void;
     readonly store_erase: (a: number) => any;
     readonly store_mount: () => any;
@@ -104,7 +115,7 @@ export interface InitOutput {
     readonly sqlite3_os_init: () => number;
     readonly wasm_bindgen__convert__closures_____invoke__h1c7ee2a94b9d533d: (a: number, b: number, c: any, d: any) => void;
     readonly wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959: (a: number, b: number, c: any) => [number, number];
-    readonly wasm_bindgen__convert__closures_____invoke__hb21dafa70d67ceff: (a: number, b: number, c: any) => void;
+    readonly wasm_bindgen__convert__closures_____invoke__h5885ada9d56d384b: (a: number, b: number, c: any) => void;
     readonly wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412: (a: number, b: number) => void;
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;

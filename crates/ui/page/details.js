@@ -27,8 +27,15 @@ export function exportButtons(chat) {
  */
 export function flagButtons(name, close) {
   const { chat, muted, pinned, archived } = chatNamed(name) ?? {};
-  const labels = [muted ? "Unmute" : "Mute", pinned ? "Unpin" : "Pin", archived ? "Unarchive" : "Archive"];
-  const set = (/** @type {string} */ label) => one({ [label.toLowerCase()]: { chat } }).then(loadChats).then(close);
+  const labels = [
+    muted ? "Unmute" : "Mute",
+    pinned ? "Unpin" : "Pin",
+    archived ? "Unarchive" : "Archive",
+  ];
+  const set = (/** @type {string} */ label) =>
+    one({ [label.toLowerCase()]: { chat } })
+      .then(loadChats)
+      .then(close);
   return chat && h("div", "row", ...labels.map((it) => button(`${it} chat`, () => set(it))));
 }
 

@@ -360,7 +360,9 @@ export function devicesPane() {
         ...lockButtons(),
       ),
     ),
-    ...(inBrowser ? [section("Notifications", wakeupsState, h("div", "row", previewsButton()))] : []),
+    ...(inBrowser
+      ? [section("Notifications", wakeupsState, h("div", "row", previewsButton()))]
+      : []),
     ...(inBrowser ? [section("Storage", storageState())] : []),
     section("Latest changes", log),
   );

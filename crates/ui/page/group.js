@@ -1,7 +1,7 @@
 // About one group: its members and admins, and the changes that the user may make to them.
 
 import { NOT_BACKED_UP, one } from "./api.js";
-import { flagButtons, exportButtons, personDetails } from "./details.js";
+import { exportButtons, flagButtons, personDetails } from "./details.js";
 import {
   ask,
   button,

@@ -29,11 +29,13 @@ export const wakeupsState = h("p", "muted", OFF);
 async function tellOfSwitch(isPressed) {
   hasTold = true;
   let state = "You are notified even while the app is closed.";
-  await navigator.locks.request("wakeups", () => setWakeups(isOn())).catch((error) => {
-    hasTold = false;
-    state = `You are notified only while the app is open. ${describe(error)}`;
-    if (isPressed && isOn()) toast(state);
-  });
+  await navigator.locks
+    .request("wakeups", () => setWakeups(isOn()))
+    .catch((error) => {
+      hasTold = false;
+      state = `You are notified only while the app is open. ${describe(error)}`;
+      if (isPressed && isOn()) toast(state);
+    });
   wakeupsState.textContent = isOn() ? state : OFF;
 }
 

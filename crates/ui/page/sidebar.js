@@ -64,7 +64,17 @@ function unfinished(name, open) {
  * @param {Pick<Chat, "title"> & Partial<Chat>} chat
  * @returns {Entry}
  */
-function chatEntry({ chat = "", title, group = false, last, unread = 0, request, last_at_ms = 0, muted, pinned }) {
+function chatEntry({
+  chat = "",
+  title,
+  group = false,
+  last,
+  unread = 0,
+  request,
+  last_at_ms = 0,
+  muted,
+  pinned,
+}) {
   const name = group ? chat : title;
   const href = linkTo(chat || name);
   const from = last?.from === model.me.name ? "You" : group && last?.from;
@@ -156,12 +166,24 @@ export function sidebar() {
     isInArchive &&= archived.length > 0;
     archive.hidden = archived.length === 0 || words !== "";
     fill(archive, isInArchive ? "Leave the archive" : `Archived (${archived.length})`);
-    const listed = () => ({ entries: isInArchive ? archived.map(chatEntry) : chatEntries(), hasMore: false });
+    const listed = () => ({
+      entries: isInArchive ? archived.map(chatEntry) : chatEntries(),
+      hasMore: false,
+    });
     const { entries, hasMore } = words ? await search(words, limit) : listed();
     more.hidden = !hasMore;
     reconcile(list, entries, entryNode);
-    fill(none, entries.length === 0 && !hasMore && archive.hidden && (words ? "Nothing found." : "No chats yet."));
-    const unread = model.chats.reduce((sum, chat) => sum + (chat.request || chat.muted ? 0 : chat.unread), 0);
+    fill(
+      none,
+      entries.length === 0 &&
+        !hasMore &&
+        archive.hidden &&
+        (words ? "Nothing found." : "No chats yet."),
+    );
+    const unread = model.chats.reduce(
+      (sum, chat) => sum + (chat.request || chat.muted ? 0 : chat.unread),
+      0,
+    );
     document.title = unread ? `(${unread}) Lanternpost` : "Lanternpost";
   });
   query.oninput = () => show(RESULTS);

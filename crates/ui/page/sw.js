@@ -57,7 +57,9 @@ scope.addEventListener("push", (event) => {
     const data = alert ? "#/devices" : `#/${chat ? `chat/${chat}` : ""}`;
     const [tag, icon] = [`${alert ? "alert" : "wakeup"} ${data}`, "/icon-192.png"];
     const options = { body, tag, icon, data, renotify: true, requireInteraction: alert };
-    await navigator.locks.request("notifications", () => scope.registration.showNotification(title, options));
+    await navigator.locks.request("notifications", () =>
+      scope.registration.showNotification(title, options),
+    );
   };
   event.waitUntil(show());
 });

@@ -84,5 +84,7 @@ test("Firefox signs up, sends, receives, shows its history with no front in reac
   site.run("bob", ["send", "@ada", "by the push service"]);
   const script = `return navigator.serviceWorker.ready.then((it) => it.getNotifications())
     .then((all) => all.map((it) => it.body))`;
-  await until(async () => String(await firefox.call("/execute/sync", { script, args: [] })).includes("New message"));
+  await until(async () =>
+    String(await firefox.call("/execute/sync", { script, args: [] })).includes("New message"),
+  );
 });

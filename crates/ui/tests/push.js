@@ -1,7 +1,14 @@
 // A push service on loopback. It checks each request against the RFCs, with none of the product's code.
 
 import assert from "node:assert/strict";
-import { createDecipheriv, createECDH, createPublicKey, hkdfSync, randomBytes, verify } from "node:crypto";
+import {
+  createDecipheriv,
+  createECDH,
+  createPublicKey,
+  hkdfSync,
+  randomBytes,
+  verify,
+} from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
@@ -30,19 +37,27 @@ export class PushService {
       const { authorization = "", "content-encoding": encoding } = request.headers;
       this.posted.push({ name, authorization, body });
       const data = body.toString("base64url");
-      channels.get(name)?.({ messageType: "notification", version: data.slice(0, 16), data, headers: { encoding } });
+      channels.get(name)?.({
+        messageType: "notification",
+        version: data.slice(0, 16),
+        data,
+        headers: { encoding },
+      });
       response.writeHead(201).end();
     });
     // Firefox can be pointed at a service of one's own.
     new WebSocketServer({ server }).on("connection", (socket) => {
-      socket.on("error", () => {}).on("message", (text) => {
-        const { messageType, channelID } = JSON.parse(String(text));
-        const say = (/** @type {object} */ more) => socket.send(JSON.stringify({ messageType, channelID, status: 200, ...more }));
-        if (messageType === "hello") say({ uaid: "0".repeat(32), use_webpush: true });
-        if (messageType !== "register") return;
-        channels.set(channelID, say);
-        say({ pushEndpoint: `http://${this.address}/${channelID}` });
-      });
+      socket
+        .on("error", () => {})
+        .on("message", (text) => {
+          const { messageType, channelID } = JSON.parse(String(text));
+          const say = (/** @type {object} */ more) =>
+            socket.send(JSON.stringify({ messageType, channelID, status: 200, ...more }));
+          if (messageType === "hello") say({ uaid: "0".repeat(32), use_webpush: true });
+          if (messageType !== "register") return;
+          channels.set(channelID, say);
+          say({ pushEndpoint: `http://${this.address}/${channelID}` });
+        });
     });
     await once(server.listen(0, "127.0.0.1").unref(), "listening");
     const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
@@ -55,7 +70,10 @@ export class PushService {
    * @param {string} name
    */
   async standIn(profile, name) {
-    const keys = { p256dh: this.#keys.getPublicKey("base64url"), auth: this.#auth.toString("base64url") };
+    const keys = {
+      p256dh: this.#keys.getPublicKey("base64url"),
+      auth: this.#auth.toString("base64url"),
+    };
     const script = `if (globalThis.PushManager) PushManager.prototype.subscribe = async () => ({
       toJSON: () => (${JSON.stringify({ endpoint: `http://${this.address}/${name}`, keys })}) })`;
     await profile.addInitScript(script);
@@ -75,10 +93,15 @@ export class PushService {
     tools.on("ServiceWorker.workerRegistrationUpdated", ({ registrations: [it] }) => {
       if (it) [registrationId, origin] = [it.registrationId, new URL(it.scopeURL).origin];
     });
-    tools.on("BackgroundService.backgroundServiceEventReceived", ({ backgroundServiceEvent: it }) => {
-      const { Title, Body } = Object.fromEntries(it.eventMetadata.map(({ key, value }) => [key, value]));
-      if (it.eventName === "Notification displayed") shown = `${Title}: ${Body}`;
-    });
+    tools.on(
+      "BackgroundService.backgroundServiceEventReceived",
+      ({ backgroundServiceEvent: it }) => {
+        const { Title, Body } = Object.fromEntries(
+          it.eventMetadata.map(({ key, value }) => [key, value]),
+        );
+        if (it.eventName === "Notification displayed") shown = `${Title}: ${Body}`;
+      },
+    );
     await tools.send("BackgroundService.clearEvents", { service });
     await tools.send("BackgroundService.setRecording", { service, shouldRecord: true });
     await tools.send("BackgroundService.startObserving", { service });
@@ -99,9 +122,12 @@ export class PushService {
     this.#checkToken(authorization);
     const [salt, sender] = [body.subarray(0, 16), body.subarray(21, 86)];
     const info = Buffer.concat([Buffer.from("WebPush: info\0"), this.#keys.getPublicKey(), sender]);
-    const secret = Buffer.from(hkdfSync("sha256", this.#keys.computeSecret(sender), this.#auth, info, 32));
+    const secret = Buffer.from(
+      hkdfSync("sha256", this.#keys.computeSecret(sender), this.#auth, info, 32),
+    );
     /** @type {(what: string, bytes: number) => Buffer} */
-    const derive = (what, bytes) => Buffer.from(hkdfSync("sha256", secret, salt, `Content-Encoding: ${what}\0`, bytes));
+    const derive = (what, bytes) =>
+      Buffer.from(hkdfSync("sha256", secret, salt, `Content-Encoding: ${what}\0`, bytes));
     const cipher = createDecipheriv("aes-128-gcm", derive("aes128gcm", 16), derive("nonce", 12));
     cipher.setAuthTag(body.subarray(-16));
     const padded = Buffer.concat([cipher.update(body.subarray(86, -16)), cipher.final()]);
@@ -110,10 +136,18 @@ export class PushService {
 
   /** @param {string} authorization */
   #checkToken(authorization) {
-    const [, head, claims = "", signature = "", key = ""] = /^vapid t=(.+)\.(.+)\.(.+), k=(.+)$/.exec(authorization) ?? [];
+    const [, head, claims = "", signature = "", key = ""] =
+      /^vapid t=(.+)\.(.+)\.(.+), k=(.+)$/.exec(authorization) ?? [];
     const [x, y] = [1, 33].map((at) => decode(key).toString("base64url", at, at + 32));
     const signer = createPublicKey({ format: "jwk", key: { kty: "EC", crv: "P-256", x, y } });
-    assert(verify("sha256", Buffer.from(`${head}.${claims}`), { key: signer, dsaEncoding: "ieee-p1363" }, decode(signature)));
+    assert(
+      verify(
+        "sha256",
+        Buffer.from(`${head}.${claims}`),
+        { key: signer, dsaEncoding: "ieee-p1363" },
+        decode(signature),
+      ),
+    );
     const { aud, exp } = JSON.parse(String(decode(claims)));
     assert.equal(aud, `http://${this.address}`);
     assert(exp > Date.now() / 1000 && exp < Date.now() / 1000 + 24 * 60 * 60);

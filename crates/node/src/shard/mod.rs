@@ -224,7 +224,7 @@ impl Shards {
             return Vec::new();
         }
         if cx.host.read(shard, |machine, _| machine.has_subscribers()) == Some(true) {
-            self.wakeups.lead(shard, cx.now_ms);
+            self.wakeups.lead(cx, shard);
         }
         let shards = cx.shards();
         let mend = match leap.is_unreconciled {

@@ -117,7 +117,7 @@ impl Accounts {
         change: WakeupChange,
         index: u64,
         kv: &mut Kv,
-    ) -> Result<Change, Denial> {
+    ) -> Result<Option<Change>, Denial> {
         require_holder(self.load(&account, kv)?.1, &device.key())?;
         match change {
             WakeupChange::Subscribe(new) => edit(&account, kv, |all| {
@@ -130,6 +130,7 @@ impl Accounts {
                 if key.get::<u64>(kv) <= Some(turn) {
                     key.put(kv, &(turn, chats));
                 }
+                return Ok(None);
             }
             WakeupChange::Alerted(index) => edit(&account, kv, |all| {
                 let own =
@@ -140,7 +141,7 @@ impl Accounts {
                 edit(&account, kv, |all| all.retain(|it| it.subscription != gone));
             }
         }
-        Ok(Change::Subscribers(account))
+        Ok(Some(Change::Subscribers(account)))
     }
 }
 

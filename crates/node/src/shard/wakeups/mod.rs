@@ -36,6 +36,10 @@ impl Wakeups {
             Change::Entry { saved, audience, cause: Some(cause) } => {
                 self.relay.note(cx, shard, saved, audience, *cause);
             }
+            Change::Subscribers(account) if cx.leads(shard) => {
+                self.lead(cx, shard);
+                self.wakers.entry(shard).and_modify(|it| it.look_again(*account, cx.now_ms));
+            }
             Change::Account(AccountChange { account, .. }) | Change::Subscribers(account) => {
                 if let Some(waker) = self.wakers.get_mut(&shard) {
                     waker.look_again(*account, cx.now_ms);
@@ -47,7 +51,7 @@ impl Wakeups {
 
     pub fn hear(&mut self, cx: &mut Context, from: NodeId, word: &Word) {
         match word {
-            Word::Watch(shard, is_on) => self.relay.want(*shard, from, *is_on),
+            Word::Watch(shard, is_on) => self.relay.want(*shard, from, *is_on, cx.now_ms),
             Word::Connected(shard, devices) => {
                 if let Some(waker) = self.wakers.get_mut(shard) {
                     waker.connected(from, devices);
@@ -92,8 +96,8 @@ impl Wakeups {
     }
 
     /// This node leads the shard, which has subscribers.
-    pub fn lead(&mut self, shard: ShardId, now_ms: u64) {
-        self.wakers.entry(shard).or_insert_with(|| Waker::new(now_ms));
+    pub fn lead(&mut self, cx: &mut Context, shard: ShardId) {
+        self.wakers.entry(shard).or_insert_with(|| Waker::new(cx.now_ms)).watch(cx, shard);
     }
 
     fn ended(&mut self, cx: &Context, to: &Addressee, fate: WakeupFate) {

@@ -49,11 +49,19 @@ impl Backoff {
 #[derive(Clone, Copy, Default)]
 struct Sleeper {
     device: DeviceId,
-    /// The number of the last message that it has been woken for, or has had on a connection.
+    /// The number of the last message that it has been woken for.
     covered: u64,
+    /// It has had the messages up to this time on a connection.
+    alive_ms: u64,
     backoff: Backoff,
     /// The alert that it is owed, which is repeated until the shard says that it has been taken.
     alert: Option<(u64, Backoff)>,
+}
+
+impl Sleeper {
+    fn lacks(&self, message: &Message) -> bool {
+        message.number > self.covered && message.at_ms > self.alive_ms
+    }
 }
 
 #[derive(Default)]
@@ -97,9 +105,14 @@ impl Recipient {
     /// from before its last call count as received.
     pub fn left(&mut self, device: &DeviceId, silent_ms: u64, now_ms: u64) {
         let alive_ms = now_ms.saturating_sub(silent_ms.min(DEAD_CONNECTION_MS));
-        let had = self.messages.iter().take_while(|it| it.at_ms <= alive_ms).last();
+        if (!self.is_known || self.asked.is_some())
+            && self.devices().all(|it| it != *device)
+            && self.sleepers.len() < MANY
+        {
+            self.sleepers.push(Sleeper { device: *device, ..Sleeper::default() });
+        }
         if let Some(sleeper) = self.sleepers.iter_mut().find(|it| it.device == *device) {
-            sleeper.covered = sleeper.covered.max(had.map_or(0, |it| it.number));
+            sleeper.alive_ms = sleeper.alive_ms.max(alive_ms);
             sleeper.backoff = Backoff { next_ms: now_ms + RETURN_MS, gap_ms: 0 };
         }
     }
@@ -143,7 +156,7 @@ impl Recipient {
             }
             if list.barred.contains(&device) {
                 sleeper.covered = self.last_number;
-            } else if let Some(message) = latest.as_ref().filter(|it| it.number > sleeper.covered)
+            } else if let Some(message) = latest.as_ref().filter(|it| sleeper.lacks(it))
                 && !connected.contains(&device)
                 && sleeper.backoff.take(now_ms)
             {
@@ -164,8 +177,8 @@ impl Recipient {
         now_ms: u64,
         is_connected: impl Fn(&DeviceId) -> bool,
     ) -> (Option<u64>, Option<u64>) {
-        let last = self.messages.last().map_or(0, |it| it.number);
-        let owed = self.sleepers.iter().filter(|it| it.covered < last && !is_connected(&it.device));
+        let lacks = |it: &Sleeper| self.messages.iter().any(|message| it.lacks(message));
+        let owed = self.sleepers.iter().filter(|it| lacks(it) && !is_connected(&it.device));
         let alerts = self.sleepers.iter().filter_map(|it| Some(it.alert?.1));
         let due_ms = match () {
             () if self.asked.is_some() => None,

@@ -1,6 +1,6 @@
 //! Tells the leaders of accounts' shards of the messages that are saved here, a sweep at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lanternpost_identity::AccountId;
@@ -14,32 +14,48 @@ use crate::{
     wakeup::{Saved, Word},
 };
 
-/// How long a message waits for a reader's shard to have a leader.
-const PATIENCE_MS: u64 = 30_000;
-const MAX_WAITING: usize = 50_000;
+/// How long a message is kept for a reader's shard that has no leader.
+const KEPT_MS: u64 = 30_000;
+const MAX_KEPT: usize = 50_000;
+/// A leader may have been lost for this long before that was known, so the next is told again.
+const REPEATED_MS: u64 = 1_500;
 
-struct Waiting {
+struct Message {
     at_ms: u64,
     cause: Cause,
     entry: Option<Arc<Entry>>,
     readers: Arc<[AccountId]>,
 }
 
+/// The way to a shard that has subscribers.
+#[derive(Default)]
+struct Route {
+    /// The nodes that are ready to wake them.
+    wakers: BTreeSet<NodeId>,
+    /// The leader that was told at the last sweep.
+    told: Option<NodeId>,
+    /// When any was last told.
+    told_ms: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Relay {
-    /// The shards that are known to have subscribers, each with the nodes that are ready to wake those.
-    wanted: BTreeMap<ShardId, BTreeSet<NodeId>>,
-    waiting: Vec<Waiting>,
+    routes: BTreeMap<ShardId, Route>,
+    messages: VecDeque<Message>,
+    /// How many of them are from before the last sweep.
+    swept: usize,
 }
 
 impl Relay {
-    pub fn want(&mut self, shard: ShardId, node: NodeId, is_ready: bool) {
-        let wakers = self.wanted.entry(shard).or_default();
-        _ = if is_ready { wakers.insert(node) } else { wakers.remove(&node) };
+    pub fn want(&mut self, shard: ShardId, node: NodeId, is_ready: bool, now_ms: u64) {
+        let first = Route { told_ms: now_ms + REPEATED_MS, ..Route::default() };
+        let route = self.routes.entry(shard).or_insert(first);
+        _ = if is_ready { route.wakers.insert(node) } else { route.wakers.remove(&node) };
+        route.told.take_if(|it| *it == node);
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
-        self.wanted.values_mut().for_each(|wakers| _ = wakers.remove(&peer));
+        self.routes.values_mut().for_each(|route| _ = route.wakers.remove(&peer));
     }
 
     pub fn note(
@@ -50,42 +66,53 @@ impl Relay {
         readers: &Arc<[AccountId]>,
         cause: Cause,
     ) {
-        if self.wanted.is_empty() || self.waiting.len() >= MAX_WAITING || !cx.leads(shard) {
+        if self.routes.is_empty() || !cx.leads(shard) {
             return;
         }
-        let is_short = matches!(&saved.entry.body, Body::Message { ciphertext, .. } if ciphertext.len() < MAX_CARRIED_BYTES);
-        let entry = is_short.then(|| saved.entry.clone());
-        self.waiting.push(Waiting { at_ms: cx.now_ms, cause, entry, readers: readers.clone() });
+        let is_short = match &saved.entry.body {
+            Body::Message { ciphertext, .. } => ciphertext.len() < MAX_CARRIED_BYTES,
+            _ => false,
+        };
+        let (entry, readers) = (is_short.then(|| saved.entry.clone()), readers.clone());
+        self.messages.push_back(Message { at_ms: cx.now_ms, cause, entry, readers });
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        if self.waiting.is_empty() {
+        if self.routes.is_empty() {
             return;
         }
-        let shards = cx.shards();
-        let route = |shard| {
-            let leader = cx.host.leader(shard).filter(|it| cx.links.reaches(*it));
-            self.wanted.get(&shard).map(|wakers| leader.filter(|it| wakers.contains(it)))
-        };
-        let routes = Vec::from_iter((0..shards).map(route));
-        for Waiting { at_ms, cause, entry, readers } in std::mem::take(&mut self.waiting) {
-            let mut by_node = BTreeMap::<Option<NodeId>, Vec<AccountId>>::new();
-            for reader in readers.iter().filter(|it| **it != cause.author) {
-                if let Some(Some(node)) = routes.get(usize::from(reader.shard(shards))) {
-                    by_node.entry(*node).or_default().push(*reader);
+        let (shards, now_ms) = (cx.shards(), cx.now_ms);
+        // For each shard, its leader and the time from which that needs earlier messages too.
+        let targets = Vec::from_iter((0..shards).map(|shard| {
+            let route = self.routes.get_mut(&shard)?;
+            let leader = cx.host.leader(shard).filter(|it| route.wakers.contains(it));
+            let is_same = std::mem::replace(&mut route.told, leader) == leader;
+            let (leader, told_ms) = (leader?, std::mem::replace(&mut route.told_ms, now_ms));
+            Some((leader, if is_same { u64::MAX } else { told_ms.saturating_sub(REPEATED_MS) }))
+        }));
+        let since_ms = targets.iter().flatten().map(|it| it.1).min().unwrap_or(u64::MAX);
+        let first = self.messages.partition_point(|it| it.at_ms < since_ms).min(self.swept);
+        for (place, message) in (first..).zip(self.messages.range_mut(first..)) {
+            let mut by_node = BTreeMap::<NodeId, Vec<AccountId>>::new();
+            for reader in message.readers.iter().filter(|it| **it != message.cause.author) {
+                if let Some(&Some((node, since_ms))) =
+                    targets.get(usize::from(reader.shard(shards)))
+                    && (place >= self.swept || message.at_ms >= since_ms)
+                {
+                    by_node.entry(node).or_default().push(*reader);
                 }
             }
-            let entry = entry.filter(|_| !by_node.is_empty()).map(|it| cbor::to_vec(&*it));
+            let entry =
+                message.entry.take().filter(|_| !by_node.is_empty()).map(|it| cbor::to_vec(&*it));
             let entry = entry.filter(|it| it.len() <= MAX_CARRIED_BYTES).map(Into::into);
-            let saved = Saved { cause, age_ms: cx.now_ms.saturating_sub(at_ms), entry };
+            let saved =
+                Saved { cause: message.cause, age_ms: now_ms.saturating_sub(message.at_ms), entry };
             for (node, readers) in by_node {
-                if let Some(node) = node {
-                    cx.links.send(node, PeerMessage::Wakeup(Word::Saved(saved.clone(), readers)));
-                } else if saved.age_ms < PATIENCE_MS {
-                    let readers = readers.into();
-                    self.waiting.push(Waiting { at_ms, cause, entry: None, readers });
-                }
+                cx.links.send(node, PeerMessage::Wakeup(Word::Saved(saved.clone(), readers)));
             }
         }
+        let old = self.messages.partition_point(|it| it.at_ms + KEPT_MS < now_ms);
+        self.messages.drain(..old.max(self.messages.len().saturating_sub(MAX_KEPT)));
+        self.swept = self.messages.len();
     }
 }

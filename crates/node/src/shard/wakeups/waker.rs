@@ -89,11 +89,14 @@ impl Waker {
         self.edit(who.account, now_ms, |it| it.failed(&who.device));
     }
 
-    pub fn sweep(&mut self, cx: &mut Context, shard: ShardId) -> Option<Errand> {
-        let now_ms = cx.now_ms;
+    pub fn watch(&mut self, cx: &mut Context, shard: ShardId) {
         for node in Vec::from_iter(cx.links.nodes().filter(|it| self.watched.insert(*it))) {
             cx.links.send(node, PeerMessage::Wakeup(Word::Watch(shard, true)));
         }
+    }
+
+    pub fn sweep(&mut self, cx: &mut Context, shard: ShardId) -> Option<Errand> {
+        let now_ms = cx.now_ms;
         self.release_stranded(now_ms);
         if now_ms >= self.forget_at_ms {
             self.forget_at_ms = now_ms + FORGET_EVERY_MS;
