@@ -124,14 +124,19 @@ test("a closed app shows a message's text once asked to, but not with a passphra
   await press(page, "Show previews");
   await press(page, "Show them");
   await page.getByText("Hide previews").waitFor();
-  await page.close();
-  site.run("jan", ["send", "@ida", "Grüße from the mill"]);
-  site.run("kit", ["send", "@ida", "muted"]);
-  assert.equal(await site.push.deliver(profile, "ida"), "@jan: Grüße from the mill");
+  // A message that comes before the cluster has seen the device leave is not carried.
+  await until(async () => {
+    await page.close();
+    site.run("kit", ["send", "@ida", "muted"]);
+    site.run("jan", ["send", "@ida", "Grüße from the mill"]);
+    const shown = await site.push.deliver(profile, "ida");
+    assert.match(shown, /^@jan: (Grüße from the mill|New message)$/);
+    page = await profile.newPage();
+    await page.goto(new URL(site.url).origin);
+    await subscribed(page);
+    return shown.endsWith("mill");
+  });
 
-  page = await profile.newPage();
-  await page.goto(new URL(site.url).origin);
-  await subscribed(page);
   await fillDialog(page, "Passphrase", { "New passphrase": "owl", "Once more": "owl" });
   await page.close();
   site.run("jan", ["send", "@ida", "Under the bridge"]);

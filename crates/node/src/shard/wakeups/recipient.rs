@@ -13,7 +13,7 @@ use crate::wakeup::{Addressee, Saved, WakeupJob};
 const FIRST_GAP_MS: u64 = 5_000;
 const MAX_GAP_MS: u64 = 15 * 60_000;
 /// A message that has waited longer is not carried, since it may have been edited or deleted.
-const FRESH_MS: u64 = 2_000;
+const FRESH_MS: u64 = 3_000;
 /// A device that has left gets this long to connect again.
 const RETURN_MS: u64 = 1_000;
 /// How long a gateway can take a dead connection for a live one.
