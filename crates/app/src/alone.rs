@@ -12,16 +12,20 @@ use tokio::sync::watch;
 use crate::device::{Answer, Device, Handle, Pulse, start_client};
 use crate::home::{Guard, Home};
 use crate::shown::{Cursor, Edition, Noted};
-use crate::{App, Error, Protection};
+use crate::{App, Error, Protection, Spool};
 
 impl App {
     /// Runs a device for this app alone, and also gives its client. `protection` is what guards the
     /// key in `options`.
-    pub fn alone(options: Options, protection: Protection) -> Result<(Self, Client), Error> {
+    pub fn alone(
+        options: Options,
+        protection: Protection,
+        spool: Arc<dyn Spool>,
+    ) -> Result<(Self, Client), Error> {
         let (beat, pulse) = watch::channel(Pulse::fresh());
         let client = start_client(options, beat)?;
         let (locks, trying, cursor) = Default::default();
-        let home = Memory { protection, locks, trying, cursor };
+        let home = Memory { protection, spool, locks, trying, cursor };
         Ok((Self::new(Device::new(client.clone(), pulse, Self::TIMEOUT), Arc::new(home)), client))
     }
 }
@@ -39,6 +43,7 @@ impl Handle for Client {
 /// A lock or a mark is held for as long as the other end of its pointer lives.
 struct Memory {
     protection: Protection,
+    spool: Arc<dyn Spool>,
     locks: Mutex<BTreeMap<String, Weak<()>>>,
     trying: Mutex<Vec<Weak<MessageId>>>,
     cursor: Arc<Mutex<Noted>>,
@@ -68,6 +73,10 @@ impl Home for Memory {
 
     fn trying(&self) -> BTreeSet<MessageId> {
         lock(&self.trying).iter().filter_map(Weak::upgrade).map(|id| *id).collect()
+    }
+
+    fn spool(&self) -> Arc<dyn Spool> {
+        self.spool.clone()
     }
 
     fn cursor(&self) -> Result<Arc<dyn Cursor>, Error> {

@@ -33,9 +33,10 @@ pub enum Command {
     Recover(Recover),
     /// Show the account as this device sees it
     Status,
-    /// Send a message
+    /// Send a message or a file
     #[command(after_help = "Examples:\n  lanternpost send @bob 'Lunch?'\n  \
         lanternpost send @bob --key order-1042 'Your order has shipped'\n  \
+        lanternpost send @bob --file map.pdf 'The way there'\n  \
         tail -f alerts.log | lanternpost send ops --lines")]
     Send(Send),
     /// Catch up, and print the messages that this device has not shown yet
@@ -48,6 +49,26 @@ pub enum Command {
     History(History),
     /// List conversations, with unread counts
     Chats,
+    /// Save the file that a message carries
+    #[cfg(not(target_family = "wasm"))]
+    #[command(after_help = "Example:\n  lanternpost download @bob 3fa9c1d2 --to map.pdf")]
+    #[serde(skip)]
+    Download {
+        #[command(flatten)]
+        message: MessageRef,
+        /// The new file to write
+        #[arg(long, value_name = "PATH")]
+        to: PathBuf,
+    },
+    /// Send a copy of a message, with its file, to another conversation
+    #[command(after_help = "Example:\n  lanternpost forward @bob 3fa9c1d2 --to hikers")]
+    Forward {
+        #[command(flatten)]
+        message: MessageRef,
+        /// @name, or a group's name or id
+        #[arg(long, value_name = "CHAT")]
+        to: String,
+    },
     /// Reply to a message
     #[command(after_help = "Example:\n  lanternpost reply @bob 3fa9c1d2 'Yes, at one'")]
     Reply {
@@ -278,17 +299,31 @@ pub struct Recover {
     pub shares: String,
 }
 
-#[derive(Clone, Args, Deserialize)]
+#[derive(Clone, Default, Args, Deserialize)]
 pub struct Send {
     /// @name, or a group's name or id
     pub chat: String,
     /// What to say. Put -- before text that starts with a dash
-    #[arg(required_unless_present = "lines", allow_negative_numbers = true)]
+    #[arg(required_unless_present_any = ["lines", "stdin", "file"], allow_negative_numbers = true)]
     pub text: Option<String>,
     /// Send each line of standard input
     #[arg(long, conflicts_with = "text")]
     #[serde(skip)]
     pub lines: bool,
+    /// Take all of standard input as the text
+    #[arg(long, conflicts_with_all = ["text", "lines"])]
+    #[serde(skip)]
+    pub stdin: bool,
+    /// Send this file, of up to 100 MiB, with the text as its caption
+    #[arg(long, value_name = "PATH", conflicts_with = "lines")]
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
+    // It gives readers an exact copy, which has no figure. It is off because a photo's position is
+    // often someone's home. Turn it on where the original is wanted. See journal/files-on-a-device.md.
+    /// Leave in an image where it was made
+    #[arg(long, requires = "file")]
+    #[serde(skip)]
+    pub keep_location: bool,
     /// Makes the send safe to repeat: at most one message is saved under a key
     #[arg(long)]
     pub key: Option<String>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternpost_client::MessageId;
 
 use crate::shown::Cursor;
-use crate::{Error, Protection};
+use crate::{Error, Protection, Spool};
 
 /// Holds a lock or a mark until it is dropped.
 pub(crate) type Guard = Box<dyn Send + Sync>;
@@ -22,6 +22,8 @@ pub(crate) trait Home: Send + Sync {
 
     /// The sends that are marked.
     fn trying(&self) -> BTreeSet<MessageId>;
+
+    fn spool(&self) -> Arc<dyn Spool>;
 
     /// How far `sync` and `watch` have come.
     fn cursor(&self) -> Result<Arc<dyn Cursor>, Error>;

@@ -28,6 +28,7 @@ mod command;
 mod device;
 mod drafts;
 mod entrusting;
+mod files;
 mod flags;
 mod groups;
 mod held;
@@ -84,6 +85,7 @@ pub use crate::account::read_cluster_file;
 pub use crate::command::*;
 use crate::device::{Device, ask};
 pub use crate::drafts::Draft;
+pub use crate::files::{FileOrder, Spool, Spooling};
 use crate::home::Home;
 use crate::index::Folded;
 pub use crate::labels::default_label;
@@ -174,6 +176,13 @@ impl App {
                 self.change(Ask::SetPolicy { grant, revoke }, out).await
             }
             Command::Shares(command) => self.manage_shares(command, out).await,
+            #[cfg(not(target_family = "wasm"))]
+            Command::Send(ref send @ Send { file: Some(ref path), .. }) => {
+                self.send_file(send.clone(), path.clone(), out).await
+            }
+            #[cfg(not(target_family = "wasm"))]
+            Command::Download { message, to } => self.download(message, to, out).await,
+            Command::Forward { message, to } => self.forward(message, to, out).await,
             Command::Send(send) => for_scripts(|| self.send(send, out)).await,
             Command::Reply { to, text } => self.amend(to, sending::Amend::Reply(text), out).await,
             Command::React { to, emoji } => self.amend(to, sending::Amend::React(emoji), out).await,

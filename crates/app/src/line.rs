@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use lanternpost_client::{ChatId, ChatMember, GroupAct, GroupStanding, HeldFor, MessageId};
+use lanternpost_client::{
+    Attachment, ChatId, ChatMember, FileInfo, GroupAct, GroupStanding, HeldFor, MessageId,
+};
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, ProposalId};
 use serde::{Deserialize, Serialize};
@@ -82,6 +84,12 @@ pub enum Line {
     Proposal(Proposal),
     Sent(Sent),
     Message(Box<Shown>),
+    Downloaded {
+        id: MessageId,
+        chat: ChatId,
+        path: String,
+        file: ShownFile,
+    },
     Chat(Box<Chat>),
     Group {
         chat: ChatId,
@@ -105,7 +113,7 @@ pub enum Line {
     },
     GroupChange(GroupChange),
     Entrusted(Entrusted),
-    Unsent(Unsent),
+    Unsent(Box<Unsent>),
     Draft {
         chat: String,
         text: String,
@@ -181,6 +189,11 @@ pub enum Event {
     },
     Progress {
         messages: u64,
+    },
+    /// How many of a file's bytes have gone up or come down.
+    Transfer {
+        done: u64,
+        total: u64,
     },
     Warning {
         message: String,
@@ -325,6 +338,10 @@ pub struct Unsent {
     pub text: String,
     pub reply_to: Option<Quote>,
     pub edit: Option<Quote>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file: Option<ShownFile>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uploaded: Option<u64>,
     pub status: UnsentStatus,
     pub reason: Option<String>,
 }
@@ -365,6 +382,8 @@ pub struct Shown {
     pub device: DeviceId,
     #[serde(flatten)]
     pub body: Body,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file: Option<ShownFile>,
     pub seq: u64,
     pub at_ms: u64,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -381,6 +400,28 @@ pub struct Shown {
     /// The conversation's title, where lines of several conversations are mixed.
     #[serde(skip)]
     pub title: Option<String>,
+}
+
+/// The file that a message carries. All but its size is only its sender's word.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShownFile {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub media_type: String,
+    pub bytes: u64,
+    pub pixels: Option<(u32, u32)>,
+}
+
+impl ShownFile {
+    pub(crate) fn new(FileInfo { name, media_type, pixels }: FileInfo, bytes: u64) -> Self {
+        Self { name, media_type, bytes, pixels }
+    }
+}
+
+impl From<&Attachment> for ShownFile {
+    fn from(it: &Attachment) -> Self {
+        Self::new(it.info.clone(), it.file.bytes)
+    }
 }
 
 /// Either a `text` field or an `event` field.
@@ -423,6 +464,9 @@ pub struct Amended {
     pub target: MessageId,
     /// The new text, or the emoji.
     pub value: String,
+    /// The file of a message that is repaired.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file: Option<ShownFile>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub position: Option<String>,
 }

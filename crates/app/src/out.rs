@@ -55,6 +55,11 @@ impl Out {
         self.send(Item { line: line.into(), claim: None, receipt: None }).await
     }
 
+    /// Emits a line that a slow reader can do without.
+    pub(crate) fn offer(&self, line: impl Into<Line>) {
+        self.lines.try_send(Item { line: line.into(), claim: None, receipt: None }).ok();
+    }
+
     async fn send(&self, item: Item) -> Result<(), Error> {
         self.lines.send(item).await.map_err(|_| Error::Closed)
     }

@@ -1,5 +1,7 @@
 //! Finding messages by the words in them.
 
+use std::borrow::Cow;
+
 use lanternpost_client::Error;
 
 use crate::index::Walk;
@@ -18,7 +20,7 @@ impl App {
         let Some(first_word) = words.first() else {
             return Err(Error::Invalid("give a word to look for".into()));
         };
-        let matches = |text: &&str| {
+        let matches = |text: &Cow<str>| {
             let text = fold(text);
             words.iter().all(|word| text.contains(word))
         };
@@ -31,12 +33,12 @@ impl App {
             {
                 for post in page.posts().rev() {
                     if wanted > 0
-                        && let Some(text) = post.text().ok().filter(matches)
+                        && let Some(text) = post.words().ok().filter(matches)
                         && !index.hides(post)
                     {
                         let mut shown = index.show(info.chat, post).await?;
                         shown.title = Some(info.title.clone());
-                        shown.excerpt = Some(excerpt(text, first_word));
+                        shown.excerpt = Some(excerpt(&text, first_word));
                         hits.push(shown);
                         wanted -= 1;
                     }

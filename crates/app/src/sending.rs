@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesOrdered};
 use lanternpost_client::{
-    ChatCommand, ChatId, ChatRef, ChatReply, Command, Content, Error, MessageId, Reply, SendKeys,
+    AccountId, ChatCommand, ChatId, ChatRef, ChatReply, Command, Content, Error, MessageId, Reply,
+    SendKeys, Upload,
 };
 use lanternpost_platform::{Instant, sleep};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
@@ -17,7 +18,9 @@ use crate::device::{ask, ask_chat};
 use crate::index::Walk;
 use crate::names::Purpose;
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Note};
-use crate::{App, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, by_part};
+use crate::{
+    App, Line, MessageRef, Out, Outcome, Refusal, Send, SendStatus, Sent, Target, by_part,
+};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -25,8 +28,8 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub type Input = Result<String, String>;
 
 /// Where texts go, and how their ids follow from the caller's keys if it has any.
-struct Destination {
-    chat: ChatRef,
+pub(crate) struct Destination {
+    pub(crate) chat: ChatRef,
     keys: Option<SendKeys>,
 }
 
@@ -81,7 +84,7 @@ impl App {
                     number += 1;
                     let key = key.as_ref().map(|key| format!("{key}\n{number}"));
                     let app = if number <= have_waited { &hurried } else { self };
-                    let send = |text| app.submit_text(&to, text, key, keep_trying);
+                    let send = |text: String| app.submit_message(&to, (text.into(), None), key, keep_trying);
                     sends.extend(input.map(|input| input.map(send)).map(|send| async move {
                         match send {
                             Ok(send) => send.await,
@@ -114,11 +117,12 @@ impl App {
             Ok(ready) => ready,
             Err(why) => return report(Sent::refused(next_id(), &why), out).await,
         };
-        self.report_answer(app.submit_text(&to, text, send.key, send.keep_trying).await?, out).await
+        let sending = app.submit_message(&to, (text.into(), None), send.key, send.keep_trying);
+        self.report_answer(sending.await?, out).await
     }
 
     /// Reports a text's send. If it is saved, what this home has printed of the chat counts as read.
-    async fn report_answer(&self, sent: Sent, out: &Out) -> Result<Outcome, Error> {
+    pub(crate) async fn report_answer(&self, sent: Sent, out: &Out) -> Result<Outcome, Error> {
         let answered = sent.saved_in();
         let outcome = report(sent, out).await;
         self.mark_answered(answered).await;
@@ -141,14 +145,15 @@ impl App {
         report(self.submit(chat, note.into()).await?, out).await
     }
 
-    pub(crate) async fn amend(
+    /// A message that is not deleted, with its conversation and its author.
+    pub(crate) async fn find_message(
         &self,
-        to: MessageRef,
-        amend: Amend,
+        to: &MessageRef,
+        purpose: Purpose,
         out: &Out,
-    ) -> Result<Outcome, Error> {
+    ) -> Result<(ChatId, Target, AccountId), Error> {
         let index = self.current_index(out).await?;
-        let chat = self.find_chat(&to.chat, Purpose::Write).await?.chat;
+        let chat = self.find_chat(&to.chat, purpose).await?.chat;
         let (mut walk, mut found) = (Walk::newest_first(chat), Vec::new());
         let typed = to.id.trim();
         let last_byte = typed.get(typed.len().saturating_sub(2)..);
@@ -163,11 +168,21 @@ impl App {
         // Anyone can reuse an id that they have seen, so it means the earliest message.
         let earliest = found.into_iter().rfind(|(at, ..)| at.id == id);
         let (on, author, is_text) = earliest.expect("the id came from this list");
+        let gone = || Error::Invalid("that message is deleted or has no text".into());
+        is_text.then_some((chat, on, author)).ok_or_else(gone)
+    }
+
+    pub(crate) async fn amend(
+        &self,
+        to: MessageRef,
+        amend: Amend,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let (chat, on, author) = self.find_message(&to, Purpose::Write, out).await?;
         let mine = author == self.me().await?.account;
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
         let mark = |kind, value| Note::Mark { on, kind, value };
         let note = match amend {
-            _ if !is_text => return invalid("that message is deleted or has no text"),
             Amend::Edit(_) | Amend::Delete if !mine => {
                 return invalid("only your own messages can be edited or deleted");
             }
@@ -219,11 +234,12 @@ impl App {
         self.start(id, command).await
     }
 
-    /// As [`App::submit`]. With `keep_trying`, it ends only once the text is saved or can't be.
-    fn submit_text<'a>(
+    /// As [`App::submit`]. With `keep_trying`, it ends only once the message is saved or can't be.
+    /// Its file is then uploaded before each further try.
+    pub(crate) fn submit_message<'a>(
         &'a self,
         to: &'a Destination,
-        text: String,
+        (content, upload): (Content, Option<&'a Upload>),
         key: Option<String>,
         keep_trying: bool,
     ) -> impl Future<Output = Result<Sent, Error>> {
@@ -231,7 +247,7 @@ impl App {
         let keyed_id = to.keys.as_ref().zip(key.as_ref()).map(|(keys, key)| keys.id(key));
         let trying = keyed_id.filter(|_| keep_trying).map(|id| self.home.mark_trying(id));
         let start = move |in_doubt: Option<MessageId>, may_be_lost: bool| {
-            let (chat, content) = (to.chat.clone(), Content::Text(text.clone()));
+            let (chat, content) = (to.chat.clone(), content.clone());
             let (id, command) = match (keyed_id, in_doubt) {
                 (Some(id), _) => (id, ChatCommand::Send { chat, content, key: key.clone() }),
                 (None, Some(id)) if may_be_lost => {
@@ -256,6 +272,13 @@ impl App {
                 }
                 sleep(RETRY_PAUSE).await;
                 let is_refused = sent.as_ref().is_ok_and(|sent| sent.status == SendStatus::Refused);
+                if let Some(upload) = upload
+                    && let Err(why) = self.transfers().upload(upload, &|_| {}).await
+                    && is_refused
+                    && !why.may_end()
+                {
+                    return Ok(Sent::refused(id, &why));
+                }
                 // An unconfirmed send has a code only if the cluster may have lost it.
                 let may_be_lost = sent.is_ok_and(|sent| sent.code.is_some());
                 (id, sending) = start((!is_refused).then_some(id), may_be_lost);
@@ -281,7 +304,10 @@ impl App {
     }
 
     /// Finds where a send goes, and gives the home to send from. The inner error is why it is refused.
-    async fn prepare_send(&self, send: &Send) -> Result<Result<(Self, Destination), Error>, Error> {
+    pub(crate) async fn prepare_send(
+        &self,
+        send: &Send,
+    ) -> Result<Result<(Self, Destination), Error>, Error> {
         let app = match name_to_prepare(send) {
             Some(name) => match self.ready_name(&name, send.keep_trying).await? {
                 Ok(app) => app,
@@ -455,7 +481,7 @@ mod tests {
             Ok(Reply::Chat(ChatReply::Sent(sent)))
         });
         let to = Destination { chat: ChatRef::Id(ChatId([1; 16])), keys: None };
-        let sent = app.submit_text(&to, "hello".into(), None, true).await;
+        let sent = app.submit_message(&to, ("hello".into(), None), None, true).await;
         assert_eq!(sent.map(|it| it.status), Ok(SendStatus::Saved));
     }
 

@@ -653,7 +653,7 @@ impl<'a> Reader<'a> {
             let Some(post) = page.post(on) else { return Ok(None) };
             let by_author = post.author().account == message.account;
             let from = index.name_of(message.account, &message.from);
-            let it = Amended { id, chat, from, target: on.id, value, position };
+            let it = Amended { id, chat, from, target: on.id, value, file: None, position };
             return Ok(match kind {
                 MarkKind::Reaction if post.text().is_ok() => Some(Event::Reaction(it).into()),
                 MarkKind::Edit if post.latest_edit() == Some(message.seq) => {
@@ -670,12 +670,22 @@ impl<'a> Reader<'a> {
             let value = if let Body::Text(text) = shown.body { text } else { String::new() };
             let from = index.name_of(message.account, &message.from);
             return Ok(Some(
-                Event::Repaired(Amended { id, chat, from, target: id, value, position }).into(),
+                Event::Repaired(Amended {
+                    id,
+                    chat,
+                    from,
+                    target: id,
+                    value,
+                    file: shown.file,
+                    position,
+                })
+                .into(),
             ));
         }
         if message.content == Content::Unreadable {
             // If its key has been repaired since, the text comes at a later position.
-            (shown.body, shown.reply_to) = (Body::Event(Placeholder::Unreadable), None);
+            shown.body = Body::Event(Placeholder::Unreadable);
+            (shown.reply_to, shown.file) = (None, None);
         }
         (shown.position, shown.title) = (position, Some(self.title(chat).await?));
         Ok(Some(shown.into()))

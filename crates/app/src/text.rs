@@ -8,7 +8,7 @@ use lanternpost_client::MessageId;
 
 use crate::{
     Body, Chat, Event, Line, Named, Placeholder, Progress, Proposal, SendStatus, Sent, ShareState,
-    Shown, Standing, Status, UnsentStatus,
+    Shown, ShownFile, Standing, Status, UnsentStatus,
 };
 
 /// Text from anyone, made harmless for a terminal. It stays on one line.
@@ -19,6 +19,11 @@ struct Block<'a>(&'a str);
 
 /// A conversation's title, which anyone may have chosen. Nothing in it can pass for what follows it.
 struct Quoted<'a>(&'a str);
+
+/// A message's file and text. The file stands before the colon, so that no text can pass for one.
+struct Says<'a>(&'a Option<ShownFile>, &'a str);
+
+struct Size(u64);
 
 /// Local time with its offset, since output may be kept, or read in another zone.
 struct Time(u64);
@@ -52,6 +57,32 @@ impl Display for Block<'_> {
 impl Display for Quoted<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         Safe(&lanternpost_client::GroupEvent::quote(self.0)).fmt(f)
+    }
+}
+
+impl Display for Says<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self(Some(file), "") => write!(f, " [file {file}]"),
+            Self(Some(file), text) => write!(f, " [file {file}]: {}", Block(text)),
+            Self(None, text) => write!(f, ": {}", Block(text)),
+        }
+    }
+}
+
+impl Display for ShownFile {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", Quoted(&self.name), Size(self.bytes))
+    }
+}
+
+impl Display for Size {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            bytes @ ..1024 => write!(f, "{bytes} B"),
+            bytes @ ..0x10_0000 => write!(f, "{} KiB", bytes >> 10),
+            bytes => write!(f, "{}.{} MiB", bytes >> 20, (bytes % (1 << 20) * 10) >> 20),
+        }
     }
 }
 
@@ -142,6 +173,7 @@ impl Display for Line {
             Self::Proposal(proposal) => proposal.fmt(f),
             Self::Sent(sent) => sent.fmt(f),
             Self::Message(shown) => shown.fmt(f),
+            Self::Downloaded { path, file, .. } => write!(f, "Saved {file} as {}.", Safe(path)),
             Self::Chat(chat) => chat.fmt(f),
             Self::Group { status: Some(Progress::Removing), .. } => f.write_str(
                 "The change holds, but the cluster's backup lacks it so far; repeat it.",
@@ -173,7 +205,7 @@ impl Display for Line {
             }
             Self::Unsent(it) => {
                 let kind = if it.edit.is_some() { " (an edit)" } else { "" };
-                write!(f, "[{}] {}{kind}: {}", Safe(&it.chat), it.status, Block(&it.text))
+                write!(f, "[{}] {}{kind}{}", Safe(&it.chat), it.status, Says(&it.file, &it.text))
             }
             Self::Draft { chat, text, .. } => write!(f, "[{}] draft: {}", Safe(chat), Block(text)),
             Self::Event(event) => event.fmt(f),
@@ -206,7 +238,7 @@ impl Display for Event {
             }
             Self::Repaired(it) => {
                 let (target, from) = (Short(it.target), Safe(&it.from));
-                write!(f, "{target} from {from} can be read now: {}", Block(&it.value))
+                write!(f, "{target} from {from} can be read now{}", Says(&it.file, &it.value))
             }
             Self::Reaction(it) if it.value.is_empty() => {
                 write!(f, "{} took back a reaction to {}", Safe(&it.from), Short(it.target))
@@ -247,6 +279,7 @@ impl Display for Event {
             Self::Released { chat } => write!(f, "nothing in {chat} is held back any more"),
             Self::Changed { .. } => f.write_str("changed"),
             Self::Progress { messages } => write!(f, "catching up: {messages} messages so far"),
+            Self::Transfer { done, total } => write!(f, "{} of {}", Size(*done), Size(*total)),
             Self::Warning { message } => write!(f, "warning: {}", Safe(message)),
         }
     }
@@ -261,7 +294,7 @@ impl Display for Shown {
         self.reply_to.iter().try_for_each(|quote| write!(f, " (re {})", Short(quote.id)))?;
         f.write_str(if self.edited { " (edited)" } else { "" })?;
         match &self.body {
-            Body::Text(text) => write!(f, ": {}", Block(text)),
+            Body::Text(text) => Says(&self.file, text).fmt(f),
             Body::Event(placeholder) => write!(f, " {placeholder}"),
         }?;
         let mut reactions = self.reactions.iter();
@@ -432,6 +465,7 @@ mod tests {
             from: "pest".into(),
             device,
             body: Body::Text("hi".into()),
+            file: None,
             seq: 1,
             at_ms: 0,
             edited,

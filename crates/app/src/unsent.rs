@@ -9,16 +9,18 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use lanternpost_client::{ChatRef, Content, Error, MessageId};
+use lanternpost_client::{Attachment, ChatRef, Content, Error, MessageId};
 use lanternpost_platform::{sleep, timeout};
 use serde::{Deserialize, Serialize};
 
+use crate::files::{WaitingFile, uploaded};
 use crate::index::Row;
 use crate::migrate;
 use crate::note::{MarkKind, Note};
 use crate::sending::RETRY_PAUSE;
 use crate::{
-    App, Event, Line, Out, Outcome, SendStatus, Sent, Target, Unsent, UnsentStatus, invalid,
+    App, Event, Line, Out, Outcome, SendStatus, Sent, ShownFile, Target, Unsent, UnsentStatus,
+    invalid,
 };
 
 pub(crate) const ROW: &[u8] = b"vault/unsent2";
@@ -27,7 +29,7 @@ const MAX_UNSENT: usize = 1000;
 /// A device that is not current may still be able to send, so it tries this often.
 const OFFLINE_RETRY: Duration = Duration::from_secs(10);
 
-/// A text that the user has sent from the page.
+/// A message that the user has sent from the page.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Queued {
     pub(crate) id: MessageId,
@@ -36,6 +38,14 @@ pub struct Queued {
     pub(crate) reply_to: Option<Target>,
     /// The message whose text it replaces.
     pub(crate) edit: Option<Target>,
+    pub(crate) file: Option<WaitingFile>,
+}
+
+impl Queued {
+    /// Messages in one lane keep their order. A chat's files have their own, so that no text waits for one.
+    fn lane(&self) -> (String, bool) {
+        (self.chat.clone(), self.file.is_some())
+    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -70,8 +80,9 @@ impl Tries {
 }
 
 impl App {
-    /// Takes a message in place of its chat's draft.
+    /// Takes a message. A text comes in place of its chat's draft.
     pub(crate) async fn queue(&self, message: Queued) -> Result<Outcome, Error> {
+        message.file.iter().try_for_each(|it| Attachment::check_limits(it.bytes, &message.text))?;
         self.change_unsent(|all| match all.len() {
             _ if all.iter().any(|kept| kept.message.id == message.id) => Ok(()),
             MAX_UNSENT.. => {
@@ -83,7 +94,10 @@ impl App {
             }
         })
         .await?;
-        self.clear_draft(&message.chat, message.edit.is_some()).await
+        match message.file {
+            Some(_) => Ok(Outcome::Done),
+            None => self.clear_draft(&message.chat, message.edit.is_some()).await,
+        }
     }
 
     pub(crate) async fn list_unsent(&self, out: &Out) -> Result<Outcome, Error> {
@@ -92,14 +106,15 @@ impl App {
         }
         let (mut index, mut stalled) = (self.index().await?, BTreeSet::new());
         for Item { message, tries } in self.unsent().await? {
-            let Queued { id, chat, text, mut reply_to, mut edit } = message;
+            let lane = message.lane();
+            let Queued { id, chat, text, mut reply_to, mut edit, file } = message;
             if !tries.stopped && (tries.in_doubt || tries.reason.is_some()) {
-                stalled.insert(chat.clone());
+                stalled.insert(lane.clone());
             }
             let status = match tries {
                 Tries { in_doubt: true, .. } => UnsentStatus::Unconfirmed,
                 Tries { stopped: true, .. } => UnsentStatus::Refused,
-                _ if stalled.contains(&chat) => UnsentStatus::Waiting,
+                _ if stalled.contains(&lane) => UnsentStatus::Waiting,
                 _ => UnsentStatus::Sending,
             };
             // It would be refused again if it were sent about the same deleted message.
@@ -111,8 +126,10 @@ impl App {
             let reply_to = self.quote(&mut index, &chat, reply_to).await;
             let edit = self.quote(&mut index, &chat, edit).await;
             let reason = tries.reason;
-            out.emit(Line::Unsent(Unsent { id, chat, text, reply_to, edit, status, reason }))
-                .await?;
+            let file = file.map(|it| ShownFile::new(it.info, it.bytes));
+            let uploaded = uploaded().get(&id).copied();
+            let unsent = Unsent { id, chat, text, reply_to, edit, file, uploaded, status, reason };
+            out.emit(Line::Unsent(unsent.into())).await?;
         }
         Ok(Outcome::Done)
     }
@@ -123,7 +140,9 @@ impl App {
         unless_in_doubt: bool,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let item = self.between_tries(id, unless_in_doubt, Vec::remove).await?;
+        let removed = self.between_tries(id, unless_in_doubt, Vec::remove).await;
+        self.sweep_files(Some(id)).await.ok();
+        let item = removed?;
         let message = "it will not be sent again, but may already have been saved".into();
         out.finish(item.tries.in_doubt.then(|| Event::Warning { message }.into())).await
     }
@@ -187,20 +206,22 @@ impl App {
         let mut pulse = self.device.pulse();
         // If the home is a copy, the original may have saved these since.
         let inherited = self.take_over_unsent().await?;
+        self.sweep_files(None).await.ok();
         let (mut busy, mut tries) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             let seen = pulse.borrow_and_update().vault;
             for item in self.unsent().await? {
-                let Queued { id, chat, .. } = item.message;
-                if !item.tries.stopped && busy.insert(chat.clone()) {
+                let (id, lane) = (item.message.id, item.message.lane());
+                if !item.tries.stopped && busy.insert(lane.clone()) {
                     let is_inherited = inherited.contains(&id);
-                    tries.push(
-                        async move { self.try_unsent(id, is_inherited).await.map(|()| chat) },
-                    );
+                    tries.push(async move {
+                        let uploaded = self.upload_while_wanted(&item.message).await;
+                        self.try_unsent(id, is_inherited, uploaded).await.map(|()| lane)
+                    });
                 }
             }
             tokio::select! {
-                Some(chat) = tries.next() => drop(busy.remove(&chat?)),
+                Some(lane) = tries.next() => drop(busy.remove(&lane?)),
                 is_open = async { pulse.wait_for(|now| now.vault != seen).await.is_ok() } => {
                     if !is_open {
                         return Err(Error::Closed);
@@ -210,23 +231,60 @@ impl App {
         }
     }
 
-    /// Ends when the chat is ready for another try.
-    async fn try_unsent(&self, id: MessageId, is_inherited: bool) -> Result<(), Error> {
+    /// An upload is no try, so its message can be discarded at any moment.
+    async fn upload_while_wanted(&self, message: &Queued) -> Result<(), Error> {
+        let (Some(file), mut pulse) = (&message.file, self.device.pulse()) else { return Ok(()) };
+        let unwanted = async {
+            loop {
+                let seen = pulse.borrow_and_update().vault;
+                if !self.unsent_ids().await?.contains(&message.id) {
+                    return Ok(());
+                }
+                pulse.wait_for(|now| now.vault != seen).await.map_err(|_| Error::Closed)?;
+            }
+        };
+        tokio::select! {
+            uploaded = self.upload_waiting(message, file) => uploaded,
+            ended = unwanted => ended,
+        }
+    }
+
+    /// Ends when the lane is ready for another try.
+    async fn try_unsent(
+        &self,
+        id: MessageId,
+        is_inherited: bool,
+        uploaded: Result<(), Error>,
+    ) -> Result<(), Error> {
+        if uploaded == Err(Error::Closed) {
+            return uploaded;
+        }
         let item = self.change_item(id, |tries| tries.flying = !tries.stopped).await?;
         let Some(item) = item.filter(|item| item.tries.flying) else { return Ok(()) };
         let is_new = !is_inherited && !item.tries.in_doubt && item.tries.reason.is_none();
         let sending = async {
             let (chat, content) = self.compose(&item).await?;
-            self.submit_with_id(chat, id, content, is_new).await
+            // Otherwise an earlier try may have saved it, which only the conversation can say.
+            if !is_inherited && !item.tries.in_doubt {
+                uploaded.clone()?;
+            }
+            let sent = self.submit_with_id(chat, id, content, is_new).await?;
+            Ok(match uploaded.err().filter(|_| sent.status == SendStatus::Refused) {
+                Some(why) => Sent { chat: sent.chat, ..Sent::refused(id, &why) },
+                None => sent,
+            })
         };
         let sent = sending.await.unwrap_or_else(|error| Sent::refused(id, &error));
         if sent.status == SendStatus::Saved {
-            return self
-                .change_unsent(|all| {
-                    all.retain(|item| item.message.id != id);
-                    Ok(())
-                })
-                .await;
+            self.change_unsent(|all| {
+                all.retain(|item| item.message.id != id);
+                Ok(())
+            })
+            .await?;
+            if item.message.file.is_some() {
+                self.drop_pieces(id).await.ok();
+            }
+            return Ok(());
         }
         let item = self.change_item(id, |tries| tries.note(&sent)).await?;
         if item.is_some_and(|item| !item.tries.stopped) {
@@ -246,16 +304,19 @@ impl App {
         {
             return Err(Error::Refused(format!("you have blocked @{name}; unblock them first")));
         }
-        let (to, verb, note) = match (message.edit, message.reply_to) {
-            (Some(on), _) => (on, "edits", Note::Mark { on, kind: MarkKind::Edit, value: text }),
-            (None, Some(to)) => (to, "replies to", Note::Reply { to, text }),
-            (None, None) => return Ok((chat, text.into())),
+        let content = match (&message.file, message.edit, message.reply_to) {
+            (Some(file), ..) => self.attach(message, file).await?.into(),
+            (_, Some(on), _) => Note::Mark { on, kind: MarkKind::Edit, value: text }.into(),
+            (_, _, Some(to)) => Note::Reply { to, text }.into(),
+            _ => text.into(),
         };
+        let Some(to) = message.edit.or(message.reply_to) else { return Ok((chat, content)) };
+        let verb = if message.edit.is_some() { "edits" } else { "replies to" };
         let page = index.page(self.chat_info(&message.chat).await?.chat, to.seq).await?;
         if !tries.in_doubt && page.post(to).is_some_and(|post| post.text().is_err()) {
             return Err(invalid(format!("the message that it {verb} has been deleted")));
         }
-        Ok((chat, note.into()))
+        Ok((chat, content))
     }
 
     /// The messages that the page will try again.
@@ -264,7 +325,7 @@ impl App {
         Ok(all.filter(|item| !item.tries.stopped).map(|item| item.message.id).collect())
     }
 
-    async fn unsent(&self) -> Result<Vec<Item>, Error> {
+    pub(crate) async fn unsent(&self) -> Result<Vec<Item>, Error> {
         migrate::unsent(&self.device).await?;
         Ok(Row::read(&self.device, ROW).await?.1)
     }
@@ -309,7 +370,7 @@ mod tests {
             _ => Err(Error::Unreachable),
         });
         let (chat, text) = ("g".into(), "pay 100".into());
-        app.queue(Queued { id, chat, text, reply_to: None, edit: None }).await.unwrap();
+        app.queue(Queued { id, chat, text, reply_to: None, edit: None, file: None }).await.unwrap();
         let refused = Sent::refused(id, &Error::Unreachable);
         app.change_item(id, |item| item.note(&refused)).await.unwrap();
         app.change_item(id, |item| item.flying = true).await.unwrap();
@@ -347,7 +408,7 @@ mod tests {
         app.change_item(id, |tries| tries.flying = false).await.unwrap();
         app.withdraw(id).await.unwrap();
         let withdrawn = app.unsent().await.unwrap();
-        app.try_unsent(id, false).await.unwrap();
+        app.try_unsent(id, false, Ok(())).await.unwrap();
         assert!(app.unsent().await.unwrap() == withdrawn);
         assert_eq!(withdrawn[0].message.text, "pay 100");
         assert_eq!(app.unsent_ids().await, Ok(Vec::new()));

@@ -26,6 +26,9 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
     if let Some((shares, wanted)) = command.shares_wanted() {
         *shares = input::shares(wanted, !options.json)?;
     }
+    if let Command::Send(send @ Send { stdin: true, .. }) = &mut command {
+        send.text = Some(input::text()?);
+    }
     let joins = !command.needs_account();
     let outcome = with_app(options, |runtime, app| {
         if !options.json && !confirmed(runtime, app, &command)? {

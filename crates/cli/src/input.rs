@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::os::fd::AsFd;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lanternpost_app::{Input, SharesWanted};
 use lanternpost_crypto::{RecoverySecret, SHARE_WORDS, ShareError};
 use lanternpost_wire::limits::{MAX_TEXT_BYTES, PIPELINE_WINDOW};
@@ -33,6 +33,27 @@ pub(crate) fn lines() -> mpsc::Receiver<Input> {
         }
     });
     receiver
+}
+
+/// All of standard input as one text, without its last line break.
+pub(crate) fn text() -> Result<String> {
+    whole_text(BufReader::new(Patient(io::stdin())))
+}
+
+fn whole_text(from: impl BufRead) -> Result<String> {
+    // Even with two bytes for each line break, any more is too long.
+    let mut from = from.take(3 * MAX_TEXT_BYTES as u64);
+    let (mut text, mut start) = (String::new(), Start::Unread);
+    while let Some(line) = next_line(&mut from, &mut start).context("cannot read standard input")? {
+        text += &line.map_err(anyhow::Error::msg)?;
+        ensure!(
+            text.len() <= MAX_TEXT_BYTES,
+            "the text is over {MAX_TEXT_BYTES} bytes; send it with --file"
+        );
+        text.push('\n');
+    }
+    text.pop().context("standard input is empty, so there is nothing to send")?;
+    Ok(text)
 }
 
 /// An input that is waited for, even if some program that shares it has made it non-blocking.
@@ -211,6 +232,20 @@ mod tests {
         let (reader, writer) = UnixStream::pair().unwrap();
         reader.set_nonblocking(true).unwrap();
         assert_eq!(io::read_to_string(Patient(Late(reader, Some(writer)))).unwrap(), "late");
+    }
+
+    #[test]
+    fn a_whole_text_is_the_same_however_it_was_saved() {
+        for saved in ["a\n\nb", "a\n\nb\n", "\u{feff}a\r\n\r\nb\r\n"] {
+            assert_eq!(whole_text(saved.as_bytes()).unwrap(), "a\n\nb");
+        }
+        for (bytes, cause) in [(&b""[..], "empty"), (b"\xff\xfea\0", "UTF-16"), (b"\xe9", "UTF-8")]
+        {
+            assert!(whole_text(bytes).unwrap_err().to_string().contains(cause));
+        }
+        for endless in [b'x', b'\n'].map(io::repeat) {
+            assert!(whole_text(BufReader::new(endless)).unwrap_err().to_string().contains("over"));
+        }
     }
 
     #[test]

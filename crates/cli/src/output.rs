@@ -56,7 +56,7 @@ fn print_to(
         let has_shares = matches!(line, Some(Line::Shares { .. }));
         match line {
             None => return stdout.flush(),
-            Some(Line::Event(progress @ Event::Progress { .. })) => {
+            Some(Line::Event(progress @ (Event::Progress { .. } | Event::Transfer { .. }))) => {
                 progress_shown = io::stderr().is_terminal();
                 if progress_shown {
                     write!(io::stderr(), "{progress}")?;

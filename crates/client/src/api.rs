@@ -112,6 +112,11 @@ pub enum Command {
         chats: Vec<ChatId>,
         turn: u64,
     },
+    /// A step of a file's transfer. It fails once nothing has moved for `patience_ms`.
+    File {
+        call: crate::FileCall,
+        patience_ms: u64,
+    },
 }
 
 /// The answer to a [`Command`].
@@ -140,6 +145,7 @@ pub enum Reply {
     Stances(Vec<(AccountId, Stance)>),
     /// The reply to a change that the backup may lack. A [`Client`](crate::Client) unwraps it.
     WithoutBackup(Box<Self>),
+    MissingPieces(Vec<u32>),
 }
 
 /// A key in the application's own table, with its value or `None` for no value.

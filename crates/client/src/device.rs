@@ -11,6 +11,7 @@ use lanternpost_wire::{Binding, Call, ClusterFile, FromNode, NodeAddress, Notice
 use crate::account::{Account, ChatsState};
 use crate::chat::{self, Chats};
 use crate::ctx::{Ctx, Signal, Tag};
+use crate::files::FileLink;
 use crate::freshness::{Announcer, Freshness};
 use crate::session::Happening;
 use crate::{
@@ -96,6 +97,8 @@ pub struct Device {
     cx: Ctx,
     account: Account,
     chats: Chats,
+    /// Most devices never need one.
+    files: Option<Box<FileLink>>,
     /// Outputs whose commit has succeeded.
     ready: VecDeque<Output>,
     dirty: bool,
@@ -139,6 +142,7 @@ impl Device {
             cx,
             account,
             chats,
+            files: None,
             ready,
             dirty: true,
             wanted: true,
@@ -177,7 +181,10 @@ impl Device {
     /// Takes news from the network.
     pub fn handle(&mut self, now_ms: u64, input: Input) {
         self.advance(now_ms);
-        self.cx.session.handle(self.cx.now_ms, input);
+        match self.files.as_mut().filter(|_| input.link().is_of_second_session()) {
+            Some(files) => files.handle(self.cx.now_ms, input),
+            None => self.cx.session.handle(self.cx.now_ms, input),
+        }
         self.dispatch();
     }
 
@@ -214,6 +221,7 @@ impl Device {
     pub fn network_changed(&mut self, now_ms: u64) {
         self.advance(now_ms);
         self.cx.session.hang_up();
+        self.files.iter_mut().for_each(|files| files.hang_up());
         self.dispatch();
     }
 
@@ -224,6 +232,7 @@ impl Device {
             self.cx.contacts.next_wake_ms(),
             self.account.next_wake_ms(),
             self.chats.next_wake_ms(),
+            self.files.as_ref().and_then(|files| files.next_wake_ms()),
             self.cx.runs.next_wake_ms(self.cx.now_ms),
             self.announcer.next_wake_ms(),
             self.paused_until_ms,
@@ -275,6 +284,10 @@ impl Device {
         match command {
             Command::Chat(command) if cx.member().is_some() => {
                 self.chats.on_command(cx, id, deadline_ms, command);
+            }
+            Command::File { call, patience_ms } if cx.member().is_some() => {
+                let files = self.files.get_or_insert_with(|| FileLink::new(cx));
+                files.start(cx, (id, deadline_ms), call, patience_ms);
             }
             Command::Confirmed(change) => {
                 return self.start(id, deadline_ms, Command::Chat(change));
@@ -377,6 +390,9 @@ impl Device {
             cx.session.wanted =
                 self.wanted && self.paused_until_ms.is_none() && account.needs_network(cx);
             cx.session.step(cx.now_ms);
+            if let Some(files) = &mut self.files {
+                files.step(cx, cx.session.wanted);
+            }
             if cx.signals.is_empty() && cx.session.happenings.is_empty() {
                 break;
             }
@@ -391,6 +407,7 @@ impl Device {
             Ok(()) => std::mem::swap(&mut self.ready, &mut self.cx.session.outputs),
             Err(error) => self.roll_back(&error),
         }
+        self.ready.extend(self.files.iter_mut().flat_map(|files| files.outputs()));
     }
 
     /// Forgets everything since the last commit, as a crash would, and fails the open commands.

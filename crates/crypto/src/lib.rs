@@ -6,11 +6,13 @@
 //! | Signatures | Ed25519 under the ZIP 215 rules | [`SigningKey`], [`PublicKey`] |
 //! | Sealing to a public key | HPKE with X-Wing | [`KemPublic`], [`KemSecret`] |
 //! | Symmetric encryption | XChaCha20-Poly1305 | [`Secret`] |
+//! | Files | ChaCha20-Poly1305, with a counter as the nonce | [`FileKey`] |
 //! | Recovery | Shamir shares over GF(256), as words | [`RecoverySecret`] |
 //!
 //! Every operation takes a *context* string that names its purpose, so that bytes made for one
 //! purpose mean nothing for another. Randomness is always an argument.
 
+mod file_key;
 mod hash;
 #[doc(hidden)]
 pub mod id;
@@ -21,6 +23,7 @@ mod shares;
 mod sign;
 mod verifier;
 
+pub use file_key::FileKey;
 pub use hash::Hash;
 pub use id::ParseIdError;
 pub use kem::{KemPublic, KemSecret, Seal};

@@ -6,6 +6,7 @@
 //! cargo fuzz run --fuzz-dir crates/fuzz --features libfuzzer --sanitizer none entries
 //! ```
 
+pub mod attachments;
 pub mod device;
 pub mod entries;
 pub mod facts;
@@ -27,7 +28,8 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 8] = [
+    Target { name: "attachments", check: attachments::check, seeds: attachments::seeds },
     Target { name: "frames", check: frames::check, seeds: frames::seeds },
     Target { name: "pieces", check: pieces::check, seeds: pieces::seeds },
     Target { name: "facts", check: facts::check, seeds: facts::seeds },

@@ -81,3 +81,21 @@ pub async fn cooperate() {
         YIELDED.set(Instant::now());
     }
 }
+
+/// Does work that blocks, or takes milliseconds, without holding up other tasks.
+#[cfg(not(target_family = "wasm"))]
+pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(done) => done,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// Does work that takes milliseconds, once other tasks have had their turn.
+#[cfg(target_family = "wasm")]
+pub async fn unblock<T>(work: impl FnOnce() -> T) -> T {
+    sleep(Duration::from_millis(1)).await;
+    work()
+}

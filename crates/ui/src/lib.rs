@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::{Body, Bytes};
-use axum::extract::{ConnectInfo, Request, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Request, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -24,6 +24,7 @@ use axum::routing::{get, post};
 use axum::serve::ListenerExt;
 use futures_util::StreamExt;
 use lanternpost_app::{App, Command};
+use lanternpost_wire::limits::MAX_FILE_BYTES;
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 
@@ -34,7 +35,8 @@ pub use crate::web_app::{Offer, WebApp};
 const HEADERS: [(HeaderName, &str); 4] = [
     (
         header::CONTENT_SECURITY_POLICY,
-        "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; \
+        "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; \
+         img-src 'self' blob:; media-src blob:; \
          connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
          require-trusted-types-for 'script'",
     ),
@@ -89,6 +91,10 @@ impl Server {
     pub async fn serve(self) -> io::Result<()> {
         let router = Router::new()
             .route("/api/run", post(run))
+            .route(
+                "/api/file",
+                post(exchange).layer(DefaultBodyLimit::max(MAX_FILE_BYTES as usize)),
+            )
             .route("/api/leave", post(leave))
             .route("/api/about", get(async |State(site): State<Arc<Site>>| site.about.clone()))
             .fallback(get(assets::serve))
@@ -157,4 +163,16 @@ async fn run(State(site): State<Arc<Site>>, headers: HeaderMap, body: Bytes) -> 
     let as_text = headers.get(header::ACCEPT).is_some_and(|accept| accept == "text/plain");
     let body = Body::from_stream(site.app.answer(command, as_text).map(Ok::<_, Infallible>));
     ([(header::CONTENT_TYPE, "application/jsonl")], body).into_response()
+}
+
+/// Takes and gives a file's bytes. What to do with them is in the header `order`.
+async fn exchange(State(site): State<Arc<Site>>, headers: HeaderMap, body: Bytes) -> Response {
+    let order = headers.get("order").and_then(|it| serde_json::from_slice(it.as_bytes()).ok());
+    let Some(order) = order else {
+        return (StatusCode::BAD_REQUEST, "not an order").into_response();
+    };
+    match site.app.exchange(order, body.into()).await {
+        Ok(bytes) => bytes.into_response(),
+        Err(why) => (StatusCode::CONFLICT, why.to_string()).into_response(),
+    }
 }

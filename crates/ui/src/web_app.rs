@@ -45,7 +45,8 @@ impl WebApp {
         };
         let policy = format!(
             "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; \
-             style-src 'self'; img-src 'self'; manifest-src 'self'; connect-src 'self'{fronts}; \
+             style-src 'self'; img-src 'self' blob:; media-src blob:; \
+             manifest-src 'self'; connect-src 'self'{fronts}; \
              base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; \
              trusted-types worker offline"
         );

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -12,6 +13,8 @@ use lanternpost_platform::{spawn, timeout};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wasm_bindgen::prelude::*;
+
+use crate::spool::PrivateFiles;
 
 /// How long a device that is to stop waits for the changes that are under way.
 const GRACE: Duration = Duration::from_secs(5);
@@ -36,7 +39,7 @@ pub struct Running {
 
 impl Device {
     pub(crate) fn start(options: Options, protection: Protection) -> Result<Self, Error> {
-        let (app, client) = App::alone(options, protection)?;
+        let (app, client) = App::alone(options, protection, Arc::new(PrivateFiles))?;
         let (sender, stopped) = (app.clone(), CancellationToken::new());
         let sending =
             stopped.clone().run_until_cancelled_owned(async move { sender.send_unsent().await });
@@ -98,6 +101,14 @@ impl Device {
             }
         });
         Running { _wanted: wanted.drop_guard() }
+    }
+
+    /// Carries out an order about a file, given as JSON. It gives nothing if the device stops first,
+    /// so that the tab takes the order to the next worker.
+    pub async fn exchange(&self, order: &str, bytes: Vec<u8>) -> Result<Option<Vec<u8>>, JsError> {
+        let exchanging = self.app.exchange(serde_json::from_str(order)?, bytes);
+        let ended = self.stopped.run_until_cancelled(exchanging).await;
+        Ok(ended.filter(|_| !self.stopped.is_cancelled()).transpose()?)
     }
 
     /// Runs a closing tab's last commands, given as a JSON list.

@@ -7,6 +7,7 @@
 
 mod device;
 mod key;
+mod spool;
 mod store;
 mod tunnel;
 mod wakeup;

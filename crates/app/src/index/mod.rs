@@ -320,6 +320,13 @@ impl Index {
         let is_own = message.account == self.me && chat == ChatId::direct(&self.me, &self.me);
         let said = match (Note::parse(&content), content) {
             (_, Content::Text(text)) => Some(Said::Text { text, reply_to: None }),
+            (_, Content::File(it)) => {
+                let reply_to = match it.reply_to {
+                    Some((seq, id)) => Some(self.locate(chat, at.seq, Target { seq, id }).await?),
+                    None => None,
+                };
+                Some(Said::File { file: Box::new((&*it).into()), text: it.caption, reply_to })
+            }
             (Some(Note::Reply { to, text }), _) => {
                 Some(Said::Text { text, reply_to: Some(self.locate(chat, at.seq, to).await?) })
             }

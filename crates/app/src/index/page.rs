@@ -5,6 +5,7 @@
 //! It is one row, so it must stay small whatever is sent. Of marks that name no message here, it keeps
 //! one for each place, kind and account. It keeps an edit's text only if that edit counts.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use lanternpost_client::{ChatId, Message, MessageId};
@@ -12,7 +13,7 @@ use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::note::{MAX_EMOJI_BYTES, MarkKind, Target};
-use crate::{Body, Placeholder, Quote, Reaction, Shown};
+use crate::{Body, Placeholder, Quote, Reaction, Shown, ShownFile};
 
 const PLACES: u64 = 256;
 const EXCERPT_CHARS: usize = 120;
@@ -46,6 +47,7 @@ pub(crate) enum Said {
     Text { text: String, reply_to: Option<Target> },
     Share,
     Unreadable,
+    File { text: String, reply_to: Option<Target>, file: Box<ShownFile> },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -176,12 +178,28 @@ impl<'a> View<'a> {
     pub(crate) fn text(self) -> Result<&'a str, Placeholder> {
         match &self.post.said {
             _ if self.own_mark(MarkKind::Delete).is_some() => Err(Placeholder::Deleted),
-            Said::Text { text, .. } => {
+            Said::Text { text, .. } | Said::File { text, .. } => {
                 Ok(self.own_mark(MarkKind::Edit).map_or(text, |it| &it.value))
             }
             Said::Share => Err(Placeholder::Share),
             Said::Unreadable => Err(Placeholder::Unreadable),
         }
+    }
+
+    fn file(self) -> Option<&'a ShownFile> {
+        match &self.post.said {
+            Said::File { file, .. } if self.text().is_ok() => Some(file),
+            _ => None,
+        }
+    }
+
+    /// Its text with its file's name, for searches and quotes.
+    pub(crate) fn words(self) -> Result<Cow<'a, str>, Placeholder> {
+        Ok(match (self.file(), self.text()?) {
+            (None, text) => text.into(),
+            (Some(file), "") => format!("[{}]", file.name).into(),
+            (Some(file), text) => format!("[{}] {text}", file.name).into(),
+        })
     }
 
     /// The place of the edit that gave it its text.
@@ -190,8 +208,8 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn quote(self) -> Quote {
-        let start = |text: &str| text.chars().take(EXCERPT_CHARS).collect();
-        let excerpt = self.text().map_or_else(|placeholder| format!("({placeholder})"), start);
+        let start = |text: Cow<str>| text.chars().take(EXCERPT_CHARS).collect();
+        let excerpt = self.words().map_or_else(|placeholder| format!("({placeholder})"), start);
         Quote { id: self.at().id, seq: self.at().seq, from: self.author().name.clone(), excerpt }
     }
 
@@ -204,7 +222,7 @@ impl<'a> View<'a> {
     ) -> Shown {
         let (at, text) = (self.at(), self.text());
         let reply_to = match self.post.said {
-            Said::Text { reply_to, .. } if text.is_ok() => reply_to,
+            Said::Text { reply_to, .. } | Said::File { reply_to, .. } if text.is_ok() => reply_to,
             _ => None,
         };
         let marks = self.page.marks.range((at, MarkKind::Reaction, AccountId::default())..);
@@ -220,6 +238,7 @@ impl<'a> View<'a> {
             from: self.author().name.clone(),
             device: self.author().device,
             body: text.map_or_else(Body::Event, |text| Body::Text(text.to_owned())),
+            file: self.file().cloned(),
             seq: at.seq,
             at_ms: self.post.at_ms,
             edited: text.is_ok() && self.own_mark(MarkKind::Edit).is_some(),

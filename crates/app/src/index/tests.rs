@@ -29,7 +29,10 @@ fn message(seq: u64, content: Content) -> Message {
 async fn a_deletion_and_a_reply_that_come_first_find_their_target_however_rollbacks_number_it() {
     let home = tempfile::tempdir().unwrap();
     let options = Options::home(home.path(), Secret::from_bytes([1; 32]));
-    let app = App::alone(options, Protection::Key).unwrap().0;
+    let app =
+        App::alone(options, Protection::Key, crate::native::Folder::at("unused".as_ref()).spool())
+            .unwrap()
+            .0;
     let device = app.device.with_timeout(Duration::from_secs(600));
     let after = |rollbacks: u64, place: u64| rollbacks << Message::RELAPSE_SHIFT | place;
     for (early, late) in [(1, 0), (0, 1), (2, 1), (1, 1), (0, 0)] {
@@ -55,7 +58,10 @@ async fn a_deletion_and_a_reply_that_come_first_find_their_target_however_rollba
 async fn a_reply_to_a_place_that_a_restore_has_lost_quotes_the_message_where_it_was_saved_again() {
     let home = tempfile::tempdir().unwrap();
     let options = Options::home(home.path(), Secret::from_bytes([1; 32]));
-    let app = App::alone(options, Protection::Key).unwrap().0;
+    let app =
+        App::alone(options, Protection::Key, crate::native::Folder::at("unused".as_ref()).spool())
+            .unwrap()
+            .0;
     let device = app.device.with_timeout(Duration::from_secs(600));
     for (has_held_it, reply_seq) in [(true, 6), (true, 1 << 32 | 1), (false, 1 << 32 | 900)] {
         let mut index = Index::load(device.clone(), AccountId::default()).await.unwrap();

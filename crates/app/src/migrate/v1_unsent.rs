@@ -18,7 +18,7 @@ pub(crate) async fn unsent(device: &Device) -> Result<(), Error> {
     let (_, old) = Row::read::<Vec<OldItem>>(device, OLD_ROW).await?;
     if !old.is_empty() {
         items.extend(old.into_iter().map(|(id, chat, text, reply_to, tries)| Item {
-            message: Queued { id, chat, text, reply_to, edit: None },
+            message: Queued { id, chat, text, reply_to, edit: None, file: None },
             tries,
         }));
         row.replace(device, &items, vec![(Bytes::from_static(OLD_ROW), None)]).await?;

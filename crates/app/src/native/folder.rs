@@ -9,10 +9,11 @@ use std::sync::Arc;
 use lanternpost_client::MessageId;
 
 use super::cursor::CursorFile;
+use super::spool::SpoolFolder;
 use super::trying::Trying;
 use crate::home::{Guard, Home};
 use crate::shown::Cursor;
-use crate::{Error, Protection, disk_error};
+use crate::{Error, Protection, Spool, disk_error};
 
 pub(crate) struct Folder(PathBuf);
 
@@ -37,6 +38,10 @@ impl Home for Folder {
 
     fn trying(&self) -> BTreeSet<MessageId> {
         Trying::ids(&self.0)
+    }
+
+    fn spool(&self) -> Arc<dyn Spool> {
+        Arc::new(SpoolFolder(self.0.join("waiting")))
     }
 
     fn cursor(&self) -> Result<Arc<dyn Cursor>, Error> {

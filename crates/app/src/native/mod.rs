@@ -4,6 +4,7 @@
 
 mod call;
 mod cursor;
+mod files;
 mod folder;
 mod follower;
 mod key;
@@ -13,6 +14,8 @@ mod protocol;
 pub(crate) mod push_keys;
 mod rendezvous;
 mod shared;
+mod spool;
+mod thumbnail;
 mod trying;
 
 use std::path::Path;

@@ -1,6 +1,7 @@
 //! The real binary on a real cluster, used as people and scripts use it.
 
 mod account;
+mod attachments;
 mod changed_client;
 mod conversation;
 mod crashes;

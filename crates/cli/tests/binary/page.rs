@@ -33,7 +33,7 @@ fn only_the_holder_of_the_link_on_the_pages_own_origin_can_use_the_device() -> R
         format!("{own}\r\norigin: http://elsewhere.test"),
     ];
     for headers in strangers {
-        for start in ["POST /api/run", "GET /api/about", "OPTIONS /api/run"] {
+        for start in ["POST /api/run", "POST /api/file", "GET /api/about", "OPTIONS /api/run"] {
             assert!(request(start, &headers, "")?.starts_with("HTTP/1.1 403"), "{start} {headers}");
         }
     }

@@ -11,7 +11,7 @@ use lanternpost_server::Settings;
 use crate::{PROGRAM, World, numbered, send_all, shell, watch, world};
 
 /// Takes a backup, does `lost`, loses the cluster, and founds it again on the same addresses.
-fn restore_after(stage: &mut Stage, lost: impl FnOnce() -> Result<()>) -> Result<Vec<Running>> {
+pub fn restore_after(stage: &mut Stage, lost: impl FnOnce() -> Result<()>) -> Result<Vec<Running>> {
     let dir = stage.cluster.dir().to_owned();
     let command = |line: &str| {
         let mut command = Command::new(PROGRAM);

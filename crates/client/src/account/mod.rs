@@ -455,6 +455,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         | Command::AppRead { .. }
         | Command::AppWrite { .. }
         | Command::Confirmed(_)
+        | Command::File { .. }
         | Command::Chat(_) => {
             unreachable!("the device handles these before they become flows")
         }

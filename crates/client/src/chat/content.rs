@@ -2,12 +2,15 @@
 
 use std::fmt;
 
-use lanternpost_wire::MessageId;
+use lanternpost_wire::{FileId, MessageId};
 use serde::{Deserialize, Serialize};
+
+use crate::Attachment;
 
 const VERSION: u8 = 1;
 const TEXT: u8 = 0;
 const BYTES: u8 = 1;
+const FILE: u8 = 4;
 /// Begins a reply, within the first kind of the app.
 const REPLY: u8 = 0;
 /// Begins a mark there. The message that it is on follows, and then its kind.
@@ -63,6 +66,8 @@ pub enum Content {
     /// A signed message that this device cannot read: it is garbled, of a newer version, or under
     /// a key that no member has repaired. It cannot be sent.
     Unreadable,
+    /// A file that has been [uploaded](crate::Transfers::upload) to the same conversation.
+    File(Box<Attachment>),
 }
 
 impl Content {
@@ -72,10 +77,11 @@ impl Content {
     /// The bytes that the envelope adds.
     pub(crate) const OVERHEAD_BYTES: usize = 2;
 
-    /// What a plain text says, or a reply from the command line or the page.
+    /// What a plain text or a file's caption says, or a reply from the command line or the page.
     pub fn text(&self) -> Option<&str> {
         match self {
             Self::Text(text) => Some(text),
+            Self::File(file) if !file.caption.is_empty() => Some(&file.caption),
             Self::App { kind: Self::FIRST_APP_KIND, bytes } => {
                 match postcard::take_from_bytes::<(u8, (u64, MessageId), &str)>(bytes) {
                     Ok(((REPLY, _quoted, text), [])) => Some(text),
@@ -92,9 +98,15 @@ impl Content {
             Self::Text(text) => (TEXT, text.as_bytes()),
             Self::Bytes(bytes) => (BYTES, &bytes[..]),
             Self::App { kind, bytes } if *kind >= Self::FIRST_APP_KIND => (*kind, &bytes[..]),
+            Self::File(file) => return Some([vec![VERSION, FILE], file.encode()?].concat()),
             Self::App { .. } | Self::Unreadable => return None,
         };
         Some([&[VERSION, kind], bytes].concat())
+    }
+
+    /// The file that the store must hold before it takes this message.
+    pub(crate) fn file_in(envelope: &[u8]) -> Option<FileId> {
+        Some(Attachment::decode(envelope.strip_prefix(&[VERSION, FILE])?)?.file.id)
     }
 
     pub(crate) fn decode(envelope: &[u8]) -> Self {
@@ -102,12 +114,21 @@ impl Content {
             [VERSION, TEXT, rest @ ..] => {
                 str::from_utf8(rest).map_or(Self::Unreadable, |text| Self::Text(text.to_owned()))
             }
+            [VERSION, FILE, rest @ ..] => {
+                Attachment::decode(rest).map_or(Self::Unreadable, Self::from)
+            }
             [VERSION, BYTES, rest @ ..] => Self::Bytes(rest.to_vec()),
             [VERSION, kind @ Self::FIRST_APP_KIND..=u8::MAX, rest @ ..] => {
                 Self::App { kind: *kind, bytes: rest.to_vec() }
             }
             _ => Self::Unreadable,
         }
+    }
+}
+
+impl From<Attachment> for Content {
+    fn from(file: Attachment) -> Self {
+        Self::File(Box::new(file))
     }
 }
 
@@ -129,6 +150,7 @@ impl fmt::Debug for Content {
             Self::Text(text) => write!(f, "Text({} bytes)", text.len()),
             Self::Bytes(bytes) => write!(f, "Bytes({} bytes)", bytes.len()),
             Self::App { kind, bytes } => write!(f, "App({kind}, {} bytes)", bytes.len()),
+            Self::File(it) => write!(f, "File({} bytes)", it.file.bytes),
             Self::Unreadable => f.write_str("Unreadable"),
         }
     }

@@ -47,6 +47,8 @@ mod shared;
 mod sync;
 mod wait;
 
+pub(crate) use self::sending::compose::refusal;
+
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{

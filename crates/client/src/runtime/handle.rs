@@ -100,6 +100,13 @@ impl Client {
         Self { controls: self.controls.clone(), limit: TimeLimit::Until(deadline.into()) }
     }
 
+    pub(crate) fn timeout(&self) -> Duration {
+        match self.limit {
+            TimeLimit::For(timeout) => timeout,
+            TimeLimit::Until(at) => at.saturating_duration_since(Instant::now()),
+        }
+    }
+
     /// Submits any command.
     pub fn call(&self, command: Command) -> Pending<Reply> {
         self.ask(command, Some)

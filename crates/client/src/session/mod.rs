@@ -4,6 +4,7 @@
 //! when there is no active link, when that one is in doubt, or to stand by. A doubted link is
 //! given up only once a spare is open, so a slow network costs a dial and never an outage.
 
+mod beside;
 mod calls;
 mod dialling;
 mod line;

@@ -163,9 +163,9 @@ impl Sender<'_> {
         let task = &self.outbox.jobs[index].task;
         let is_quiet =
             matches!(task, Task::Message { envelope, .. } if is_quiet(envelope)).then_some(true);
-        let (attempt, entry) = (0, Arc::new(entry));
+        let (attempt, entry, file) = (0, Arc::new(entry), task.file());
         let append =
-            Append { attempt, entry, seals, hints, key_record, run, is_quiet, read_to, file: None };
+            Append { attempt, entry, seals, hints, key_record, run, is_quiet, read_to, file };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, facts: group_facts, tip, generation, coverage })
     }
@@ -490,6 +490,9 @@ pub fn refusal(denial: &Denial) -> Error {
         Denial::NoSuchChat | Denial::NoSuchAccount => Error::NotFound(denial.to_string()),
         Denial::Limit(limit) | Denial::Unwelcome { limit, .. } if limit.retry_ms().is_some() => {
             Error::Unavailable(denial.to_string())
+        }
+        Denial::NoSuchFile => {
+            Error::Unavailable("the cluster does not have all of the file; send it again".into())
         }
         Denial::Limit(limit) => Error::Restricted(*limit),
         _ => Error::refused(denial),

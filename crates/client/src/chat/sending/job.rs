@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_group::{Fact, FactId};
 use lanternpost_identity::{AccountId, DeviceId};
-use lanternpost_wire::{Append, MessageId, SignedLeaving, Tip};
+use lanternpost_wire::{Append, FileId, MessageId, SignedLeaving, Tip};
 
 use super::Wish;
 use crate::chat::content::{DISCLOSURE, NAMESAKE};
@@ -11,7 +11,7 @@ use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::TextDigest;
 use crate::chat::repair::keys::KeyChore;
 
-use crate::{CommandId, Error};
+use crate::{CommandId, Content, Error};
 
 /// A node holds a call for most of a second before it says that there is no majority.
 const ANSWER_MS: u64 = 1_000;
@@ -75,6 +75,10 @@ impl Task {
 
     pub fn is_disclosure(&self) -> bool {
         matches!(self, Self::Message { envelope, .. } if [DISCLOSURE, NAMESAKE].iter().any(|it| envelope.starts_with(it)))
+    }
+
+    pub fn file(&self) -> Option<FileId> {
+        if let Self::Message { envelope, .. } = self { Content::file_in(envelope) } else { None }
     }
 
     pub fn former_id(&self) -> Option<MessageId> {

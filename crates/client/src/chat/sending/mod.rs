@@ -6,7 +6,7 @@
 
 mod answer;
 mod change;
-mod compose;
+pub mod compose;
 pub mod job;
 mod key_record;
 pub mod outbox;

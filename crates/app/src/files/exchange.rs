@@ -1,0 +1,56 @@
+//! The bytes that a page and its device give each other, whether by HTTP or from a browser's tab.
+
+use std::sync::Arc;
+
+use lanternpost_client::{Attachment, ChatId, Error, MessageId, image_type, remove_location};
+use lanternpost_platform::unblock;
+use serde::Deserialize;
+
+use super::waiting::THUMBNAIL;
+use crate::{App, Target};
+
+/// What a page wants done with some bytes, or which ones it wants. Each is safe to repeat.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum FileOrder {
+    /// Gives the media type of the image that starts with these bytes, or nothing.
+    ImageType,
+    /// Gives this image without its location.
+    RemoveLocation,
+    /// Keeps a piece of the file that the message `id` will carry, or else its thumbnail. Gives the
+    /// piece's hash as text.
+    Keep { id: MessageId, index: Option<u32> },
+    /// Gives back what was kept.
+    Kept { id: MessageId, index: Option<u32> },
+    /// Gives a piece of a message's file, or else its thumbnail.
+    Fetch { chat: ChatId, at: Target, index: Option<u32> },
+}
+
+impl App {
+    /// Carries out a page's order.
+    pub async fn exchange(&self, order: FileOrder, mut bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
+        match order {
+            FileOrder::ImageType => Ok(image_type(&bytes).unwrap_or_default().into()),
+            FileOrder::RemoveLocation => {
+                Attachment::check_limits(bytes.len() as u64, "")?;
+                let clean = move || {
+                    remove_location(&mut bytes);
+                    bytes
+                };
+                Ok(unblock(clean).await)
+            }
+            FileOrder::Keep { id, index } => {
+                Ok(self.keep_piece(id, index.unwrap_or(THUMBNAIL), bytes).await?.to_string().into())
+            }
+            FileOrder::Kept { id, index } => self.kept_piece(id, index.unwrap_or(THUMBNAIL)).await,
+            FileOrder::Fetch { chat, at, index } => {
+                let Attachment { file, thumbnail, .. } = self.file_of(chat, at).await?;
+                match index {
+                    Some(index) => self.transfers().piece(chat, &Arc::new(file), index).await,
+                    None => Ok(thumbnail.into()),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Sending and forwarding files, and finding the one that a message carries.
+
+mod exchange;
+mod waiting;
+
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use lanternpost_client::{Attachment, ChatCommand, ChatId, Content, Error, Transfers, Upload};
+
+pub use self::exchange::FileOrder;
+pub use self::waiting::{Spool, Spooling};
+pub(crate) use self::waiting::{WaitingFile, uploaded};
+use crate::device::ask_chat;
+use crate::names::Purpose;
+use crate::sending::{Destination, next_id};
+use crate::{App, Event, MessageRef, Out, Outcome, Send, SendStatus, Sent, Target, invalid};
+
+impl App {
+    pub(crate) fn transfers(&self) -> Transfers {
+        let device = self.device.clone();
+        Transfers::new(device.timeout(), move |it, limit| {
+            device.with_timeout(limit).call(it).boxed()
+        })
+    }
+
+    /// Uploads a file, and sends the message that carries it.
+    pub(crate) async fn send_upload(
+        &self,
+        (send, to): (Send, &Destination),
+        (upload, content): (&Upload, impl Future<Output = Content>),
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let (transfers, total) = (self.transfers(), upload.file.bytes);
+        let progress = |done| out.offer(Event::Transfer { done, total });
+        let failure = transfers.upload(upload, &progress).await.err();
+        let sent = match failure {
+            Some(why @ Error::Invalid(_)) => return Err(why),
+            // Under a key, only the conversation can say that no earlier try has saved it.
+            Some(why) if send.key.is_none() && !(send.keep_trying && why.may_end()) => {
+                Sent::refused(next_id(), &why)
+            }
+            _ => {
+                let message = (content.await, Some(upload));
+                let sent = self.submit_message(to, message, send.key, send.keep_trying).await?;
+                match failure.filter(|_| sent.status == SendStatus::Refused && !send.keep_trying) {
+                    Some(why) => Sent { chat: sent.chat, ..Sent::refused(sent.id, &why) },
+                    None => sent,
+                }
+            }
+        };
+        self.report_answer(sent, out).await
+    }
+
+    /// Sends a message's text and file as this account's own. A file's pieces pass through unopened.
+    pub(crate) async fn forward(
+        &self,
+        message: MessageRef,
+        to: String,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        let (chat, at, _) = self.find_message(&message, Purpose::Read, out).await?;
+        let text = self.text_of(&chat.to_string(), at).await?.ok_or_else(deleted)?;
+        let send = Send { chat: to, ..Send::default() };
+        let to = match self.prepare_send(&send).await? {
+            Ok((_, to)) => to,
+            Err(why) => return self.report_answer(Sent::refused(next_id(), &why), out).await,
+        };
+        let Some(original) = self.attachment(chat, at).await? else {
+            return self.report_answer(self.submit(to.chat, text.into()).await?, out).await;
+        };
+        let (transfers, file) = (self.transfers(), Arc::new(original.file.clone()));
+        let described = (file.key.clone(), file.bytes, file.hashes.clone());
+        let fetch = move |index| transfers.ciphertext(chat, &file, index);
+        let upload = self.transfers().address(&to.chat, described, fetch).await?;
+        let file = (*upload.file).clone();
+        let copy = Attachment { file, caption: text, reply_to: None, ..original };
+        self.send_upload((send, &to), (&upload, std::future::ready(copy.into())), out).await
+    }
+
+    /// The file of a message that must have one.
+    pub(crate) async fn file_of(&self, chat: ChatId, at: Target) -> Result<Attachment, Error> {
+        self.attachment(chat, at).await?.ok_or_else(|| invalid("that message has no file"))
+    }
+
+    /// The index has only a file's name and size, so that its pages stay small.
+    async fn attachment(&self, chat: ChatId, at: Target) -> Result<Option<Attachment>, Error> {
+        let page = self.index().await?.page(chat, at.seq).await?;
+        page.post(at).filter(|post| post.text().is_ok()).ok_or_else(deleted)?;
+        let after = at.seq.saturating_sub(1);
+        let read = ChatCommand::History { chat: chat.into(), after, limit: 1 };
+        let message = ask_chat!(self.device, read => Messages).await?.pop();
+        let message =
+            message.filter(|it| (it.seq, it.id) == (at.seq, at.id)).ok_or_else(deleted)?;
+        Ok(if let Content::File(file) = message.content { Some(*file) } else { None })
+    }
+}
+
+fn deleted() -> Error {
+    Error::NotFound("that message has been deleted".into())
+}
