@@ -113,7 +113,8 @@ async function run(command, accept, onText, signal) {
   const body = JSON.stringify(command);
   if (inBrowser) {
     const asText = accept === "text/plain";
-    return browser().ask({ kind: "run", command: body, asText }, onText, signal);
+    await browser().ask({ kind: "run", command: body, asText }, onText, signal);
+    return;
   }
   const response = await request("/api/run", { method: "POST", body, headers: { accept }, signal });
   const output = response.body ?? new Blob().stream();
@@ -124,11 +125,34 @@ async function run(command, accept, onText, signal) {
 }
 
 /**
+ * Gives the device bytes of a file, or gets some.
+ * @param {unknown} what A `FileOrder`.
+ * @param {Blob} [given]
+ */
+export async function exchange(what, given = new Blob()) {
+  const order = JSON.stringify(what);
+  try {
+    const bytes = new Uint8Array(await given.arrayBuffer());
+    if (inBrowser) return new Blob([(await browser().ask({ kind: "file", order, bytes })) ?? ""]);
+    const response = await request("/api/file", {
+      method: "POST",
+      body: bytes,
+      headers: { order },
+    });
+    return new Blob([await response.arrayBuffer()]);
+  } catch (problem) {
+    throw new Failed(/** @type {Error} */ (problem).message.replace(RELOCATING, ""));
+  }
+}
+
+const RELOCATING = /\. [^.]*`device use-cluster`.*/;
+
+/**
  * A browser has no command line, and finds its cluster by its app, so it is not told how to do that.
  * @param {string} error
  */
 function usable(error) {
-  return inBrowser ? error.replace(/\. [^.]*`device use-cluster`.*/, "") : error;
+  return inBrowser ? error.replace(RELOCATING, "") : error;
 }
 
 /**

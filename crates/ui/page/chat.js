@@ -1,6 +1,7 @@
 // One conversation: its messages, and the box to write in.
 
 import { all, one } from "./api.js";
+import { attachButton } from "./attach.js";
 import { composer } from "./composer.js";
 import { personDetails } from "./details.js";
 import { avatar, button, coalesce, fill, h } from "./dom.js";
@@ -140,6 +141,7 @@ export function chatPane(name, seq) {
     notice,
     write.node,
   );
+  write.box.before(attachButton(name, node, () => timeline.toEnd()));
   node.onkeydown = (event) => {
     if (event.key === "Escape") write.box.focus();
     const up =

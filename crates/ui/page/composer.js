@@ -10,8 +10,8 @@ import { drafts, keepDraft, NO_DRAFT, sendDraft, takeBack } from "./unsent.js";
 /** @typedef {import("./types").Message} Message */
 
 /** @param {Message} message */
-function quoteOf({ id, seq, from, text = "" }) {
-  return { id, seq, from, excerpt: [...text].slice(0, 120).join("") };
+function quoteOf({ id, seq, from, file, text = "" }) {
+  return { id, seq, from, excerpt: [...(text || file?.name || "")].slice(0, 120).join("") };
 }
 
 /** @type {(draft: Draft, text: string) => Draft} */

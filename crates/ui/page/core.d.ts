@@ -9,6 +9,11 @@ export class Device {
     free(): void;
     [Symbol.dispose](): void;
     /**
+     * Carries out an order about a file, given as JSON. It gives nothing if the device stops first,
+     * so that the tab takes the order to the next worker.
+     */
+    exchange(order: string, bytes: Uint8Array | number[]): Promise<Uint8Array | undefined>;
+    /**
      * Runs a closing tab's last commands, given as a JSON list.
      */
     leave(commands: string): void;
@@ -85,6 +90,7 @@ export interface InitOutput {
     readonly __wbg_device_free: (a: number, b: number) => void;
     readonly __wbg_running_free: (a: number, b: number) => void;
     readonly __wbg_store_free: (a: number, b: number) => void;
+    readonly device_exchange: (a: number, b: number, c: number, d: number, e: number) => any;
     readonly device_leave: (a: number, b: number, c: number) => [number, number];
     readonly device_preview_keys: (a: number, b: number) => any;
     readonly device_reconnect: (a: number) => void;

@@ -2,6 +2,8 @@
 
 import { save, sendReaction } from "./api.js";
 import { ask, button, dialog, h, shortcut, spoken, toast } from "./dom.js";
+import { fileNode } from "./file.js";
+import { forward } from "./forward.js";
 import { model } from "./model.js";
 import { isSameEmoji, linked } from "./text.js";
 import { clock, day } from "./time.js";
@@ -167,10 +169,11 @@ export function messageNode(row, actions) {
   const tools = [
     ["Reply", "r", () => actions.reply(message)],
     ["React", "+", () => pickReaction(message)],
+    ["Forward", "f", () => forward(message)],
     ["Edit", "e", () => actions.edit(message)],
     ["Delete", "Delete", () => remove(message)],
   ];
-  const offered = event || !canWrite ? [] : tools.slice(0, mine ? 4 : 2);
+  const offered = event || !canWrite ? [] : tools.slice(0, mine ? 5 : 3);
   const quoted = quote && quoteNode(quote);
   if (quoted && quote.from) quoted.onclick = () => actions.jump(quote.seq);
   const saved = mine && h("span", { title: "Saved", ariaLabel: "Saved", role: "img" }, " ✓");
@@ -179,6 +182,7 @@ export function messageNode(row, actions) {
     "bubble",
     opens && !mine ? h("b", "from", from) : spoken(mine ? "You" : from),
     quoted,
+    fileNode(message),
     event
       ? h("i", "text muted", PLACEHOLDERS[event])
       : h("span", { className: "text", dir: "auto" }, ...linked(text ?? "")),

@@ -1,12 +1,14 @@
 // The end of a chat: messages that are on their way, or that did not get there.
 
 import { ask, button, h, reconcile } from "./dom.js";
+import { waitingFileNode } from "./file.js";
 import { quoteNode } from "./message.js";
 import { canWriteIn } from "./model.js";
-import { discard, unsent } from "./unsent.js";
+import { discard, loadUnsent, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Unsent} Unsent */
 
+const PROGRESS_EVERY_MS = 250;
 const LABELS = {
   sending: "Sending…",
   waiting: "Waiting: not saved yet. It goes as soon as the cluster can take it.",
@@ -35,15 +37,18 @@ function itemNode(item, rewrite) {
     status === "unconfirmed"
       ? [button("Stop trying", () => stopTrying(item))]
       : [
-          item.canWrite && button("Edit", () => rewrite(item)),
+          item.canWrite && !item.file && button("Edit", () => rewrite(item)),
           button("Discard", () => discard(item)),
         ];
   return h(
     "div",
     `message mine outgoing ${status}`,
-    h("div", "bubble", quote && quoteNode(quote), text),
+    h("div", "bubble", quote && quoteNode(quote), waitingFileNode(item), text),
+    item.file &&
+      status !== "refused" &&
+      h("progress", { id: `upload-${item.id}`, max: item.file.bytes || 1, ariaLabel: "Uploaded" }),
     h("small", { className: "state", title: reason ?? "" }, LABELS[status], why),
-    status !== "sending" && h("div", "row", ...choices),
+    (status !== "sending" || item.file) && h("div", "row", ...choices),
   );
 }
 
@@ -53,14 +58,26 @@ function itemNode(item, rewrite) {
  */
 export function outbox(chat, rewrite) {
   const node = h("div", { role: "status" });
+  let timer = 0;
   /** @param {import("./types").Message[]} shown The chat's messages that are in the page. */
   const draw = (shown) => {
     // A message can reach history a moment before its own answer does.
     const items = unsent().filter(
       (it) => it.chat === chat && !shown.some(({ id }) => id === it.id),
     );
-    const rows = items.map((it) => ({ ...it, canWrite: canWriteIn(chat) }));
+    const rows = items.map((it) => ({ ...it, uploaded: 0, canWrite: canWriteIn(chat) }));
     reconcile(node, rows, (item) => itemNode(item, rewrite));
+    // Progress redraws no row, or its buttons could not be pressed.
+    for (const { id, uploaded = 0 } of items) {
+      const bar = node.querySelector(`#upload-${id}`);
+      if (!bar) continue;
+      bar.setAttribute("value", String(uploaded));
+      clearTimeout(timer);
+      timer = window.setTimeout(
+        () => node.isConnected && loadUnsent().catch(() => {}),
+        PROGRESS_EVERY_MS,
+      );
+    }
   };
   return { node, draw };
 }

@@ -8,13 +8,14 @@
  * @property {string} [error]
  *
  * @typedef {{kind: "run", command: string, asText: boolean}
+ *   | {kind: "file", order: string, bytes: Uint8Array}
  *   | {kind: "leave", commands: string}
  *   | {kind: "previews", isOn: boolean}
  *   | {kind: "unlock", passphrase: string}
  *   | {kind: "protect", passphrase?: string}
  *   | {kind: "erase"} | {kind: "cancel"} | {kind: "reconnect"}} Order
  * @typedef {{worker: string, tab: string, id: number, isRepeat: boolean, order: Order}} Request
- * @typedef {{id: number, isLast: boolean, text?: string, error?: string}} Reply
+ * @typedef {{id: number, isLast: boolean, text?: string, bytes?: Uint8Array<ArrayBuffer>, error?: string}} Reply
  * @typedef {{order: Order, sentTo?: string, take: (reply: Reply) => void}} Call
  */
 
@@ -92,7 +93,7 @@ export class Tab {
    * @param {Order} order
    * @param {(text: string) => void} [onText]
    * @param {AbortSignal} [signal]
-   * @returns {Promise<void>}
+   * @returns {Promise<Reply["bytes"]>}
    */
   ask(order, onText, signal) {
     const id = ++this.#lastId;
@@ -101,12 +102,12 @@ export class Tab {
         if (this.#calls.delete(id)) this.#post(id, { kind: "cancel" });
         reject(why);
       };
-      const take = (/** @type {Reply} */ { text, isLast, error }) => {
+      const take = (/** @type {Reply} */ { text, bytes, isLast, error }) => {
         if (isLast) this.#calls.delete(id);
         try {
           if (error !== undefined) throw new Error(error);
           if (text) onText?.(text);
-          if (isLast) resolve();
+          if (isLast) resolve(bytes);
         } catch (problem) {
           giveUp(problem);
         }
@@ -145,7 +146,8 @@ export class Tab {
     if (!this.#state || !this.#isNamed) return;
     const { worker, phase, error } = this.#state;
     for (const [id, call] of this.#calls) {
-      const canTake = phase === "open" || (phase === "locked" && call.order.kind !== "run");
+      const needsDevice = ["run", "file"].includes(call.order.kind);
+      const canTake = phase === "open" || (phase === "locked" && !needsDevice);
       if (phase === "failed") call.take({ id, isLast: true, error });
       else if (canTake && call.sentTo !== worker) {
         this.#post(id, call.order, call.sentTo !== undefined);

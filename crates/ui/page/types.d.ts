@@ -29,6 +29,13 @@ export interface Quote {
   excerpt: string;
 }
 
+export interface ShownFile {
+  name: string;
+  type: string;
+  bytes: number;
+  pixels: [number, number] | null;
+}
+
 export interface Message {
   id: string;
   chat: string;
@@ -38,6 +45,7 @@ export interface Message {
   at_ms: number;
   text?: string;
   event?: "deleted" | "unreadable" | "share";
+  file?: ShownFile;
   edited?: boolean;
   excerpt?: string;
   reply_to?: Quote;
@@ -82,6 +90,9 @@ export interface Unsent {
   reply_to: Quote | null;
   /** The message whose text it replaces. */
   edit: Quote | null;
+  file?: ShownFile;
+  /** How many of its bytes the cluster has. */
+  uploaded?: number;
   /** `unkept` is the page's own: the device has not taken the message. */
   status: "sending" | "waiting" | "unconfirmed" | "refused" | "unkept";
   reason: string | null;

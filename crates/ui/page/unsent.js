@@ -136,7 +136,7 @@ addEventListener("beforeunload", (event) => {
 });
 
 /** The time, the page's tag, then random bits. Rising ids are the cheapest for recipients to index. */
-function newId() {
+export function newId() {
   const random = [...crypto.getRandomValues(new Uint8Array(7))];
   const digits = random.map((byte) => byte.toString(16).padStart(2, "0"));
   return Date.now().toString(16).padStart(12, "0") + ID_TAG + digits.join("");

@@ -3,6 +3,7 @@
 import { Store } from "./core.js";
 import { loadModule } from "./module.js";
 import { erasePreviewKeys, writePreviewKeys } from "./previews.js";
+import { removeAllPieces } from "./spool.js";
 
 /** @typedef {import("./tabs.js").Request} Request */
 /** @typedef {import("./tabs.js").State} State */
@@ -103,6 +104,13 @@ function serve({ tab, id, isRepeat, order }) {
       if (isLast) forget();
     });
     if (started) running.set(id, started);
+  } else if (order.kind === "file") {
+    const reply = (/** @type {object} */ end) =>
+      tabs.has(tab) && replies.postMessage({ id, isLast: true, ...end });
+    device?.exchange(order.order, order.bytes).then(
+      (bytes) => bytes && reply({ bytes }),
+      (error) => reply({ error: error.message }),
+    );
   } else if (order.kind === "unlock") {
     // The next worker opens the device, without the memory that the passphrase took.
     const unlock = async () => announce({ key: store?.unlock(order.passphrase) });
@@ -112,7 +120,11 @@ function serve({ tab, id, isRepeat, order }) {
       announce({ key: await store?.protect(state.key, order.passphrase) });
     finish(() => answer(() => keepPreviewKeys(false).then(protect)));
   } else {
-    const erase = async () => store?.erase().then(() => announce({ phase: "erased" }));
+    const erase = async () =>
+      store
+        ?.erase()
+        .then(removeAllPieces)
+        .then(() => announce({ phase: "erased" }));
     finish(() => answer(() => keepPreviewKeys(false).then(erase)));
   }
 }

@@ -1,0 +1,174 @@
+// Sending a file: by button, paste, drop, camera or microphone.
+
+import { all, exchange, Failed } from "./api.js";
+import { button, dialog, field, fill, form, h, input, notice } from "./dom.js";
+import { fileLabel, size, withSource } from "./file.js";
+import { canWriteIn } from "./model.js";
+import { imageType, keepFile, MAX_CAPTION_BYTES, MAX_FILE_BYTES } from "./pieces.js";
+import { thumbnailOf } from "./thumbnail.js";
+import { isTouch } from "./touch.js";
+import { drafts, keepDraft, loadUnsent, newId } from "./unsent.js";
+
+/**
+ * A file that the user has chosen. Only this tab has it until `handOver` has ended.
+ * @param {File} file
+ */
+function choice(file) {
+  const [id, { name, size: bytes }] = [newId(), file];
+  const bar = h("progress", { max: bytes || 1, value: 0, hidden: true, ariaLabel: "Encrypted" });
+  const node = h("div", "file chosen", fileLabel({ name, bytes }), bar);
+  const look = async () => {
+    const image = await imageType(file);
+    const small = image || file.type.startsWith("video/") ? await thumbnailOf(file) : undefined;
+    if (small) node.prepend(withSource(h("img", { alt: "" }), [small.jpeg], "image/jpeg"));
+    node.classList.toggle("image", image !== "");
+    return { image, small };
+  };
+  const looked = look().catch(() => undefined);
+  if (file.type.startsWith("audio/")) {
+    node.prepend(withSource(h("audio", { controls: true }), [file], file.type));
+  }
+
+  /** @param {boolean} keepsLocation */
+  const keep = async (keepsLocation) => {
+    const { image, small } = (await looked) ?? (await look());
+    const sent = image && !keepsLocation ? await exchange("remove_location", file) : file;
+    const hashes = await keepFile(id, sent, (value) => Object.assign(bar, { value }));
+    if (small) await exchange({ keep: { id } }, small.jpeg);
+    const info = { name, media_type: image || file.type, pixels: small?.pixels };
+    return { info, bytes: sent.size, hashes };
+  };
+  /** @type {unknown} Once its message may be queued, its pieces must not change. */
+  let kept;
+  /** @type {(message: object, keepsLocation: boolean) => Promise<void>} */
+  const handOver = async (message, keepsLocation) => {
+    bar.hidden = false;
+    kept ??= await keep(keepsLocation);
+    await all({ queue: { ...message, id, file: kept } });
+    node.remove();
+  };
+  return { node, handOver };
+}
+
+/**
+ * Asks before it sends. Each file is a message, and the first has the caption.
+ * @param {string} chat
+ * @param {File[]} files
+ * @param {() => void} onSend
+ */
+function offer(chat, files, onSend) {
+  for (const { name } of files.filter((it) => it.size > MAX_FILE_BYTES)) {
+    notice(h("bdi", "", name), ` is over ${size(MAX_FILE_BYTES)}. Split or compress it.`);
+  }
+  const left = files.filter((it) => it.size <= MAX_FILE_BYTES).map(choice);
+  if (left.length === 0) return;
+  const caption = input({ required: false, autofocus: !isTouch(), dir: "auto" });
+  const keeps = h("input", { type: "checkbox" });
+  const stay = (/** @type {Event} */ event) => event.preventDefault();
+  const sendAll = async () => {
+    if (new Blob([caption.value]).size > MAX_CAPTION_BYTES) {
+      throw new Failed(`The caption is over ${size(MAX_CAPTION_BYTES)}. Send it by itself.`);
+    }
+    addEventListener("beforeunload", stay);
+    for (; left[0]; left.shift()) {
+      const reply_to = drafts.get(chat)?.reply_to;
+      await left[0].handOver({ chat, text: caption.value, reply_to }, keeps.checked);
+      caption.value = "";
+      const draft = drafts.get(chat);
+      if (draft && reply_to) keepDraft(chat, { ...draft, reply_to: null });
+      loadUnsent().then(onSend, () => {});
+    }
+  };
+  dialog(left.length === 1 ? "Send a file" : `Send ${left.length} files`, (close) => {
+    const send = () =>
+      sendAll()
+        .then(close)
+        .finally(() => removeEventListener("beforeunload", stay));
+    const location = h("label", "location", keeps, "Tell them where the photo was taken");
+    const nodes = left.map((it) => it.node);
+    return [form("Send", send, ...nodes, field("Caption", caption), location)];
+  });
+}
+
+/** @param {(files: File[]) => void} onDone */
+async function record(onDone) {
+  const stream = await navigator.mediaDevices.getUserMedia({ audio: true }).catch(() => {
+    throw new Failed("There is no microphone, or this page may not use it.");
+  });
+  const [recorder, began] = [new MediaRecorder(stream), performance.now()];
+  const clock = h("p", { role: "timer" }, "Recording: 0 s");
+  /** @type {Blob[]} */
+  const parts = [];
+  recorder.ondataavailable = ({ data }) => {
+    parts.push(data);
+    fill(clock, `Recording: ${Math.round((performance.now() - began) / 1000)} s`);
+  };
+  const node = dialog("Voice note", () => [
+    clock,
+    button("Stop", () => recorder.stop(), "primary"),
+  ]);
+  node.addEventListener("close", () => {
+    for (const track of stream.getTracks()) track.stop();
+  });
+  // It also stops if the microphone is taken away. Only closing the dialog discards what was said.
+  recorder.onstop = () => {
+    if (!node.open) return;
+    node.close();
+    const type = parts[0]?.type.split(";")[0] || "audio/webm";
+    const ending = type.replace("audio/", "").replace("mp4", "m4a");
+    onDone([new File(parts, `voice-note.${ending}`, { type })]);
+  };
+  recorder.start(1000);
+}
+
+/**
+ * Lets a chat's pane take files that are pasted or dropped, and returns the button for the other ways.
+ * @param {string} chat
+ * @param {HTMLElement} pane
+ * @param {() => void} onSend
+ */
+export function attachButton(chat, pane, onSend) {
+  const take = (/** @type {Iterable<File>} */ files) => offer(chat, [...files], onSend);
+  /** @type {(event: Event, data: DataTransfer | null) => void} */
+  const takeFrom = (event, data) => {
+    if (!data?.files.length) return;
+    event.preventDefault();
+    if (canWriteIn(chat)) take(data.files);
+  };
+  pane.ondrop = (event) => takeFrom(event, event.dataTransfer);
+  pane.ondragover = (event) => {
+    if (event.dataTransfer?.types.includes("Files")) event.preventDefault();
+  };
+  pane.onpaste = (event) => {
+    // Office programs put a picture of the copied text beside that text.
+    const isText = ["text/plain", "text/html"].every((it) => event.clipboardData?.getData(it));
+    if (!isText) takeFrom(event, event.clipboardData);
+  };
+  /** @param {Record<string, string>} attributes */
+  const pick = (attributes) => {
+    const picker = h("input", { type: "file" });
+    for (const [name, value] of Object.entries(attributes)) picker.setAttribute(name, value);
+    picker.onchange = () => take(picker.files ?? []);
+    picker.click();
+  };
+  const menu = () => {
+    const sheet = dialog("Attach", (close) => {
+      /** @type {(label: string, act: () => unknown) => HTMLElement} */
+      const entry = (label, act) => {
+        const choose = () => {
+          close();
+          return act();
+        };
+        return button(label, choose, "quiet");
+      };
+      return [
+        entry("Choose files", () => pick({ multiple: "" })),
+        isTouch() &&
+          entry("Take a photo", () => pick({ accept: "image/*", capture: "environment" })),
+        entry("Record a voice note", () => record(take)),
+      ];
+    });
+    sheet.className = "sheet";
+  };
+  return Object.assign(button("+", menu, "attach"), { ariaLabel: "Attach", title: "Attach" });
+}

@@ -1,0 +1,130 @@
+// How a message's file looks, and how it is shown, played and saved.
+
+import { exchange, Failed, inLane } from "./api.js";
+import { button, dialog, download, fill, h } from "./dom.js";
+import { reader } from "./pieces.js";
+
+/** @typedef {import("./types").ShownFile} ShownFile */
+
+/**
+ * A file's address has this page's origin, so a document there could use the device. The browser is
+ * therefore told no type but these, none of which can hold a script.
+ */
+const HARMLESS =
+  /^(image\/(jpeg|png|gif|webp|avif)|audio\/(x-)?(aac|flac|m4a|mp4|mpeg|ogg|opus|wav|webm)|video\/(mp4|ogg|quicktime|webm))$/;
+const ANY_TYPE = "application/octet-stream";
+const MAX_VIEWS = 400;
+
+/** @type {Map<string, HTMLElement>} So that a reaction or an edit drops nothing that has been fetched. */
+const views = new Map();
+const addresses = new FinalizationRegistry(URL.revokeObjectURL);
+addEventListener("hashchange", () => views.clear());
+
+/**
+ * @template {HTMLImageElement | HTMLMediaElement} T
+ * @param {T} node
+ * @param {Blob[]} parts
+ * @param {string} type
+ */
+export function withSource(node, parts, type) {
+  node.src = URL.createObjectURL(new Blob(parts, { type: HARMLESS.test(type) ? type : ANY_TYPE }));
+  addresses.register(node, node.src);
+  return node;
+}
+
+/** @param {number} bytes */
+export function size(bytes) {
+  if (bytes < 1024) return `${bytes} B`;
+  return bytes < 1 << 20 ? `${bytes >> 10} KiB` : `${(bytes / (1 << 20)).toFixed(1)} MiB`;
+}
+
+/** @param {{name: string, bytes: number}} file */
+export function fileLabel({ name, bytes }) {
+  return h("div", "label", h("bdi", "name", name), h("small", "", size(bytes)));
+}
+
+/**
+ * @param {ShownFile} file
+ * @param {(index: number | null) => Promise<Blob>} readPiece With no index, it reads the thumbnail.
+ */
+function draw(file, readPiece) {
+  const { name, type, bytes, pixels } = file;
+  const kind = HARMLESS.test(type) ? type.split("/")[0] : "";
+  const bar = h("progress", { max: bytes || 1, value: 0, hidden: true, ariaLabel: "Downloaded" });
+  const readAll = reader(bytes, readPiece, (value) => Object.assign(bar, { value }));
+  const read = () => {
+    bar.hidden = false;
+    return readAll().finally(() => Object.assign(bar, { hidden: true }));
+  };
+  const save = async () => download(name, new Blob(await read()), ANY_TYPE);
+  const unfit = "This browser cannot show it. Save it, and open it with another program.";
+  const show = async () => {
+    const image = withSource(h("img", { alt: name }), await read(), type);
+    await image.decode().catch(() => Promise.reject(new Failed(unfit)));
+    dialog(name, () => [image, button("Save", save)]).className = "viewer";
+  };
+  const place = h("div", "media");
+  const play = async () => {
+    const player = h(kind === "video" ? "video" : "audio", { controls: true, ariaLabel: name });
+    player.setAttribute("playsinline", "");
+    player.onerror = () => fill(place, h("small", { role: "alert" }, unfit));
+    fill(place, withSource(player, await read(), type));
+    player.play().catch(() => {});
+  };
+  if (kind) {
+    const verb = kind === "image" ? "Show" : "Play";
+    const opener = button("", kind === "image" ? show : play, `opener ${kind}`);
+    opener.ariaLabel = `${verb} ${name}`;
+    fill(opener, h("span", "", kind === "image" ? verb : `▶ ${verb}`));
+    fill(place, opener);
+    if (pixels) {
+      // Its room is set aside at once, so that nothing moves when it comes.
+      const ratio = Math.min(3, Math.max(0.75, pixels[0] / pixels[1]));
+      place.style.setProperty("aspect-ratio", String(ratio));
+      const put = async (/** @type {Blob} */ jpeg) => {
+        const thumbnail = withSource(h("img", { alt: "" }), [jpeg], "image/jpeg");
+        await thumbnail.decode();
+        opener.prepend(thumbnail);
+      };
+      readPiece(null)
+        .then(put)
+        .catch(() => {});
+    }
+  }
+  const saver = Object.assign(button("Save", save, "quiet"), { ariaLabel: `Save ${name}` });
+  return h("div", "file", kind && place, h("div", "line", fileLabel(file), saver), bar);
+}
+
+/**
+ * @param {string} key
+ * @param {() => HTMLElement} make
+ */
+function view(key, make) {
+  const node = views.get(key) ?? make();
+  views.delete(key);
+  views.set(key, node);
+  for (const old of views.keys()) {
+    if (views.size <= MAX_VIEWS) break;
+    views.delete(old);
+  }
+  return node;
+}
+
+/**
+ * Nothing but the thumbnail, which is in the message, is fetched until the user asks.
+ * @param {import("./types").Message} message
+ */
+export function fileNode({ chat, seq, id, file }) {
+  const key = `${chat} ${seq} ${id}`;
+  if (!file) return void views.delete(key);
+  const readPiece = (/** @type {number | null} */ index) => {
+    const fetchIt = () => exchange({ fetch: { chat, at: { seq, id }, index } });
+    return index === null ? fetchIt() : inLane("save", fetchIt);
+  };
+  return view(key, () => draw(file, readPiece));
+}
+
+/** @param {import("./types").Unsent} item */
+export function waitingFileNode({ id, file }) {
+  return file && view(id, () => draw(file, (index) => exchange({ kept: { id, index } })));
+}
