@@ -92,7 +92,17 @@ impl Uploader {
         };
         self.tip = entry.sign(self.keys.signing());
         let (entry, (attempt, seals, hints, key_record, run)) = (entry.into(), Default::default());
-        let append = Append { attempt, entry, seals, hints, key_record, run, read_to: None, file };
+        let append = Append {
+            is_quiet: None,
+            attempt,
+            entry,
+            seals,
+            hints,
+            key_record,
+            run,
+            read_to: None,
+            file,
+        };
         let answer = self.ask(cluster, node, Request::Append(append));
         assert!(matches!(answer, Ok(Answer::Saved(_))), "{answer:?}");
     }

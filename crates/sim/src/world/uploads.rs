@@ -97,6 +97,7 @@ impl Upload {
         };
         entry.sign(keys.signing());
         let append = Append {
+            is_quiet: None,
             attempt: state.attempt,
             entry: entry.into(),
             seals: Vec::new(),
