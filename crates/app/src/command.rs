@@ -320,7 +320,7 @@ pub struct Send {
     pub file: Option<PathBuf>,
     // It gives readers an exact copy, which has no figure. It is off because a photo's position is
     // often someone's home. Turn it on where the original is wanted. See journal/files-on-a-device.md.
-    /// Leave in an image where it was made
+    /// Leave in a photo or a video where it was made
     #[arg(long, requires = "file")]
     #[serde(skip)]
     pub keep_location: bool,

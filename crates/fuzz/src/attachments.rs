@@ -3,11 +3,11 @@
 use lanternpost_client::{Attachment, FileInfo, Secret, StoredFile, image_type, remove_location};
 use lanternpost_crypto::{FileKey, Hash};
 
-/// Any name that is accepted is harmless, and no image grows.
+/// Any name that is accepted is harmless, and only an image is changed.
 pub fn check(input: &[u8]) -> bool {
     let mut clean = input.to_vec();
     remove_location(&mut clean);
-    assert!(clean.len() <= input.len() && (image_type(input).is_some() || clean == input));
+    assert!(image_type(input).is_some() || clean == input);
     let Some(attachment) = Attachment::decode(input) else { return clean != input };
     let name = &attachment.info.name;
     assert!(!name.is_empty() && !name.starts_with('.') && !name.contains(['/', '\n', '\x1b']));

@@ -4,7 +4,7 @@ import { all, exchange, Failed } from "./api.js";
 import { button, dialog, field, fill, form, h, input, notice } from "./dom.js";
 import { fileLabel, size, withSource } from "./file.js";
 import { canWriteIn } from "./model.js";
-import { imageType, keepFile, MAX_CAPTION_BYTES, MAX_FILE_BYTES } from "./pieces.js";
+import { identify, keepFile, MAX_CAPTION_BYTES, MAX_FILE_BYTES } from "./pieces.js";
 import { thumbnailOf } from "./thumbnail.js";
 import { isTouch } from "./touch.js";
 import { drafts, keepDraft, loadUnsent, newId } from "./unsent.js";
@@ -18,11 +18,11 @@ function choice(file) {
   const bar = h("progress", { max: bytes || 1, value: 0, hidden: true, ariaLabel: "Encrypted" });
   const node = h("div", "file chosen", fileLabel({ name, bytes }), bar);
   const look = async () => {
-    const image = await imageType(file);
+    const { image, video } = await identify(file);
     const small = image || file.type.startsWith("video/") ? await thumbnailOf(file) : undefined;
     if (small) node.prepend(withSource(h("img", { alt: "" }), [small.jpeg], "image/jpeg"));
-    node.classList.toggle("image", image !== "");
-    return { image, small };
+    node.classList.toggle("placed", image !== null || video);
+    return { image, video, small };
   };
   const looked = look().catch(() => undefined);
   if (file.type.startsWith("audio/")) {
@@ -31,9 +31,11 @@ function choice(file) {
 
   /** @param {boolean} keepsLocation */
   const keep = async (keepsLocation) => {
-    const { image, small } = (await looked) ?? (await look());
+    const { image, video, small } = (await looked) ?? (await look());
     const sent = image && !keepsLocation ? await exchange("remove_location", file) : file;
-    const hashes = await keepFile(id, sent, (value) => Object.assign(bar, { value }));
+    const hashes = await keepFile(id, sent, video && !keepsLocation, (value) =>
+      Object.assign(bar, { value }),
+    );
     if (small) await exchange({ keep: { id } }, small.jpeg);
     const info = { name, media_type: image || file.type, pixels: small?.pixels };
     return { info, bytes: sent.size, hashes };
@@ -84,7 +86,7 @@ function offer(chat, files, onSend) {
       sendAll()
         .then(close)
         .finally(() => removeEventListener("beforeunload", stay));
-    const location = h("label", "location", keeps, "Tell them where the photo was taken");
+    const location = h("label", "location", keeps, "Tell them where it was taken");
     const nodes = left.map((it) => it.node);
     return [form("Send", send, ...nodes, field("Caption", caption), location)];
   });

@@ -7,6 +7,7 @@ import { exchange } from "./api.js";
 const PIECE_BYTES = 1 << 20;
 export const MAX_FILE_BYTES = 100 * PIECE_BYTES;
 export const MAX_CAPTION_BYTES = 32 * 1024;
+const VIDEO_MARGIN_BYTES = 256;
 const AT_ONCE = 4;
 
 /**
@@ -33,23 +34,27 @@ async function eachPiece(bytes, onProgress, work) {
 }
 
 /**
- * The media type of an image, by its contents. Empty for any other file.
+ * What a file is, by its contents.
  * @param {Blob} file
+ * @returns {Promise<{image: string | null, video: boolean}>}
  */
-export async function imageType(file) {
-  return (await exchange("image_type", file.slice(0, 64))).text();
+export async function identify(file) {
+  return JSON.parse(await (await exchange("identify", file.slice(0, 64))).text());
 }
 
 /**
  * Has the device keep the file of the message `id`, and returns its pieces' hashes.
  * @param {string} id
  * @param {Blob} file
+ * @param {boolean} cleansVideo Whether it is a video that is to lose its position.
  * @param {Progress} onProgress
  */
-export function keepFile(id, file, onProgress) {
+export function keepFile(id, file, cleansVideo, onProgress) {
+  const [order, margin] = cleansVideo ? ["keep_without_location", VIDEO_MARGIN_BYTES] : ["keep", 0];
   return eachPiece(file.size, onProgress, async (index) => {
-    const piece = file.slice(index * PIECE_BYTES, (index + 1) * PIECE_BYTES);
-    return (await exchange({ keep: { id, index } }, piece)).text();
+    const start = index * PIECE_BYTES;
+    const piece = file.slice(Math.max(0, start - margin), start + PIECE_BYTES + margin);
+    return (await exchange({ [order]: { id, index } }, piece)).text();
   });
 }
 

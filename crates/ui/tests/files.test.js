@@ -11,6 +11,7 @@ import { killBrowser, Site } from "./site.js";
 /** @typedef {import("playwright-core").Page} Page */
 
 const PHOTO = readFileSync(new URL("../../client/tests/images/place.jpg", import.meta.url));
+const VIDEO = readFileSync(new URL("../../client/tests/images/place.mp4", import.meta.url));
 const site = new Site();
 before(async () => {
   await site.start();
@@ -93,10 +94,26 @@ for (const me of ["served", "browser"]) {
       await press(page, "Close");
 
       await choose(page, { name: "exact.jpg", mimeType: "image/jpeg", buffer: PHOTO });
-      await page.getByLabel("where the photo was taken").check();
+      await page.getByLabel("where it was taken").check();
       await confirm(page, "find me");
       await message(page, "find me").waitFor();
       assert(received().equals(PHOTO));
+    });
+
+    test("a video has lost its position, and plays in place", async () => {
+      // A second position lies across the end of the first piece.
+      const filler = Buffer.alloc(2 ** 20 - VIDEO.length - 9);
+      const buffer = Buffer.concat([VIDEO, filler, Buffer.from("+48.8584+002.2945/")]);
+      await choose(page, { name: "clip.mp4", mimeType: "video/mp4", buffer });
+      await confirm(page, "watch");
+      await message(page, "watch").locator("img").waitFor();
+      const blanked = buffer
+        .toString("latin1")
+        .replaceAll("+48.8584+002.2945", "+00.0000+000.0000");
+      assert(received().toString("latin1") === blanked);
+      await press(message(page, "watch"), "Play clip.mp4");
+      const player = message(page, "watch").locator("video");
+      await until(() => player.evaluate((it) => Reflect.get(it, "currentTime") > 0));
     });
 
     test("files are pasted and dropped", async () => {

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use lanternpost_client::{Attachment, ChatId, Error, MessageId, image_type, remove_location};
+use lanternpost_client::{
+    Attachment, ChatId, Error, MessageId, StoredFile, VIDEO_MARGIN_BYTES, image_type, is_video,
+    remove_location, remove_video_location,
+};
 use lanternpost_platform::unblock;
 use serde::Deserialize;
 
@@ -14,13 +17,15 @@ use crate::{App, Target};
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum FileOrder {
-    /// Gives the media type of the image that starts with these bytes, or nothing.
-    ImageType,
+    /// Says in JSON whether a file that starts so is a `video`, and which type of `image` it is.
+    Identify,
     /// Gives this image without its location.
     RemoveLocation,
     /// Keeps a piece of the file that the message `id` will carry, or else its thumbnail. Gives the
     /// piece's hash as text.
     Keep { id: MessageId, index: Option<u32> },
+    /// The same for a video that is to lose its position. The piece comes with its margins.
+    KeepWithoutLocation { id: MessageId, index: u32 },
     /// Gives back what was kept.
     Kept { id: MessageId, index: Option<u32> },
     /// Gives a piece of a message's file, or else its thumbnail.
@@ -31,7 +36,11 @@ impl App {
     /// Carries out a page's order.
     pub async fn exchange(&self, order: FileOrder, mut bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
         match order {
-            FileOrder::ImageType => Ok(image_type(&bytes).unwrap_or_default().into()),
+            FileOrder::Identify => {
+                let kind =
+                    serde_json::json!({"image": image_type(&bytes), "video": is_video(&bytes)});
+                Ok(kind.to_string().into())
+            }
             FileOrder::RemoveLocation => {
                 Attachment::check_limits(bytes.len() as u64, "")?;
                 let clean = move || {
@@ -42,6 +51,12 @@ impl App {
             }
             FileOrder::Keep { id, index } => {
                 Ok(self.keep_piece(id, index.unwrap_or(THUMBNAIL), bytes).await?.to_string().into())
+            }
+            FileOrder::KeepWithoutLocation { id, index } => {
+                remove_video_location(&mut bytes);
+                bytes.drain(..if index > 0 { VIDEO_MARGIN_BYTES.min(bytes.len()) } else { 0 });
+                bytes.truncate(StoredFile::PIECE_BYTES);
+                Ok(self.keep_piece(id, index, bytes).await?.to_string().into())
             }
             FileOrder::Kept { id, index } => self.kept_piece(id, index.unwrap_or(THUMBNAIL)).await,
             FileOrder::Fetch { chat, at, index } => {

@@ -69,13 +69,19 @@ fn files_of_every_size_reach_the_reader_a_new_device_and_a_recovered_one() -> Re
 }
 
 #[test]
-fn a_photo_loses_its_location_unless_that_is_wanted() -> Result<()> {
+fn a_photo_or_a_video_loses_its_location_unless_that_is_wanted() -> Result<()> {
     let World { stage: _stage, alice, bob, .. } = world()?;
     let tells = |photo: &[u8]| photo.windows(11).any(|it| it == b"Hiddenville");
     let id = send(&alice, "misnamed.txt", PHOTO, &["@bob"])?;
     assert!(tells(PHOTO) && !tells(&download(&bob, "@alice", &id)?));
     let shown = bob.run(&["sync"])?.done()?.last()?["file"].clone();
     assert_eq!((&shown["type"], &shown["pixels"]), (&json!("image/jpeg"), &json!([32, 48])));
+    let png = include_bytes!("../../../client/tests/images/place.png");
+    assert!(!tells(&download(&bob, "@alice", &send(&alice, "a.png", png, &["@bob"])?)?));
+    assert!(bob.run(&["sync"])?.done()?.last()?["file"]["pixels"].is_array(), "it is damaged");
+    let video = |position: &[u8]| [&b"\0\0\0\x08ftyp"[..], &noise(MIB - 17), position].concat();
+    let id = send(&alice, "a.mp4", &video(b"+48.8584+002.2945/"), &["@bob"])?;
+    assert!(download(&bob, "@alice", &id)? == video(b"+00.0000+000.0000/"));
     let id = send(&alice, "photo.jpg", PHOTO, &["@bob", "--keep-location"])?;
     assert_eq!(download(&bob, "@alice", &id)?, PHOTO);
     Ok(())

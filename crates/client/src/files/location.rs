@@ -1,4 +1,4 @@
-//! Takes out of an image where it was made. Its pixels, colours and orientation stay as they are.
+//! Takes out of an image or a video where it was made. Its pixels, colours and orientation stay as they are.
 //!
 //! One file can hold several images and a video, each with its own records, and containers differ in
 //! how they point to those. So records are found by their own signatures, wherever they lie, and
@@ -7,6 +7,9 @@
 use std::ops::Range;
 
 use memchr::memmem;
+
+/// The longest record of a position that is found in a video.
+pub const VIDEO_MARGIN_BYTES: usize = 256;
 
 const GPS_TAG: usize = 0x8825;
 const IPTC_TAG: usize = 0x83bb;
@@ -33,10 +36,10 @@ pub fn image_type(start: &[u8]) -> Option<&'static str> {
 
 /// Removes an image's GPS data, and the places that its XMP and IPTC records name. Any other file
 /// stays as it is.
-pub fn remove_location(file: &mut Vec<u8>) {
+pub fn remove_location(file: &mut [u8]) {
     match image_type(file) {
         None => {}
-        Some("image/png") => *file = clean_png(file),
+        Some("image/png") => blank_png_chunks(file),
         Some("image/jpeg") => {
             at_each(file, b"\xff\xd8\xff", blank_jpeg_segments);
             blank_records(file);
@@ -62,13 +65,45 @@ fn blank_records(bytes: &mut [u8]) {
         }
         end
     });
-    // The video in a motion photo has its position as text, after a length and a language.
-    at_each(bytes, b"\xa9xyz\0", |bytes| {
-        let is_position = |it: &&mut u8| it.is_ascii_digit() || b"+-.".contains(it);
-        let position = bytes.iter_mut().skip(8).take_while(is_position);
-        position.filter(|it| it.is_ascii_digit()).for_each(|digit| *digit = b'0');
-        0
-    });
+    // A motion photo ends with a video.
+    remove_video_location(bytes);
+}
+
+/// Whether a file that starts so is of the family of MP4 and QuickTime, as phones' videos are.
+pub fn is_video(start: &[u8]) -> bool {
+    start.get(4..8) == Some(b"ftyp") && image_type(start).is_none()
+}
+
+/// Removes the position from any stretch of a video. A record may be missed within
+/// [`VIDEO_MARGIN_BYTES`] of a cut, so give it that much more on either side.
+pub fn remove_video_location(bytes: &mut [u8]) {
+    // Phones write it as ISO 6709 has it: `+48.8584+002.2945/`, perhaps with a height.
+    let mut end = 0;
+    while let Some(gap) = memchr::memchr(b'/', &bytes[end..]) {
+        let before = &mut bytes[end..end + gap];
+        end += gap + 1;
+        let is_numeric = |it: &&u8| it.is_ascii_digit() || b"+-.".contains(it);
+        let length = before.iter().rev().take(VIDEO_MARGIN_BYTES).take_while(is_numeric).count();
+        let numbers = before[gap - length..].split_mut(|it| b"+-".contains(it)).skip(1);
+        let mut numbers = numbers.skip_while(|it| it.get(2) != Some(&b'.'));
+        if let Some((latitude, longitude @ [_, _, _, b'.', ..])) =
+            numbers.next().zip(numbers.next())
+        {
+            let all = [latitude, longitude].into_iter().chain(numbers).flatten();
+            all.filter(|it| it.is_ascii_digit()).for_each(|digit| *digit = b'0');
+        }
+    }
+    // FFmpeg writes a box of 3GPP's.
+    let mut from = 0;
+    while let Some(at) = memmem::find(&bytes[from..], b"loci\0\0\0\0").map(|gap| from + gap) {
+        from = at + 8;
+        if let Some(&[0, 0, 0, length]) = bytes[..at].last_chunk()
+            && let Some(body) = bytes.get_mut(at + 4..at - 4 + usize::from(length))
+        {
+            body.fill(0);
+            bytes[at..at + 4].copy_from_slice(b"free");
+        }
+    }
 }
 
 /// Gives `act` the bytes from each `signature` on. It says how many of them it has dealt with.
@@ -100,31 +135,28 @@ fn blank_jpeg_segments(image: &mut [u8]) -> usize {
     at.min(image.len())
 }
 
-/// Its chunks have checksums, and its texts may be compressed. So those that can hold a place go whole.
-fn clean_png(file: &[u8]) -> Vec<u8> {
-    let (mut clean, mut rest) = (file[..8].to_vec(), &file[8..]);
-    while let Some(length) = rest.first_chunk().map(|it| u32::from_be_bytes(*it) as usize)
-        && let Some((chunk, after)) = rest.split_at_checked(length.saturating_add(12))
+/// Its chunks have checksums, and its texts may be compressed. So a text that can hold a place becomes
+/// a blank chunk of a private kind, which readers skip.
+fn blank_png_chunks(file: &mut [u8]) {
+    let mut at = 8;
+    while let Some(length) = file[at..].first_chunk().map(|it| u32::from_be_bytes(*it) as usize)
+        && let Some(chunk) = file[at + 4..].get_mut(..length.saturating_add(8))
     {
-        rest = after;
-        let (kind, body, start) = (&chunk[4..8], &chunk[8..], clean.len());
+        let (checked, checksum) = chunk.split_at_mut(4 + length);
+        let (kind, body) = checked.split_at_mut(4);
+        at += length + 12;
         let keywords: [&[u8]; 3] = [b"XML:com.adobe.xmp", b"Raw profile type", b"exif:GPS"];
-        if matches!(kind, b"tEXt" | b"zTXt" | b"iTXt")
-            && keywords.iter().any(|it| body.starts_with(it))
-        {
-            continue;
+        match &*kind {
+            b"eXIf" => blank_records(body),
+            b"tEXt" | b"zTXt" | b"iTXt" if keywords.iter().any(|it| body.starts_with(it)) => {
+                kind.copy_from_slice(b"blNk");
+                body.fill(0);
+            }
+            _ => continue,
         }
-        clean.extend_from_slice(chunk);
-        if kind == b"eXIf" {
-            let (checked, checksum) = clean[start + 4..].split_at_mut(4 + length);
-            blank_records(checked);
-            checksum.copy_from_slice(&crc32fast::hash(checked).to_be_bytes());
-        }
+        checksum.copy_from_slice(&crc32fast::hash(checked).to_be_bytes());
     }
-    let end = clean.len();
-    clean.extend_from_slice(rest);
-    blank_records(&mut clean[end..]);
-    clean
+    blank_records(&mut file[at..]);
 }
 
 /// What may be a TIFF structure, as Exif is. Its offsets count from its start.

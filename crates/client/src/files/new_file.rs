@@ -5,19 +5,39 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Attachment, FileInfo, StoredFile, image_type, remove_location};
+use super::{
+    Attachment, FileInfo, StoredFile, VIDEO_MARGIN_BYTES, image_type, is_video, remove_location,
+    remove_video_location,
+};
 use crate::{Content, Error};
 
 type Read = dyn Fn(Range<usize>) -> Result<Vec<u8>, Error> + Send + Sync;
 
-/// What becomes of an image's record of where it was made.
+/// What becomes of an image's or a video's record of where it was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Location {
     /// It is [taken out](remove_location).
     #[default]
     Remove,
-    /// The image is sent byte for byte.
+    /// The file is sent byte for byte.
     Keep,
+}
+
+impl Location {
+    /// A video loses its position piece by piece, so that it need not be in memory.
+    fn apply(self, start: &[u8], file_bytes: u64, read: Arc<Read>) -> Arc<Read> {
+        if self == Self::Keep || !is_video(start) {
+            return read;
+        }
+        Arc::new(move |span| {
+            let from = span.start.saturating_sub(VIDEO_MARGIN_BYTES);
+            let mut wider = read(from..(span.end + VIDEO_MARGIN_BYTES).min(file_bytes as usize))?;
+            remove_video_location(&mut wider);
+            wider.drain(..span.start - from);
+            wider.truncate(span.len());
+            Ok(wider)
+        })
+    }
 }
 
 /// A file that is to be sent, and what its message will say.
@@ -46,7 +66,8 @@ impl NewFile {
         let image = image_type.map(|_| contents.clone());
         let media_type = image_type.unwrap_or(FileInfo::ANY_TYPE).to_owned();
         let info = FileInfo { name: name.to_owned(), media_type, pixels: None };
-        let read = Arc::new(move |span: Range<usize>| Ok(contents[span].to_vec()));
+        let start = contents.clone();
+        let read = location.apply(&start, bytes, Arc::new(move |span| Ok(contents[span].to_vec())));
         Ok(Self { info, caption: String::new(), thumbnail: Bytes::new(), image, bytes, read })
     }
 
@@ -76,6 +97,7 @@ impl NewFile {
             piece.truncate(span.len());
             file.read_exact_at(&mut piece, span.start as u64).map_err(&failed).map(|()| piece)
         });
+        let read = location.apply(&start, bytes, read);
         Ok(Self { bytes, read, ..Self::new(&name, Vec::new(), location)? })
     }
 
