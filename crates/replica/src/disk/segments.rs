@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use super::{DiskError, FSYNC, RUN_BYTES, read_twice, sync_folder};
+use super::{DiskError, FSYNC, RUN_BYTES, paced, read_twice, sync_folder};
 
 const SEGMENT_BYTES: u64 = 1 << 30;
 
@@ -139,10 +139,14 @@ impl Segments {
         let (segment, mut file) = self.last_segment()?;
         let end = file.metadata()?.len();
         appended.push((self.path(segment), end));
-        file.write_all(&batch.bytes)?;
-        if FSYNC {
-            // After a failed sync nothing is known of the file, whatever the cause.
-            file.sync_data().map_err(|error| DiskError::Failed(error.to_string()))?;
+        for step in batch.bytes.chunks(*paced::STEP_BYTES) {
+            file.write_all(step)?;
+            if FSYNC {
+                file.sync_data().map_err(paced::failed)?;
+            }
+            if let Some(us) = paced::knob("TRIAL_REST") {
+                std::thread::sleep(std::time::Duration::from_micros(us as u64));
+            }
         }
         let placed = |run: Run| Run { segment, offset: end + run.offset, ..run };
         Ok(batch.closed.into_iter().map(placed).collect())

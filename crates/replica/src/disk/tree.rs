@@ -23,6 +23,7 @@ use lsm_tree::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::cached::{CachedTables, Opener};
+use super::paced::TablePacer;
 use super::turn::Turn;
 use super::{DiskError, Pairs, read_twice, strays};
 
@@ -54,6 +55,7 @@ pub(super) struct Tree {
     compacting: Mutex<()>,
     /// It is taken after `compacting`.
     turn: Turn,
+    pacer: TablePacer,
     /// The tables that a reader may have been given, and perhaps some that are gone.
     published: Mutex<BTreeSet<u64>>,
     /// Holds nothing.
@@ -191,6 +193,9 @@ impl Tree {
         };
         let tree = catch_unwind(open).map_err(DiskError::from_recovery)??;
         seqno.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
+        let AnyTree::Standard(inner) = &tree else { unreachable!("no values are kept apart") };
+        let pacer = TablePacer::new(dir.join("tables"), inner.table_id_counter.clone());
+        turn.pace_by(pacer.clone());
         let no_cache = Arc::new(Cache::with_capacity_bytes(0));
         let opener = Opener::new(tree.id(), tree.tree_config().cache.clone())
             .map_err(|error| DiskError::Failed(format!("/dev/null: {error}")))?;
@@ -200,6 +205,7 @@ impl Tree {
             opener,
             compacting: Mutex::default(),
             turn,
+            pacer,
             published: Mutex::new(tree.current_version().iter_tables().map(Table::id).collect()),
             no_cache,
             tree,
@@ -223,8 +229,9 @@ impl Tree {
     }
 
     fn add_table(&self, sorted: Changes) -> Result<(), DiskError> {
-        let mut table = self.tree.ingestion()?;
+        let (mut table, mut pacer) = (self.tree.ingestion()?, self.pacer.clone());
         for (key, change) in sorted {
+            pacer.count(key.len() + if let Change::Put(it) = &change { it.len() } else { 0 })?;
             match change {
                 Change::Put(value) => table.write(&key[..], value)?,
                 Change::Delete => table.write_tombstone(&key[..])?,
@@ -238,6 +245,9 @@ impl Tree {
 
     /// Does one step of compaction, and says whether there was one to do.
     pub(super) fn compact(&self) -> Result<bool, DiskError> {
+        if super::paced::knob("TRIAL_IDLE").is_some() {
+            return Ok(false);
+        }
         self.tidy_after(self.merge_tables())
     }
 

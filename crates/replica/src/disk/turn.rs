@@ -11,6 +11,7 @@ use std::thread::{self, ThreadId};
 use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
 
 use super::DiskError;
+use super::paced::TablePacer;
 
 #[derive(Clone, Default)]
 pub(super) struct Turn(Arc<(Mutex<State>, Condvar)>);
@@ -19,7 +20,11 @@ pub(super) struct Turn(Arc<(Mutex<State>, Condvar)>);
 struct State {
     holder: Option<ThreadId>,
     is_closed: bool,
+    pacer: Option<TablePacer>,
 }
+
+/// Watches one merge.
+struct Merge(Turn, Option<TablePacer>);
 
 impl Turn {
     /// Runs `work` in its turn.
@@ -31,6 +36,11 @@ impl Turn {
         let outcome = catch_unwind(AssertUnwindSafe(work));
         self.give_back();
         outcome.unwrap_or_else(|stop| Err(*stop.downcast().unwrap_or_else(|it| resume_unwind(it))))
+    }
+
+    /// Has later merges paced.
+    pub(super) fn pace_by(&self, pacer: TablePacer) {
+        self.state().pacer = Some(pacer);
     }
 
     /// Gives no one another turn.
@@ -71,17 +81,20 @@ impl Factory for Turn {
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
         self.give_back();
-        Box::new(self.clone())
+        Box::new(Merge(self.clone(), self.state().pacer.clone()))
     }
 }
 
-impl CompactionFilter for Turn {
-    fn filter_item(&mut self, _: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
+impl CompactionFilter for Merge {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
+        if let Some(pacer) = &mut self.1 {
+            pacer.count(item.key().len() + item.value()?.len()).map_err(std::io::Error::other)?;
+        }
         Ok(Verdict::Keep)
     }
 
     /// It can return no error, so it unwinds to [`Turn::during`]. The library holds no lock here.
     fn finish(self: Box<Self>) {
-        self.take().unwrap_or_else(|error| resume_unwind(Box::new(error)));
+        self.0.take().unwrap_or_else(|error| resume_unwind(Box::new(error)));
     }
 }
