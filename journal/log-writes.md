@@ -36,7 +36,24 @@ on a full disk. The log thread went from 51-54 to 40-44 µs a message.
 
 Since [bug 61](bug-61-planted-batch.md), each purge fills about four files with zeros. Synced whole, they held the log's own syncs for 8 to 32 ms, on all nodes at once.
 The zeros are now synced every 256 KiB. A trial of that on `ed98e36`, at 10,000 sends a second for 6 s, took the p99 from 22-31 ms to 12-17 ms in four runs each.
-Over 29 s it was still 25 ms, because compaction and regrouping stall the log too. Those writes are not paced yet.
+Over 29 s it was still 25 ms, because compaction and regrouping stall the log too.
+
+## Pacing the other writes
+Segments and tables are now synced every 256 KiB as well, which covers flushes, compaction and regrouping. `lsm-tree` syncs a table only at its end, and gives out no file. So its
+compaction filter counts the bytes, and the newest tables are opened again by name. The scrub only reads.
+
+The commit "Try pacing and staggering background writes, behind switches" has all the variants. Each ran `versus steady` for 36 s, three times in turn, with three nodes on one disk. No run was void or had a violation.
+
+| Variant | p99, ms | p99.9, ms | µs a message |
+|---|---|---|---|
+| Paced zeros alone | 22.6, 23.6, 18.8 | 42, 51, 35 | 306-314 |
+| **Every write paced** | **18.0, 18.2, 15.8** | **29, 24, 21** | 312-313 |
+| Each node flushes at another size | 20.2, 18.9, 21.2 | 26, 25, 73 | 309-310 |
+| Both, and 2 ms of rest after each step of a segment | 17.4, 21.1, 14.2 | 26, 64, 19 | 313-317 |
+| No flush at all, as a floor | 16.6, 13.1, 12.6 | 24, 16, 16 | 294 |
+
+Pacing took 3 to 5 ms off the p99 in each round, which is a little over half of what background writes cost. We expected more from staggering, since a majority would then be clear at each moment. It gave the two worst tails.
+These nodes share a disk, so that may only spread the harm, and separate disks were not tried. The floor shows that the goal of 10 ms is out of reach here by pacing: the median alone is 7.5 ms, and [the beat](keeping-a-beat.md) is much of that.
 
 ## A lagging replica
 A node that is away pins every log file, and `raft-engine` answers that by copying live entries forward. No

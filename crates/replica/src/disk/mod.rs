@@ -12,7 +12,7 @@ mod layout;
 mod log_file;
 mod manifest;
 mod memory;
-pub(crate) mod paced;
+mod paced;
 mod recent;
 mod regroup;
 mod salvage;

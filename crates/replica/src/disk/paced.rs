@@ -6,16 +6,10 @@ use std::path::PathBuf;
 
 use lsm_tree::SequenceNumberCounter;
 
-use super::{DiskError, FSYNC};
-
-/// Trial only.
-pub(crate) fn knob(name: &str) -> Option<usize> {
-    std::env::var(name).ok()?.parse().ok()
-}
+use super::FSYNC;
 
 /// How much is written between syncs.
-pub(super) static STEP_BYTES: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| knob("TRIAL_STEP").unwrap_or(1 << 30) << 10);
+pub(super) const STEP_BYTES: usize = 256 << 10;
 /// A table that is being written is among so many of the newest, since others are made beside it.
 const NEWEST_TABLES: u64 = 3;
 
@@ -35,9 +29,9 @@ impl TablePacer {
     }
 
     /// Counts bytes that go into a table, and syncs that if they complete a step.
-    pub(super) fn count(&mut self, bytes: usize) -> Result<(), DiskError> {
+    pub(super) fn count(&mut self, bytes: usize) -> io::Result<()> {
         self.unsynced_bytes += bytes;
-        if self.unsynced_bytes < *STEP_BYTES || !FSYNC {
+        if self.unsynced_bytes < STEP_BYTES || !FSYNC {
             return Ok(());
         }
         self.unsynced_bytes = 0;
@@ -45,17 +39,12 @@ impl TablePacer {
         for id in next.saturating_sub(NEWEST_TABLES)..next {
             // One that can't be opened is gone, or else is synced at its end.
             let Ok(file) = File::open(self.folder.join(id.to_string())) else { continue };
-            let table = (id, file.metadata().map_err(failed)?.len());
+            let table = (id, file.metadata()?.len());
             if !earlier.contains(&table) {
-                file.sync_data().map_err(failed)?;
+                file.sync_data()?;
             }
             self.synced.push(table);
         }
         Ok(())
     }
-}
-
-/// After a failed sync nothing is known of the file, whatever the cause.
-pub(super) fn failed(error: io::Error) -> DiskError {
-    DiskError::Failed(error.to_string())
 }

@@ -139,13 +139,11 @@ impl Segments {
         let (segment, mut file) = self.last_segment()?;
         let end = file.metadata()?.len();
         appended.push((self.path(segment), end));
-        for step in batch.bytes.chunks(*paced::STEP_BYTES) {
+        for step in batch.bytes.chunks(paced::STEP_BYTES) {
             file.write_all(step)?;
             if FSYNC {
-                file.sync_data().map_err(paced::failed)?;
-            }
-            if let Some(us) = paced::knob("TRIAL_REST") {
-                std::thread::sleep(std::time::Duration::from_micros(us as u64));
+                // After a failed sync nothing is known of the file, whatever the cause.
+                file.sync_data().map_err(|error| DiskError::Failed(error.to_string()))?;
             }
         }
         let placed = |run: Run| Run { segment, offset: end + run.offset, ..run };

@@ -237,7 +237,6 @@ impl StateStore for State {
     }
 
     fn regroup(&self, slots: &[Slot], tiers: Tiers, room: u64) -> Result<Regrouped, DiskError> {
-        let slots = if super::paced::knob("TRIAL_IDLE").is_some() { &[] } else { slots };
         self.regroup_step(slots, tiers, room)
     }
 

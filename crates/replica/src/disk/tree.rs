@@ -245,9 +245,6 @@ impl Tree {
 
     /// Does one step of compaction, and says whether there was one to do.
     pub(super) fn compact(&self) -> Result<bool, DiskError> {
-        if super::paced::knob("TRIAL_IDLE").is_some() {
-            return Ok(false);
-        }
         self.tidy_after(self.merge_tables())
     }
 

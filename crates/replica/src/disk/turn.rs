@@ -88,7 +88,7 @@ impl Factory for Turn {
 impl CompactionFilter for Merge {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
         if let Some(pacer) = &mut self.1 {
-            pacer.count(item.key().len() + item.value()?.len()).map_err(std::io::Error::other)?;
+            pacer.count(item.key().len() + item.value()?.len())?;
         }
         Ok(Verdict::Keep)
     }

@@ -113,13 +113,6 @@ pub fn host_config(settings: &Settings) -> Config {
     let mut tuning = settings.tuning.clone();
     tuning.flush_after_bytes =
         tuning.flush_after_bytes.min(settings.limits.memory_share(32) as u64);
-    if std::env::var("TRIAL_STAGGER").is_ok() {
-        let share = u64::from(std::process::id()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58;
-        tuning.flush_after_bytes -= tuning.flush_after_bytes * share / 160;
-    }
-    if std::env::var("TRIAL_NO_FLUSH").is_ok() {
-        (tuning.flush_after_bytes, tuning.flush_every_ms) = (4 << 30, 600_000);
-    }
     tuning.recent_history_bytes = tuning.recent_history_bytes.min(settings.limits.memory_share(8));
     tuning.retain_log_bytes = tuning.retain_log_bytes.min(settings.limits.memory_share(1) as u64);
     Config {
