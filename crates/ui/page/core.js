@@ -1,5 +1,6 @@
 /* @ts-self-types="./core.d.ts" */
 import { newRecord, readRecord, writeRecord } from './keystore.js';
+import { readPiece, removePieces, writePiece } from './spool.js';
 
 
 /**
@@ -23,6 +24,28 @@ export class Device {
         wasm.__wbg_device_free(ptr, 0);
     }
     /**
+     * Carries out an order about a file, given as JSON. It gives nothing if the device stops first,
+     * so that the tab takes the order to the next worker.
+     * @param {string} order
+     * @param {Uint8Array | number[]} bytes
+     * @returns {Promise<Uint8Array | undefined>}
+     */
+    exchange(order, bytes) {
+        let ptr0, len0, ptr1, len1;
+        try {
+            ptr0 = passStringToWasm0(order, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+            len0 = WASM_VECTOR_LEN;
+            ptr1 = passArray8ToWasm0(bytes, wasm.__wbindgen_malloc);
+            len1 = WASM_VECTOR_LEN;
+        } catch (e) {
+            if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+            if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+            throw e;
+        }
+        const ret = wasm.device_exchange(this.__wbg_ptr, ptr0, len0, ptr1, len1);
+        return ret;
+    }
+    /**
      * Runs a closing tab's last commands, given as a JSON list.
      * @param {string} commands
      */
@@ -33,6 +56,15 @@ export class Device {
         if (ret[1]) {
             throw takeFromExternrefTable0(ret[0]);
         }
+    }
+    /**
+     * What `notification` needs for previews, encrypted. Nothing if the caller `has_last` and that still holds.
+     * @param {boolean} has_last
+     * @returns {Promise<Uint8Array | undefined>}
+     */
+    preview_keys(has_last) {
+        const ret = wasm.device_preview_keys(this.__wbg_ptr, has_last);
+        return ret;
     }
     /**
      * Drops the connections, and dials at once.
@@ -179,6 +211,28 @@ export class Store {
     }
 }
 if (Symbol.dispose) Store.prototype[Symbol.dispose] = Store.prototype.free;
+
+/**
+ * The notification for a push message, as JSON. `sealed` is from `Device.preview_keys`, or empty.
+ * @param {Uint8Array | number[]} message
+ * @param {Uint8Array | number[]} sealed
+ * @returns {Promise<string>}
+ */
+export function notification(message, sealed) {
+    let ptr0, len0, ptr1, len1;
+    try {
+        ptr0 = passArray8ToWasm0(message, wasm.__wbindgen_malloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passArray8ToWasm0(sealed, wasm.__wbindgen_malloc);
+        len1 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.notification(ptr0, len0, ptr1, len1);
+    return ret;
+}
 
 export function start() {
     wasm.start();
@@ -569,6 +623,10 @@ function __wbg_get_imports() {
             const ret = Math.random();
             return ret;
         },
+        __wbg_readPiece_023ef251412c197f: function(arg0, arg1, arg2) {
+            const ret = readPiece(getStringFromWasm0(arg0, arg1), arg2 >>> 0);
+            return ret;
+        },
         __wbg_readRecord_ac800df44a9f8cc0: function() { return handleError(function () {
             const ret = readRecord();
             return ret;
@@ -579,6 +637,10 @@ function __wbg_get_imports() {
         }, arguments); },
         __wbg_removeEntry_e82d50f7a1705cba: function(arg0, arg1, arg2) {
             const ret = arg0.removeEntry(getStringFromWasm0(arg1, arg2));
+            return ret;
+        },
+        __wbg_removePieces_39d4892bf65e2f58: function(arg0, arg1) {
+            const ret = removePieces(getStringFromWasm0(arg0, arg1));
             return ret;
         },
         __wbg_require_9a7d8cc2e1d275c0: function() { return handleError(function () {
@@ -705,6 +767,10 @@ function __wbg_get_imports() {
             const ret = arg0.wrapped;
             return ret;
         },
+        __wbg_writePiece_179ae5ee68e38134: function(arg0, arg1, arg2, arg3) {
+            const ret = writePiece(getStringFromWasm0(arg0, arg1), arg2 >>> 0, arg3);
+            return ret;
+        },
         __wbg_writeRecord_47deb444dd8cf388: function() { return handleError(function (arg0) {
             const ret = writeRecord(arg0);
             return ret;
@@ -714,17 +780,17 @@ function __wbg_get_imports() {
             return ret;
         }, arguments); },
         __wbindgen_generic_0000000000000001: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 112, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 123, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959);
             return ret;
         },
         __wbindgen_generic_0000000000000002: function(arg0, arg1) {
             // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [NamedExternref("MessageEvent")], shim_idx: 2, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hb21dafa70d67ceff);
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h39bc26b01bea7cc0);
             return ret;
         },
         __wbindgen_generic_0000000000000003: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 276, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 287, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412);
             return ret;
         },
@@ -763,6 +829,19 @@ function __wbg_get_imports() {
             const ret = Store.__wrap(arg0);
             return ret;
         },
+        __wbindgen_generic_000000000000000a: function(arg0, arg1) {
+            let deferred0_0;
+            let deferred0_1;
+            try {
+                deferred0_0 = arg0;
+                deferred0_1 = arg1;
+                // Cast intrinsic for `String -> Externref`.
+                const ret = getStringFromWasm0(arg0, arg1);
+                return ret;
+            } finally {
+                wasm.__wbindgen_free(deferred0_0, deferred0_1, 1);
+            }
+        },
         __wbindgen_init_externref_table: function() {
             const table = wasm.__wbindgen_externrefs;
             table.set(0, undefined);
@@ -782,8 +861,8 @@ function wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg
     wasm.wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg1);
 }
 
-function wasm_bindgen__convert__closures_____invoke__hb21dafa70d67ceff(arg0, arg1, arg2) {
-    wasm.wasm_bindgen__convert__closures_____invoke__hb21dafa70d67ceff(arg0, arg1, arg2);
+function wasm_bindgen__convert__closures_____invoke__h39bc26b01bea7cc0(arg0, arg1, arg2) {
+    wasm.wasm_bindgen__convert__closures_____invoke__h39bc26b01bea7cc0(arg0, arg1, arg2);
 }
 
 function wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959(arg0, arg1, arg2) {
