@@ -44,6 +44,8 @@ pub struct Tuning {
     pub flush_after_bytes: u64,
     /// How much flushed history the shards that a node leads keep in memory, for devices that return.
     pub recent_history_bytes: usize,
+    /// How much memory keeps the values that a node's replicas have read lately.
+    pub row_cache_bytes: usize,
     /// How much log a node keeps for replicas that are behind. Past it, they get a copy instead.
     /// Its index takes up to a tenth as much memory.
     pub retain_log_bytes: u64,
@@ -78,6 +80,7 @@ impl Default for Tuning {
             flush_every_ms: 30_000,
             flush_after_bytes: 32 << 20,
             recent_history_bytes: 512 << 20,
+            row_cache_bytes: 1 << 30,
             retain_log_bytes: 1 << 30,
             regroup_after_bytes: 2 << 20,
             regroup_growth: 32,

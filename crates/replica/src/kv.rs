@@ -3,9 +3,10 @@
 mod attempt;
 mod lent;
 mod pinned;
+mod rows;
 mod tail;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::{Bound, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -18,6 +19,7 @@ pub(crate) use self::attempt::Read;
 pub use self::attempt::{Load, Loaded};
 pub(crate) use self::lent::{KeyRead, Lent};
 pub(crate) use self::pinned::Pinned;
+use self::rows::Rows;
 use self::tail::Tail;
 use crate::disk::{Keys, Miss, Records, Slot, StateStore};
 use crate::{DiskError, MemoryDisk};
@@ -33,6 +35,7 @@ thread_local! {
 /// can only [miss](Kv::has_missed). Any other read that fails comes back empty, and the host throws
 /// away whatever was computed from it along with this `Kv`.
 pub struct Kv {
+    rows: RefCell<Rows>,
     fresh: Keys,
     sealed: Arc<Keys>,
     history: History,
@@ -88,7 +91,9 @@ pub(crate) struct Damage {
 impl Kv {
     /// An empty store that is never flushed, for testing a machine alone.
     pub fn in_memory() -> Self {
-        Self::new(MemoryDisk::new().disk().state, 0)
+        let mut kv = Self::new(MemoryDisk::new().disk().state, 0);
+        kv.keep_rows(1 << 20);
+        kv
     }
 
     /// Runs `change` as a host makes a dry run, for testing [`Machine::undo`](crate::Machine::undo).
@@ -98,8 +103,18 @@ impl Kv {
 
     /// The value under `key`.
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
+        if let Some(value) = self.rows.borrow().get(key) {
+            return value;
+        }
+        let value = self.look_up(key)?;
+        self.rows.borrow_mut().keep(key, &value);
+        value
+    }
+
+    /// `None` if the read has missed or failed.
+    fn look_up(&self, key: &[u8]) -> Option<Option<Bytes>> {
         if let Some(recent) = self.fresh.get(key).or_else(|| self.sealed.get(key)) {
-            return recent.clone();
+            return Some(recent.clone());
         }
         let shared = &self.history.0;
         let outcome = match attempt::get(&*shared.store, shared.slot, key) {
@@ -107,7 +122,7 @@ impl Kv {
             Err(Miss) if attempt::is_on() => return None,
             Err(Miss) => self.wait_for(|store| store.get(shared.slot, key)),
         };
-        shared.checked(outcome).ok().flatten()
+        shared.checked(outcome).ok()
     }
 
     /// Sets the value under `key`, which must be shorter than 60,000 bytes.
@@ -205,6 +220,7 @@ impl Kv {
         let (tail, lost, failure, damage) = Default::default();
         let shared = Shared { slot, store, tail, lost, failure, damage };
         Self {
+            rows: RefCell::new(Rows::new()),
             fresh: Keys::new(),
             sealed: Arc::default(),
             history: History(Arc::new(shared)),
@@ -213,6 +229,11 @@ impl Kv {
             written: Vec::new(),
             blocking_reads: Cell::new(0),
         }
+    }
+
+    /// Sets how much memory may hold the values that were read lately.
+    pub(crate) fn keep_rows(&mut self, bytes: usize) {
+        self.rows.get_mut().resize(bytes);
     }
 
     /// Runs `look` without waiting for the disk. If it misses, the error is what to load for it.
@@ -277,6 +298,9 @@ impl Kv {
             self.written.clear();
         }
         while let Some(write) = self.written.pop() {
+            if let Write::Key(key, _) = &write {
+                self.rows.get_mut().forget(key);
+            }
             match write {
                 Write::Key(key, Some(earlier)) => drop(self.fresh.insert(key, earlier)),
                 Write::Key(key, None) => drop(self.fresh.remove(&key)),
@@ -287,6 +311,7 @@ impl Kv {
     }
 
     fn set(&mut self, key: &[u8], value: Option<Bytes>) {
+        self.rows.get_mut().forget(key);
         let key = Bytes::copy_from_slice(key);
         let written = self.may_undo().then(|| key.clone());
         let earlier = self.fresh.insert(key, value);

@@ -276,6 +276,16 @@ impl<M: Machine> RaftHost<M> {
         for machine in self.groups.values_mut().filter_map(|group| group.machine.as_mut()) {
             machine.share(&cx.shared.machines, replicas);
         }
+        self.share_row_cache(cx);
+    }
+
+    /// Leaders get more, since they answer the queries.
+    fn share_row_cache(&mut self, cx: &Context<M>) {
+        let shares = |group: &Group<M>| if group.is_leader() { 6 } else { 1 };
+        let all: usize = self.groups.values().map(|group| shares(group)).sum();
+        for group in self.groups.values_mut() {
+            group.kv.keep_rows(cx.control.config.tuning.row_cache_bytes / all * shares(group));
+        }
     }
 
     pub(super) fn discard(&mut self, cx: &mut Context<M>, slot: Slot) {
@@ -561,6 +571,7 @@ impl<M: Machine> RaftHost<M> {
         cx.shared.unflushed_bytes -= self.storage.flushing_bytes;
         let (log_bytes, limit_bytes) =
             (self.storage.log_bytes, cx.control.config.tuning.retain_log_bytes);
+        self.share_row_cache(cx);
         // Only leaders are asked for backlogs.
         let led = self.groups.values().filter(|group| group.is_leader()).count().max(1);
         let keep_bytes = cx.control.config.tuning.recent_history_bytes / led;

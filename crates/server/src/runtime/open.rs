@@ -114,6 +114,7 @@ pub fn host_config(settings: &Settings) -> Config {
     tuning.flush_after_bytes =
         tuning.flush_after_bytes.min(settings.limits.memory_share(32) as u64);
     tuning.recent_history_bytes = tuning.recent_history_bytes.min(settings.limits.memory_share(8));
+    tuning.row_cache_bytes = tuning.row_cache_bytes.min(settings.limits.memory_share(8));
     tuning.retain_log_bytes = tuning.retain_log_bytes.min(settings.limits.memory_share(1) as u64);
     Config {
         me: settings.node.clone(),
