@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lanternpost_client::{ChangeInfo, Command as Ask, Error, Notice, Reply, Signer};
+use lanternpost_client::{ChangeInfo, Command as Ask, Error, Notice, ProposalInfo, Reply, Signer};
 use lanternpost_identity::{FactId, ProposalId};
 use lanternpost_platform::sleep;
 use serde::{Deserialize, Serialize};
@@ -56,8 +56,11 @@ impl News<'_> {
     pub(crate) async fn tell(&self) -> Result<bool, Error> {
         loop {
             let telling = async {
-                self.tell_changes().await?;
-                self.tell_proposals().await
+                // Side by side, which saves a round trip unless a change has made the answer old.
+                let asking = async { Ok(self.proposals().await) };
+                let (has_changed, proposals) = tokio::try_join!(self.tell_changes(), asking)?;
+                let proposals = if has_changed { self.proposals().await } else { proposals };
+                self.tell_proposals(proposals?).await
             };
             match self.app.in_turn("news.lock", telling).await? {
                 Turn::Done(()) => return Ok(true),
@@ -83,7 +86,8 @@ impl News<'_> {
         }
     }
 
-    async fn tell_changes(&self) -> Result<(), Error> {
+    /// Says whether there were any.
+    async fn tell_changes(&self) -> Result<bool, Error> {
         let (device, me) = (&self.app.device, self.app.me().await?.device);
         let patient = device.with_timeout(device.timeout().max(LEAST_TIMEOUT));
         let latest = self.wait(ask!(patient, Ask::Notices, Reply::Notices(all) => all)).await?;
@@ -113,23 +117,26 @@ impl News<'_> {
         self.print(all.collect(), |told| &mut told.facts).await
     }
 
-    async fn tell_proposals(&self) -> Result<(), Error> {
-        let (device, me) = (&self.app.device, self.app.me().await?.device);
-        let mut all = self.wait(ask!(device, Ask::Proposals, Reply::Proposals(all) => all)).await?;
+    async fn proposals(&self) -> Result<Vec<ProposalInfo>, Error> {
+        self.wait(ask!(self.app.device, Ask::Proposals, Reply::Proposals(all) => all)).await
+    }
+
+    async fn tell_proposals(&self, mut all: Vec<ProposalInfo>) -> Result<(), Error> {
+        let me = self.app.me().await?.device;
         // If one of these lacks this device's signature later, it has been made again.
         all.retain(|it| !it.signed_by.contains(&me));
         self.app.note_ended_proposals(|id| all.iter().all(|it| it.proposal != *id)).await?;
         let all = all.into_iter().map(|it| (it.proposal, Some(Event::Proposal(it.into()))));
-        self.print(all.collect(), |told| &mut told.proposals).await
+        self.print(all.collect(), |told| &mut told.proposals).await.map(drop)
     }
 
     /// Prints those of `all` that are not in the `list` yet, and leaves in it only the last of `all`.
-    /// After a line that can't be printed, the list gains nothing more.
+    /// After a line that can't be printed, the list gains nothing more. Says whether it has grown.
     async fn print<Id: Ord>(
         &self,
         all: Vec<(Id, Option<Event>)>,
         list: fn(&mut Told) -> &mut BTreeSet<Id>,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let (mut row, mut told) = Row::read::<Told>(&self.app.device, TOLD).await?;
         let before = std::mem::take(list(&mut told));
         let (mut printed, mut has_grown, mut kept) = (Ok(()), false, Vec::new());
@@ -149,7 +156,7 @@ impl News<'_> {
             list(&mut told).extend(kept.into_iter().rev().take(MOST_KEPT));
             row.replace(&self.app.device, &told, Vec::new()).await?;
         }
-        printed
+        printed.map(|()| has_grown)
     }
 
     async fn wait<T>(&self, answer: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {

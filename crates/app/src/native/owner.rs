@@ -31,7 +31,8 @@ const LAST_ANSWERS: Duration = Duration::from_millis(1_500);
 /// How long a leaving owner waits for a follower that may be frozen.
 pub(super) const FAREWELL: Duration = Duration::from_secs(10);
 /// How often the owner looks whether its socket has been cleaned away, and for overdue sends.
-const SOCKET_CHECK: Duration = Duration::from_millis(500);
+/// Each look wakes an idle process.
+const SOCKET_CHECK: Duration = Duration::from_secs(2);
 /// The least time that a command gets if it changes nothing, so that the device can still answer.
 const LEAST_TIME: Duration = Duration::from_millis(175);
 const MAX_IN_FLIGHT: usize = 4096;

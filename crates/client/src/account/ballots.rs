@@ -24,12 +24,14 @@ type Edit = Box<dyn Fn(&Env<'_>, &mut Ballot) -> Result<Act, Error> + Send>;
 /// and has this device's word for its open votes.
 pub(super) fn fetch(then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static) -> Flow {
     let then: Then<Pending> = Box::new(then);
-    let ask = |_: &mut Env<'_>| {
-        call(Request::Pending, |env, answer| {
-            exchange(env, take(answer)?, |env, pending| renew(env, pending, then))
-        })
-    };
+    let ask =
+        |_: &mut Env<'_>| call(Request::Pending, |env, answer| heed(env, take(answer)?, then));
     sleep(0, |env| given_up::after_returning(env, ask))
+}
+
+/// The rest of [`fetch`], once the cluster has answered.
+pub(super) fn heed(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
+    exchange(env, pending, |env, pending| renew(env, pending, then))
 }
 
 /// A device that is out stays connected while it has an open vote, since a restore may lose that.

@@ -11,7 +11,9 @@ use lanternpost_wire::{Answer, Denial, Pending, Request, restored_ms};
 pub(super) use self::decline::{decline, is_declining};
 use self::voting::{cast_approval, put_on_ballot, with_facts_or_bars};
 use super::code::{Ends, LinkCode, Note};
-use super::flow::{Env, Flow, call, done, sleep, synced, synced_facts, try_call, unexpected, when};
+use super::flow::{
+    Env, Flow, call, call_each, done, sleep, synced, synced_facts, try_call, unexpected, when,
+};
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{ballots, describe, link_note, pending};
 use crate::storage::Table;
@@ -195,6 +197,29 @@ pub(super) fn list_waiting(
 
 /// Fetches the pending removals, and the proposals unless this device is out.
 pub(super) fn all_waiting(
+    then: impl FnOnce(&mut Env<'_>, Vec<Proposal>, Pending) -> Flow + Send + 'static,
+) -> Flow {
+    sleep(0, |env| {
+        let both = vec![Request::Pending, Request::Proposals];
+        let can_ask = !env.cx.standing.out && both.iter().all(|it| env.own.can_ask(env.cx, it));
+        if !can_ask || super::given_up::next_lost(env.cx).is_some() {
+            return all_waiting_in_turn(then);
+        }
+        // There is seldom a proposal, and then one round trip is enough.
+        call_each(both, |env, answers| match &answers[..] {
+            [Ok(Answer::Pending(pending)), Ok(Answer::Proposals(proposals))]
+            | [Ok(Answer::Proposals(proposals)), Ok(Answer::Pending(pending))]
+                if proposals.is_empty() =>
+            {
+                ballots::heed(env, pending.clone(), Box::new(|env, it| then(env, Vec::new(), it)))
+            }
+            _ => all_waiting_in_turn(then),
+        })
+    })
+}
+
+/// The ballots go first, since one that is given back may end a proposal.
+fn all_waiting_in_turn(
     then: impl FnOnce(&mut Env<'_>, Vec<Proposal>, Pending) -> Flow + Send + 'static,
 ) -> Flow {
     ballots::fetch(|env, pending| match env.cx.standing.out {
