@@ -184,6 +184,11 @@ impl Kv {
         self.written.extend((self.mode == Mode::Attempt).then_some(Write::Record(log, pos)));
     }
 
+    /// Dates the records that are appended next, for [`History::horizon`].
+    pub fn date(&mut self, date: u64) {
+        self.history.0.tail().date(date);
+    }
+
     /// Whether a read has come back empty because it would have had to wait for the disk. All that
     /// is being computed will then be thrown away, and computed again once that read is loaded.
     ///
@@ -420,6 +425,23 @@ impl Drop for Kv {
 }
 
 impl History {
+    /// The [date](Kv::date) after which all records are in memory, as far as dates have risen.
+    pub fn horizon(&self) -> Option<u64> {
+        self.0.tail().horizon
+    }
+
+    /// As [`History::records`], but it leaves out the earlier ones that only the disk has.
+    pub fn in_memory(
+        &self,
+        log: u64,
+        positions: Range<u64>,
+        max_bytes: usize,
+    ) -> Vec<(u64, Bytes)> {
+        let mut page = Page::new(max_bytes);
+        self.0.tail().read(log, &positions, &mut page);
+        page.records
+    }
+
     /// A log's records within `positions`, in order, up to and including the one that reaches
     /// `max_bytes`.
     pub fn records(
@@ -432,10 +454,8 @@ impl History {
             return Ok(Vec::new());
         }
         // Memory first: a flush that ends in between then shows a record twice, not never.
-        let mut recent = Page::new(max_bytes);
-        self.0.tail().read(log, &positions, &mut recent);
-        let flushed =
-            positions.start..recent.records.first().map_or(positions.end, |(pos, _)| *pos);
+        let recent = self.in_memory(log, positions.clone(), max_bytes);
+        let flushed = positions.start..recent.first().map_or(positions.end, |(pos, _)| *pos);
         let mut page = Page::new(max_bytes);
         if !flushed.is_empty() {
             let Shared { store, slot, .. } = &*self.0;
@@ -450,7 +470,7 @@ impl History {
                 return Err(HistoryError);
             }
         }
-        recent.records.into_iter().all(|(pos, record)| page.push(pos, record));
+        recent.into_iter().all(|(pos, record)| page.push(pos, record));
         if self.0.lost.load(Ordering::Acquire) { Err(HistoryError) } else { Ok(page.records) }
     }
 }

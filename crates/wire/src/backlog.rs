@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAX_BACKLOG_PLACES;
 use crate::{Answer, ChatId, FromNode, Moved, Position, Stored, cbor, encode};
 
+const USUAL_ENTRY_BYTES: usize = 640;
+
 /// Which entries of the conversations that have grown a device lacks. It only saves reads, so none
 /// of it need be right.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -55,7 +57,7 @@ pub struct EncodedBacklog {
 impl EncodedBacklog {
     /// Each conversation's entries must be together, and rise.
     pub fn of(entries: &[Stored]) -> Self {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(entries.len() * USUAL_ENTRY_BYTES);
         entries.iter().for_each(|stored| cbor::append(&mut bytes, stored));
         Self { count: entries.len() as u64, bytes: bytes.into() }
     }

@@ -19,15 +19,30 @@ const RECORD_OVERHEAD_BYTES: usize = 112;
 pub(super) struct Tail {
     pub fresh: Records,
     pub sealed: Arc<Records>,
-    /// The latest flushes, oldest first, each with its size.
-    kept: VecDeque<(Arc<Records>, usize)>,
+    /// The latest flushes, oldest first.
+    kept: VecDeque<Flush>,
+    /// The latest [date](super::Kv::date) so far.
+    date: u64,
+    /// Memory has all the records that are dated after this.
+    pub horizon: Option<u64>,
+}
+
+struct Flush {
+    records: Arc<Records>,
+    bytes: usize,
+    date: u64,
 }
 
 impl Tail {
+    pub fn date(&mut self, date: u64) {
+        self.date = self.date.max(date);
+        self.horizon.get_or_insert(date);
+    }
+
     /// Adds a log's records within `positions` to `page`, in order.
     pub fn read(&self, log: u64, positions: &Range<u64>, page: &mut Page) {
         let keys = (log, positions.start)..(log, positions.end);
-        let layers = || self.kept.iter().map(|(it, _)| &**it).chain([&*self.sealed, &self.fresh]);
+        let layers = || self.kept.iter().map(|it| &*it.records).chain([&*self.sealed, &self.fresh]);
         // Most reads are of the newest records, and need look no further back than their first.
         let newer = layers().rev().position(|layer| layer.contains_key(&keys.start));
         let older = newer.map_or(0, |newer| self.kept.len() + 1 - newer);
@@ -37,10 +52,12 @@ impl Tail {
 
     /// Counts the sealed records as flushed. Returns the flushes that no longer fit in `keep_bytes`.
     pub fn release(&mut self, keep_bytes: usize) -> Vec<Arc<Records>> {
-        let flushed = std::mem::take(&mut self.sealed);
-        if keep_bytes > 0 && !flushed.is_empty() {
-            let bytes = flushed.values().map(|record| record.len() + RECORD_OVERHEAD_BYTES).sum();
-            self.kept.push_back((flushed, bytes));
+        let records = std::mem::take(&mut self.sealed);
+        if keep_bytes > 0 && !records.is_empty() {
+            let bytes = records.values().map(|record| record.len() + RECORD_OVERHEAD_BYTES).sum();
+            self.kept.push_back(Flush { records, bytes, date: self.date });
+        } else if !records.is_empty() {
+            self.horizon = self.horizon.map(|_| self.date);
         }
         self.shrink(keep_bytes)
     }
@@ -48,12 +65,14 @@ impl Tail {
     /// Returns the flushes that do not fit in `keep_bytes`.
     pub fn shrink(&mut self, keep_bytes: usize) -> Vec<Arc<Records>> {
         let mut total_bytes = 0;
-        let fitting = self.kept.iter().rev().take(MOST_FLUSHES).take_while(|(_, bytes)| {
-            total_bytes += bytes;
+        let fitting = self.kept.iter().rev().take(MOST_FLUSHES).take_while(|flush| {
+            total_bytes += flush.bytes;
             total_bytes <= keep_bytes
         });
         let dropped = self.kept.len() - fitting.count();
-        self.kept.drain(..dropped).map(|(records, _)| records).collect()
+        let dates = self.kept.range(..dropped).map(|flush| flush.date);
+        self.horizon = self.horizon.map(|horizon| dates.fold(horizon, u64::max));
+        self.kept.drain(..dropped).map(|flush| flush.records).collect()
     }
 }
 
@@ -74,6 +93,7 @@ mod tests {
     fn filled(keep_bytes: usize) -> Kv {
         let mut kv = Kv::in_memory();
         for pos in 0..12 {
+            kv.date(100 + pos);
             kv.append(7, pos, record(pos).1);
             if pos % 2 == 1 && pos < 10 {
                 let (keys, records) = kv.seal();
@@ -86,9 +106,7 @@ mod tests {
     }
 
     fn in_memory(kv: &Kv) -> Vec<u64> {
-        let mut page = super::Page::new(usize::MAX);
-        kv.history.0.tail().read(7, &(0..99), &mut page);
-        page.records.into_iter().map(|(pos, _)| pos).collect()
+        kv.history().in_memory(7, 0..99, usize::MAX).into_iter().map(|(pos, _)| pos).collect()
     }
 
     #[test]
@@ -109,6 +127,13 @@ mod tests {
     fn memory_has_the_whole_flushes_that_fit_and_no_others() {
         assert_eq!(in_memory(&filled(5 * RECORD_BYTES)), [6, 7, 8, 9, 10, 11]);
         assert_eq!(in_memory(&filled(0)), [10, 11]);
+    }
+
+    #[test]
+    fn the_horizon_is_the_date_of_the_last_record_that_memory_may_lack() {
+        let horizons = [0, 5, 12].map(|kept| filled(kept * RECORD_BYTES).history().horizon());
+        assert_eq!(horizons, [109, 105, 100].map(Some));
+        assert_eq!(Kv::in_memory().history().horizon(), None);
     }
 
     #[test]

@@ -184,20 +184,32 @@ impl Chats {
         let moved = move |backlog| Ok(Outcome::Moved { heads, cursor, more, backlog, muted });
         // The cursor's conversation has grown, so only its history says whether the entry stands.
         // The device checks whatever is listed, so that matters only if something is not.
-        let unproved = history.filter(|_| !are_all_listed).map(|(listed, shelf)| {
+        let mut unproved = history.filter(|_| !are_all_listed).map(|(listed, shelf)| {
             (listed, Reader::new(kv, &self.authors, listed.chat, shelf, *account))
         });
-        if unproved.is_none() && unread.is_empty() {
-            return Work::Ready(moved(EncodedBacklog::default()));
-        }
+        unproved.take_if(|(listed, reader)| {
+            reader.try_in_memory(|it| it.hash(listed.seq)) == Some(Some(listed.commit.hash))
+        });
         let mut room_bytes = wanted.map_or(0, |wanted| PAGE_BYTES.min(wanted.bytes as usize));
+        // Waking another thread would cost more than reading what memory has.
+        let mut backlog = Vec::new();
+        unread.retain_mut(|(reader, Lack { places, after_ms })| {
+            let mut left_bytes = room_bytes;
+            let read = |it: &mut Reader| it.latest(places.clone(), *after_ms, &mut left_bytes);
+            let Some(entries) = reader.try_in_memory(read) else { return true };
+            room_bytes = left_bytes;
+            backlog.extend(entries);
+            false
+        });
+        if unproved.is_none() && unread.is_empty() {
+            return Work::Ready(moved(EncodedBacklog::of(&backlog)));
+        }
         Work::Job(ReadJob::new(move || {
             if let Some((listed, reader)) = unproved
                 && reader.hash(listed.seq)? != Some(listed.commit.hash)
             {
                 return Ok(Ok(Outcome::Forked));
             }
-            let mut backlog = Vec::new();
             for (mut reader, Lack { places, after_ms }) in unread {
                 backlog.extend(reader.latest(places, after_ms, &mut room_bytes)?);
             }

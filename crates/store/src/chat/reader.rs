@@ -1,10 +1,10 @@
 //! Turns history records back into entries. It needs no state, so it runs on any thread.
 
-use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{History, HistoryError, Kv};
 use lanternpost_wire::limits::{PAGE_BYTES, PAGE_ENTRIES};
@@ -37,12 +37,34 @@ pub(super) struct Reader {
     recent_authors: Authors,
     /// Roughly the size of the entries returned so far.
     read_bytes: usize,
+    /// Without the disk, a record that memory lacks is an error.
+    uses_disk: bool,
 }
 
 impl Reader {
     pub fn new(kv: &Kv, recent: &Authors, chat: ChatId, shelf: Shelf, account: AccountId) -> Self {
-        let (history, authors, recent_authors) = (kv.history(), HashMap::new(), recent.clone());
-        Self { history, chat, shelf, account, authors, recent_authors, read_bytes: 0 }
+        let (history, authors, recent_authors) = (kv.history(), HashMap::default(), recent.clone());
+        Self {
+            history,
+            chat,
+            shelf,
+            account,
+            authors,
+            recent_authors,
+            read_bytes: 0,
+            uses_disk: true,
+        }
+    }
+
+    /// The result of [`Reader::hash`] or [`Reader::latest`], if that needs no disk.
+    pub fn try_in_memory<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T, HistoryError>,
+    ) -> Option<T> {
+        self.uses_disk = false;
+        let result = read(self);
+        (self.uses_disk, self.read_bytes) = (true, 0);
+        result.ok()
     }
 
     /// The entry at a place that exists.
@@ -112,15 +134,20 @@ impl Reader {
         }
         'older: while end > first {
             let window = end.saturating_sub(width).max(first)..end;
-            let mut records =
-                self.history.records(self.shelf.entries(), window.clone(), PAGE_BYTES)?;
+            let mut records = match self.uses_disk {
+                true => self.history.records(self.shelf.entries(), window.clone(), PAGE_BYTES)?,
+                false => self.history.in_memory(self.shelf.entries(), window.clone(), PAGE_BYTES),
+            };
             for seq in window.clone().rev() {
                 // A restore leaves a gap, and a full page leaves off the newest.
-                let Some((_, record)) = records.pop_if(|(at, _)| *at == seq) else { break 'older };
-                let stored = self.parse(seq, &record, Filter::All)?;
-                if Some(stored.at_ms) <= after_ms {
-                    break 'older;
-                }
+                let Some((_, record)) = records.pop_if(|(at, _)| *at == seq) else {
+                    let is_old = |horizon_ms| Some(horizon_ms) <= after_ms;
+                    if self.uses_disk || self.history.horizon().is_some_and(is_old) {
+                        break 'older;
+                    }
+                    return Err(HistoryError);
+                };
+                let Some(stored) = self.parse_after(seq, &record, after_ms)? else { break 'older };
                 *room_bytes = room_bytes.saturating_sub(std::mem::take(&mut self.read_bytes));
                 if *room_bytes == 0 {
                     return Ok(Vec::new());
@@ -245,15 +272,29 @@ impl Reader {
     }
 
     fn parse(&mut self, seq: u64, record: &[u8], log: Filter) -> Result<Stored, HistoryError> {
-        self.read_bytes += record.len();
         if log == Filter::Control {
+            self.read_bytes += record.len();
             return self.control(seq, decode(record));
         }
+        self.parse_after(seq, record, None)?.ok_or(HistoryError)
+    }
+
+    /// `None` if the entry was taken by `after_ms`. Its author and seal are then not looked up.
+    fn parse_after(
+        &mut self,
+        seq: u64,
+        record: &[u8],
+        after_ms: Option<u64>,
+    ) -> Result<Option<Stored>, HistoryError> {
+        let is_new = |at_ms| Some(at_ms) > after_ms;
+        self.read_bytes += record.len();
         match decode(record) {
-            Record::Message(message) => self.message(seq, message),
+            Record::Message(it) => is_new(it.at_ms).then(|| self.message(seq, it)).transpose(),
             Record::Control { .. } => {
                 let control = self.record(self.shelf.controls(), seq)?.ok_or(HistoryError)?;
-                self.parse(seq, &control, Filter::Control)
+                self.read_bytes += control.len();
+                let control: Control = decode(&control);
+                is_new(control.at_ms).then(|| self.control(seq, control)).transpose()
             }
         }
     }
@@ -322,6 +363,10 @@ impl Reader {
     }
 
     fn record(&self, log: u64, position: u64) -> Result<Option<Bytes>, HistoryError> {
+        if !self.uses_disk {
+            let found = self.history.in_memory(log, position..position + 1, 0).pop();
+            return found.map(|(_, record)| Some(record)).ok_or(HistoryError);
+        }
         let mut found = self.history.records(log, position..position + 1, 0)?;
         Ok(found.pop().map(|(_, record)| record))
     }

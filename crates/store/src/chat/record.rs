@@ -169,6 +169,7 @@ pub(super) fn write(
 ) {
     let &SavedEntry { seq, prev_seq, at_ms, hash, ref entry, .. } = saved;
     let hints = saved.hints.clone();
+    kv.date(at_ms);
     let record = if let Body::Message { .. } = entry.body {
         let &Entry { version, account, device, epoch, n, prev, id, signature, .. } = &**entry;
         let author = Author { account, device, epoch };
