@@ -129,6 +129,8 @@ The salvage also asks only for the newest checkpoint now, where any damaged olde
 `a_copy_is_pieced_together_although_a_checkpoint_is_damaged_too`, and its twin for the index, still failed after that. The keys beside the checkpoint are those that every command reads, and each loan waited for a tick, so a replica
 applied nine entries a second. It now asks at once. The salvage's own test flips a bit in every block of three replicas.
 
+With ten other seeds that story healed only three times within its minute. We traced three failures, and each had recovered the checkpoint. One was still borrowing. In two the fellow had flushed one entry later, which is the first case below.
+
 ## What is left
 
 Each needs a lost disk and damaged keys on both others. The first two have tests that begin with `known_issue_a_key_is_lent`.

@@ -409,3 +409,7 @@ The second drops no assertion, but no test now opens a link while the worker is 
 | `assert_dated_right_after` | A date may be 10 ms out, where 50 were allowed. |
 | `calls_wait_for_a_moment_after_a_step_and_not_after_a_slip` | It demanded the bug. Its successor demands the same wait after a step, and after a slip too. |
 | `only_a_majority_overrules_a_clock` | A clock 1 s ahead of both peers is now corrected by their readings. It used to be by a message that this test did not send. |
+
+## Backlogs that need no reading thread
+
+Four tests in the simulator's `turns.rs` form a line by slowing a node's reading threads, which [a backlog in memory no longer uses](cheap-returns.md). Their node now flushes twice a second and keeps no history. No assertion has changed.

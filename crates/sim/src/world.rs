@@ -68,7 +68,8 @@ impl Default for Setup {
             zones: 0,
             shards: 4,
             replicas: 3,
-            tuning: Tuning::default(),
+            // Few rows are kept, so that reads still miss.
+            tuning: Tuning { row_cache_bytes: 32 << 10, ..Tuning::default() },
             // Stories are short, and should see many periods.
             limits: lanternpost_node::Limits { summary_period_ms: 100, ..Default::default() },
             store: Default::default(),

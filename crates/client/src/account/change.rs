@@ -173,8 +173,24 @@ fn is_spent(env: &Env<'_>, proposal: &Proposal) -> bool {
     !targets.is_empty() && env.journal().is_ok_and(are_out)
 }
 
-pub(super) fn list_proposals() -> Flow {
-    list_waiting(|_, waiting| done(Reply::Proposals(waiting)))
+pub(super) fn list_proposals(env: &mut Env<'_>) -> Flow {
+    let reply = |_: &mut Env<'_>, waiting| done(Reply::Proposals(waiting));
+    let both = vec![Request::Pending, Request::Proposals];
+    let can_ask = !env.cx.standing.out && both.iter().all(|it| env.own.can_ask(env.cx, it));
+    if !can_ask || super::given_up::next_lost(env.cx).is_some() {
+        return list_waiting(reply);
+    }
+    // A ballot that is given back may end a proposal. But there is seldom one, and then the order is free.
+    call_each(both, move |env, answers| match &answers[..] {
+        [Ok(Answer::Pending(pending)), Ok(Answer::Proposals(proposals))]
+        | [Ok(Answer::Proposals(proposals)), Ok(Answer::Pending(pending))]
+            if proposals.is_empty() =>
+        {
+            let then = move |env: &mut Env<'_>, it| describe_waiting(env, &[], &it, reply);
+            ballots::heed(env, pending.clone(), Box::new(then))
+        }
+        _ => list_waiting(reply),
+    })
 }
 
 pub(super) fn list_waiting(
@@ -185,41 +201,27 @@ pub(super) fn list_waiting(
         if !proposals.is_empty() && !env.own.has_all_secrets(env.cx) {
             return synced(|_| list_waiting(then));
         }
-        let journal = env.journal()?;
-        let mut all = pending::describe(journal.account(), &pending);
-        let open = proposals.iter().filter(|it| !is_spent(env, it));
-        all.extend(open.filter_map(|it| describe::proposal(env.cx, journal, it)));
-        let members = journal.members();
-        all.iter_mut().for_each(|info| pending::note_non_voters(info, &pending, &members));
-        then(env, all)
+        describe_waiting(env, &proposals, &pending, then)
     })
+}
+
+fn describe_waiting(
+    env: &mut Env<'_>,
+    proposals: &[Proposal],
+    pending: &Pending,
+    then: impl FnOnce(&mut Env<'_>, Vec<ProposalInfo>) -> Flow,
+) -> Flow {
+    let journal = env.journal()?;
+    let mut all = pending::describe(journal.account(), pending);
+    let open = proposals.iter().filter(|it| !is_spent(env, it));
+    all.extend(open.filter_map(|it| describe::proposal(env.cx, journal, it)));
+    let members = journal.members();
+    all.iter_mut().for_each(|info| pending::note_non_voters(info, pending, &members));
+    then(env, all)
 }
 
 /// Fetches the pending removals, and the proposals unless this device is out.
 pub(super) fn all_waiting(
-    then: impl FnOnce(&mut Env<'_>, Vec<Proposal>, Pending) -> Flow + Send + 'static,
-) -> Flow {
-    sleep(0, |env| {
-        let both = vec![Request::Pending, Request::Proposals];
-        let can_ask = !env.cx.standing.out && both.iter().all(|it| env.own.can_ask(env.cx, it));
-        if !can_ask || super::given_up::next_lost(env.cx).is_some() {
-            return all_waiting_in_turn(then);
-        }
-        // There is seldom a proposal, and then one round trip is enough.
-        call_each(both, |env, answers| match &answers[..] {
-            [Ok(Answer::Pending(pending)), Ok(Answer::Proposals(proposals))]
-            | [Ok(Answer::Proposals(proposals)), Ok(Answer::Pending(pending))]
-                if proposals.is_empty() =>
-            {
-                ballots::heed(env, pending.clone(), Box::new(|env, it| then(env, Vec::new(), it)))
-            }
-            _ => all_waiting_in_turn(then),
-        })
-    })
-}
-
-/// The ballots go first, since one that is given back may end a proposal.
-fn all_waiting_in_turn(
     then: impl FnOnce(&mut Env<'_>, Vec<Proposal>, Pending) -> Flow + Send + 'static,
 ) -> Flow {
     ballots::fetch(|env, pending| match env.cx.standing.out {

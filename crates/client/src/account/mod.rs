@@ -415,7 +415,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Unseal(sealed) => people::unseal(&sealed),
         Command::PreviewRemoval(devices) => change::preview_removal(devices),
         Command::Remove(devices) => change::remove(devices),
-        Command::Proposals => change::list_proposals(),
+        Command::Proposals => change::list_proposals(env),
         Command::Sign(proposal) => change::sign(proposal),
         Command::Decline(proposal) => change::decline(proposal),
         Command::AwaitBackup(chat) => backup::await_backup(env, chat),

@@ -87,6 +87,8 @@ impl World {
         let tuning = Tuning {
             flush_every_ms: 700,
             retain_log_bytes: 4_000,
+            // The toy has few keys, and its reads are to meet the disks' faults.
+            row_cache_bytes: 0,
             replace_after_ms: 4_000,
             ..Tuning::default()
         };

@@ -54,6 +54,13 @@ fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
     seen
 }
 
+/// It keeps no backlog in memory for long.
+fn one_node() -> World {
+    let mut setup = lanternpost_sim::Setup { nodes: 1, ..Default::default() };
+    (setup.tuning.flush_every_ms, setup.tuning.recent_history_bytes) = (500, 0);
+    World::with(1, setup)
+}
+
 /// A crowd that has each been written to while away, and whose one node now reads slowly.
 fn crowd_away(world: &mut World, writer: Who) -> Vec<Who> {
     let crowd = Vec::from_iter((0..60).map(|at| world.sign_up(&format!("user{at}")).0));
@@ -71,7 +78,7 @@ fn crowd_away(world: &mut World, writer: Who) -> Vec<Who> {
 
 #[test]
 fn a_crowd_waits_in_line_and_each_asks_once() {
-    let mut world = World::new(1, 1);
+    let mut world = one_node();
     let writer = world.sign_up("writer").0;
     let crowd = crowd_away(&mut world, writer);
     let (seen, dials) = (watch(&mut world), world.dials());
@@ -92,7 +99,7 @@ fn a_crowd_waits_in_line_and_each_asks_once() {
 
 #[test]
 fn a_device_that_is_removed_while_it_waits_in_line_gets_no_entry() {
-    let mut world = World::new(1, 1);
+    let mut world = one_node();
     let [writer, phone] = ["writer", "ada"].map(|name| world.sign_up(name).0);
     let [laptop, stolen] = [(); 2].map(|()| world.link(&[phone]));
     world.say(writer, "@ada", "hello");
@@ -168,7 +175,7 @@ fn a_device_in_line_sends_nothing_under_a_key_that_has_gone_stale() {
     let ways: [fn(&mut World, Who); 2] =
         [|world, bob| _ = world.start(bob, Command::Sync), World::disconnect];
     for ask in ways {
-        let mut world = World::new(1, 1);
+        let mut world = one_node();
         let [bob, phone] = ["bob", "ada"].map(|name| world.sign_up(name).0);
         let [laptop, stolen] = [(); 2].map(|()| world.link(&[phone]));
         world.say(bob, "@ada", "hello");
@@ -184,7 +191,7 @@ fn a_device_in_line_sends_nothing_under_a_key_that_has_gone_stale() {
 
 #[test]
 fn a_device_in_line_does_not_count_on_pushes_for_its_chat_with_itself() {
-    let mut world = World::new(1, 1);
+    let mut world = one_node();
     let phone = world.sign_up("ada").0;
     let laptop = world.link(&[phone]);
     world.say(laptop, "@ada", "first");
