@@ -62,11 +62,6 @@ impl EncodedBacklog {
         Self { count: entries.len() as u64, bytes: bytes.into() }
     }
 
-    /// The same, of entries that are encoded already.
-    pub fn join(entries: &[&[u8]]) -> Self {
-        Self { count: entries.len() as u64, bytes: entries.concat().into() }
-    }
-
     /// What it adds to a frame.
     pub fn size(&self) -> usize {
         self.bytes.len()

@@ -10,7 +10,6 @@ use crate::{
     ConnId, Output,
     gateway::{
         Context, Gateway,
-        inboxes::Item,
         rate::Bucket,
         sessions::{Trust, User},
     },
@@ -69,7 +68,6 @@ impl Gateway {
             Delivery::Account(change) => self.push_account(cx, &change),
             Delivery::Restricted(account, quota) => self.learn_quota(cx, &account, *quota),
             Delivery::Registered(account) => {
-                self.follower.inboxes.get_mut().empty(&account);
                 let told = self.sessions.of(&account).filter(|(_, user)| user.expects_pushes);
                 self.resyncs.extend(told.map(|(conn, _)| conn));
                 // Reconciling may have opened a removal again.
@@ -95,20 +93,7 @@ impl Gateway {
         let told = answered.then(|| self.told.take(&place)).flatten();
         saved.bars.iter().for_each(|bar| self.heed(cx, bar));
         let (mut pushes, mut doubted) = (Pushes::default(), Vec::new());
-        let mut header_bytes = None;
         for reader in readers {
-            let mut kept = None;
-            if self.follower.inboxes.get_mut().is_open(reader) {
-                let frame = kept.insert(pushes.frame(saved.for_reader(reader)));
-                let header = || frame.len() - cbor::encoded_len(&saved.for_reader(reader));
-                let encoded = frame.slice(*header_bytes.get_or_insert_with(header)..);
-                let &SavedEntry { seq, hash, at_ms, .. } = saved;
-                let head = lanternpost_wire::Head { chat: saved.entry.chat, seq, hash, at_ms };
-                let commit = lanternpost_store::Commit { index: at.1, hash };
-                let bytes = size_of::<Item>() + frame.len() / readers.len();
-                let item = Item { commit, head, encoded, bytes };
-                self.follower.inboxes.get_mut().add(reader, at.0, item);
-            }
             let wanted = |(conn, user): &(ConnId, &User)| {
                 user.takes_pushes() && !user.is_in_line && told != Some(*conn)
             };
@@ -116,7 +101,7 @@ impl Gateway {
             if conns.peek().is_none() || self.is_suspended(reader) {
                 continue;
             }
-            let frame = kept.unwrap_or_else(|| pushes.frame(saved.for_reader(reader)));
+            let frame = pushes.frame(saved.for_reader(reader));
             let mut pushed = 0;
             for (conn, user) in conns {
                 pushed += 1;
@@ -218,7 +203,6 @@ impl Gateway {
     /// Acts on any gap: some shard's changes may have been missed, among them perhaps a removal.
     pub(crate) fn lose_track(&mut self) {
         if std::mem::take(&mut self.lost_track) {
-            self.follower.inboxes.get_mut().empty_all();
             let conns = self.sessions.matching(|session| session.user.is_some());
             conns.into_iter().for_each(|conn| self.doubt(conn));
         }

@@ -49,7 +49,6 @@ impl Following {
 #[derive(Debug)]
 pub(crate) struct Follower {
     shards: Vec<Following>,
-    pub inboxes: std::cell::RefCell<super::inboxes::Inboxes>,
     /// For all shards together.
     summary_bytes: usize,
 }
@@ -65,7 +64,7 @@ pub(crate) enum Heard {
 
 impl Follower {
     pub fn new(summary_bytes: usize) -> Self {
-        Self { shards: Vec::new(), inboxes: Default::default(), summary_bytes }
+        Self { shards: Vec::new(), summary_bytes }
     }
 
     /// The shard's summary, if it comes from the leader that a round has confirmed, and is no older.

@@ -13,7 +13,6 @@ mod deliver;
 mod follow;
 mod gate;
 mod homes;
-mod inboxes;
 mod operate;
 mod plan;
 mod rate;
@@ -284,11 +283,6 @@ impl Gateway {
         self.follower.sweep(cx.cluster, cx.links);
         self.allowances.sweep(cx.now_ms);
         self.told.sweep();
-        // As much as the shards keep of their history.
-        let most_bytes = 4 * self.config.limits.summary_bytes;
-        while let Some(account) = self.follower.inboxes.get_mut().evict(most_bytes) {
-            self.sessions.count_presence(&account, false, cx.links);
-        }
         self.sweep_meter(cx);
         self.awaiting_backup.is_due = true;
     }

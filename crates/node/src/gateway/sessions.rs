@@ -159,12 +159,9 @@ impl Sessions {
         if local.conns.is_empty() {
             self.by_account.remove(account);
         }
-        if online != was_online {
-            self.count_presence(account, online, links);
+        if online == was_online {
+            return;
         }
-    }
-
-    pub fn count_presence(&mut self, account: &AccountId, online: bool, links: &mut Links) {
         let prefix = account_prefix(account);
         let count = self.present.entry(prefix).or_default();
         *count = if online { *count + 1 } else { *count - 1 };

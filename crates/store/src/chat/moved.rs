@@ -241,16 +241,6 @@ impl Lack {
 }
 
 impl ShardCursor {
-    /// One whose last listed head is `head`.
-    pub fn at(Head { chat, seq, .. }: Head, commit: Commit) -> Self {
-        Self { listed: Some(Listed { chat, seq, commit }), scanned: None }
-    }
-
-    /// The entry that it rests on.
-    pub fn commit(&self) -> Commit {
-        self.listed.map(|listed| listed.commit).unwrap_or_default()
-    }
-
     /// Whether any conversation has been listed.
     pub fn has_listed(&self) -> bool {
         self.listed.is_some()

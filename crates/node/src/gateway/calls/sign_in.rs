@@ -56,9 +56,6 @@ impl Gateway {
         // Presence goes first, so that a removal after the answer is pushed here.
         self.sessions.set_user(caller.conn, Some(user), cx.links);
         self.tell_of_arrival(cx, store::Caller { account, device: DeviceId(key.0) });
-        if self.follower.inboxes.get_mut().open(account) {
-            self.sessions.count_presence(&account, true, cx.links);
-        }
         let query = Query::SignIn { account, key };
         let waiter = Waiter::SignIn { caller, nodes_version };
         // A barrier takes fewer packets than a round, unless the round is going anyway.

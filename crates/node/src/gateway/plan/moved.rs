@@ -61,13 +61,7 @@ pub(crate) fn moved(
             let Some(mut places) = places(&shards, known) else { return Ok(forked()) };
             Ok(Plan::Consult(Box::new(move |follower, stats| {
                 let questions = questions(&account, &mut places, &leaders, follower);
-                let from_inbox = |question: &Question| {
-                    let Place { shard, cursor, .. } = places[question.at];
-                    question.index?;
-                    follower.inboxes.borrow().answer((&account, shard), cursor, backlog.as_ref()?)
-                };
-                let known = Vec::from_iter(questions.iter().map(from_inbox));
-                stats.shards_asked += known.iter().filter(|it| it.is_none()).count() as u64;
+                stats.shards_asked += questions.len() as u64;
                 stats.shards_passed_over += (places.len() - questions.len()) as u64;
                 let room_bytes = backlog.as_ref().map_or(0, |it| PAGE_BYTES.min(it.bytes as usize));
                 let share_bytes = (SHARES * room_bytes / questions.len().max(1))
@@ -83,29 +77,8 @@ pub(crate) fn moved(
                         None => leaders.ask(query, Freshness::Current),
                     }
                 };
-                let open = questions.iter().zip(&known).filter(|(_, it)| it.is_none());
-                let steps = open.map(|(question, _)| step(question)).collect();
-                each(steps, move |results| {
-                    Ok(Plan::Consult(Box::new(move |follower, _| {
-                        let mut results = results.into_iter();
-                        let result = |(question, known): (&Question, Option<Outcome>)| {
-                            known.map(Ok).or_else(|| {
-                                results.next().inspect(|result| {
-                                    if let Ok(Outcome::Moved { cursor, more: false, .. }) = result {
-                                        let mut inboxes = follower.inboxes.borrow_mut();
-                                        inboxes.note_answer(
-                                            &account,
-                                            places[question.at].shard,
-                                            *cursor,
-                                        );
-                                    }
-                                })
-                            })
-                        };
-                        let all = questions.iter().zip(known).filter_map(result).collect();
-                        Ok(gather(places, questions, all, room_bytes))
-                    })))
-                })
+                let steps = questions.iter().map(step).collect();
+                each(steps, move |results| Ok(gather(places, questions, results, room_bytes)))
             })))
         })
     })))
