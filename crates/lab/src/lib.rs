@@ -21,6 +21,7 @@ pub mod scenario;
 pub mod schedule;
 mod tally;
 pub mod versus;
+mod wakeups;
 pub mod workload;
 
 /// Microseconds from the start of the first phase. Setup happens at negative times.

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -18,6 +19,7 @@ use crate::record::Record;
 use crate::remote::Remote;
 use crate::report::{Report, plot};
 use crate::schedule::{Schedule, Start};
+use crate::wakeups::PushService;
 use crate::workload::Workload;
 
 /// Open files that a generator needs besides those of its online devices.
@@ -71,6 +73,11 @@ pub struct RunArgs {
     /// The share of users, from 0 to 1, that are sure to get real devices. Most others get light ones.
     #[arg(long, default_value_t = 1.0)]
     real_share: f64,
+    // It shows what wake-ups cost, and how soon they come. It is off because only nodes that the lab
+    // starts can reach its push service. Compare 1 with 0. See journal/wake-ups.md.
+    /// The share of light users, from 0 to 1, whose first devices subscribe to wake-ups.
+    #[arg(long, value_name = "SHARE", conflicts_with = "cluster")]
+    wakeups: Option<f64>,
     /// How devices notice a silent node.
     #[arg(long, value_enum, default_value = "standby")]
     failover: FailoverArg,
@@ -111,20 +118,24 @@ fn conclude(record: &Record, plot_file: Option<File>, out: Output) -> Result<boo
 impl RunArgs {
     pub fn run(self, out: Output) -> Result<bool> {
         ensure!((0.0..=1.0).contains(&self.real_share), "--real-share must be from 0 to 1");
+        ensure!(
+            self.wakeups.is_none_or(|it| (0.0..=1.0).contains(&it)),
+            "--wakeups must be from 0 to 1"
+        );
         let workload = Workload::load(&self.workload, self.scale)?;
         let first = self.generator.unwrap_or(0) == 0;
         let record_file = create(self.record.as_deref().filter(|_| first))?;
         let plot_file = create(self.plot.as_deref().filter(|_| first))?;
         let cpus = self.cores_each.map(|each| usize::from(each) * usize::from(self.nodes));
         let cpus = cpus.map(cpus::set_aside).transpose()?.unwrap_or_default();
-        let record = generate(self.play(&workload, cpus))?;
+        let record = generate(self.play(&workload, cpus, out))?;
         if let Some(file) = record_file {
             record.write_lines(BufWriter::new(file)).context("cannot write the record")?;
         }
         if first { conclude(&record, plot_file, out) } else { Ok(true) }
     }
 
-    async fn play(&self, workload: &Workload, cpus: Vec<usize>) -> Result<Record> {
+    async fn play(&self, workload: &Workload, cpus: Vec<usize>, out: Output) -> Result<Record> {
         let schedule = Schedule::of(workload);
         let failover = self.failover.into();
         let online = schedule.devices.iter().filter(|device| device.start == Start::Online).count();
@@ -140,7 +151,9 @@ impl RunArgs {
             "this generator would hold {sockets} connections, but may open only {limit} files; \
              raise `ulimit -n`, lower --scale, add generators, or use --failover background"
         );
-        let (cluster, mut nodes) = self.nodes(schedule.zones, cpus)?;
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+        let push_stub = listener.local_addr()?;
+        let (cluster, mut nodes) = self.nodes(schedule.zones, cpus, push_stub)?;
         let mut fleet = match (&self.meet, self.generator, self.generators) {
             (Some(addr), Some(index), Some(count)) => Fleet::meet(addr, index, count).await?,
             _ => Fleet::solo(),
@@ -155,14 +168,28 @@ impl RunArgs {
         // In between, so that the active accounts are the oldest in the store, and in no cache.
         let dormant = Dormant::preload(workload, &cluster, &fleet).await?;
         fleet.barrier().await?;
+        let mut wakeups = None;
+        if let Some(share) = self.wakeups {
+            let light = crowd.light.as_ref().context("--wakeups needs a --real-share below 1")?;
+            let service = PushService::start(listener, crowd.stage.clone());
+            wakeups = Some((service, light.subscribe(push_stub, share).await?));
+        }
         crowd.connect().await?;
         crowd.start(&mut fleet, start).await?;
         let mut record = driver::conclude(&crowd, &mut fleet, &mut *nodes, crowd.play()).await?;
         record.run.dormant = dormant.examine(&cluster, &mut fleet).await?;
+        if let Some((service, subscribed)) = wakeups {
+            out.print(&service.summarise(&record, &crowd.stage, &subscribed))?;
+        }
         Ok(record)
     }
 
-    fn nodes(&self, zones: usize, cpus: Vec<usize>) -> Result<(ClusterFile, Box<dyn Servers>)> {
+    fn nodes(
+        &self,
+        zones: usize,
+        cpus: Vec<usize>,
+        push_stub: SocketAddr,
+    ) -> Result<(ClusterFile, Box<dyn Servers>)> {
         let Some(path) = &self.cluster else {
             let mut local = Local::start(
                 &std::env::current_exe()?,
@@ -171,6 +198,7 @@ impl RunArgs {
                 |options| {
                     options.zones = zones;
                     options.cpus = cpus;
+                    options.push_stub = self.wakeups.map(|_| push_stub);
                     options.cpus_each = self.cores_each.unwrap_or(0).into();
                 },
             )?;

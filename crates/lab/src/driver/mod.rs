@@ -46,7 +46,7 @@ pub struct Crowd {
     pub stage: Arc<Stage>,
     puppets: BTreeMap<DeviceNo, Arc<Puppet>>,
     people: BTreeMap<User, Person>,
-    light: Option<LightCrowd>,
+    pub(crate) light: Option<LightCrowd>,
     shaping: Shaping,
     /// All but what the puppets log themselves.
     record: Mutex<Record>,

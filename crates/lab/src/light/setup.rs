@@ -1,6 +1,7 @@
 //! Makes the light accounts and their conversations, and brings their devices up to date.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -17,7 +18,8 @@ use super::{AT_ONCE, LightCrowd};
 use crate::dormant::{Founder, LINES, Line, Seed, on_lines};
 use crate::driver::{Stage, in_time};
 use crate::schedule::{Chat, ChatKind};
-use crate::{ChatNo, User};
+use crate::wakeups::subscriptions;
+use crate::{ChatNo, DeviceNo, User};
 
 impl LightCrowd {
     fn cluster(&self) -> Result<Arc<ClusterFile>> {
@@ -91,6 +93,34 @@ impl LightCrowd {
         .await?;
         ids.extend(opened.into_iter().flatten());
         Ok(ids)
+    }
+
+    /// Has a member accept each conversation, and `share` of the users subscribe on their first devices.
+    pub async fn subscribe(&self, service: SocketAddr, share: f64) -> Result<HashSet<DeviceNo>> {
+        let (mut calls, subscription) = (BTreeMap::<User, Vec<_>>::new(), subscriptions(service));
+        for (chat, planned) in (0..).zip(&self.stage.schedule.chats) {
+            for &user in planned.users.iter().skip(1).filter(|it| self.plays(**it)).take(1) {
+                calls.entry(user).or_default().push(Request::Accept(self.stage.chat(chat)));
+            }
+        }
+        let mut subscribed = HashSet::new();
+        for (&user, devices) in self.people.iter().filter(|_| rand::random_bool(share)) {
+            subscribed.insert(devices[0]);
+            calls.entry(user).or_default().push(Request::Subscribe(Some(subscription(devices[0]))));
+        }
+        let (calls, commons) = (Arc::new(Vec::from_iter(calls)), self.commons().clone());
+        on_lines(&self.cluster()?, LINES, calls.len(), move |line, nth| {
+            let ((user, calls), commons) = (calls[nth].clone(), commons.clone());
+            Box::pin(async move {
+                let me = &commons.ledger.accounts.light[&commons.ledger.stage.account(user)];
+                for call in calls {
+                    line.call(me.caller(), call).await?;
+                }
+                Ok(())
+            })
+        })
+        .await?;
+        Ok(subscribed)
     }
 
     /// One device of each account connects, and all start from what that one has read.

@@ -101,10 +101,11 @@ impl Wakeups {
     }
 
     fn ended(&mut self, cx: &Context, to: &Addressee, fate: WakeupFate) {
+        let Some(waker) = self.waker_of(cx, &to.who.account) else { return };
         let change = match (fate, to.alert) {
             (WakeupFate::Gone, _) => WakeupChange::Gone(to.subscription.clone()),
             (WakeupFate::Taken, Some(index)) => WakeupChange::Alerted(index),
-            (WakeupFate::Failed, None) if let Some(waker) = self.waker_of(cx, &to.who.account) => {
+            (WakeupFate::Failed, None) => {
                 return waker.failed(to.who, cx.now_ms);
             }
             _ => return,
