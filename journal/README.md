@@ -42,6 +42,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Search, edits and unread counts under encryption at rest](search-and-edits.md)
 - [Keeping the page to its own user](page-access.md)
 - [A device in a browser](device-in-a-browser.md)
+- [Waking a sleeping phone](wake-ups.md)
 - [Each conversation owns its state, and a scheduler gives turns](one-conversation.md)
 - [Where an unsent message waits](unsent-messages.md)
 - [What a group's name means](what-a-name-means.md)

@@ -3,6 +3,7 @@
 //! Devices choose the addresses. So the client follows no redirect, uses no proxy, dials only public
 //! addresses, and tells no one what a service has answered.
 
+mod encryption;
 mod resolver;
 mod vapid;
 
@@ -78,7 +79,7 @@ impl Pusher {
         let Ok(uri) = self.allowed.check(&to.endpoint) else {
             return self.failed("a subscription's host", "it is not in `wakeups.hosts`");
         };
-        let Some(body) = encrypt(to, wakeup) else { return WakeupFate::Gone };
+        let Ok(body) = encryption::encrypt(to, wakeup.to_bytes()) else { return WakeupFate::Gone };
         let origin = origin(&uri);
         // A service keeps only the latest of each topic, and no message may replace an alert.
         let topic = if *wakeup == Wakeup::Alert { "acct" } else { "chat" };
@@ -142,12 +143,6 @@ impl Pusher {
         }
         WakeupFate::Failed
     }
-}
-
-/// `None` if the subscription's key is no point on the curve.
-fn encrypt(to: &Subscription, wakeup: &Wakeup) -> Option<Vec<u8>> {
-    let key = p256::PublicKey::from_sec1_bytes(&to.p256dh).ok()?;
-    web_push_native::encrypt(wakeup.to_bytes(), &key, &to.auth).ok()
 }
 
 fn origin(uri: &Uri) -> String {
