@@ -107,7 +107,7 @@ test("sign up, link, chat through faults, be woken, remove a stolen phone, and r
   await assertHistory(bob, said);
 });
 
-test("a closed app shows a message's text once asked to, but not with a passphrase or from a muted chat", async () => {
+test("a closed app shows a message's text once asked to, but not with a passphrase or from a muted chat", async (context) => {
   let { page } = await site.join("ida", { permissions: ["notifications"] });
   const profile = page.context();
   for (const name of ["jan", "kit"]) {
@@ -124,13 +124,17 @@ test("a closed app shows a message's text once asked to, but not with a passphra
   await press(page, "Show previews");
   await press(page, "Show them");
   await page.getByText("Hide previews").waitFor();
+  // A closed page's worker can run on for a moment.
+  const close = () => page.close().then(() => site.cutOff(true));
+  context.after(() => site.cutOff(false));
   // A message that comes before the cluster has seen the device leave is not carried.
   await until(async () => {
-    await page.close();
+    await close();
     site.run("kit", ["send", "@ida", "muted"]);
     site.run("jan", ["send", "@ida", "Grüße from the mill"]);
     const shown = await site.push.deliver(profile, "ida");
     assert.match(shown, /^@jan: (Grüße from the mill|New message)$/);
+    site.cutOff(false);
     page = await profile.newPage();
     await page.goto(new URL(site.url).origin);
     await subscribed(page);
@@ -138,7 +142,7 @@ test("a closed app shows a message's text once asked to, but not with a passphra
   });
 
   await fillDialog(page, "Passphrase", { "New passphrase": "owl", "Once more": "owl" });
-  await page.close();
+  await close();
   site.run("jan", ["send", "@ida", "Under the bridge"]);
   assert.equal(await site.push.deliver(profile, "ida"), "Lanternpost: New message");
 });
