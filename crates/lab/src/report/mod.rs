@@ -135,6 +135,8 @@ pub struct Phase {
     pub catching_up_for_s: f64,
     /// All nodes' CPU time during it, for each message saved.
     pub server_cpu_us_per_message: Option<f64>,
+    /// The generator's lag over the sends that fell due in it.
+    pub generator_lag: Spread,
 }
 
 /// Figures for each second of the phases.
@@ -231,6 +233,7 @@ fn phases(
             catch_up: Spread::of(arrivals().map(|&(_, _, took)| took)),
             catching_up_for_s: seconds(current_us.fold(until_us, Ord::max) - until_us),
             server_cpu_us_per_message: cpu_s.map(|cpu_s| cpu_s * 1e6 / saved as f64),
+            generator_lag: Spread::of(due().map(|send| send.handed_us - send.due_us)),
         }
     };
     bounds.map(phase).collect()
@@ -341,6 +344,7 @@ impl fmt::Display for Report {
             )?;
             writeln!(f, "  delivery  {}", phase.delivery)?;
             writeln!(f, "  bystanders  {}", phase.bystanders)?;
+            writeln!(f, "  generator lag  {}", phase.generator_lag)?;
         }
         self.faults.iter().try_for_each(|cost| writeln!(f, "{cost}"))?;
         write!(

@@ -106,3 +106,10 @@ fn a_delivery_is_live_if_its_device_was_online_from_when_it_fell_due() {
     });
     assert_eq!(per_send(late), (1.5, 2.0));
 }
+
+#[test]
+fn lag_counts_against_the_phase_in_which_the_send_fell_due() {
+    let report = report(|r| r.sends[1].handed_us = r.sends[1].due_us + 30_000);
+    let lags = Vec::from_iter(report.phases.iter().map(|phase| phase.generator_lag.p99_ms));
+    assert_eq!(lags, [0.0, 30.0]);
+}
