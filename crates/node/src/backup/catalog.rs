@@ -22,7 +22,7 @@ pub struct Catalog {
     /// fresh copy is on its way into a cut.
     pub heads: Vec<Vec<Head>>,
     /// The size of all commands ever added to the log.
-    log_bytes: u64,
+    pub(super) log_bytes: u64,
     /// What a restore would give.
     pub cut: Option<Cut>,
     /// The highest active version that a node has named. Nothing in the cut is newer.

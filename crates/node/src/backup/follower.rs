@@ -27,6 +27,9 @@ const LATE_PATIENCE_MS: u64 = 5_000;
 const STRANDED_MS: u64 = 1_000;
 /// How long cuts wait for a shard to find a leader, before they go on without it.
 const FAILOVER_MS: u64 = 700;
+/// A copy that only shortens the log reads all of its shard, and all shards fall due together. So only one
+/// node in this many sends such a copy at a time. See `journal/full-size.md`.
+const NODES_PER_FRESH_COPY: usize = 24;
 
 /// How long a backup goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +99,8 @@ pub struct Follower {
     late: BTreeSet<NodeId>,
     /// The shard and the number of the copy that each node is sending.
     copying: BTreeMap<NodeId, (ShardId, u64)>,
+    /// The number of each shard's latest copy of this run, whole or not.
+    tried: BTreeMap<ShardId, u64>,
     /// Copies, each with a replica whose log doesn't go on from its head.
     lacking: BTreeSet<(u64, NodeId)>,
     /// Copies whose shards have a leader but no other replica to ask, and since when.
@@ -171,6 +176,7 @@ impl Follower {
             busy: BTreeSet::new(),
             late: BTreeSet::new(),
             copying: BTreeMap::new(),
+            tried: BTreeMap::new(),
             lacking: BTreeSet::new(),
             stranded: BTreeMap::new(),
             forked: BTreeSet::new(),
@@ -376,7 +382,14 @@ impl Follower {
             }
         }
         if self.goal == Goal::Follow {
-            for shard in self.catalog.outgrown(self.log_limit) {
+            let mut due = self.catalog.outgrown(self.log_limit);
+            due.sort_by_key(|shard| self.tried.get(shard).copied());
+            for shard in due {
+                // A node that has gone silent holds up no other's turn.
+                let sending = self.copying.keys().filter(|node| notes.contains_key(node));
+                if sending.count() >= self.nodes.len().div_ceil(NODES_PER_FRESH_COPY) {
+                    break;
+                }
                 self.begin_copy(shard, &shards[usize::from(shard)]);
             }
         }
@@ -439,6 +452,7 @@ impl Follower {
         {
             self.catalog.copies += 1;
             self.copying.insert(node, (shard, self.catalog.copies));
+            self.tried.insert(shard, self.catalog.copies);
             self.actions.push_back(Action::Copy { node, shard, copy: self.catalog.copies, cut });
         }
     }

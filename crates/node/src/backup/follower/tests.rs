@@ -212,3 +212,25 @@ fn a_leader_that_is_behind_the_cut_shows_a_fork_although_its_copy_was_given_up()
     let actions = Vec::from(follower.actions);
     assert!(matches!(actions[..], [Action::Forked(0), Action::Copy { cut: None, .. }]));
 }
+
+#[test]
+fn shards_whose_log_has_grown_long_are_copied_one_at_a_time_and_one_that_fails_blocks_no_other() {
+    let nodes = BTreeMap::from([1, 2].map(|node| (node, String::new())));
+    let mut catalog = catalog(&[1, 2, 3]);
+    (catalog.copies, catalog.log_bytes) = (3, 1 << 30);
+    let mut follower = Follower::new(1, Goal::Follow, catalog, nodes);
+    let mut now_ms = 0;
+    let mut begun = |follower: &mut Follower| {
+        now_ms += ROUND_MS;
+        let actions = round_of(follower, now_ms, 3, 7, true).into_iter();
+        Vec::from_iter(actions.filter_map(|action| match action {
+            Action::Copy { node, shard, .. } => Some((node, shard)),
+            _ => None,
+        }))
+    };
+    for expected in [0, 1, 2, 0] {
+        let [(node, shard)] = begun(&mut follower)[..] else { panic!("not one copy") };
+        assert_eq!((shard, begun(&mut follower)), (expected, Vec::new()));
+        follower.copy_ended(node, None);
+    }
+}
