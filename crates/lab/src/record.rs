@@ -188,7 +188,14 @@ pub struct Device {
 impl Device {
     /// Begins a stay.
     pub fn arrive(&mut self, arrival: Arrival, at_us: Micros) {
-        self.stays.push(Stay { arrival, from_us: at_us, until_us: None });
+        self.stays.push(Stay { arrival, from_us: at_us, until_us: None, current_us: None });
+    }
+
+    /// Notes that the device is current, or has stopped trying, unless that has happened before in its last stay.
+    pub fn end_catch_up(&mut self, at_us: Micros) {
+        if let Some(stay) = self.stays.last_mut() {
+            stay.current_us.get_or_insert(at_us);
+        }
     }
 
     /// Ends the last stay, unless it has ended.
@@ -208,6 +215,9 @@ pub struct Stay {
     pub from_us: Micros,
     /// When it went offline or was removed, if it did.
     pub until_us: Option<Micros>,
+    /// When a light device first knew that it lacked nothing, or else went offline.
+    #[serde(default)]
+    pub current_us: Option<Micros>,
 }
 
 /// Why a device came online.
@@ -353,11 +363,9 @@ impl Record {
         }
         for device in &mut self.devices {
             device.removal.iter_mut().for_each(fix_span);
-            device
-                .stays
-                .iter_mut()
-                .flat_map(|stay| stay.until_us.iter_mut().chain([&mut stay.from_us]))
-                .for_each(fix);
+            for Stay { from_us, until_us, current_us, .. } in &mut device.stays {
+                until_us.iter_mut().chain(current_us).chain([from_us]).for_each(fix);
+            }
             device.shows.iter_mut().for_each(|show| fix(&mut show.at_us));
         }
     }

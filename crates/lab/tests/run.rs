@@ -129,6 +129,7 @@ fn light_devices_of_two_generators_read_each_other() {
     let (report, _) = on_two_generators(&nodes, &[workload.to_str().unwrap(), "--real-share", "0"]);
     let count = |key: &str| report[key].as_u64().unwrap();
     assert!(count("light_devices") > 30 && count("shows") > 3_000, "{report:#}");
+    assert!(report["until_current"]["swap"]["count"].as_u64() > Some(0), "{report:#}");
 }
 
 #[test]

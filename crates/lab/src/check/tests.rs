@@ -42,7 +42,12 @@ pub(crate) fn clean() -> Record {
     let device = |device, user, shown: &[MessageNo]| Device {
         device,
         user,
-        stays: vec![Stay { arrival: Arrival::Setup, from_us: -NEVER, until_us: None }],
+        stays: vec![Stay {
+            arrival: Arrival::Setup,
+            from_us: -NEVER,
+            until_us: None,
+            current_us: None,
+        }],
         removal: None,
         shows: shown.iter().copied().map(show).collect(),
     };
@@ -158,6 +163,7 @@ fn a_message_that_outlasted_a_restore_is_owed_to_all() {
             shows.find(|show| show.message == last).unwrap().at_us = loss_us + later_us;
             r.run.losses_us = vec![loss_us];
             let stay = crate::record::Stay {
+                current_us: None,
                 arrival: crate::record::Arrival::Swap,
                 from_us: 0,
                 until_us: None,

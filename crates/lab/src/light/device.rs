@@ -138,10 +138,14 @@ impl Slot {
                 }
             }
             if is_cut_off {
+                visit.device.log.end_catch_up(visit.stage.clock.now_us());
                 self.bell.notified().await;
                 continue;
             }
             visit.step();
+            if visit.is_current() || !is_online {
+                visit.device.log.end_catch_up(visit.stage.clock.now_us());
+            }
             let is_flushed = visit.device.outbox.is_empty();
             for (is_done, waiting) in [(visit.is_current(), &mut syncs), (is_flushed, &mut flushes)]
             {

@@ -66,6 +66,8 @@ pub struct Report {
     pub timeline: Timeline,
     /// Catch-up times, by why the device came online.
     pub catch_up: BTreeMap<Arrival, Spread>,
+    /// How long light devices took to know that they were current, even if they had missed nothing.
+    pub until_current: BTreeMap<Arrival, Spread>,
     /// From due until confirmed, by operation.
     pub operations: BTreeMap<Churn, Spread>,
     /// The slowest message of each of the worst few seconds.
@@ -263,6 +265,8 @@ impl Report {
         let saved: usize = phases[warm_ups..].iter().map(|phase| phase.saved).sum();
         let operations = record.operations.iter().filter(|operation| operation.due_us >= from_us);
         let first_stays = record.devices.iter().filter_map(|device| device.stays.first());
+        let stays = record.devices.iter().flat_map(|device| &device.stays);
+        let returns = stays.filter(|stay| stay.from_us >= from_us);
         let mut refusals = Vec::from_iter(run.refusals.clone());
         refusals.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
         Self {
@@ -289,6 +293,9 @@ impl Report {
             timeline: Timeline::of(&sends, &deliveries, &bystanders, until_us),
             catch_up: spreads(
                 catch_ups.into_iter().filter(|c| c.1 >= from_us).map(|(why, _, took)| (why, took)),
+            ),
+            until_current: spreads(
+                returns.filter_map(|stay| Some((stay.arrival, stay.current_us? - stay.from_us))),
             ),
             operations: spreads(
                 operations
@@ -360,6 +367,9 @@ impl fmt::Display for Report {
         self.catch_up
             .iter()
             .try_for_each(|(why, spread)| writeln!(f, "catch-up, {why:?}: {spread}"))?;
+        self.until_current
+            .iter()
+            .try_for_each(|(why, spread)| writeln!(f, "until current, {why:?}: {spread}"))?;
         self.operations
             .iter()
             .try_for_each(|(kind, spread)| writeln!(f, "operation, {kind:?}: {spread}"))?;

@@ -35,8 +35,12 @@ fn a_message_never_shown_or_never_saved_is_infinite() {
 #[test]
 fn a_device_just_arrived_is_catching_up_and_in_no_audience() {
     let report = report(|r| {
-        r.devices[1].stays =
-            vec![Stay { arrival: Arrival::Swap, from_us: 2_500_000, until_us: None }];
+        r.devices[1].stays = vec![Stay {
+            arrival: Arrival::Swap,
+            from_us: 2_500_000,
+            until_us: None,
+            current_us: None,
+        }];
         r.devices[1].shows.iter_mut().for_each(|show| show.at_us += SECOND_US);
     });
     assert_eq!((report.catch_up[&Arrival::Swap].max_ms, report.worst_window_p99_ms), (508.0, 8.0));
@@ -68,7 +72,8 @@ fn the_slowest_message_is_named_first() {
 #[test]
 fn a_sender_just_arrived_is_no_bystander() {
     assert_eq!(report(|_| {}).phases[1].bystanders.count, 4);
-    let storm = Stay { arrival: Arrival::Storm, from_us: 3 * SECOND_US, until_us: None };
+    let storm =
+        Stay { arrival: Arrival::Storm, from_us: 3 * SECOND_US, until_us: None, current_us: None };
     let report = report(|r| r.devices.iter_mut().for_each(|device| device.stays = vec![storm]));
     assert_eq!((report.phases[1].delivery.count, report.phases[1].bystanders.count), (4, 0));
     let saved: usize = report.phases.iter().map(|phase| phase.saved).sum();
@@ -100,8 +105,12 @@ fn a_delivery_is_live_if_its_device_was_online_from_when_it_fell_due() {
     };
     assert_eq!(per_send(report(|_| {})), (2.0, 2.0));
     let late = report(|r| {
-        r.devices[1].stays =
-            vec![Stay { arrival: Arrival::Swap, from_us: 2_500_000, until_us: None }];
+        r.devices[1].stays = vec![Stay {
+            arrival: Arrival::Swap,
+            from_us: 2_500_000,
+            until_us: None,
+            current_us: None,
+        }];
         r.devices[1].shows.iter_mut().for_each(|show| show.at_us += 2 * SECOND_US);
     });
     assert_eq!(per_send(late), (1.5, 2.0));
@@ -112,4 +121,17 @@ fn lag_counts_against_the_phase_in_which_the_send_fell_due() {
     let report = report(|r| r.sends[1].handed_us = r.sends[1].due_us + 30_000);
     let lags = Vec::from_iter(report.phases.iter().map(|phase| phase.generator_lag.p99_ms));
     assert_eq!(lags, [0.0, 30.0]);
+}
+
+#[test]
+fn a_return_is_timed_even_if_the_device_had_missed_nothing() {
+    let report = report(|r| {
+        let mut device = Device { device: 99, user: 99, ..Device::default() };
+        device.arrive(Arrival::Storm, 2_500_000);
+        device.end_catch_up(2_540_000);
+        device.end_catch_up(2_900_000);
+        r.devices.push(device);
+    });
+    assert!(!report.catch_up.contains_key(&Arrival::Storm));
+    assert_eq!(report.until_current[&Arrival::Storm].max_ms, 40.0);
 }

@@ -198,7 +198,12 @@ impl Peer {
             (0..self.schedule.chats.len() as u32).flat_map(|chat| self.schedule.founders(chat)),
         );
         for ((device, planned), shows) in (0..).zip(&self.schedule.devices).zip(&self.shows) {
-            let stays = vec![Stay { arrival: Arrival::Setup, from_us: -NEVER, until_us: None }];
+            let stays = vec![Stay {
+                arrival: Arrival::Setup,
+                from_us: -NEVER,
+                until_us: None,
+                current_us: None,
+            }];
             let shows = std::mem::take(&mut *shows.lock());
             record.devices.push(record::Device {
                 device,
