@@ -11,6 +11,7 @@ pub mod clock;
 pub mod commands;
 pub mod dormant;
 pub mod driver;
+pub mod files;
 pub mod fleet;
 pub mod light;
 pub mod nodes;

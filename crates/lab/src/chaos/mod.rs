@@ -5,6 +5,7 @@
 
 mod disks;
 mod faults;
+mod files;
 mod identity;
 mod nemesis;
 mod outcome;
@@ -139,6 +140,7 @@ impl ChaosArgs {
         })
         .await?;
         crowd.set_up(fleet).await?;
+        let files = files::FileLoad::start(&file).await?;
         crowd.start(fleet, None).await?;
 
         let (playing, mut episodes) = (crowd.play(), Vec::new());
@@ -153,6 +155,8 @@ impl ChaosArgs {
         playing.await?;
         crowd.drain(fleet).await?;
         let mut record = crowd.finish(fleet).await?;
+        let files = files.check(&nemesis.losses).await;
+        let failure = failure.or(files.as_ref().err().map(|error| format!("{error:#}")));
         let ago_us = |at: &Instant| micros(at.elapsed().as_secs_f64());
         let clock = &crowd.stage.clock;
         record.run.losses_us =
@@ -175,6 +179,7 @@ impl ChaosArgs {
             worst_agreement_s,
             supervised_restarts,
             moves_disturbed,
+            files_whole: files.unwrap_or(0),
             episodes,
             report,
         })

@@ -49,6 +49,8 @@ pub struct Outcome {
     pub supervised_restarts: u32,
     /// How many faults began while shards were moving.
     pub moves_disturbed: u32,
+    /// How many saved files a recovered device found whole. It is 0 if any was not.
+    pub files_whole: usize,
     /// Every fault.
     pub episodes: Vec<Episode>,
     /// The checker's verdict and the timings.
@@ -91,7 +93,8 @@ impl fmt::Display for Outcome {
         let Self { seed, worst_agreement_s, supervised_restarts, moves_disturbed, .. } = self;
         writeln!(
             f,
-            "{moves_disturbed} faults during moves; {supervised_restarts} supervised restarts"
+            "{moves_disturbed} faults during moves; {supervised_restarts} supervised restarts; {} files whole",
+            self.files_whole
         )?;
         let verdict = if self.passed { "passed" } else { "FAILED" };
         write!(

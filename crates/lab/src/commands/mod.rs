@@ -35,6 +35,7 @@ enum Command {
     Bench(compare::BenchArgs),
     Aged(crate::aged::AgedArgs),
     Chaos(crate::chaos::ChaosArgs),
+    Files(crate::files::FilesArgs),
     Scenario(crate::scenario::ScenarioArgs),
     #[command(hide = true)]
     Node(lanternpost_admin::NodeArgs),
@@ -50,6 +51,7 @@ impl Cli {
             Command::Node(args) => return args.run(self.json),
             Command::Cluster(args) => return args.run(self.json),
             Command::Chaos(args) => return generate(args.run(self.json)),
+            Command::Files(args) => return generate(args.run(self.json)),
             Command::Scenario(args) => generate(args.run(out)),
             Command::Aged(args) => generate(args.run(out)),
             Command::Run(args) => args.run(out),
