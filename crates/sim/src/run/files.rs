@@ -43,6 +43,16 @@ impl Files {
         Ok(())
     }
 
+    fn check_copies(&self, world: &mut World, least: usize) -> Checked {
+        let all = Vec::from_iter(world.node_ids().into_iter().flat_map(|id| world.pieces_on(id)));
+        let copies = |hash| all.iter().filter(|(name, _)| name.hash == hash).count();
+        let pieces = self.saved.iter().flat_map(|upload| &upload.pieces);
+        match pieces.map(|piece| copies(Piece::of(piece).hash)).min() {
+            Some(fewest) if fewest < least => Err(format!("a saved piece is on {fewest} disks")),
+            _ => Ok(()),
+        }
+    }
+
     /// A node that lacks a saved piece which it should have, or the reverse.
     fn misplaced(&self, world: &mut World) -> Option<NodeId> {
         let map = world.node(1)?.host().map()?;
@@ -70,6 +80,7 @@ impl Run {
             let next = self.world.another_upload(&files.unsent, pieces);
             files.saved.push(std::mem::replace(&mut files.unsent, next));
         }
+        files.check_copies(&mut self.world, if self.fragile.is_some() { 2 } else { 1 })?;
         if let Some((id, _)) = self.fragile
             && self.world.chance(0.05)
         {
