@@ -86,7 +86,7 @@ groups:
         annotations:
           summary: This node refuses over 1% of calls, for overload, a rate limit or a lost majority.
       - alert: LanternpostNearCapacity
-        expr: rate(lanternpost_core_round_seconds_sum[5m]) > 0.7
+        expr: rate(lanternpost_core_round_seconds_sum[5m]) > 0.7 or lanternpost_core_threads_free == 0
         for: 5m
         labels:
           severity: warning

@@ -413,3 +413,14 @@ The second drops no assertion, but no test now opens a link while the worker is 
 ## Backlogs that need no reading thread
 
 Four tests in the simulator's `turns.rs` form a line by slowing a node's reading threads, which [a backlog in memory no longer uses](cheap-returns.md). Their node now flushes twice a second and keeps no history. No assertion has changed.
+
+## After a node got cores
+
+Cores change the order of a node's frames, and so every later draw of a seed. Four stories had passed by their draws.
+
+| Test | What it met | Change |
+|---|---|---|
+| `a_thief_who_writes_flat_out_cannot_hold_off_a_recovery` | The thief's sixteenth change beat the recovery, which then waited out a lull, as documented. | The second that it allows no longer includes one lull of at most 2 s. That is looser. |
+| `fill`, in `limits.rs` | A send was in flight when its slow leader was given up, and ended unconfirmed. | Such a send counts as saved, against the limit. |
+| `no_text_under_a_removed_devices_key_is_logged` | The sender moved to its home node in mid-story, and so offered no stale text to check. | The move comes first. |
+| `standbys_return_to_a_zone_that_is_back` | A device was between two nodes at the instant of its first check. | It waits up to 2 s for an instant at which all have standbys. |

@@ -126,10 +126,14 @@ pub enum Output {
     Job(Job),
     /// Run this on any thread, then call [`crate::Node::read_done`].
     Read(ReadJob),
-    /// Have the file service run this, then call [`crate::Node::file_done`] with the ticket.
+    /// Have the file service run this, then call [`crate::Core::file_done`] with the ticket.
     File(u64, lanternpost_files::Task),
     /// Tell the file service that this shard's file log now ends here.
     FileLogEnd(lanternpost_replica::ShardId, u64),
+    /// Call [`crate::Core::wake`] on the core with this number, and have it advance.
+    WakeCore(usize),
+    /// Have the node advance.
+    WakeHub,
     /// The host's map changed, and perhaps its peers.
     MapChanged,
     /// An operator's request to the host ended.
@@ -146,7 +150,7 @@ pub enum Output {
 }
 
 /// Counters since the start, and present sizes, for metrics.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, derive_more::Add)]
 pub struct Stats {
     /// Open device connections.
     pub connections: u64,

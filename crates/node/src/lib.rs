@@ -1,5 +1,5 @@
 //! A storage node with no sockets, threads or clock. A runtime or a simulator feeds a [`Node`]
-//! and carries out its [`Output`]s.
+//! and its [`Core`]s, and carries out their [`Output`]s.
 //!
 //! A node is the gateway of some devices, and holds replicas of some shards. The two parts share no
 //! state, and neither names the other. Each module uses only those in the rows above its own.
@@ -15,10 +15,13 @@
 //! | `time` | The date and the running time, as nodes agree on them |
 //! | `view` | What is known of the cluster without asking |
 //! | `gateway`, `shard` | Sessions, calls and pushes; the work that they bring to replicas |
-//! | `node` | The turn, which passes each input to its part |
+//! | `post` | What the hub and the cores say to each other |
+//! | `cores` | Several gateways, each with a turn of its own |
+//! | `node` | The hub, whose turn passes each input to its part |
 
 mod api;
 pub mod backup;
+mod cores;
 mod errand;
 mod gateway;
 mod invitation;
@@ -26,6 +29,7 @@ mod links;
 mod message;
 mod node;
 mod outage;
+mod post;
 mod read;
 mod shard;
 mod summary;
@@ -34,6 +38,7 @@ mod view;
 mod wakeup;
 
 pub use api::{Channel, Config, ConnId, Host, Limits, Output, Stats, Time};
+pub use cores::{Core, Departure};
 pub use gateway::{Checked, Door, Gate, Inquiry, Parsed, Visit};
 pub use invitation::{Invitation, InvitationKeys};
 pub use lanternpost_replica::Priority;

@@ -24,6 +24,11 @@ struct Link {
     urgent: bool,
 }
 
+/// What a core has for one link.
+#[derive(Debug)]
+pub(crate) struct Frames(NodeId, Link);
+
+/// The hub has one, and so has each core. All hear of every link that opens, and so number them alike.
 #[derive(Debug)]
 pub(crate) struct Links {
     pub me: NodeId,
@@ -100,6 +105,29 @@ impl Links {
 
     pub fn next_own(&mut self) -> Option<PeerMessage> {
         self.own.pop_front()
+    }
+
+    /// Takes what is unsent, for the hub to [absorb](Self::absorb).
+    pub fn take_frames(&mut self) -> impl Iterator<Item = Frames> {
+        let has_some = |link: &Link| !link.frames.is_empty() || !link.bulk_frames.is_empty();
+        self.open.iter_mut().filter(move |(_, link)| has_some(link)).map(|(&to, link)| {
+            Frames(to, std::mem::replace(link, Link { number: link.number, ..Link::default() }))
+        })
+    }
+
+    /// Sends a core's frames, unless they were meant for an earlier link.
+    pub fn absorb(&mut self, Frames(to, theirs): Frames) {
+        let Some(link) = self.open.get_mut(&to).filter(|it| it.number == theirs.number) else {
+            return;
+        };
+        link.urgent |= theirs.urgent;
+        link.bulk_frames.extend(theirs.bulk_frames);
+        for frame in theirs.frames {
+            match link.frames.last_mut().filter(|last| last.len() + frame.len() < FRAME_BYTES) {
+                Some(last) => last.extend(frame),
+                None => link.frames.push(frame),
+            }
+        }
     }
 
     /// The peers for which something must leave at once.

@@ -243,6 +243,23 @@ pub(crate) enum Delivery {
     Several(#[n(0)] Vec<Delivery>),
 }
 
+impl Delivery {
+    /// Visits each account whose sessions it concerns.
+    pub fn for_each_account(&self, visit: &mut impl FnMut(&AccountId)) {
+        match self {
+            Self::Entry { saved, readers, .. } => {
+                readers.iter().chain(saved.bars.iter().map(|bar| &bar.account)).for_each(visit)
+            }
+            Self::Account(AccountChange { account, .. })
+            | Self::Registered(account)
+            | Self::Restricted(account, _)
+            | Self::Closed(account) => visit(account),
+            Self::Standings(all) => all.iter().for_each(|(account, _)| visit(account)),
+            Self::Several(all) => all.iter().for_each(|it| it.for_each_account(visit)),
+        }
+    }
+}
+
 /// What one node tells another of the time.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct Reading {

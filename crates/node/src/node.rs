@@ -1,6 +1,8 @@
-//! The node: its inputs, and the turn in which it passes them to its gateway and its shards.
+//! A node's hub: its links to peers, and the turn in which it passes their messages to its shards and
+//! its cores, and theirs to each other.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_replica::{Done, Event, Export, ShardId};
@@ -8,74 +10,81 @@ use lanternpost_store::{AccountLimits, Applied, Outcome};
 use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 
 use crate::{
-    Channel, Checked, Config, ConnId, Host, Inquiry, Output, ReadDone, Stats, Time,
+    Channel, Config, Core, Host, Inquiry, Output, ReadDone, Stats, Time,
     backup::{Answering, Ask, Lag, Pin, Point, Reader},
     errand::Errand,
-    gateway::{self, Gateway},
+    gateway::{self, Gateway, Heard, Relay},
     links::{self, Links},
     message::PeerMessage,
+    post::{self, Outgoing, Post, ToCore, ToHub, lock},
     shard::{self, Backups, Shards},
-    time::Timekeeper,
-    view::ClusterView,
+    time::{Moment, Timekeeper},
+    view::{ClusterView, Snapshot},
     wakeup::{Addressee, WakeupFate, Word},
 };
 
 /// The gap between rounds of housekeeping.
 const SWEEP_MS: u64 = 100;
 
-/// One storage node.
+/// One storage node, but for its [`Core`]s.
 ///
 /// Feed it any number of inputs, call [`Node::advance`] once, then take every output.
 pub struct Node {
-    gateway: Gateway,
+    relay: Relay,
+    post: Arc<Post>,
+    cores: Outgoing,
+    mail: Vec<ToHub>,
+    snapshot: Arc<Snapshot>,
+    /// Whether the snapshot is to be taken again before it is next used.
+    is_snapshot_stale: bool,
+    /// How many sweeps and reports of usage the cores have been asked for.
+    sweeps: u64,
+    usage_reports: u64,
     shards: Shards,
     backups: Backups,
     host: Host,
     time: Timekeeper,
     links: Links,
-    /// Calls and peers' messages, which wait for the time that `advance` brings.
+    /// Peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output>,
     sweep_at_ms: u64,
 }
 
 enum Input {
-    Call(ConnId, Checked),
     Messages(NodeId, Vec<PeerMessage>),
     LinkUp(NodeId),
     LinkDown(NodeId),
 }
 
 impl Node {
-    /// Wraps an opened host.
-    pub fn new(config: Config, host: Host) -> Self {
+    /// Wraps an opened host. Nothing that is stored or sent depends on the number of `cores`.
+    pub fn new(config: Config, host: Host, cores: usize) -> (Self, Vec<Core>) {
         let (time, backups) = (Timekeeper::open(&host), Backups::open(&host));
-        Self {
+        let (links, relay) = (Links::new(config.me), Relay::new(config.limits));
+        let snapshot = Arc::new(Snapshot::of(&host, None, &backups.coverage, &links));
+        let post = Arc::new(Post::new(cores, snapshot.clone()));
+        let core = |index| Core::new(index, config.clone(), post.clone(), relay.common.clone());
+        let cores = Vec::from_iter((0..cores).map(core));
+        let node = Self {
+            relay,
+            post,
+            cores: Outgoing(cores.iter().map(|_| Vec::new()).collect()),
+            mail: Vec::new(),
+            snapshot,
+            is_snapshot_stale: false,
+            sweeps: 0,
+            usage_reports: 0,
             shards: Shards::new(config.limits),
-            links: Links::new(config.me),
-            gateway: Gateway::new(config, ClusterView::new(&host, &time, &backups.coverage)),
+            links,
             backups,
             host,
             time,
             inputs: VecDeque::new(),
             outputs: VecDeque::new(),
             sweep_at_ms: 0,
-        }
-    }
-
-    /// A device has connected.
-    pub fn connected(&mut self, conn: ConnId) {
-        self.gateway(|it, cx| it.connected(cx, conn));
-    }
-
-    /// A device has called.
-    pub fn call(&mut self, conn: ConnId, call: Checked) {
-        self.inputs.push_back(Input::Call(conn, call));
-    }
-
-    /// A device's connection has closed. Its calls that were already forwarded still run.
-    pub fn disconnected(&mut self, conn: ConnId) {
-        self.gateway(|it, cx| it.disconnected(cx, conn));
+        };
+        (node, cores)
     }
 
     /// A link to `peer` is open. It replaces any other.
@@ -92,7 +101,7 @@ impl Node {
 
     /// Takes a peer's frame.
     pub fn peer_frame(&mut self, from: NodeId, channel: Channel, frame: Bytes) {
-        self.gateway.hear_from(from, self.now_ms());
+        self.relay.fitness.hear(from, self.now_ms());
         match channel {
             Channel::Replica => self.host.receive(from, frame),
             Channel::Gateway => match links::parse(&frame) {
@@ -125,36 +134,39 @@ impl Node {
         self.shards(|it, cx| it.read_done(cx, done));
     }
 
-    /// Takes the result of an [`Output::File`].
-    pub fn file_done(&mut self, ticket: u64, result: Result<lanternpost_wire::Answer, Failure>) {
-        self.gateway(|it, cx| it.step_done(cx, ticket, 0, result.map(Outcome::Answer)));
-    }
-
-    /// Acts on all input since the last call, and on timers.
-    pub fn advance(&mut self, now: Time) {
+    /// Acts on all input since the last call, and on timers. The cores that are `at_hand` take their
+    /// turns within this one, so that a call goes as far as it can. The rest are woken.
+    pub fn advance(&mut self, now: Time, at_hand: &mut [&mut Core]) {
         self.time.advance(now);
         if self.sweep_at_ms == 0 {
             self.backups(Backups::resume);
         }
         self.follow_era();
-        self.take_inputs();
+        while let Some(input) = self.inputs.pop_front() {
+            self.take(input);
+        }
         if now.steady_ms >= self.sweep_at_ms {
             self.sweep();
         }
-        self.settle();
+        self.settle(at_hand);
         // Events can lead to more work for the host, such as the next step of a plan.
         loop {
             self.shards(Shards::advance_host);
             self.take_events();
             self.shards(Shards::answer_rounds);
-            if !self.settle() {
+            if !self.settle(at_hand) {
                 break;
             }
         }
-        self.gateway(Gateway::end_turn);
         self.links.urgent_peers().for_each(|peer| self.host.time_link(peer));
         self.take_events();
         self.links.flush(&mut self.outputs);
+        self.publish();
+        for core in 0..self.cores.0.len() {
+            if self.post_to(core) {
+                self.outputs.push_back(Output::WakeCore(core));
+            }
+        }
     }
 
     /// The next thing for the runtime to do.
@@ -165,23 +177,25 @@ impl Node {
     /// When [`Node::advance`] is due if nothing else happens, on the steady clock.
     pub fn wake_at_ms(&self) -> u64 {
         let due_ms = self.host.wake_at_ms().min(self.sweep_at_ms);
-        self.gateway.wake_at_ms().map_or(due_ms, |at_ms| at_ms.min(due_ms))
+        self.relay.rounds.wake_at_ms().map_or(due_ms, |at_ms| at_ms.min(due_ms))
     }
 
     /// Hands over leadership and sends devices elsewhere, before a stop.
     pub fn step_aside(&mut self) {
-        self.gateway(Gateway::step_aside);
+        self.cores.tell_all(Gateway::step_aside);
         self.host.step_aside();
     }
 
-    /// Whether a message would be refused for load, so that its signature need not be checked.
-    pub fn is_full(&self) -> bool {
-        self.gateway.is_full()
+    /// For how long the hub has run without some core doing so.
+    pub fn stuck_ms(&self) -> u64 {
+        self.post.progress().map(|core| (self.sweeps - core.sweeps) * SWEEP_MS).max().unwrap_or(0)
     }
 
-    /// Counters and sizes.
+    /// Counters and sizes, as of each core's last turn.
     pub fn stats(&self) -> Stats {
-        self.gateway.stats()
+        let own =
+            Stats { accounts_online: self.relay.accounts_online() as u64, ..Stats::default() };
+        self.post.progress().fold(own, |sum, core| sum + core.stats)
     }
 
     /// The replication host, for status.
@@ -210,22 +224,24 @@ impl Node {
         inquiry: Inquiry,
         reply: impl FnOnce(Result<Outcome, Failure>) + Send + 'static,
     ) {
-        self.gateway(|it, cx| it.inquire(cx, inquiry, reply));
+        self.cores.tell_first(|it, cx| it.inquire(cx, inquiry, reply));
     }
 
     /// Sets the limits of an account that has none of its own.
     pub fn set_account_limits(&mut self, defaults: AccountLimits) {
-        self.gateway.set_account_limits(defaults);
+        self.cores.tell_all(move |it, _| it.set_account_limits(defaults));
     }
 
     /// Starts reporting all that accounts have used here. Returns a mark for [`Node::has_reported`].
     pub fn report_usage(&mut self) -> u64 {
-        self.gateway(Gateway::report_usage)
+        self.cores.send_all(|| ToCore::ReportUsage);
+        self.usage_reports += 1;
+        self.usage_reports
     }
 
     /// Whether every report up to `mark` has been answered or given up. Later ones don't count.
     pub fn has_reported(&self, mark: u64) -> bool {
-        self.gateway.has_reported(mark)
+        self.post.progress().all(|core| core.usage_reports >= mark)
     }
 
     /// As [`Host::trust_disk`](lanternpost_replica::Host::trust_disk), and mends what that can break.
@@ -277,14 +293,32 @@ impl Node {
         self.time.now.steady_ms
     }
 
-    pub(crate) fn gateway<R>(
-        &mut self,
-        act: impl FnOnce(&mut Gateway, &mut gateway::Context) -> R,
-    ) -> R {
-        let now_ms = self.now_ms();
-        let Self { gateway, backups, host, time, links, outputs, .. } = self;
-        let cluster = ClusterView::new(host, time, &backups.coverage);
-        act(gateway, &mut gateway::Context { now_ms, cluster, links, outputs })
+    fn relay<R>(&mut self, act: impl FnOnce(&mut Relay, ClusterView, &mut Links) -> R) -> R {
+        self.refresh_snapshot();
+        act(&mut self.relay, ClusterView::new(&self.snapshot, &Moment::default()), &mut self.links)
+    }
+
+    fn refresh_snapshot(&mut self) {
+        if std::mem::take(&mut self.is_snapshot_stale) || self.snapshot.is_behind(&self.host) {
+            let map = self.snapshot.map.clone().filter(|map| Some(&**map) == self.host.map());
+            self.snapshot =
+                Snapshot::of(&self.host, map, &self.backups.coverage, &self.links).into();
+        }
+    }
+
+    /// To be called before mail is posted.
+    fn publish(&mut self) {
+        self.refresh_snapshot();
+        let moment = self.time.moment(&self.host);
+        let mut bulletin = lock(&self.post.bulletin);
+        (bulletin.snapshot, bulletin.moment) = (self.snapshot.clone(), moment);
+        bulletin.are_rounds_busy = self.relay.rounds.is_busy(self.now_ms());
+    }
+
+    /// Returns whether there was any mail.
+    fn post_to(&mut self, core: usize) -> bool {
+        let mail = Some(&mut self.cores.0[core]).filter(|mail| !mail.is_empty());
+        mail.map(|mail| post::append(&self.post.cores[core].mail, mail)).is_some()
     }
 
     fn shards<R>(&mut self, act: impl FnOnce(&mut Shards, &mut shard::Context) -> R) -> R {
@@ -295,6 +329,7 @@ impl Node {
 
     fn backups<R>(&mut self, act: impl FnOnce(&mut Backups, &mut shard::Context) -> R) -> R {
         let now_ms = self.now_ms();
+        self.is_snapshot_stale = true;
         let Self { backups, host, time, links, outputs, .. } = self;
         act(backups, &mut shard::Context { now_ms, time, host, links, outputs })
     }
@@ -302,44 +337,22 @@ impl Node {
     fn follow_era(&mut self) {
         if let Some(word) = self.shards(Shards::follow_era) {
             self.time.running.begin_generation(word);
-            self.gateway(Gateway::begin_era);
-        }
-    }
-
-    /// A call is dated when it is taken, so calls wait while the time is in doubt.
-    fn take_inputs(&mut self) {
-        let mut waiting = VecDeque::new();
-        while let Some(input) = self.inputs.pop_front() {
-            match input {
-                Input::Call(..) if self.time.clocks.are_in_doubt() || !waiting.is_empty() => {
-                    waiting.push_back(input);
-                }
-                _ => self.take(input),
-            }
-        }
-        if self.time.clocks.are_in_doubt() {
-            self.inputs = waiting;
-        } else {
-            waiting.into_iter().for_each(|call| self.take(call));
+            self.cores.tell_all(Gateway::begin_era);
         }
     }
 
     fn take(&mut self, input: Input) {
         match input {
-            Input::Call(conn, call) => self.gateway(|it, cx| it.call(cx, conn, call)),
             Input::Messages(from, messages) => {
-                for message in messages {
-                    self.hear(from, message);
-                    // An answer must reach its session before the pushes that follow it.
-                    self.gateway(Gateway::finish_done);
-                }
+                messages.into_iter().for_each(|it| self.hear(from, it))
             }
             Input::LinkUp(peer) => {
                 self.forget_link(peer);
                 self.links.up(peer);
                 self.backups(|it, cx| it.link_up(cx, peer));
                 self.time.link_up(peer, &mut self.links);
-                self.gateway(|it, cx| it.link_up(cx, peer));
+                self.relay(|it, cluster, links| it.link_up(peer, cluster, links));
+                self.cores.tell_all(move |_, cx| cx.links.up(peer));
             }
             Input::LinkDown(peer) => self.forget_link(peer),
         }
@@ -348,49 +361,89 @@ impl Node {
     fn forget_link(&mut self, peer: NodeId) {
         if self.links.reaches(peer) {
             self.links.down(peer);
-            self.gateway.link_down(peer, self.now_ms());
+            self.relay.link_down(peer);
+            self.is_snapshot_stale = true;
+            self.cores.tell_all(move |it, cx| {
+                cx.links.down(peer);
+                it.link_down(peer, cx.now_ms)
+            });
             self.shards.link_down(peer);
         }
     }
 
-    /// Runs the gateway until it has nothing left to do. True if it asked anything of the host.
-    fn settle(&mut self) -> bool {
+    /// Passes messages within the node until there are none. True if any asked something of the host.
+    fn settle(&mut self, at_hand: &mut [&mut Core]) -> bool {
         let mut asked = false;
         loop {
-            self.gateway(Gateway::advance);
-            self.end_errands();
+            self.advance_relay();
             self.start_errands(Shards::take_debts);
-            self.gateway(Gateway::begin_round);
+            self.run_cores(at_hand);
+            self.take_mail();
+            self.relay.rounds.begin(self.time.now.steady_ms, &mut self.links);
             let mut quiet = true;
             while let Some(message) = self.links.next_own() {
                 quiet = false;
                 asked |= matches!(message, PeerMessage::Ask { .. } | PeerMessage::AskTerms { .. });
                 self.hear(self.links.me, message);
-                self.gateway(Gateway::finish_done);
             }
-            self.end_errands();
             if quiet {
-                break;
+                return asked;
             }
         }
-        self.gateway.lose_track();
-        asked
+    }
+
+    fn advance_relay(&mut self) {
+        let now_ms = self.now_ms();
+        if let Some(nodes) = self.relay(|it, cluster, links| it.review(links.me, now_ms, cluster)) {
+            self.cores.tell_all(move |it, cx| it.shun(cx, nodes));
+        }
+        while let Some((cores, leaders)) =
+            self.relay(|it, cluster, links| it.rounds.next_ended(now_ms, cluster, links))
+        {
+            cores.into_iter().for_each(|it| self.cores.0[it].push(ToCore::Round(leaders.clone())));
+        }
+    }
+
+    fn run_cores(&mut self, at_hand: &mut [&mut Core]) {
+        if !at_hand.is_empty() {
+            self.publish();
+        }
+        for core in at_hand {
+            if self.post_to(core.index()) || core.is_due(self.time.now) {
+                core.turn(self.time.now);
+            }
+        }
+    }
+
+    fn take_mail(&mut self) {
+        let (mut mail, now_ms) = (std::mem::take(&mut self.mail), self.now_ms());
+        std::mem::swap(&mut mail, &mut lock(&self.post.hub));
+        for item in mail.drain(..) {
+            match item {
+                ToHub::Message(PeerMessage::Presence { prefix, online }) => {
+                    self.relay.announce(prefix, online, &mut self.links)
+                }
+                ToHub::Message(message) => self.links.send(self.links.me, message),
+                ToHub::Frames(frames) => self.links.absorb(frames),
+                ToHub::Round { core, calls } => {
+                    self.relay.rounds.join(core, calls, now_ms, &self.links)
+                }
+                ToHub::ErrandEnded(errand, has_succeeded) => {
+                    self.shards.errand_ended(errand, has_succeeded, now_ms);
+                    self.start_errands(Shards::take_debts);
+                }
+            }
+        }
+        self.mail = mail;
     }
 
     fn start_errands(&mut self, due: impl FnOnce(&mut Shards, &mut shard::Context) -> Vec<Errand>) {
         for errand in self.shards(due) {
-            self.gateway(|it, cx| it.run_errand(cx, errand));
-        }
-    }
-
-    fn end_errands(&mut self) {
-        while let Some((errand, has_succeeded)) = self.gateway.next_ended_errand() {
-            self.shards.errand_ended(errand, has_succeeded, self.now_ms());
+            self.cores.tell_first(|it, cx| it.run_errand(cx, errand));
         }
     }
 
     fn hear(&mut self, from: NodeId, message: PeerMessage) {
-        let now = self.time.now;
         match message {
             PeerMessage::Ask { ticket, shard, work } => {
                 self.shards(|it, cx| it.ask(cx, (from, ticket), shard, work))
@@ -404,18 +457,27 @@ impl Node {
             PeerMessage::AskTerms { round, haste } => self.shards.hear_round(from, round, haste),
 
             PeerMessage::Answer { ticket, ended } => {
-                self.gateway.hear_answer(from, ticket, ended, now.steady_ms)
+                let core = gateway::asking_core(ticket, self.cores.0.len());
+                self.cores.0[core].push(ToCore::Answer { from, ticket, ended });
             }
-            PeerMessage::Terms { round, terms, .. } => self.gateway.hear_terms(from, round, terms),
+            PeerMessage::Terms { round, terms, .. } => {
+                self.relay.rounds.hear_answer(from, round, terms)
+            }
             PeerMessage::Feed { shard, id, news } => {
-                self.gateway(|it, cx| it.hear_feed(cx, from, (shard, id), news))
+                match self.relay.follower().hear(from, shard, id, news) {
+                    Heard::Delivery(index, it) => {
+                        self.cores.deliver(&self.post, (shard, index), it)
+                    }
+                    Heard::Gap => self.cores.tell_all(|it, _| it.hear_gap()),
+                    Heard::Nothing => {}
+                }
             }
 
             PeerMessage::Clock(reading) => self.time.hear_clock(from, reading, &mut self.links),
             PeerMessage::RunningTime(count) => self.time.running.hear(count),
             PeerMessage::Wakeup(word) => {
                 if let Word::Watch(shard, is_on) = word {
-                    self.gateway.watch_devices(shard, from, is_on);
+                    self.cores.tell_all(move |it, _| it.watch_devices(shard, from, is_on));
                 }
                 self.shards(|it, cx| it.wakeups.hear(cx, from, &word));
             }
@@ -424,7 +486,14 @@ impl Node {
     }
 
     fn take_events(&mut self) {
+        let mut has_news = false;
         while let Some(event) = self.host.next_event() {
+            // The host is ahead of all its events, so one snapshot does for them.
+            let is_news = matches!(
+                event,
+                Event::Leader { .. } | Event::Peer { .. } | Event::Verdict | Event::MapChanged
+            );
+            self.is_snapshot_stale |= is_news && !std::mem::replace(&mut has_news, true);
             self.handle(event);
         }
     }
@@ -447,19 +516,23 @@ impl Node {
             Event::Failed { token, fate, .. } => self.shards(|it, cx| it.failed(cx, token, fate)),
             Event::Reset { shard } => self.shards(|it, cx| it.reset(cx, shard)),
             Event::Leader { shard, leader } => {
-                self.gateway(|it, cx| it.leader_changed(cx, shard, leader));
+                self.relay(|it, cluster, links| it.follower().align(shard, cluster, links));
+                self.cores.tell_all(move |it, cx| it.leader_changed(cx, shard, leader));
                 if let Some(leader) = leader {
                     self.time.running.note_leader(leader == self.links.me);
                 }
                 self.shards(|it, cx| it.leader_changed(cx, shard, leader));
             }
             Event::Peer { node, liveness } => {
-                self.gateway.liveness_changed(node, liveness, self.now_ms())
+                self.relay.fitness.is_due = true;
+                self.cores.tell_all(move |it, cx| it.liveness_changed(node, liveness, cx.now_ms));
             }
-            Event::Verdict => self.gateway.verdict_changed(),
+            Event::Verdict => self.relay.fitness.is_due = true,
             Event::MapChanged => {
                 self.time.map_changed(&self.host);
-                self.gateway(Gateway::update_addresses);
+                self.cores.tell_all(Gateway::update_addresses);
+                // A node that waited for its first map has been telling devices to shun it.
+                self.relay.fitness.is_due = true;
                 self.outputs.push_back(Output::MapChanged);
             }
             Event::AdminDone { token, result } => {
@@ -471,15 +544,16 @@ impl Node {
 
     fn sweep(&mut self) {
         self.sweep_at_ms = self.now_ms() + SWEEP_MS;
-        self.end_errands();
         self.shards(Shards::sweep);
-        self.gateway(Gateway::sweep_shards);
         self.backups(Backups::sweep);
+        let now_ms = self.now_ms();
+        self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
         self.time.sweep_running(&mut self.host, &mut self.links);
         for shard in 0..self.shards(|_, cx| cx.shards()) {
             self.start_errands(|it, cx| it.review(cx, shard));
         }
         self.time.sweep_clocks(&mut self.links);
-        self.gateway(Gateway::sweep_sessions);
+        self.cores.send_all(|| ToCore::Sweep);
+        self.sweeps += 1;
     }
 }

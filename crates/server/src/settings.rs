@@ -106,7 +106,7 @@ pub struct Limits {
     pub handshake_timeout_ms: u64,
     /// How much may wait for one device that isn't reading before it is disconnected.
     pub device_queue_bytes: usize,
-    /// How many threads serve sockets, or 0 to follow the number of CPUs.
+    /// How many threads may serve sockets, each as one of the node's cores, or 0 to follow the number of CPUs.
     pub socket_threads: usize,
 }
 
@@ -130,9 +130,9 @@ impl Limits {
         usize::try_from(self.memory_mib.saturating_mul(1 << 20)).unwrap_or(usize::MAX) / parts
     }
 
-    /// What devices' unfinished and unsent frames may hold, on each of `threads`.
-    pub(crate) fn socket_bytes(&self, threads: usize) -> usize {
-        self.memory_share(8 * threads).max(self.device_queue_bytes)
+    /// What devices' unfinished and unsent frames may hold.
+    pub(crate) fn socket_bytes(&self) -> usize {
+        self.memory_share(8).max(self.device_queue_bytes)
     }
 
     /// What may wait for one peer before its link is closed.

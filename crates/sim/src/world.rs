@@ -4,6 +4,7 @@
 mod backup;
 mod closures;
 mod connections;
+mod cores;
 mod cpu;
 mod currency;
 mod devices;
@@ -49,6 +50,10 @@ pub struct Setup {
     pub shards: u16,
     /// How many replicas each shard has, where there are that many nodes.
     pub replicas: u8,
+    /// How many cores each node has.
+    pub cores: usize,
+    /// Whether those run apart from their hub: in any order, and with delays.
+    pub threads: bool,
     /// The nodes' timings.
     pub tuning: Tuning,
     /// The nodes' bounds on load.
@@ -70,6 +75,8 @@ impl Default for Setup {
             replicas: 3,
             // Few rows are kept, so that reads still miss.
             tuning: Tuning { row_cache_bytes: 32 << 10, ..Tuning::default() },
+            cores: 3,
+            threads: false,
             // Stories are short, and should see many periods.
             limits: lanternpost_node::Limits { summary_period_ms: 100, ..Default::default() },
             store: Default::default(),

@@ -22,7 +22,7 @@ pub struct Lag {
     pub stopped_shards: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Coverage {
     pub is_followed: bool,
     /// How many markers have been seen here.
@@ -40,7 +40,7 @@ pub(crate) struct Coverage {
 }
 
 /// What is known of one run of a follower.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Heard {
     folder: Option<u64>,
     /// Until when it counts as running.

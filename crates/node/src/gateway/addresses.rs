@@ -57,8 +57,6 @@ impl Gateway {
             let untold = self.sessions.matching(|session| session.user.is_some());
             self.addresses = Addresses { untold, ..addresses };
             self.tell_addresses(cx);
-            // A node that waited for its first map has been telling devices to shun it.
-            self.shun.is_due = true;
         }
     }
 

@@ -56,23 +56,23 @@ impl Pushes {
 }
 
 impl Gateway {
-    pub(crate) fn deliver(&mut self, cx: &mut Context, at: (ShardId, u64), delivery: Delivery) {
+    pub(crate) fn deliver(&mut self, cx: &mut Context, at: (ShardId, u64), delivery: &Delivery) {
         match delivery {
             Delivery::Entry { saved, readers, answered } => {
                 self.lose_track();
-                self.push_entry(cx, at, &saved, &readers, answered)
+                self.push_entry(cx, at, saved, readers, *answered)
             }
             Delivery::Standings(all) => all.iter().for_each(|(id, it)| self.heed_standing(id, it)),
-            Delivery::Closed(account) => self.shut_out(cx, &account),
-            Delivery::Several(all) => all.into_iter().for_each(|it| self.deliver(cx, at, it)),
-            Delivery::Account(change) => self.push_account(cx, &change),
-            Delivery::Restricted(account, quota) => self.learn_quota(cx, &account, *quota),
+            Delivery::Closed(account) => self.shut_out(cx, account),
+            Delivery::Several(all) => all.iter().for_each(|it| self.deliver(cx, at, it)),
+            Delivery::Account(change) => self.push_account(cx, change),
+            Delivery::Restricted(account, quota) => self.learn_quota(cx, account, **quota),
             Delivery::Registered(account) => {
-                let told = self.sessions.of(&account).filter(|(_, user)| user.expects_pushes);
+                let told = self.sessions.of(account).filter(|(_, user)| user.expects_pushes);
                 self.resyncs.extend(told.map(|(conn, _)| conn));
                 // Reconciling may have opened a removal again.
-                if self.follower.has_leapt() {
-                    let conns = Vec::from_iter(self.sessions.of(&account).map(|(conn, _)| conn));
+                if self.common.follower().has_leapt() {
+                    let conns = Vec::from_iter(self.sessions.of(account).map(|(conn, _)| conn));
                     conns.into_iter().for_each(|conn| self.check_role(cx, conn));
                 }
             }

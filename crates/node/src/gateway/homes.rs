@@ -16,14 +16,21 @@ const SPREAD_MS: u64 = 60_000;
 /// A few devices need not take that long.
 const LONGEST_GAP_MS: u64 = 500;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Homes {
+    /// Cores take turns to invite.
+    core: u64,
+    cores: u64,
     review_at_ms: Option<u64>,
     /// Connections that may be away from home, each with when to look at it, the earliest last.
     away: Vec<(u64, ConnId)>,
 }
 
 impl Homes {
+    pub fn new((core, cores): (usize, usize)) -> Self {
+        Self { core: core as u64, cores: cores as u64, review_at_ms: None, away: Vec::new() }
+    }
+
     pub fn leader_changed(&mut self, now_ms: u64) {
         self.review_at_ms.get_or_insert(now_ms + SETTLE_MS);
     }
@@ -52,9 +59,11 @@ impl Gateway {
             let away = self.sessions.matching(|session| {
                 session.user.as_ref().is_some_and(|user| new_home(user, cx.cluster).is_some())
             });
-            let count = away.len() as u64;
-            let spread_ms = SPREAD_MS.min(count * LONGEST_GAP_MS);
-            let timed = |(nth, conn)| (cx.now_ms + spread_ms * nth / count, conn);
+            let (count, Homes { core, cores, .. }) = (away.len() as u64, &self.homes);
+            let spread_ms = SPREAD_MS.min(count * cores * LONGEST_GAP_MS);
+            let timed = |(nth, conn)| {
+                (cx.now_ms + spread_ms * (nth * cores + core) / (count * cores), conn)
+            };
             self.homes.away = (0..count).rev().zip(away).map(timed).collect();
         }
     }

@@ -3,13 +3,14 @@
 //! It checks calls (`gate`), keeps sessions (`sessions`, `calls`), turns each call into work for
 //! shards (`plan`), decides when that may start (`admission`), takes it to their leaders (`router`),
 //! and follows their changes (`follow`) to push them (`deliver`). It reaches shards only by
-//! messages, even those of its own node.
+//! messages, even those of its own node. Each core has one, and `relay` has what they do together.
 
 mod addresses;
 mod admission;
 mod allowance;
 mod calls;
 mod deliver;
+mod fitness;
 mod follow;
 mod gate;
 mod homes;
@@ -17,6 +18,7 @@ mod operate;
 mod plan;
 mod rate;
 mod receipt;
+mod relay;
 mod rounds;
 mod router;
 mod sessions;
@@ -26,27 +28,35 @@ mod told;
 mod wakeups;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use lanternpost_replica::{Liveness, ShardId, Terms};
+use lanternpost_replica::{Liveness, ShardId};
 use lanternpost_wire::{NodeId, Notice, Request, Version};
 
-pub(crate) use self::addresses::{Addresses, retired};
+pub(crate) use self::{
+    addresses::{Addresses, retired},
+    admission::Load,
+    calls::WAITING_BYTES,
+    follow::Heard,
+    relay::{Common, Relay},
+    rounds::Leaders,
+    router::asking_core,
+    sessions::Session,
+};
 pub use self::{
     admission::{Door, Visit},
     gate::{Checked, Gate, Parsed},
     operate::Inquiry,
 };
 use self::{
-    allowance::Allowances,
     calls::{
         AfterRound, AwaitingBackup, Journals, Lanes, Meter, Owner, Returns, Running, Waiter,
         Withheld,
     },
-    follow::{Follower, Heard},
     homes::Homes,
-    rounds::Rounds,
+    rounds::Waiters,
     router::Router,
-    sessions::{Session, Sessions},
+    sessions::Sessions,
     shun::Shun,
     told::Told,
 };
@@ -54,7 +64,7 @@ use crate::{
     Config, ConnId, Output, Stats,
     errand::{Errand, ErrandId},
     links::Links,
-    message::{Ended, FollowId, News},
+    message::Ended,
     view::ClusterView,
 };
 
@@ -75,12 +85,11 @@ pub(crate) struct Gateway {
     config: Config,
     addresses: Addresses,
     router: Router<Waiter>,
-    follower: Follower,
-    rounds: Rounds<AfterRound>,
+    common: Arc<Common>,
+    rounds: Waiters<AfterRound>,
     sessions: Sessions,
     shun: Shun,
     homes: Homes,
-    allowances: Allowances,
     meter: Meter,
     lanes: Lanes,
     returns: Returns,
@@ -106,19 +115,24 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(config: Config, cluster: ClusterView) -> Self {
+    /// `place` is its core's number, and how many there are.
+    pub fn new(
+        config: Config,
+        place: (usize, usize),
+        common: Arc<Common>,
+        cluster: ClusterView,
+    ) -> Self {
         Self {
             addresses: Addresses::of(cluster.map()),
-            router: Router::new(config.limits.open_calls),
-            follower: Follower::new(config.limits.summary_bytes),
-            rounds: Rounds::new(config.limits.round_questions_per_s),
+            router: Router::new(config.limits.open_calls, place),
+            common,
+            rounds: Waiters::new(),
             sessions: Sessions::default(),
-            shun: Shun::default(),
-            homes: Homes::default(),
-            allowances: Allowances::default(),
+            shun: Shun::new(),
+            homes: Homes::new(place),
             meter: Meter::default(),
             lanes: Lanes::default(),
-            returns: Returns::new(),
+            returns: Returns::new(place.1),
             journals: Journals::default(),
             plans: BTreeMap::new(),
             last_plan: 0,
@@ -139,7 +153,14 @@ impl Gateway {
     }
 
     pub fn connected(&mut self, cx: &mut Context, conn: ConnId) {
-        let session = Session { last_call_ms: cx.now_ms, ..Session::default() };
+        self.adopt(cx, conn, Session::default());
+    }
+
+    /// Takes on a session that has no user and no open call.
+    pub fn adopt(&mut self, cx: &mut Context, conn: ConnId, session: Session) {
+        // Each core numbers its lists of nodes to shun by itself.
+        let shun_version = if session.shun_version == 0 { 0 } else { u64::MAX };
+        let session = Session { last_call_ms: cx.now_ms, shun_version, ..session };
         self.sessions.by_conn.insert(conn, session);
         if self.stopping {
             self.notify(cx, conn, Notice::GoAway);
@@ -147,16 +168,22 @@ impl Gateway {
         self.advise(cx, conn);
     }
 
-    pub fn disconnected(&mut self, cx: &mut Context, conn: ConnId) {
+    /// Whether some call of the connection has yet to be answered.
+    pub fn owes(&self, conn: ConnId) -> bool {
+        self.sessions.by_conn.get(&conn).is_some_and(|session| session.open_calls > 0)
+    }
+
+    /// Returns what is left of the session.
+    pub fn disconnected(&mut self, cx: &mut Context, conn: ConnId) -> Option<Session> {
         if let Some(user) = self.sessions.user(conn) {
             self.lanes.forget(conn, user);
         }
         self.tell_of_leaving(cx, conn);
         self.sessions.set_user(conn, None, cx.links);
-        self.sessions.by_conn.remove(&conn);
         self.doubted.remove(&conn);
         self.withheld.forget(conn);
         self.router.scheduler.forget(conn);
+        self.sessions.by_conn.remove(&conn)
     }
 
     pub fn call(&mut self, cx: &mut Context, conn: ConnId, call: Checked) {
@@ -167,47 +194,21 @@ impl Gateway {
         }
     }
 
-    pub fn link_up(&mut self, cx: &mut Context, peer: NodeId) {
-        self.sessions.announce_all(peer, cx.links);
-        self.follower.align_all(cx.cluster, cx.links);
-    }
-
     pub fn link_down(&mut self, peer: NodeId, now_ms: u64) {
         self.router.lost(peer, now_ms);
-        self.follower.link_down(peer);
-        self.rounds.link_down(peer);
         self.watchers.link_down(peer);
-    }
-
-    /// Some frame has come from `peer`.
-    pub fn hear_from(&mut self, peer: NodeId, now_ms: u64) {
-        self.shun.hear(peer, now_ms);
     }
 
     pub fn hear_answer(&mut self, from: NodeId, ticket: u64, ended: Ended, now_ms: u64) {
         self.router.answered(from, ticket, ended, now_ms);
     }
 
-    pub fn hear_terms(&mut self, from: NodeId, round: u64, terms: Terms) {
-        self.rounds.hear_answer(from, round, terms);
-    }
-
-    pub fn hear_feed(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        (shard, id): (ShardId, FollowId),
-        news: News,
-    ) {
-        match self.follower.hear(from, shard, id, news) {
-            Heard::Delivery(index, delivery) => self.deliver(cx, (shard, index), delivery),
-            Heard::Gap => self.lost_track = true,
-            Heard::Nothing => {}
-        }
+    /// Some shard's changes may have been missed.
+    pub fn hear_gap(&mut self) {
+        self.lost_track = true;
     }
 
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
-        self.follower.align(shard, cx.cluster, cx.links);
         self.router.leader_changed(shard, leader, cx.now_ms);
         self.router.leave_slow_nodes(cx.now_ms, cx.cluster);
         self.homes.leader_changed(cx.now_ms);
@@ -217,11 +218,6 @@ impl Gateway {
         if liveness != Liveness::Up {
             self.router.lost(node, now_ms);
         }
-        self.shun.is_due = true;
-    }
-
-    pub fn verdict_changed(&mut self) {
-        self.shun.is_due = true;
     }
 
     /// Has every device sign in again, to hear of a new era.
@@ -238,26 +234,44 @@ impl Gateway {
         self.ended_errands.pop_front()
     }
 
-    /// Goes on with all that waited for a leader, a backup, a round or an answer.
+    /// Goes on with all that waited for a leader, a backup or an answer.
     pub fn advance(&mut self, cx: &mut Context) {
         self.router.advance(cx.now_ms, cx.cluster, cx.links);
         self.resume_backed_up(cx);
-        self.resume_confirmed(cx);
         self.finish_done(cx);
+        // What has just ended may have queued pages, or made room for them.
+        while self.router.begin_due(cx.now_ms, cx.cluster, cx.links) {
+            self.finish_done(cx);
+        }
     }
 
-    pub fn begin_round(&mut self, cx: &mut Context) {
-        self.rounds.begin(cx.now_ms, cx.links);
+    /// How many calls have begun to wait for a round, if any have.
+    pub fn ask_for_round(&mut self) -> Option<usize> {
+        self.rounds.ask()
     }
 
-    pub fn end_turn(&mut self, cx: &mut Context) {
-        if self.shun.is_due {
-            self.review_shunned(cx);
+    pub fn set_rounds_busy(&mut self, is_busy: bool) {
+        self.rounds.is_busy = is_busy;
+    }
+
+    pub fn set_others_load(&mut self, load: Load) {
+        self.router.scheduler.others = load;
+        self.returns.turns.spare_elsewhere = load.places.saturating_sub(load.turns);
+    }
+
+    pub fn load(&self) -> Load {
+        Load {
+            command_bytes: self.router.command_bytes(),
+            line_bytes: self.returns.bytes as usize,
+            pieces: self.lanes.pieces,
+            turns: self.returns.turns.open(),
+            places: self.returns.turns.places(),
+            ..self.router.scheduler.load()
         }
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        self.router.wake_at_ms().into_iter().chain(self.rounds.wake_at_ms()).min()
+        self.router.wake_at_ms()
     }
 
     /// Sends devices elsewhere, before a stop.
@@ -271,7 +285,6 @@ impl Gateway {
         let scheduler = &self.router.scheduler;
         Stats {
             connections: self.sessions.by_conn.len() as u64,
-            accounts_online: self.sessions.accounts_online() as u64,
             open_calls: (scheduler.open() + scheduler.waiting() + self.rounds.waiting()) as u64,
             in_line: self.returns.turns.waiting() as u64,
             ..self.stats
@@ -280,8 +293,6 @@ impl Gateway {
 
     /// The housekeeping of what it follows at shards, and owes them.
     pub fn sweep_shards(&mut self, cx: &mut Context) {
-        self.follower.sweep(cx.cluster, cx.links);
-        self.allowances.sweep(cx.now_ms);
         self.told.sweep();
         self.sweep_meter(cx);
         self.awaiting_backup.is_due = true;

@@ -57,6 +57,40 @@ impl Leaders {
     }
 }
 
+/// One core's calls that wait for rounds.
+pub(crate) struct Waiters<W> {
+    /// Those that the hub has yet to hear of.
+    next: Vec<W>,
+    asked: VecDeque<Vec<W>>,
+    /// As [`Rounds::is_busy`].
+    pub is_busy: bool,
+}
+
+impl<W> Waiters<W> {
+    pub fn new() -> Self {
+        Self { next: Vec::new(), asked: VecDeque::new(), is_busy: false }
+    }
+
+    pub fn join(&mut self, waiter: W) {
+        self.next.push(waiter);
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.next.len() + self.asked.iter().map(Vec::len).sum::<usize>()
+    }
+
+    /// How many have joined since the last time, if any have. They will end together.
+    pub fn ask(&mut self) -> Option<usize> {
+        let calls = Some(self.next.len()).filter(|calls| *calls > 0)?;
+        self.asked.push_back(std::mem::take(&mut self.next));
+        Some(calls)
+    }
+
+    pub fn end_oldest(&mut self) -> Vec<W> {
+        self.asked.pop_front().unwrap_or_default()
+    }
+}
+
 struct Round<W> {
     number: u64,
     began_ms: u64,
@@ -93,8 +127,10 @@ impl<W> Rounds<W> {
         }
     }
 
-    pub fn join(&mut self, waiter: W, now_ms: u64, links: &Links) {
-        if !self.questions.charge(now_ms, links.peers(), self.questions_per_s, BURST_MS) {
+    /// `waiter` stands for so many `calls`.
+    pub fn join(&mut self, waiter: W, calls: usize, now_ms: u64, links: &Links) {
+        let fits = |_| self.questions.charge(now_ms, links.peers(), self.questions_per_s, BURST_MS);
+        if !(0..calls).all(fits) {
             self.busy_until_ms = now_ms + BUSY_MS;
         }
         self.next.push(waiter);
@@ -103,10 +139,6 @@ impl<W> Rounds<W> {
     /// Whether calls come so fast that they share lazy rounds.
     pub fn is_busy(&self, now_ms: u64) -> bool {
         now_ms < self.busy_until_ms || self.questions_per_s == 0
-    }
-
-    pub fn waiting(&self) -> usize {
-        self.next.len() + self.open.iter().map(|round| round.waiters.len()).sum::<usize>()
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {

@@ -71,7 +71,9 @@ pub(crate) struct Router<W> {
     held: BTreeMap<ShardId, BTreeSet<u64>>,
     leaderless_since_ms: BTreeMap<ShardId, u64>,
     retry_at_ms: u64,
+    /// Tickets go up by the number of cores, so that each names the core that gave it.
     last_ticket: u64,
+    cores: u64,
     command_bytes: usize,
     /// Work is not pending until this lets it start.
     pub scheduler: Scheduler<(Task, W)>,
@@ -79,13 +81,14 @@ pub(crate) struct Router<W> {
 }
 
 impl<W> Router<W> {
-    pub fn new(most_open: usize) -> Self {
+    pub fn new(most_open: usize, (core, cores): (usize, usize)) -> Self {
         Self {
             pending: BTreeMap::new(),
             held: BTreeMap::new(),
             leaderless_since_ms: BTreeMap::new(),
             retry_at_ms: 0,
-            last_ticket: 0,
+            last_ticket: core as u64,
+            cores: cores as u64,
             command_bytes: 0,
             scheduler: Scheduler::new(most_open),
             done: VecDeque::new(),
@@ -116,10 +119,13 @@ impl<W> Router<W> {
         self.begin_due(now_ms, cluster, links);
     }
 
-    fn begin_due(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Links) {
+    /// Returns whether anything began.
+    pub fn begin_due(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Links) -> bool {
+        let before = self.last_ticket;
         while let Some((permit, work)) = self.scheduler.next(now_ms) {
             self.begin(permit, work, cluster, links);
         }
+        self.last_ticket != before
     }
 
     fn begin(
@@ -130,7 +136,7 @@ impl<W> Router<W> {
         links: &mut Links,
     ) {
         let now_ms = permit.began_ms;
-        self.last_ticket += 1;
+        self.last_ticket += self.cores;
         let (ticket, shard) = (self.last_ticket, task.shard);
         self.command_bytes += task.command_bytes();
         let pending = Pending { task, waiter, permit, sent_to: None, unable: Vec::new() };
@@ -312,6 +318,11 @@ impl<W> Router<W> {
             self.done.push_back((pending.waiter, result));
         }
     }
+}
+
+/// The core that waits for the answer to the ask with this [number](Task::number).
+pub(crate) fn asking_core(number: u64, cores: usize) -> usize {
+    (number / 2 % cores as u64) as usize
 }
 
 /// Whether enough of a shard's nodes are linked to this one for a leader to be worth waiting for.

@@ -1,6 +1,6 @@
-//! The devices that are connected to this node.
+//! The devices that are connected to one core.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use lanternpost_crypto::PublicKey;
@@ -108,17 +108,11 @@ pub(crate) struct Local {
 pub(crate) struct Sessions {
     pub by_conn: HashMap<ConnId, Session>,
     pub by_account: HashMap<AccountId, Local>,
-    /// How many accounts with each prefix have an active session.
-    present: BTreeMap<[u8; 8], u32>,
 }
 
 impl Sessions {
     pub fn user(&mut self, conn: ConnId) -> Option<&mut User> {
         self.by_conn.get_mut(&conn)?.user.as_mut()
-    }
-
-    pub fn accounts_online(&self) -> usize {
-        self.present.len()
     }
 
     pub fn matching(&self, wanted: impl Fn(&Session) -> bool) -> Vec<ConnId> {
@@ -150,7 +144,7 @@ impl Sessions {
         }
     }
 
-    /// Tells every node if the account has gained its first active session here, or lost its last.
+    /// Has the hub tell every node if the account has gained its first active session here, or lost its last.
     pub fn announce(&mut self, account: &AccountId, links: &mut Links) {
         let active = |(_, user): (ConnId, &User)| user.role != Some(Role::Out);
         let online = self.of(account).any(active);
@@ -159,24 +153,8 @@ impl Sessions {
         if local.conns.is_empty() {
             self.by_account.remove(account);
         }
-        if online == was_online {
-            return;
-        }
-        let prefix = account_prefix(account);
-        let count = self.present.entry(prefix).or_default();
-        *count = if online { *count + 1 } else { *count - 1 };
-        if *count == u32::from(online) {
-            links.broadcast(PeerMessage::Presence { prefix, online });
-        }
-        if *count == 0 {
-            self.present.remove(&prefix);
-        }
-    }
-
-    /// Tells a peer, on a new link, everyone who is here.
-    pub fn announce_all(&self, peer: NodeId, links: &mut Links) {
-        for &prefix in self.present.keys() {
-            links.send(peer, PeerMessage::Presence { prefix, online: true });
+        if online != was_online {
+            links.send(links.me, PeerMessage::Presence { prefix: account_prefix(account), online });
         }
     }
 }

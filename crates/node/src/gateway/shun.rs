@@ -1,9 +1,9 @@
-//! Tells devices which nodes to shun: those that are silent or slow, and this one while it is cut off.
+//! Tells devices which nodes to shun.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use lanternpost_replica::{Cause, Liveness, NodeState};
+use lanternpost_replica::Liveness;
 use lanternpost_wire::{Answer, FromNode, NodeId, Notice, encode};
 
 use crate::{
@@ -11,11 +11,6 @@ use crate::{
     gateway::{Context, Gateway},
 };
 
-/// A node speaks of others only while it has heard from half the cluster within this long. One that is
-/// cut off finds its peers silent one by one, and would otherwise blame the first.
-const LATELY_MS: u64 = 90;
-/// How long a node is isolated before it says so.
-const ISOLATED_MS: u64 = 50;
 /// The list is repeated this often to those who should have left, and still have not.
 const REPEAT_MS: u64 = 10_000;
 /// News that is not urgent is spread over this many sweeps.
@@ -23,16 +18,12 @@ const SWEEPS_TO_TELL: usize = 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Shun {
-    heard_ms: BTreeMap<NodeId, u64>,
-    isolated_since_ms: Option<u64>,
     /// What devices are told now, as a list and as a frame.
     nodes: BTreeSet<NodeId>,
     notice: Bytes,
     /// Rises whenever the list is worth sending again.
     version: u64,
     repeat_at_ms: u64,
-    /// Whether the list may be out of date.
-    pub is_due: bool,
     /// The list that all devices were last sent.
     told_to_all: BTreeSet<NodeId>,
     untold: Vec<ConnId>,
@@ -40,9 +31,13 @@ pub(crate) struct Shun {
 }
 
 impl Shun {
-    pub fn hear(&mut self, peer: NodeId, now_ms: u64) {
-        self.heard_ms.insert(peer, now_ms);
+    pub fn new() -> Self {
+        Self { notice: notice(&BTreeSet::new()), ..Self::default() }
     }
+}
+
+fn notice(nodes: &BTreeSet<NodeId>) -> Bytes {
+    encode(&FromNode::Notice(Notice::Shun(nodes.iter().copied().collect())))
 }
 
 impl Gateway {
@@ -67,10 +62,8 @@ impl Gateway {
         }
     }
 
-    /// Brings the list up to date, and at once tells those who must move or need not after all.
-    pub(crate) fn review_shunned(&mut self, cx: &mut Context) {
-        let Some(nodes) = self.unfit_nodes(cx) else { return };
-        self.shun.is_due = false;
+    /// Takes the latest list, and at once tells those who must move or need not after all.
+    pub(crate) fn shun(&mut self, cx: &mut Context, nodes: BTreeSet<NodeId>) {
         let (me, now_ms) = (self.config.me, cx.now_ms);
         let repeats = nodes.contains(&me) && now_ms >= self.shun.repeat_at_ms;
         if nodes == self.shun.nodes && !repeats {
@@ -84,7 +77,7 @@ impl Gateway {
             .any(|node| cx.cluster.liveness(*node) != Liveness::Down);
         // Devices must hear that a zone is back, or their standbys would go on avoiding it.
         let is_back = !self.shun.told_to_all.is_subset(&nodes);
-        self.shun.notice = encode(&FromNode::Notice(Notice::Shun(nodes.iter().copied().collect())));
+        self.shun.notice = notice(&nodes);
         self.shun.nodes = nodes;
         self.shun.version += 1;
         self.shun.repeat_at_ms = now_ms + REPEAT_MS;
@@ -102,43 +95,8 @@ impl Gateway {
 
     pub(crate) fn sweep_shunned(&mut self, cx: &mut Context) {
         self.router.leave_slow_nodes(cx.now_ms, cx.cluster);
-        self.review_shunned(cx);
         let Shun { untold, told_per_sweep, .. } = &mut self.shun;
         let told = untold.split_off(untold.len().saturating_sub(*told_per_sweep));
         told.into_iter().for_each(|conn| self.advise(cx, conn));
-    }
-
-    /// `None` while this node can't tell whether the trouble is its own.
-    fn unfit_nodes(&mut self, cx: &Context) -> Option<BTreeSet<NodeId>> {
-        let (me, now_ms) = (self.config.me, cx.now_ms);
-        let members = cx.cluster.map().into_iter().flat_map(|map| map.nodes.values());
-        let serving =
-            members.filter(|node| matches!(node.state, NodeState::Active | NodeState::Draining));
-        let (reached, silent): (BTreeSet<_>, BTreeSet<_>) = serving
-            .map(|node| node.info.id)
-            .partition(|node| *node == me || cx.cluster.liveness(*node) == Liveness::Up);
-        let all = reached.len() + silent.len();
-        if all == 0 || 2 * reached.len() < all {
-            let since_ms = *self.shun.isolated_since_ms.get_or_insert(now_ms);
-            // Whatever it still reaches is cut off with it.
-            return (now_ms >= since_ms + ISOLATED_MS).then(|| &reached | &[me].into());
-        }
-        self.shun.isolated_since_ms = None;
-        let heard_ms = &self.shun.heard_ms;
-        let is_lively = |node: &&NodeId| {
-            **node == me || heard_ms.get(node).is_some_and(|at_ms| now_ms < at_ms + LATELY_MS)
-        };
-        let is_sure = 2 * reached.iter().filter(is_lively).count() >= all;
-        // A gateway writes nothing for its devices, so a slow disk is no reason to leave it.
-        let slow = cx.cluster.slow_nodes().filter(|slow| slow.cause != Cause::Disk);
-        let slow: BTreeSet<_> = slow.map(|slow| slow.node).collect();
-        if slow.contains(&me) {
-            return Some(slow);
-        }
-        // A peer that is heard, but doesn't hear this node, is no worse for devices than this one.
-        let is_gone =
-            |node: &&NodeId| cx.cluster.liveness(**node) == Liveness::Down || !is_lively(node);
-        let gone = Vec::from_iter(silent.iter().filter(is_gone).copied());
-        (is_sure || gone.is_empty()).then(|| slow.into_iter().chain(gone).collect())
     }
 }

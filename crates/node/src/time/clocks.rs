@@ -9,7 +9,7 @@ use crate::message::Reading;
 use crate::outage::unavailable;
 
 /// How far this node's clock may be from most others, as last heard, and still be used.
-const TOLERANCE_MS: u64 = 2_000;
+pub(super) const TOLERANCE_MS: u64 = 2_000;
 /// A peer's reading counts for this long.
 const READING_LASTS_MS: u64 = 1_000;
 /// How long the last vote outweighs the nodes in reach, when those are too few for a new one.
@@ -17,7 +17,7 @@ const VOTE_LASTS_MS: u64 = 3_600_000;
 /// How long after a break calls wait for a vote, and how long peers have to settle the time.
 const DOUBT_MS: u64 = 2_000;
 /// Clocks are read in whole milliseconds, so two that agree can seem this far apart.
-const ROUNDING_MS: u64 = 2;
+pub(super) const ROUNDING_MS: u64 = 2;
 /// How long calls wait for peers to judge this node's clock.
 const JUDGING_MS: u64 = 500;
 /// A reading whose age is less by this much is worth a vote at once.

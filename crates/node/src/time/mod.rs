@@ -2,10 +2,12 @@
 //! measures waits.
 
 mod clocks;
+mod moment;
 mod running;
 
 use lanternpost_wire::NodeId;
 
+pub(crate) use self::moment::Moment;
 use self::{clocks::Clocks, running::RunningTime};
 use crate::{
     Host, Time,
@@ -34,6 +36,16 @@ impl Timekeeper {
         self.now = now;
         self.clocks.advance(now);
         self.running.advance(now.steady_ms);
+    }
+
+    pub fn moment(&self, host: &Host) -> Moment {
+        Moment {
+            at: self.now,
+            unix_ms: self.clocks.unix_ms(self.now),
+            is_sure: self.clocks.date(self.now).is_ok(),
+            times: self.running.times(host.map()).ok(),
+            holds_calls: self.clocks.are_in_doubt(),
+        }
     }
 
     pub fn map_changed(&mut self, host: &Host) {

@@ -4,6 +4,7 @@
 //! that follows it on its connection.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use lanternpost_node::{ConnId, Output, Priority};
@@ -24,7 +25,11 @@ enum Connection {
     Bulk(NodeId),
 }
 
-/// The frames that are on their way.
+/// When the link has sent all that it was given but for bulk frames, and when those too.
+#[derive(Clone, Default)]
+pub(super) struct Wire(Arc<Mutex<[Option<Instant>; 2]>>);
+
+/// The frames of the hub, or of one core, that are on their way.
 #[derive(Default)]
 pub(super) struct BadLink {
     pub faults: LinkFaults,
@@ -33,12 +38,14 @@ pub(super) struct BadLink {
     serial: u64,
     /// When each connection's latest frame was sent, and when it arrives.
     latest: BTreeMap<Connection, (Instant, Instant)>,
-    /// When the link has sent all that it was given but for bulk frames, and when those too.
-    free_at: Option<Instant>,
-    bulk_free_at: Option<Instant>,
+    wire: Wire,
 }
 
 impl BadLink {
+    pub fn on(wire: &Wire) -> Self {
+        Self { wire: wire.clone(), ..Self::default() }
+    }
+
     /// Gives `output` back, unless the network holds it up.
     pub fn pass(&mut self, output: Output, now: Instant) -> Option<Output> {
         if self.faults == LinkFaults::default() && self.frames.is_empty() {
@@ -75,12 +82,13 @@ impl BadLink {
     fn sent_at(&mut self, connection: Connection, bytes: usize, now: Instant) -> Instant {
         let Some(mbit_s) = self.faults.mbit_s else { return now };
         let sending = Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s);
-        let [start, bulk_start] =
-            [self.free_at, self.bulk_free_at].map(|at| at.unwrap_or(now).max(now));
-        self.bulk_free_at = Some(bulk_start + sending);
+        let [free_at, bulk_free_at] =
+            &mut *self.wire.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let [start, bulk_start] = [*free_at, *bulk_free_at].map(|at| at.unwrap_or(now).max(now));
+        *bulk_free_at = Some(bulk_start + sending);
         match connection {
             Connection::Bulk(_) => bulk_start + sending,
-            _ => *self.free_at.insert(start + sending * if bulk_start > start { 2 } else { 1 }),
+            _ => *free_at.insert(start + sending * if bulk_start > start { 2 } else { 1 }),
         }
     }
 
@@ -101,6 +109,12 @@ impl BadLink {
             self.latest.clear();
         }
         Some(output)
+    }
+
+    /// Lets a device's frames arrive now, since it is moving to another core.
+    pub fn release(&mut self, conn: ConnId) -> Vec<Output> {
+        let frames = self.frames.extract_if(.., |_, (to, _)| *to == Connection::Device(conn));
+        frames.map(|(_, (_, output))| output).collect()
     }
 
     /// Drops what was sent on a peer's earlier connection.

@@ -1,44 +1,40 @@
-//! The threads that serve devices. Each has a set of sockets, but while one thread can serve all
-//! the sets the others sleep: it wakes once for all, and checks signatures in larger batches.
+//! Which thread runs which of a node's cores.
+//!
+//! Waking a thread costs more than a call's own work. So the hub's thread runs every core for as long
+//! as it has the time, and then they are dealt to as few other threads as will do.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use mio::Poll;
 
-use super::devices::Sockets;
-use super::gathering::Gathering;
-use super::{Shared, process};
+use super::Shared;
+use super::devices::{Input, Sockets};
+use super::mailbox::Mailbox;
 
-/// A message passes the core several times, and these threads twice, so their rounds can be longer.
-const CORE_ROUNDS: u32 = 2;
+/// The number of the hub's thread. The others follow it.
+pub(super) const HUB: usize = 0;
 
-struct Crew {
-    shared: Arc<Shared>,
-    sets: Vec<Mutex<Sockets>>,
-    /// Whether the first thread serves every set. Only that thread changes it.
-    is_covered: Mutex<bool>,
-    uncovered: Condvar,
+pub(super) struct Crew {
+    desks: Vec<Desk>,
+    /// For each thread but the hub's.
+    pub bells: Vec<Mailbox<()>>,
+    /// How many of those have cores.
+    hands: AtomicUsize,
+    /// For each thread, how long it has worked since that was last taken.
+    worked_us: Vec<AtomicU64>,
 }
 
-/// Starts a thread for each of the polls of [`Shared::devices`].
-pub(super) fn start(shared: &Arc<Shared>, polls: Vec<Poll>) -> io::Result<()> {
-    let set = |(index, poll)| Mutex::new(Sockets::new(shared.clone(), index, poll));
-    let crew = Arc::new(Crew {
-        shared: shared.clone(),
-        sets: polls.into_iter().enumerate().map(set).collect(),
-        is_covered: Mutex::new(false),
-        uncovered: Condvar::new(),
-    });
-    (0..crew.sets.len()).try_for_each(|index| {
-        let crew = crew.clone();
-        process::spawn("devices", move || {
-            process::yield_cpu(process::FEEDER_NICENESS);
-            crew.serve(index)
-        })
-    })
+/// Where a core is reached, whichever thread has it.
+#[derive(Default)]
+#[repr(align(128))]
+struct Desk {
+    mail: Mutex<Vec<Input>>,
+    has_mail: AtomicBool,
+    /// The core, while it is between two threads.
+    left: Mutex<Option<Sockets>>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -46,47 +42,78 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Crew {
-    fn serve(&self, index: usize) -> io::Result<()> {
-        let mut began = Instant::now();
-        let (mut gathering, mut covers) = (Gathering::new(began), false);
-        loop {
-            let round = Duration::from_micros(self.shared.round_us.load(Relaxed)) * CORE_ROUNDS;
-            if index == 0
-                && covers != (!round.is_zero() && gathering.can_cover(covers, self.sets.len()))
-            {
-                covers = !covers;
-                *lock(&self.is_covered) = covers;
-                self.uncovered.notify_all();
-            }
-            let turn = self.uncovered.wait_while(lock(&self.is_covered), |it| *it && index > 0);
-            let mut own = lock(&self.sets[index]);
-            drop(turn);
-            // A set that is locked still has its own thread.
-            let others = if covers { &self.sets[1..] } else { &[] };
-            let mut others: Vec<_> = others.iter().filter_map(|set| set.try_lock().ok()).collect();
+    /// Also returns the poll of each thread but the hub's.
+    pub fn new(cores: usize) -> io::Result<(Self, Vec<Poll>)> {
+        let (bells, polls) = (0..cores).map(|_| Mailbox::new()).collect::<io::Result<_>>()?;
+        let desks = (0..cores).map(|_| Desk::default()).collect();
+        let worked_us = (0..=cores).map(|_| AtomicU64::new(0)).collect();
+        Ok((Self { desks, bells, hands: AtomicUsize::new(0), worked_us }, polls))
+    }
 
-            let before = Instant::now();
-            let write_in = gathering.left(before);
-            let dues = others.iter().map(|set| set.due_in(write_in));
-            let due_in = dues.fold(own.due_in(write_in), Duration::min);
-            let rest = (began + round - before).max(gathering.read_pause()).min(due_in);
-            std::thread::sleep(rest);
-            let mut frames = own.wait(if covers { Duration::ZERO } else { due_in - rest })?;
-            began = Instant::now();
-            own.take_in();
-            for set in &mut others {
-                frames += set.wait(Duration::ZERO)?;
-                set.take_in();
-                own.take_news_of(set);
-            }
-            own.hand_over();
+    pub fn cores(&self) -> usize {
+        self.desks.len()
+    }
 
-            gathering.note(began, began - before, frames, covers);
-            let writes = gathering.left(began).is_zero();
-            others.iter_mut().chain([&mut own]).for_each(|set| set.give_out(writes));
-            if writes {
-                gathering.written(Instant::now());
-            }
+    pub fn hands(&self) -> usize {
+        self.hands.load(SeqCst)
+    }
+
+    pub fn thread_of(&self, core: usize) -> usize {
+        core.checked_rem(self.hands()).map_or(HUB, |hand| hand + 1)
+    }
+
+    pub fn note_work(&self, thread: usize, worked: Duration) {
+        self.worked_us[thread].fetch_add(worked.as_micros() as u64, SeqCst);
+    }
+
+    /// How long each thread has worked since the last call.
+    pub fn take_work(&self) -> Vec<Duration> {
+        self.worked_us.iter().map(|us| Duration::from_micros(us.swap(0, SeqCst))).collect()
+    }
+
+    pub fn has_mail(&self, core: usize) -> bool {
+        self.desks[core].has_mail.load(SeqCst)
+    }
+
+    /// Swaps a core's mail into `mail`, which is empty.
+    pub fn take_mail(&self, core: usize, mail: &mut Vec<Input>) {
+        if self.has_mail(core) {
+            self.desks[core].has_mail.store(false, SeqCst);
+            std::mem::swap(mail, &mut lock(&self.desks[core].mail));
+        }
+    }
+
+    /// The core, once its last thread has let go of it.
+    pub fn take_over(&self, core: usize) -> Option<Sockets> {
+        lock(&self.desks[core].left).take()
+    }
+}
+
+impl Shared {
+    pub fn tell_core(&self, core: usize, input: Input) {
+        let desk = &self.crew.desks[core];
+        lock(&desk.mail).push(input);
+        desk.has_mail.store(true, SeqCst);
+        self.ring(self.crew.thread_of(core));
+    }
+
+    /// Leaves a core for the thread that is to have it.
+    pub fn pass_on(&self, sockets: Sockets) {
+        let core = sockets.core.index();
+        *lock(&self.crew.desks[core].left) = Some(sockets);
+        self.ring(self.crew.thread_of(core));
+    }
+
+    pub fn set_hands(&self, hands: usize) {
+        if self.crew.hands.swap(hands, SeqCst) != hands {
+            (0..=self.crew.cores()).for_each(|thread| self.ring(thread));
+        }
+    }
+
+    pub fn ring(&self, thread: usize) {
+        match thread {
+            HUB => self.core.ring(),
+            _ => self.crew.bells[thread - 1].ring(),
         }
     }
 }

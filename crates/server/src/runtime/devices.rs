@@ -1,48 +1,52 @@
-//! A set of devices' sockets: frames in, checked calls to the core, and frames out.
+//! A core with its devices' sockets: frames in, checked calls to the core, and frames out.
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanternpost_node::{ConnId, Door, Gate, Parsed, Visit};
+use lanternpost_node::{Checked, ConnId, Core, Departure, Door, Gate, Output, Parsed, Visit};
 use lanternpost_wire::{Answer, Denial, Failure, FromNode, Notice, Outage, encode};
-use mio::{Events, Poll, Token};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
 use slab::Slab;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::mailbox::MAIL;
+use super::Shared;
+use super::bad_link::BadLink;
+use super::crew::HUB;
 use super::pings::Pings;
 use super::seats::Seat;
 use super::stream::{Scratch, Stream};
 use super::websocket::{self, BINARY, CLOSE, Decoder, Message, PONG};
-use super::{Shared, driver};
 
-/// A [`ConnId`] holds a serial number, then 6 bits of set and 24 of slot.
-pub(super) const MAX_THREADS: usize = 1 << 6;
+/// A [`ConnId`] holds a serial number, then 6 bits of core and 24 of slot.
+pub(super) const MAX_CORES: usize = 1 << 6;
 const SLOT_BITS: u32 = 24;
 /// What one connection may read before the others have their turn.
 const TURN_BYTES: usize = 16 * 1024;
-/// How many calls are checked together. From about a hundred, each costs half of what it would alone.
-const BATCH_CALLS: usize = 256;
+/// How much of calls a thread checks together. From about a hundred, each costs half of what it would alone.
+pub(super) const BATCH_BYTES: usize = 256 * 1024;
+/// What a read counts for by itself, since it may bring no call.
+const READ_BYTES: usize = 256;
+const EVENTS: usize = 1024;
 /// A connection with more than this waiting is written to after the others.
 const BULK_BYTES: usize = 32 * 1024;
 const BULK_WRITES: usize = 2;
 /// What a connection that is past its rate is told.
 const RATE_LIMITED: Failure = Failure::Unavailable { why: Outage::RateLimited, retry_ms: 1_000 };
-/// Reading pauses while the core has this much waiting.
-const CORE_BACKLOG_BYTES: usize = 1 << 20;
 /// A connection that has bytes waiting and takes none for this long is dropped.
 const STALL: Duration = Duration::from_secs(60);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// WebSocket's code for a normal closure.
 const NORMAL_CLOSURE: &[u8] = &1000u16.to_be_bytes();
 
-/// The set that a connection is in.
-pub(super) fn thread_of(conn: ConnId) -> usize {
-    (conn >> SLOT_BITS) as usize % MAX_THREADS
+/// The core that has a connection.
+pub(super) fn core_of(conn: ConnId) -> usize {
+    (conn >> SLOT_BITS) as usize % MAX_CORES
 }
 
 fn slot_of(conn: ConnId) -> usize {
@@ -50,9 +54,10 @@ fn slot_of(conn: ConnId) -> usize {
 }
 
 pub(super) enum Input {
-    Adopt(Box<Device>),
-    Send(ConnId, Bytes),
-    Close(ConnId),
+    /// A new connection, or one from another core.
+    Adopt(Box<Device>, Option<Departure>),
+    Wake,
+    Visit(Box<dyn FnOnce(&mut Core) + Send>),
     /// A newcomer has taken its seat.
     Evict(ConnId),
     Faults,
@@ -103,7 +108,7 @@ impl Device {
     /// Parses every whole frame that has arrived. Returns whether the device has said goodbye.
     fn parse(
         &mut self,
-        batch: &mut Batch,
+        (batch, calls): (&mut Batch, &mut Vec<Parsed>),
         (now_ms, signatures_per_s): (u64, u32),
         core_seen_ms: u64,
         mut visit: Visit,
@@ -130,7 +135,7 @@ impl Device {
                         let most = if call.is_piece() { BULK_BYTES } else { usize::MAX };
                         batch.bytes += frame.len().min(most) + size_of::<Parsed>();
                         batch.conns.push(self.id);
-                        batch.calls.push(call);
+                        calls.push(call);
                     } else {
                         self.refuse(&call, RATE_LIMITED);
                     }
@@ -157,21 +162,23 @@ impl Device {
     }
 }
 
-/// Calls whose signatures have yet to be checked.
+/// Whose calls' signatures have yet to be checked.
 #[derive(Default)]
 struct Batch {
     conns: Vec<ConnId>,
-    calls: Vec<Parsed>,
     bytes: usize,
     /// How many calls were refused unchecked.
     shed: u64,
 }
 
-/// A round is [`Sockets::wait`], [`Sockets::take_in`], [`Sockets::hand_over`] and [`Sockets::give_out`].
+/// A round is [`Sockets::take_in`], [`Sockets::hand_over`], the core's turn, [`Sockets::carry_out`] and
+/// [`Sockets::give_out`].
 pub(super) struct Sockets {
     shared: Arc<Shared>,
-    index: usize,
+    pub core: Core,
+    /// A thread waits for this poll within its own, so the core changes threads without its sockets.
     poll: Poll,
+    pub has_events: bool,
     events: Events,
     mail: Vec<Input>,
     /// A fault: nothing is read or written.
@@ -181,7 +188,7 @@ pub(super) struct Sockets {
     serial: u64,
     /// Each with when it became readable.
     to_read: VecDeque<(usize, Instant)>,
-    to_write: Vec<usize>,
+    to_write: VecDeque<usize>,
     /// Those with pages or key records waiting, which take turns between rounds of messages.
     bulk: VecDeque<usize>,
     door: Door,
@@ -190,103 +197,175 @@ pub(super) struct Sockets {
     batch: Batch,
     /// Connections that ended. The core hears of them after their last calls.
     ended: Vec<ConnId>,
-    to_core: Vec<driver::Input>,
+    bad_link: BadLink,
     /// Unfinished frames in and unsent frames out, over all connections.
     held_bytes: usize,
+    /// How much of that is in the node's sum.
+    counted_bytes: usize,
     scratch: Scratch,
 }
 
 impl Sockets {
-    pub fn new(shared: Arc<Shared>, index: usize, poll: Poll) -> Self {
-        let is_cut_off = shared.faults.borrow().no_devices;
-        Self {
+    pub fn new(shared: Arc<Shared>, core: Core) -> io::Result<Self> {
+        shared.tell_core(core.index(), Input::Faults);
+        Ok(Self {
+            bad_link: BadLink::on(&shared.wire),
             shared,
-            index,
-            poll,
-            events: Events::with_capacity(1024),
+            core,
+            poll: Poll::new()?,
+            has_events: false,
+            events: Events::with_capacity(EVENTS),
             mail: Vec::new(),
-            is_cut_off,
+            is_cut_off: false,
             swept: Instant::now(),
             devices: Slab::new(),
             serial: 0,
             to_read: VecDeque::new(),
-            to_write: Vec::new(),
+            to_write: VecDeque::new(),
             bulk: VecDeque::new(),
             door: Door::default(),
             now: Instant::now(),
             batch: Batch::default(),
             ended: Vec::new(),
-            to_core: Vec::new(),
             held_bytes: 0,
+            counted_bytes: 0,
             scratch: Scratch::new(TURN_BYTES),
-        }
+        })
     }
 
-    fn core_is_behind(&self) -> bool {
-        self.shared.counters.core_backlog_bytes.load(Relaxed) > CORE_BACKLOG_BYTES
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.has_events = true;
+        registry.register(&mut SourceFd(&self.poll.as_raw_fd()), token, Interest::READABLE)
+    }
+
+    pub fn deregister(&self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut SourceFd(&self.poll.as_raw_fd()))
     }
 
     /// How soon it has work even if nothing arrives, given how soon writes are due.
-    pub fn due_in(&self, write_in: Duration) -> Duration {
-        let read_in = Duration::from_millis(self.core_is_behind().into());
+    pub fn due_in(&self, now: Instant, write_in: Duration) -> Option<Duration> {
+        let can_read = !self.to_read.is_empty() && !self.core.holds_calls();
+        let is_due = self.has_events || !self.is_cut_off && (can_read || !self.bulk.is_empty());
         let dues = [
-            (!self.to_read.is_empty()).then_some(read_in),
-            (!self.to_write.is_empty()).then_some(write_in),
-            (!self.bulk.is_empty()).then_some(Duration::ZERO),
+            is_due.then_some(Duration::ZERO),
+            self.has_writes().then_some(write_in),
+            self.core.wake_at_ms().map(|at_ms| self.shared.until(at_ms, now)),
+            self.bad_link.due_at().map(|at| at - now),
         ];
-        dues.into_iter().flatten().min().filter(|_| !self.is_cut_off).unwrap_or(SWEEP_EVERY)
+        dues.into_iter().flatten().min()
     }
 
-    /// Waits for a socket or for mail, and returns how much mail came.
-    pub fn wait(&mut self, timeout: Duration) -> io::Result<usize> {
-        let mailbox = &self.shared.devices[self.index];
-        mailbox.wait(&mut self.poll, &mut self.events, timeout, &mut self.mail)?;
-        Ok(self.mail.len())
+    pub fn has_writes(&self) -> bool {
+        !self.is_cut_off && !self.to_write.is_empty()
     }
 
-    /// Queues the mail's frames, and reads a batch of calls.
-    pub fn take_in(&mut self) {
-        self.now = Instant::now();
-        let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
-        for event in events.iter().filter(|event| event.token() != MAIL) {
-            if let Some(device) = self.devices.get_mut(event.token().0) {
-                device.stream.note(event);
-                self.schedule(event.token().0);
-            }
+    /// Takes its mail, and reads about `most_bytes` onto `calls`.
+    pub fn take_in(
+        &mut self,
+        now: Instant,
+        most_bytes: usize,
+        calls: &mut Vec<Parsed>,
+    ) -> io::Result<()> {
+        self.now = now;
+        if self.has_events {
+            self.take_events()?;
         }
         let mut mail = std::mem::take(&mut self.mail);
+        self.shared.crew.take_mail(self.core.index(), &mut mail);
         for input in mail.drain(..) {
             match input {
-                Input::Adopt(device) => self.adopt(device),
-                Input::Send(conn, frame) => self.send(conn, frame),
-                Input::Close(conn) => self.close(conn),
+                Input::Adopt(device, departure) => self.adopt(device, departure),
+                Input::Wake => self.core.wake(),
+                Input::Visit(visit) => visit(&mut self.core),
                 Input::Evict(conn) => self.evict(conn),
-                Input::Faults => self.is_cut_off = self.shared.faults.borrow().no_devices,
+                Input::Faults => {
+                    let faults = self.shared.faults.borrow();
+                    (self.is_cut_off, self.bad_link.faults) = (faults.no_devices, faults.link);
+                }
             }
         }
-        (self.events, self.mail) = (events, mail);
-        if !self.is_cut_off && !self.core_is_behind() {
-            self.read();
+        self.mail = mail;
+        if !self.is_cut_off && !self.core.holds_calls() && !self.to_read.is_empty() {
+            self.read(most_bytes, calls);
+        }
+        Ok(())
+    }
+
+    fn take_events(&mut self) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            other => other?,
+        }
+        let mut slots = Vec::new();
+        for event in &self.events {
+            if let Some(device) = self.devices.get_mut(event.token().0) {
+                device.stream.note(event);
+                slots.push(event.token().0);
+            }
+        }
+        self.has_events = self.events.iter().count() >= EVENTS;
+        slots.into_iter().for_each(|slot| self.schedule(slot));
+        Ok(())
+    }
+
+    /// Gives the core its own of the `checked` calls, and then word of the connections that ended.
+    pub fn hand_over(&mut self, checked: &mut impl Iterator<Item = Checked>) {
+        if self.batch.shed > 0 {
+            self.shared.counters.shed.fetch_add(self.batch.shed, Relaxed);
+        }
+        (self.batch.bytes, self.batch.shed) = (0, 0);
+        self.batch.conns.drain(..).zip(checked).for_each(|(conn, call)| self.core.call(conn, call));
+        self.ended.drain(..).for_each(|conn| self.core.disconnected(conn));
+    }
+
+    /// Does what the core asks. Returns how many frames it had for devices.
+    pub fn carry_out(&mut self) -> usize {
+        let mut frames = 0;
+        while let Some(output) = self.core.next_output() {
+            frames += usize::from(matches!(output, Output::ToDevice { .. }));
+            self.bad_link.pass(output, self.now).into_iter().for_each(|it| self.obey(it));
+        }
+        while let Some(output) = self.bad_link.pop(self.now) {
+            self.obey(output);
+        }
+        while let Some((conn, departure)) = self.core.next_departure() {
+            self.bad_link.release(conn).into_iter().for_each(|output| self.obey(output));
+            self.send_away(conn, departure);
+        }
+        frames
+    }
+
+    fn obey(&mut self, output: Output) {
+        match output {
+            Output::ToDevice { conn, frame } => self.send(conn, frame),
+            Output::Close(conn) => self.close(conn),
+            Output::WakeHub => self.shared.ring(HUB),
+            Output::File(ticket, task) => {
+                let (shared, core) = (self.shared.clone(), self.core.index());
+                self.shared.files.wait().run(task, move |result| {
+                    let done = move |core: &mut Core| core.file_done(ticket, result);
+                    shared.tell_core(core, Input::Visit(Box::new(done)));
+                });
+            }
+            _ => unreachable!("only the hub asks for these"),
         }
     }
 
-    /// Takes over all that `other` has yet to tell the core.
-    pub fn take_news_of(&mut self, other: &mut Self) {
-        let Batch { conns, calls, bytes, shed } = std::mem::take(&mut other.batch);
-        self.batch.conns.extend(conns);
-        self.batch.calls.extend(calls);
-        self.batch.bytes += bytes;
-        self.batch.shed += shed;
-        self.to_core.append(&mut other.to_core);
-        self.ended.append(&mut other.ended);
+    fn send_away(&mut self, conn: ConnId, departure: Departure) {
+        if self.open(conn).is_some() {
+            let mut device = self.devices.remove(slot_of(conn));
+            self.held_bytes -= std::mem::take(&mut device.held_bytes);
+            (device.to_read, device.to_write) = (false, false);
+            if device.stream.deregister(self.poll.registry()).is_ok() {
+                self.shared.tell_core(departure.to, Input::Adopt(device, Some(departure)));
+            }
+        }
     }
 
-    /// Writes, if `writes` are due or are bulky, and drops the connections that have to go.
-    pub fn give_out(&mut self, writes: bool) {
+    /// Makes so many small `writes` and a few bulky ones, and drops the connections that have to go.
+    pub fn give_out(&mut self, writes: usize) {
         if !self.is_cut_off {
-            if writes {
-                self.write();
-            }
+            self.write(writes);
             self.write_bulk();
         }
         let now = self.now;
@@ -298,17 +377,20 @@ impl Sockets {
             });
         }
         self.keep_within_budget();
-        self.hand_over();
+        self.hand_over(&mut std::iter::empty());
     }
 
-    fn adopt(&mut self, mut device: Box<Device>) {
-        let slot = self.devices.vacant_key();
-        if device.stream.register(self.poll.registry(), Token(slot)).is_ok() {
-            self.serial += 1;
-            device.id =
-                (self.serial * MAX_THREADS as u64 + self.index as u64) << SLOT_BITS | slot as u64;
-            device.seat.occupy(device.id);
-            self.to_core.push(driver::Input::Connected(device.id));
+    fn adopt(&mut self, mut device: Box<Device>, departure: Option<Departure>) {
+        let (slot, core) = (self.devices.vacant_key(), self.core.index() as u64);
+        self.serial += 1;
+        device.id = (self.serial * MAX_CORES as u64 + core) << SLOT_BITS | slot as u64;
+        if device.seat.occupy(device.id)
+            && device.stream.register(self.poll.registry(), Token(slot)).is_ok()
+        {
+            match departure {
+                Some(departure) => self.core.adopt(device.id, departure),
+                None => self.core.connected(device.id),
+            }
             self.devices.insert(device);
             self.schedule(slot);
         }
@@ -321,7 +403,7 @@ impl Sockets {
             self.to_read.push_back((slot, self.now));
         }
         if device.stream.unsent_bytes() > 0 && !std::mem::replace(&mut device.to_write, true) {
-            self.to_write.push(slot);
+            self.to_write.push_back(slot);
         }
         self.count(slot);
     }
@@ -372,9 +454,10 @@ impl Sockets {
     }
 
     /// Gives readable connections a turn each, until there is a batch of calls.
-    fn read(&mut self) {
+    fn read(&mut self, most_bytes: usize, calls: &mut Vec<Parsed>) {
+        let is_full = self.core.is_full();
         for _ in 0..self.to_read.len() {
-            if self.batch.calls.len() >= BATCH_CALLS {
+            if self.batch.bytes >= most_bytes {
                 break;
             }
             let Some((slot, since)) = self.to_read.pop_front() else { break };
@@ -382,18 +465,19 @@ impl Sockets {
                 continue;
             };
             device.to_read = false;
+            self.batch.bytes += READ_BYTES;
             let (conn, read) = (device.id, device.stream.read(&mut self.scratch));
             let parsed = if device.closed {
                 device.stream.inbound = Vec::new();
                 Ok(false)
             } else {
-                let Shared { started, settings, is_full, core_seen_ms, .. } = &*self.shared;
+                let Shared { started, settings, core_seen_ms, .. } = &*self.shared;
                 let [now_ms, waited_ms] =
                     [*started, since].map(|at| (self.now - at).as_millis() as u64);
-                let visit = self.door.visit(now_ms, waited_ms, is_full.load(Relaxed));
+                let visit = self.door.visit(now_ms, waited_ms, is_full);
                 let rate = (now_ms, settings.load.account_signatures_per_s);
-                device.gate.set_active(self.shared.active_version.load(Relaxed));
-                device.parse(&mut self.batch, rate, core_seen_ms.load(Relaxed), visit)
+                device.gate.set_active(self.core.active_version());
+                device.parse((&mut self.batch, calls), rate, core_seen_ms.load(Relaxed), visit)
             };
             if read.is_err() {
                 self.remove(slot);
@@ -411,35 +495,17 @@ impl Sockets {
         }
     }
 
-    /// Checks the batch's signatures, and tells the core all that has happened.
-    pub fn hand_over(&mut self) {
-        let Batch { conns, calls, bytes, shed } = std::mem::take(&mut self.batch);
-        if shed > 0 {
-            self.shared.counters.shed.fetch_add(shed, Relaxed);
+    /// Writes to those who have little waiting, and queues the others for [`Sockets::write_bulk`].
+    fn write(&mut self, most: usize) {
+        for _ in 0..most {
+            let Some(slot) = self.to_write.pop_front() else { break };
+            match self.devices.get(slot) {
+                Some(device) if device.stream.unsent_bytes() > BULK_BYTES => {
+                    self.bulk.push_back(slot)
+                }
+                _ => self.flush(slot),
+            }
         }
-        let is_urgent = !calls.is_empty();
-        if is_urgent {
-            let checked = Gate::verify_batch(calls);
-            self.shared.counters.core_backlog_bytes.fetch_add(bytes, Relaxed);
-            self.to_core.push(driver::Input::Calls { conns, calls: checked, bytes });
-        }
-        self.to_core.extend(self.ended.drain(..).map(driver::Input::Disconnected));
-        // Nobody waits for the core to hear that a connection has opened or closed.
-        match is_urgent {
-            true => self.shared.core.send_all(&mut self.to_core),
-            false => self.shared.core.leave_all(&mut self.to_core),
-        }
-    }
-
-    /// Writes to all who have little waiting, and queues the others for [`Sockets::write_bulk`].
-    fn write(&mut self) {
-        let mut slots = std::mem::take(&mut self.to_write);
-        let is_bulk = |slot: &mut usize| {
-            self.devices.get(*slot).is_some_and(|device| device.stream.unsent_bytes() > BULK_BYTES)
-        };
-        self.bulk.extend(slots.extract_if(.., is_bulk));
-        slots.drain(..).for_each(|slot| self.flush(slot));
-        self.to_write = slots;
     }
 
     fn write_bulk(&mut self) {
@@ -474,10 +540,16 @@ impl Sockets {
         }
     }
 
-    /// Past its share of memory, drops the connections that hold the most until a quarter is free.
+    /// If the node is past its memory and this core past its share, drops the connections that hold the
+    /// most until a quarter of the share is free.
     fn keep_within_budget(&mut self) {
-        let budget = self.shared.settings.limits.socket_bytes(self.shared.devices.len());
-        if self.held_bytes <= budget {
+        let before = std::mem::replace(&mut self.counted_bytes, self.held_bytes);
+        if before != self.held_bytes {
+            self.shared.held_bytes.fetch_add(self.held_bytes.wrapping_sub(before), Relaxed);
+        }
+        let whole = self.shared.settings.limits.socket_bytes();
+        let budget = whole / self.shared.crew.cores();
+        if self.held_bytes <= budget || self.shared.held_bytes.load(Relaxed) <= whole {
             return;
         }
         let mut sizes: Vec<usize> =

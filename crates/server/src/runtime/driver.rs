@@ -1,25 +1,27 @@
-//! The core thread: it feeds the node all that has arrived, advances it once, and carries out the result.
+//! The hub's thread: it feeds the node all that has arrived, advances it once, and carries out the result.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use lanternpost_node::{Checked, ConnId, Node, Output, ReadDone, Time};
+use lanternpost_node::{Node, Output, ReadDone};
 use lanternpost_replica::{Admin, AdminError, Done, NodeId, Token};
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
 
+use super::Shared;
 use super::bad_link::BadLink;
+use super::crew::HUB;
 use super::front::Dialler;
 use super::link::Link;
 use super::links::Links;
-use super::mailbox::MAIL;
 use super::pace::Pace;
+use super::shift::Shift;
+use super::staffing::Staffing;
 use super::standing::Presence;
 use super::workers::Workers;
-use super::{Shared, devices};
 use crate::faults::Faults;
 
 const TEND_EVERY: Duration = Duration::from_millis(50);
@@ -29,11 +31,10 @@ const HAND_OVER: Duration = Duration::from_secs(3);
 const LINGER: Duration = Duration::from_millis(100);
 /// How long it stands still to see who is at a broken link's address. That machine has just answered.
 const GLANCE: Duration = Duration::from_millis(200);
+/// Peers would take the node for alive, and some of its devices' calls and of its errands would wait for ever.
+const LONGEST_STUCK_MS: u64 = 15_000;
 
 pub(super) enum Input {
-    Connected(ConnId),
-    Calls { conns: Vec<ConnId>, calls: Vec<Checked>, bytes: usize },
-    Disconnected(ConnId),
     Link(NodeId, Box<Link>),
     DialEnded(NodeId),
     JobDone(Done),
@@ -50,8 +51,7 @@ pub(super) struct Driver {
     poll: Poll,
     workers: Workers,
     links: Links,
-    /// For each devices' thread, what it is to be sent after this round.
-    to_devices: Vec<Vec<devices::Input>>,
+    shift: Shift,
     changes: BTreeMap<Token, oneshot::Sender<Result<(), AdminError>>>,
     faults: Faults,
     bad_link: BadLink,
@@ -72,10 +72,10 @@ impl Driver {
         let settings = &shared.settings;
         Self {
             links: Links::new(settings.node.id, dialler, settings.limits.link_bytes()),
-            to_devices: shared.devices.iter().map(|_| Vec::new()).collect(),
+            shift: Shift::new(shared.clone(), HUB),
             changes: BTreeMap::new(),
             faults: Faults::default(),
-            bad_link: BadLink::default(),
+            bad_link: BadLink::on(&shared.wire),
             presence: Presence::default(),
             fences: mpsc::channel(),
             stop_at: None,
@@ -96,14 +96,17 @@ impl Driver {
         let mut tend_at = Instant::now();
         let mut timeout = Duration::ZERO;
         let (mut pace, mut round) = (Pace::new(tend_at), Duration::ZERO);
+        let mut staffing = Staffing::new(self.shared.crew.cores(), tend_at);
         loop {
             self.shared.core.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
             let now = Instant::now();
             events
                 .iter()
-                .filter(|event| event.token() != MAIL)
+                .filter(|event| !self.shift.note(event))
                 .for_each(|event| self.links.note(event));
             mail.drain(..).for_each(|input| self.take(input));
+            self.shift.take_in(self.poll.registry(), now)?;
+            let taken_in = Instant::now();
             self.links.read(&mut self.node, now);
             if now >= tend_at {
                 tend_at = now + TEND_EVERY;
@@ -114,6 +117,12 @@ impl Driver {
                 if self.links.is_refused(now) {
                     bail!(crate::counter::twin(&self.shared.settings.node.name));
                 }
+                if self.node.stuck_ms() > LONGEST_STUCK_MS {
+                    bail!(
+                        "stopping, since one of the node's cores has not run for {LONGEST_STUCK_MS} ms"
+                    );
+                }
+                self.shared.set_hands(staffing.hands(&self.shared.crew.take_work(), now));
                 self.links.tend(&mut self.node, now);
                 self.shared.standing.note_fences(&self.node);
                 round = pace.round(self.node.stats().saved, now);
@@ -127,28 +136,19 @@ impl Driver {
                     return Ok(());
                 }
             }
-            self.node.advance(self.time());
+            self.node.advance(self.shared.time(), &mut self.shift.cores());
             if self.must_end() {
                 return Ok(());
             }
-            if self.shared.active_version.load(Relaxed) != self.node.host().active_version() {
-                self.shared.active_version.store(self.node.host().active_version(), Relaxed);
-            }
             let again = self.carry_out(now)? || self.links.has_unread();
-            let done = Instant::now();
-            if self.shared.is_full.load(Relaxed) != self.node.is_full() {
-                self.shared.is_full.store(self.node.is_full(), Relaxed);
-            }
-            self.shared.counters.core_rounds.record(done - now);
+            self.shared.counters.core_rounds.record(taken_in.elapsed());
+            let done = self.shift.give_out(now);
             pace.note(done - now);
-            let due_ms = self.node.wake_at_ms().saturating_sub(self.steady_ms(done));
+            let due_in =
+                self.shared.until(self.node.wake_at_ms(), done).min(self.shift.due_in(done));
             let dues = self.links.write_at().into_iter().chain(self.bad_link.due_at());
             let wake_at = dues.fold(tend_at, Instant::min);
-            timeout = if again {
-                Duration::ZERO
-            } else {
-                Duration::from_millis(due_ms).min(wake_at - done)
-            };
+            timeout = if again { Duration::ZERO } else { due_in.min(wake_at - done) };
             let rest = (now + round - done).min(timeout);
             std::thread::sleep(rest);
             timeout -= rest;
@@ -171,32 +171,8 @@ impl Driver {
         !has_caught_up || is_outdated()
     }
 
-    fn steady_ms(&self, now: Instant) -> u64 {
-        (now - self.shared.started).as_millis() as u64 + self.faults.timer_offset_ms
-    }
-
-    /// Reads both clocks together, since the node takes a gap between them for a step of one.
-    fn time(&self) -> Time {
-        loop {
-            let (before, wall) = (Instant::now(), SystemTime::now());
-            // Otherwise the thread lost its core between the two.
-            if before.elapsed() < Duration::from_micros(500) {
-                let unix_ms =
-                    wall.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-                let unix_ms = unix_ms.saturating_add_signed(self.faults.wall_offset_ms);
-                return Time { steady_ms: self.steady_ms(before), unix_ms };
-            }
-        }
-    }
-
     fn take(&mut self, input: Input) {
         match input {
-            Input::Connected(conn) => self.node.connected(conn),
-            Input::Calls { conns, calls, bytes } => {
-                conns.into_iter().zip(calls).for_each(|(conn, call)| self.node.call(conn, call));
-                self.shared.counters.core_backlog_bytes.fetch_sub(bytes, Relaxed);
-            }
-            Input::Disconnected(conn) => self.node.disconnected(conn),
             Input::Link(peer, link) => {
                 self.bad_link.forget(peer);
                 self.links.adopt(&mut self.node, self.poll.registry(), peer, *link)
@@ -211,6 +187,7 @@ impl Driver {
             }
             Input::Faults => {
                 self.faults = self.shared.faults.borrow().clone();
+                self.shared.offsets.follow(&self.faults);
                 self.links.deaf_to.clone_from(&self.faults.deaf_to);
                 self.presence.is_blind = self.faults.clocks_miss_pauses;
                 self.bad_link.faults = self.faults.link;
@@ -239,25 +216,15 @@ impl Driver {
         let mut map_changed = false;
         while let Some(output) = self.next_output(now) {
             match output {
-                Output::ToDevice { conn, frame } => {
-                    self.to_devices[devices::thread_of(conn)]
-                        .push(devices::Input::Send(conn, frame));
-                }
-                Output::Close(conn) => {
-                    self.to_devices[devices::thread_of(conn)].push(devices::Input::Close(conn))
+                Output::WakeCore(core) => self.shared.tell_core(core, super::devices::Input::Wake),
+                Output::ToDevice { .. } | Output::Close(_) | Output::File(..) | Output::WakeHub => {
+                    unreachable!("only cores ask for these")
                 }
                 Output::ToPeer { to, channel, frame, priority } => {
                     self.links.send(to, channel, frame, priority)
                 }
                 Output::Job(job) => self.workers.run(job),
                 Output::Read(job) => self.workers.read(job),
-                Output::File(ticket, task) => {
-                    let shared = self.shared.clone();
-                    self.shared.files.wait().run(task, move |result| {
-                        let done = move |node: &mut Node| node.file_done(ticket, result);
-                        shared.core.send(Input::Visit(Box::new(done)));
-                    });
-                }
                 Output::FileLogEnd(shard, end) => {
                     self.shared.files.wait().service.set_log_end(shard, end)
                 }
@@ -272,11 +239,6 @@ impl Driver {
                 }
             }
         }
-        self.shared
-            .devices
-            .iter()
-            .zip(&mut self.to_devices)
-            .for_each(|(thread, batch)| thread.send_all(batch));
         if map_changed {
             self.follow_map();
         }

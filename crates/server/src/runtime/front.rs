@@ -247,7 +247,7 @@ fn take_seat(shared: &Shared, share: &Share, is_standby: bool) -> Result<Seat, &
     let take = || {
         let (seat, evicted) = shared.seats.take(share.address, is_standby)?;
         if let Some(conn) = evicted {
-            shared.devices[devices::thread_of(conn)].send(devices::Input::Evict(conn));
+            shared.tell_core(devices::core_of(conn), devices::Input::Evict(conn));
         }
         Some(seat)
     };
@@ -258,7 +258,7 @@ fn take_seat(shared: &Shared, share: &Share, is_standby: bool) -> Result<Seat, &
     seat.inspect_err(|_| _ = shared.counters.turned_away.fetch_add(1, Relaxed))
 }
 
-/// Passes a device to a socket thread, with what has been read past its handshakes.
+/// Passes a device to any core, with what has been read past its handshakes.
 fn adopt(
     shared: &Shared,
     tls: TlsStream<TcpStream>,
@@ -267,7 +267,7 @@ fn adopt(
     seat: Seat,
     file: OwnedSemaphorePermit,
 ) -> Result<()> {
-    static NEXT_THREAD: AtomicUsize = AtomicUsize::new(0);
+    static NEXT_CORE: AtomicUsize = AtomicUsize::new(0);
     let (socket, tls) = tls.into_inner();
     keep_alive(&socket)?;
     pace::note_handshake();
@@ -276,8 +276,8 @@ fn adopt(
         None => tls.export_keying_material([0; 32], BINDING_LABEL, None)?,
     });
     let device = Device::new(Stream::new(socket, tls, inbound)?, gate, seat, file);
-    let thread = NEXT_THREAD.fetch_add(1, Relaxed) % shared.devices.len();
-    shared.devices[thread].send(devices::Input::Adopt(device));
+    let core = NEXT_CORE.fetch_add(1, Relaxed) % shared.crew.cores();
+    shared.tell_core(core, devices::Input::Adopt(device, None));
     Ok(())
 }
 

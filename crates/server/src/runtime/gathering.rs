@@ -14,12 +14,8 @@ const MANY_FRAMES: usize = 1_000;
 /// the second.
 const HOLD_ABOVE: f64 = 0.9;
 const RELEASE_BELOW: f64 = 0.75;
-/// One thread serves all sockets while that takes less than this share of its time.
-const COVER_BELOW: f64 = 0.7;
 
 pub(super) struct Gathering {
-    /// The share of the last window that was spent working.
-    busy: f64,
     hold: Duration,
     written_at: Instant,
     window_from: Instant,
@@ -30,7 +26,6 @@ pub(super) struct Gathering {
 impl Gathering {
     pub fn new(now: Instant) -> Self {
         Self {
-            busy: 0.0,
             hold: Duration::ZERO,
             written_at: now,
             window_from: now,
@@ -39,31 +34,24 @@ impl Gathering {
         }
     }
 
-    /// Notes that the thread `waited` until `now`, and then had this many `frames` to send. One that
-    /// `covers` for others wakes them rather than hold anything.
-    pub fn note(&mut self, now: Instant, waited: Duration, frames: usize, covers: bool) {
+    /// Notes that the thread `waited` until `now`, and then had this many `frames` to send.
+    pub fn note(&mut self, now: Instant, waited: Duration, frames: usize) {
         self.waited += waited;
         self.frames += frames;
         let window = now - self.window_from;
         if window < WINDOW {
             return;
         }
-        self.busy = 1.0 - self.waited.div_duration_f64(window);
-        if self.frames < MANY_FRAMES || covers {
+        let busy = 1.0 - self.waited.div_duration_f64(window);
+        if self.frames < MANY_FRAMES {
             self.hold = Duration::ZERO;
-        } else if self.busy > HOLD_ABOVE {
+        } else if busy > HOLD_ABOVE {
             self.hold = (self.hold * 2).clamp(SHORTEST_HOLD, LONGEST_HOLD);
-        } else if self.busy < RELEASE_BELOW {
+        } else if busy < RELEASE_BELOW {
             self.hold =
                 Some(self.hold * 7 / 8).filter(|hold| *hold >= SHORTEST_HOLD).unwrap_or_default();
         }
         (self.window_from, self.waited, self.frames) = (now, Duration::ZERO, 0);
-    }
-
-    /// Whether the thread has time for all of several `sets` of sockets, if it `covers` them already
-    /// or serves one.
-    pub fn can_cover(&self, covers: bool, sets: usize) -> bool {
-        sets > 1 && self.busy * if covers { 1.0 } else { sets as f64 } < COVER_BELOW
     }
 
     /// How long until the next writes are due.
@@ -92,7 +80,7 @@ mod tests {
         let mut hold_after = |windows, idle_percent, frames| {
             for _ in 0..windows {
                 now += WINDOW;
-                gathering.note(now, WINDOW * idle_percent / 100, frames, false);
+                gathering.note(now, WINDOW * idle_percent / 100, frames);
             }
             gathering.written(now);
             gathering.left(now)
@@ -101,17 +89,5 @@ mod tests {
         assert_eq!(hold_after(20, 0, 100), Duration::ZERO);
         assert_eq!(hold_after(6, 5, 5_000), LONGEST_HOLD);
         assert_eq!(hold_after(30, 50, 5_000), Duration::ZERO);
-    }
-
-    #[test]
-    fn a_thread_covers_for_others_only_with_time_to_spare() {
-        let can_cover = |idle_percent, covers, sets| {
-            let now = Instant::now();
-            let mut gathering = Gathering::new(now);
-            gathering.note(now + WINDOW, WINDOW * idle_percent / 100, 5_000, covers);
-            gathering.can_cover(covers, sets)
-        };
-        assert!(can_cover(75, false, 2) && !can_cover(75, false, 4) && !can_cover(75, false, 1));
-        assert!(can_cover(50, true, 8) && !can_cover(25, true, 2));
     }
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
+use lanternpost_node::Node;
 use lanternpost_replica::{ShardStatus, Status};
 
 use super::http::{OK, Response, UNAVAILABLE};
@@ -16,7 +17,7 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
     let check = path.strip_prefix("/health/").unwrap_or_default();
     let objections = async {
         Ok(match check {
-            "alive" => orders::visit(shared, |_| Some(Vec::new())).await?,
+            "alive" => Some(Vec::from_iter(orders::visit(shared, stuck_core).await?)),
             "ready" => Some(against_devices(shared).await?),
             "safe-to-stop" => {
                 Some(Vec::from_iter(against_stopping(&status(shared).await?).map(String::from)))
@@ -37,6 +38,11 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
         }
         Err(_) => (UNAVAILABLE, "the node's core does not answer".into()),
     }
+}
+
+pub(super) fn stuck_core(node: &mut Node) -> Option<String> {
+    let is_stuck = Duration::from_millis(node.stuck_ms()) > CORE_TIMEOUT;
+    is_stuck.then(|| "one of the node's cores does not answer".into())
 }
 
 async fn status(shared: &Shared) -> Result<Status> {

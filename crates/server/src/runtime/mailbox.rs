@@ -17,6 +17,8 @@ pub(super) struct Mailbox<T> {
 
 struct State<T> {
     items: Vec<T>,
+    /// Whether there is work that is no item.
+    is_rung: bool,
     asleep: bool,
 }
 
@@ -24,7 +26,7 @@ impl<T> Mailbox<T> {
     /// A mailbox, and the poll on which its owner waits.
     pub fn new() -> io::Result<(Self, Poll)> {
         let poll = Poll::new()?;
-        let state = Mutex::new(State { items: Vec::new(), asleep: false });
+        let state = Mutex::new(State { items: Vec::new(), is_rung: false, asleep: false });
         Ok((Self { state, waker: Waker::new(poll.registry(), MAIL)? }, poll))
     }
 
@@ -33,26 +35,17 @@ impl<T> Mailbox<T> {
     }
 
     pub fn send(&self, item: T) {
-        self.deliver(|items| items.push(item));
+        self.deliver(|state| state.items.push(item));
     }
 
-    /// Sends and empties a batch.
-    pub fn send_all(&self, batch: &mut Vec<T>) {
-        if !batch.is_empty() {
-            self.deliver(|items| items.append(batch));
-        }
+    /// Has the owner take a round.
+    pub fn ring(&self) {
+        self.deliver(|state| state.is_rung = true);
     }
 
-    /// The same, for what can wait until the owner wakes for something else.
-    pub fn leave_all(&self, batch: &mut Vec<T>) {
-        if !batch.is_empty() {
-            self.state().items.append(batch);
-        }
-    }
-
-    fn deliver(&self, add: impl FnOnce(&mut Vec<T>)) {
+    fn deliver(&self, add: impl FnOnce(&mut State<T>)) {
         let mut state = self.state();
-        add(&mut state.items);
+        add(&mut state);
         let asleep = std::mem::take(&mut state.asleep);
         drop(state);
         if asleep {
@@ -69,7 +62,7 @@ impl<T> Mailbox<T> {
         mail: &mut Vec<T>,
     ) -> io::Result<()> {
         let mut state = self.state();
-        state.asleep = state.items.is_empty() && !timeout.is_zero();
+        state.asleep = state.items.is_empty() && !state.is_rung && !timeout.is_zero();
         let timeout = if state.asleep { timeout } else { Duration::ZERO };
         drop(state);
         match poll.poll(events, Some(timeout)) {
@@ -77,7 +70,7 @@ impl<T> Mailbox<T> {
             other => other?,
         }
         let mut state = self.state();
-        state.asleep = false;
+        (state.asleep, state.is_rung) = (false, false);
         std::mem::swap(&mut state.items, mail);
         Ok(())
     }

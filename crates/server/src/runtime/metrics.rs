@@ -1,6 +1,6 @@
 //! Metrics, in Prometheus's text format.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,7 +21,6 @@ const BOUNDS_S: [f64; 10] = [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.01, 0.025
 /// What the runtime's threads count.
 #[derive(Default)]
 pub(super) struct Counters {
-    pub core_backlog_bytes: AtomicUsize,
     pub failed_handshakes: AtomicU64,
     pub turned_away: AtomicU64,
     pub malformed: AtomicU64,
@@ -59,6 +58,8 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
     let figures = [
         ("ready", "Whether devices should come here.", report.unready.is_empty().into()),
         ("uptime_seconds", "How long the node has run.", report.uptime_s),
+        ("core_threads", "Threads that serve devices, besides the hub's.", shared.crew.hands() as u64),
+        ("core_threads_free", "How many more may.", (shared.crew.cores() - shared.crew.hands()) as u64),
         ("connections", "Connected devices.", stats.connections),
         ("connections_free", "How many more devices may connect.", shared.seats.free() as u64),
         ("accounts_online", "Accounts with a session here.", stats.accounts_online),
@@ -136,7 +137,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
     );
     own.register(
         "core_round_seconds",
-        "Rounds of the core thread's work",
+        "Rounds of the hub's work, without devices' sockets",
         counters.core_rounds.0.clone(),
     );
     let mut out = String::new();

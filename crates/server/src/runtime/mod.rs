@@ -3,8 +3,8 @@
 //! | Thread | Work |
 //! |---|---|
 //! | front | Accepting, dialling and handshakes; operators, metrics and health checks |
-//! | devices | Established devices' sockets, frames and signature checks |
-//! | core | The [`Node`](lanternpost_node::Node), and the links to its peers |
+//! | hub | The [`Node`](lanternpost_node::Node), the links to its peers, and every core while it has the time |
+//! | core | Some [`Core`](lanternpost_node::Core)s, with their devices' sockets and signature checks |
 //! | files | Files' pieces: their hashes, their disk, and their own connections to peers |
 //! | wakeups | Requests to push services |
 //! | log, state, bulk, load, read, page | Whatever waits for the disk |
@@ -15,6 +15,7 @@
 mod acceptor;
 mod backup;
 mod bad_link;
+mod clock;
 mod crew;
 mod devices;
 mod driver;
@@ -39,7 +40,9 @@ mod pings;
 mod process;
 mod queue;
 mod seats;
+mod shift;
 mod sources;
+mod staffing;
 mod standing;
 mod stranded;
 mod stream;
@@ -50,7 +53,7 @@ mod workers;
 use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -76,13 +79,17 @@ const RESERVED_FILES: usize = 2048;
 const READERS_PER_CPU: usize = 4;
 /// The memory budget that it takes to put a CPU to use.
 const BYTES_PER_CPU: usize = 32 << 20;
+/// With more cores than this, the hub is the limit.
+const MOST_CORES: usize = 8;
 
 /// What all of a node's threads share.
 struct Shared {
     settings: Settings,
     started: Instant,
     core: Mailbox<Input>,
-    devices: Vec<Mailbox<devices::Input>>,
+    crew: crew::Crew,
+    /// Devices' unfinished frames in and unsent frames out.
+    held_bytes: AtomicUsize,
     seats: Arc<seats::Seats>,
     /// A permit for each socket that may yet be accepted, so that the disk never lacks a descriptor.
     sockets: Arc<Semaphore>,
@@ -97,15 +104,13 @@ struct Shared {
     stopping: AtomicBool,
     /// Whether a health check has seen all its replicas vote since it started.
     has_caught_up: AtomicBool,
-    /// Whether the core would refuse a message for load.
-    is_full: AtomicBool,
-    /// It is raised before any device is told.
-    active_version: AtomicU16,
     /// When the core last showed that it runs, counted from `started`.
     core_seen_ms: AtomicU64,
     /// The least time between two of the core's rounds.
     round_us: AtomicU64,
     faults: watch::Sender<Faults>,
+    offsets: clock::Offsets,
+    wire: bad_link::Wire,
     counters: Counters,
     wakeups: wakeups::Wakeups,
 }
@@ -152,21 +157,21 @@ fn serve(dir: &Path) -> Result<()> {
     let _entered = front.enter();
     let signals = StopSignals::listen_as_service()?;
     let _lock = open::claim(dir, &settings)?;
-    let node = open::node(dir, &settings)?;
-
-    let socket_threads = match settings.limits.socket_threads {
-        0 => (cpus / 4).clamp(1, 8),
-        chosen => chosen.min(devices::MAX_THREADS),
+    let cores = match settings.limits.socket_threads {
+        0 => cpus.min(MOST_CORES),
+        chosen => chosen.min(devices::MAX_CORES),
     };
+    let (node, cores) = open::node(dir, &settings, cores)?;
+
     let (core, core_poll) = Mailbox::new()?;
-    let (devices, device_polls): (Vec<_>, Vec<_>) =
-        (0..socket_threads).map(|_| Mailbox::new()).collect::<Result<_, _>>()?;
+    let (crew, polls) = crew::Crew::new(cores.len())?;
     let faults = settings.faults.as_deref().map(Faults::load).transpose()?.unwrap_or_default();
     let shared = Arc::new(Shared {
         settings,
         started: Instant::now(),
         core,
-        devices,
+        crew,
+        held_bytes: AtomicUsize::new(0),
         seats: seats::Seats::new(seats),
         sockets: Arc::new(Semaphore::new(sockets)),
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
@@ -176,17 +181,20 @@ fn serve(dir: &Path) -> Result<()> {
         is_signalled: AtomicBool::new(false),
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),
-        is_full: AtomicBool::new(false),
-        active_version: node.host().active_version().into(),
         core_seen_ms: AtomicU64::new(0),
         round_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),
+        offsets: Default::default(),
+        wire: Default::default(),
         counters: Counters::default(),
         wakeups: wakeups::Wakeups::new(lanternpost_crypto::Secret::from_bytes(
             InvitationKey::load(dir)?.0,
         )),
     });
-    crew::start(&shared, device_polls)?;
+    for core in cores {
+        shared.pass_on(devices::Sockets::new(shared.clone(), core)?);
+    }
+    shift::start(&shared, polls)?;
     let readers = (READERS_PER_CPU * cpus).min(most_threads).clamp(2, 16);
     let workers = workers::Workers::start(&shared, readers, cpus.clamp(2, 8))?;
     shared
@@ -201,8 +209,8 @@ fn serve(dir: &Path) -> Result<()> {
     tracing::info!("node {} ({}) has room for {seats} devices", me.id, me.name);
 
     let driver = Driver::new(shared.clone(), node, core_poll, workers, dialler);
-    let core = std::thread::Builder::new().name("core".into()).spawn(|| driver.run())?;
-    let result = core.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the core thread panicked")));
+    let hub = std::thread::Builder::new().name("hub".into()).spawn(|| driver.run())?;
+    let result = hub.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the hub thread panicked")));
     drop(_entered);
     front.shutdown_background();
     shared.standing.bar_if_outdated(dir).and(result)

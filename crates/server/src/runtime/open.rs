@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_crypto::Secret;
-use lanternpost_node::Node;
+use lanternpost_node::{Core, Node};
 use lanternpost_replica::{Config, Disk, DiskError, Host};
 
 use crate::pki::Credentials;
@@ -34,7 +34,7 @@ pub(super) fn claim(dir: &Path, settings: &Settings) -> Result<File> {
     Ok(lock)
 }
 
-pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
+pub(super) fn node(dir: &Path, settings: &Settings, cores: usize) -> Result<(Node, Vec<Core>)> {
     let cluster_key = Secret::from_bytes(InvitationKey::load(dir)?.0);
     let share = |parts| settings.limits.memory_share(parts);
     let shard = store_config(settings, 1);
@@ -52,7 +52,7 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
     limits.summary_bytes = limits.summary_bytes.min(share(32));
     let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());
     let invitation_key = settings.cluster.invitations.then(keys).transpose()?;
-    let mut node = Node::new(
+    let (mut node, cores) = Node::new(
         lanternpost_node::Config {
             me: settings.node.id,
             invitation_key,
@@ -65,9 +65,10 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
             limits,
         },
         host,
+        cores,
     );
     node.set_account_limits(settings.accounts);
-    Ok(node)
+    Ok((node, cores))
 }
 
 /// Whether a restore has filled the node's data folder.

@@ -214,6 +214,7 @@ pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
                 .then(|| format!("{leaderless} of {shards} shards have no majority in reach")),
         }
     });
+    let stuck = visit(shared, super::health::stuck_core).await?;
     let stopping = shared.stopping.load(Relaxed).then(|| "it is stopping".into());
-    Ok(stopping.into_iter().chain(reason.await?).collect())
+    Ok(stopping.into_iter().chain(reason.await?).chain(stuck).collect())
 }

@@ -111,7 +111,8 @@ pub(super) fn watch_for_stop(shared: &Arc<Shared>, mut signals: StopSignals) -> 
             if let Some(path) = &shared.settings.faults {
                 shared.faults.send_replace(Faults::load(path).map_err(io::Error::other)?);
                 shared.core.send(Input::Faults);
-                shared.devices.iter().for_each(|thread| thread.send(devices::Input::Faults));
+                (0..shared.crew.cores())
+                    .for_each(|core| shared.tell_core(core, devices::Input::Faults));
             }
         }
         shared.core.send(Input::Stop);

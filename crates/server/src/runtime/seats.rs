@@ -97,10 +97,17 @@ impl Seats {
 }
 
 impl Seat {
-    /// Its connection has a number now, by which it can be closed.
-    pub fn occupy(&mut self, conn: ConnId) {
-        self.conn = Some(conn);
-        self.seats.lock().seated.insert((self.address, conn));
+    /// Its connection has a new number, by which it can be closed. False if it has lost the seat.
+    pub fn occupy(&mut self, conn: ConnId) -> bool {
+        let mut all = self.seats.lock();
+        if let Some(old) = self.conn.replace(conn) {
+            if !all.seated.remove(&(self.address, old)) {
+                return false;
+            }
+            let standby = all.standbys.remove(&old);
+            all.standbys.extend(standby.map(|address| (conn, address)));
+        }
+        all.seated.insert((self.address, conn))
     }
 
     /// Says whether its connection is a standby. If the seat has just been taken, the order to close
@@ -151,6 +158,18 @@ mod tests {
         assert_eq!(seats.free(), 3);
         let all = seats.lock();
         assert!(all.standbys.is_empty() && all.counts.is_empty() && all.crowds.is_empty());
+    }
+
+    #[test]
+    fn a_seat_follows_its_connection_to_another_core_unless_it_was_taken_on_the_way() {
+        let seats = Seats::new(1);
+        let mut moving = sit(&seats, 1, 1).unwrap().0;
+        moving.set_standby(true);
+        assert!(moving.occupy(2));
+        let (_newcomer, evicted) = sit(&seats, 2, 3).unwrap();
+        assert!(evicted == Some(2) && !moving.occupy(4));
+        drop(moving);
+        assert_eq!(seats.free(), 0);
     }
 
     #[test]

@@ -53,6 +53,7 @@ struct Connection {
     device: Option<(Who, u64, LinkId)>,
     /// The node and its run, while the node has the connection.
     node: Option<(NodeId, u64)>,
+    core: usize,
     far_end: NodeId,
     gate: Gate,
     /// When the last frame arrives, each way.
@@ -316,6 +317,10 @@ impl World {
         links.into_iter().for_each(|(who, link)| self.close_from_device(who, link));
     }
 
+    pub(super) fn note_move(&mut self, conn: ConnId, core: usize) {
+        self.connection(conn).core = core;
+    }
+
     pub(super) fn close_from_node(&mut self, conn: ConnId) {
         self.connection(conn).node = None;
         self.in_order(conn, DOWN, move |world| world.reach_device(conn, Input::Closed));
@@ -336,9 +341,11 @@ impl World {
         node: NodeId,
     ) -> Option<(ConnId, [u8; 32])> {
         let (run, conn, binding) = (self.process(node)?.run, self.next_number(), self.rng.random());
+        let core = conn as usize % self.setup.cores;
         let connection = Connection {
             device,
             node: Some((node, run)),
+            core,
             far_end: node,
             gate: Gate::new(binding),
             last_ms: [0; 2],
@@ -348,7 +355,7 @@ impl World {
             answers: Vec::new(),
         };
         self.connections.all.insert(conn, connection);
-        self.feed_node(node, run, move |node| node.connected(conn));
+        self.feed_core((node, run), core, move |core| core.connected(conn));
         Some((conn, binding))
     }
 
@@ -427,9 +434,10 @@ impl World {
 
     /// Takes a call past the node's door and the rest of its gate.
     fn let_in(&mut self, conn: ConnId, (id, run): (NodeId, u64), call: Parsed) {
-        let (now_ms, slot) = (self.now_ms, self.slot(id));
+        let (now_ms, core, slot) = (self.now_ms, self.connection(conn).core, self.slot(id));
         let awake = slot.process.as_mut().filter(|it| it.frozen.is_none() && it.run == run);
-        let visit = awake.map(|it| it.door.visit(now_ms, slot.cpu.waited_ms, it.node.is_full()));
+        let visit =
+            awake.map(|it| it.door.visit(now_ms, slot.cpu.waited_ms, it.cores.all[core].is_full()));
         let refusal = visit.and_then(|mut visit| visit.refusal(&call));
         slot.cpu.spend(Cost::Call);
         slot.cpu.spend(if refusal.is_some() { Cost::DeviceFrame(0) } else { Cost::Admission });
@@ -440,7 +448,7 @@ impl World {
             ),
             None => {
                 for call in Gate::verify_batch(vec![call]) {
-                    self.feed_node(id, run, move |node| node.call(conn, call));
+                    self.feed_core((id, run), core, move |core| core.call(conn, call));
                 }
             }
         }
@@ -448,7 +456,8 @@ impl World {
 
     fn leave_node(&mut self, conn: ConnId) {
         if let Some((id, run)) = self.connection(conn).node.take() {
-            self.feed_node(id, run, move |node| node.disconnected(conn));
+            let core = self.connection(conn).core;
+            self.feed_core((id, run), core, move |core| core.disconnected(conn));
         }
     }
 

@@ -5,15 +5,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, OperatorKey, Signature, SigningKey};
-use lanternpost_node::{Host, Invitation, InvitationKeys, Node, Output, Time};
+use lanternpost_node::{Core, Host, Invitation, InvitationKeys, Node, Output, Time};
 use lanternpost_replica::{Admin, Disk, Job, MemoryDisk, NodeInfo, Outside};
 use lanternpost_wire::{NodeId, Version};
 use rand::RngExt;
 
 use super::World;
+use super::cores::{Cores, Turn};
 use super::cpu::{Cost, Cpu};
 
-type Input = Box<dyn FnOnce(&mut Node)>;
+type Input = Box<dyn FnOnce(&mut Process)>;
 
 /// Machine `TWIN + n` runs under the name of node `n`. No device knows its address.
 pub(super) const TWIN: NodeId = 100;
@@ -36,6 +37,7 @@ pub(super) struct Slot {
 /// One run of a node.
 pub(super) struct Process {
     pub node: Node,
+    pub cores: Cores,
     pub door: lanternpost_node::Door,
     pub files: super::files::Files,
     pub run: u64,
@@ -44,8 +46,8 @@ pub(super) struct Process {
     /// While it is frozen: what has come meanwhile.
     pub frozen: Option<Vec<Input>>,
     wake_ms: u64,
-    /// The outputs of the turn that is under way.
-    unpaid: Vec<Output>,
+    /// The outputs of the turn that is under way, each with its core.
+    unpaid: Vec<(usize, Output)>,
     /// How much of the time that the world has skipped is behind it.
     skipped_ms: u64,
     /// How far its steady clock is ahead of the world's.
@@ -164,7 +166,8 @@ impl World {
         }
         self.note(format_args!("node {id} starts"));
         let config = self.node_config(id);
-        let miss_rate = self.setup.miss_rate;
+        let (miss_rate, schedule) =
+            (self.setup.miss_rate, self.setup.threads.then_some(config.seed));
         self.slot(id).disk.set_miss_rate(miss_rate, config.seed);
         let disk: Disk = self.slot(id).disk.disk();
         let era = self.era;
@@ -176,7 +179,7 @@ impl World {
             Ok(host) => host,
             Err(error) => return self.note(format_args!("node {id} can't open its disk: {error}")),
         };
-        let node = Node::new(
+        let (node, cores) = Node::new(
             lanternpost_node::Config {
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
@@ -186,10 +189,12 @@ impl World {
                 limits: self.setup.limits,
             },
             host,
+            self.setup.cores,
         );
         let (run, files) = (self.next_number(), self.start_files(id));
         self.slot(id).process = Some(Process {
             node,
+            cores: Cores::new(cores, schedule),
             door: Default::default(),
             files,
             run,
@@ -275,7 +280,7 @@ impl World {
             process.frozen.get_or_insert_default();
         } else if let Some(backlog) = process.frozen.take() {
             process.wake_ms = u64::MAX;
-            backlog.into_iter().for_each(|input| input(&mut process.node));
+            backlog.into_iter().for_each(|input| input(process));
             self.wake_node(id, self.now_ms);
         }
     }
@@ -341,13 +346,27 @@ impl World {
         run: u64,
         input: impl FnOnce(&mut Node) + 'static,
     ) {
+        self.feed(id, run, |process| input(&mut process.node));
+    }
+
+    /// The same for one of its cores.
+    pub(super) fn feed_core(
+        &mut self,
+        (id, run): (NodeId, u64),
+        core: usize,
+        input: impl FnOnce(&mut Core) + 'static,
+    ) {
+        self.feed(id, run, move |process| input(&mut process.cores.all[core]));
+    }
+
+    fn feed(&mut self, id: NodeId, run: u64, input: impl FnOnce(&mut Process) + 'static) {
         let Some(process) = self.slot(id).process.as_mut().filter(|process| process.run == run)
         else {
             return;
         };
         match &mut process.frozen {
             Some(backlog) => backlog.push(Box::new(input)),
-            None => input(&mut process.node),
+            None => input(process),
         }
         self.wake_node(id, self.now_ms);
     }
@@ -379,16 +398,18 @@ impl World {
         if slot.cpu.is_limited() {
             process.node.host_mut().set_busy(slot.cpu.is_saturated());
         }
-        process.node.advance(Time {
+        let now = Time {
             steady_ms: steady_ms.saturating_add_signed(process.steady_skew_ms),
             unix_ms: unix_ms.saturating_add_signed(slot.clock_skew_ms),
-        });
-        let outputs: Vec<_> = std::iter::from_fn(|| process.node.next_output()).collect();
-        let wake_ms = process.node.wake_at_ms().saturating_add_signed(-process.steady_skew_ms);
+        };
+        let Turn { outputs, moves, wake_ms } = process.cores.advance(&mut process.node, now);
+        let wake_ms = wake_ms.saturating_add_signed(-process.steady_skew_ms);
         let wake_ms = if slot.cpu.has_unread() { 0 } else { wake_ms };
-        outputs.iter().filter_map(Cost::of).for_each(|cost| slot.cpu.spend(cost));
+        outputs.iter().filter_map(|(_, it)| Cost::of(it)).for_each(|cost| slot.cpu.spend(cost));
         process.unpaid = outputs;
-        match slot.cpu.end_turn(steady_ms) {
+        let took_ms = slot.cpu.end_turn(steady_ms);
+        moves.into_iter().for_each(|(conn, core)| self.note_move(conn, core));
+        match took_ms {
             0 => {
                 self.wake_node(id, wake_ms.max(steady_ms + 1));
                 self.carry_out(id);
@@ -408,7 +429,7 @@ impl World {
             return;
         };
         let (run, outputs) = (process.run, std::mem::take(&mut process.unpaid));
-        for output in outputs {
+        for (core, output) in outputs {
             match output {
                 Output::ToDevice { conn, frame } => {
                     self.hold_down(id, conn, frame.len());
@@ -434,11 +455,11 @@ impl World {
                 }
                 Output::Fatal(_) => return self.kill_node(id),
                 Output::File(ticket, task) => self.run_file_task(id, task, move |world, result| {
-                    world.feed_node(id, run, move |node| node.file_done(ticket, result))
+                    world.feed_core((id, run), core, move |core| core.file_done(ticket, result))
                 }),
                 Output::FileLogEnd(shard, end) => self.set_file_log_end(id, shard, end),
                 Output::MapChanged => self.give_files_the_map(id),
-                Output::AdminDone { .. } => {}
+                Output::AdminDone { .. } | Output::WakeCore(_) | Output::WakeHub => {}
                 Output::Wakeup(job) => self.post_wakeup(id, run, *job),
             }
         }

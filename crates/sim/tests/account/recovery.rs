@@ -243,6 +243,8 @@ fn no_text_under_a_removed_devices_key_is_logged() {
         let bob = world.sign_up("bob").0;
         world.create_group(bob, "texts", &["ada"]);
         world.say(bob, "texts", "before");
+        // A device that moves to its home node catches up, and would hear of the stale key.
+        world.run_for(3_000);
         world.follow();
         // Ada's device would renew the keys before bob writes.
         let offered = Rc::new(RefCell::new(Vec::new()));
@@ -294,6 +296,18 @@ fn a_contact_is_told_of_a_stale_key_although_a_suspension_keeps_it_from_being_re
         assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
             go_away(world, bob);
             replace_while_suspended(world, ada, replace);
+        });
+    }
+}
+
+/// The marker can come just after the store has named the new epoch, and before its facts.
+#[test]
+fn a_returning_contact_seals_no_new_key_to_a_stale_epoch_in_whatever_order_its_answers_come() {
+    for pause_ms in 0..24 {
+        assert_replaced_shares_open_nothing_later(|world, [ada, bob], replace| {
+            world.set_online(bob, false);
+            replace_while_suspended(world, ada, replace);
+            world.run_for(7 * pause_ms);
         });
     }
 }

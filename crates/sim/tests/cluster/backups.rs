@@ -123,7 +123,7 @@ fn a_node_that_wakes_does_not_take_old_markers_for_new_ones() {
         world.set_frozen(frozen, true);
         // A real node reads its clock before it has read all that lies in its sockets.
         let woken = Time { steady_ms: world.now_ms() + 7_000, unix_ms: 0 };
-        world.operate(frozen, move |node| node.advance(woken));
+        world.operate(frozen, move |node| node.advance(woken, &mut []));
         world.run_for(3_000);
         let (folder, stopped_ms) = (world.stop_following(), world.now_ms());
         world.run_for(4_000);

@@ -97,11 +97,11 @@ fn pair(seed: u64, limits: AccountLimits) -> Pair {
     Pair { world, near, far, shard, leader }
 }
 
-/// Sends until the limit that is `named` refuses. Returns the bytes saved.
+/// Sends until the limit that is `named` refuses. Returns the bytes that may have been saved.
 fn fill(world: &mut World, who: Who, chat: &str, named: &str) -> usize {
     for saved in 0..70 {
         match world.send(who, chat, &"x".repeat(TEXT_BYTES)).status {
-            SendStatus::Saved => {}
+            SendStatus::Saved | SendStatus::Unconfirmed => {}
             SendStatus::Refused(why) if why.contains(named) => return saved * TEXT_BYTES,
             other => panic!("{other:?} does not name the {named}"),
         }

@@ -22,7 +22,10 @@ struct Apart {
 }
 
 fn apart(replicas: u8) -> Apart {
-    let mut world = World::with(1, Setup { replicas, shards: SHARDS, ..Setup::default() });
+    let mut world = World::with(
+        1,
+        Setup { replicas, shards: SHARDS, cores: 4, threads: true, ..Setup::default() },
+    );
     world.run_for(15_000);
     let ada = world.sign_up("ada").0;
     let account = world.keys(ada).0;

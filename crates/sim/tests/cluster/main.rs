@@ -4,6 +4,7 @@ mod backed_up;
 mod backups;
 mod busy;
 mod closing;
+mod cores;
 mod crowd;
 mod cut_link;
 mod cut_link_leaders;

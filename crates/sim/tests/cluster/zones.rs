@@ -117,7 +117,10 @@ fn standbys_return_to_a_zone_that_is_back() {
     let zone = ring.world.zone_around(1);
     ring.lose(&zone, Loss::Freeze);
     ring.world.run_for(8_000);
-    assert!(ring.people.iter().all(|who| ring.world.nodes_of(*who).len() == 2));
+    // Devices whose shards have no majority keep trying other nodes.
+    let have_standbys =
+        |world: &mut World| ring.people.iter().all(|who| world.nodes_of(*who).len() == 2);
+    assert!(ring.world.run_until(2_000, have_standbys));
     for node in zone {
         ring.world.set_frozen(node, false);
         ring.world.set_reachable(node, true);

@@ -9,6 +9,7 @@
 //! 5. History also has a budget of bytes, which shrinks while messages are slow to be saved.
 
 mod door;
+mod load;
 mod readers;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ mod turns;
 use std::collections::VecDeque;
 
 pub use door::{Door, Visit};
+pub(crate) use load::Load;
 pub(crate) use readers::Reader;
 use readers::Readers;
 pub(crate) use turns::{Turn, Turns};
@@ -85,6 +87,7 @@ struct Queue<T> {
 #[derive(Debug, Default)]
 struct Period {
     began_ms: u64,
+    /// The node's [`Load::ended`] by then.
     ended: usize,
     least_open: usize,
     saved: u64,
@@ -97,6 +100,9 @@ pub(crate) struct Scheduler<T> {
     queues: [Queue<T>; CLASSES.len()],
     readers: Readers<T>,
     most_open: usize,
+    /// What the node's other cores have taken on.
+    pub others: Load,
+    ended: usize,
     period: Period,
     window: usize,
     floor: usize,
@@ -113,6 +119,8 @@ impl<T> Scheduler<T> {
             queues: CLASSES.map(|_| Queue { waiting: VecDeque::new(), open: 0, usual_bytes: 0 }),
             readers: Readers::new(),
             most_open,
+            others: Load::default(),
+            ended: 0,
             period: Period::default(),
             window: FIRST_FLOOR.min(most_open),
             floor: FIRST_FLOOR,
@@ -130,8 +138,15 @@ impl<T> Scheduler<T> {
         self.queues[Class::Live as usize].open
     }
 
+    pub fn load(&self) -> Load {
+        let (open, waiting, ended) = (self.open(), self.waiting(), self.ended);
+        let open_in_window = self.open_in_window() - self.others.open_in_window;
+        Load { open, open_in_window, waiting, ended, ..Load::default() }
+    }
+
+    /// On all cores.
     fn open_in_window(&self) -> usize {
-        self.open() - self.queues[Class::Return as usize].open
+        self.open() - self.queues[Class::Return as usize].open + self.others.open_in_window
     }
 
     pub fn waiting(&self) -> usize {
@@ -149,7 +164,7 @@ impl<T> Scheduler<T> {
             // Messages that got past the door have been paid for, and refusing one would void the
             // rest of its chain.
             Class::Live => self.open_in_window() < self.most_open.min(2 * self.window),
-            Class::Read | Class::Bulk => self.waiting() < 4 * self.most_open,
+            Class::Read | Class::Bulk => self.waiting() + self.others.waiting < 4 * self.most_open,
             // Reads are counted apart, so that a flood of them keeps no one from signing in.
             _ => self.queues[class as usize].waiting.len() < 4 * self.most_open,
         }
@@ -224,7 +239,7 @@ impl<T> Scheduler<T> {
     pub fn ended(&mut self, permit: Permit, now_ms: u64, yielded: Yield) {
         let (queue, took_ms) = (&mut self.queues[permit.class as usize], now_ms - permit.began_ms);
         queue.open -= 1;
-        self.period.ended += usize::from(permit.class != Class::Return);
+        self.ended += usize::from(permit.class != Class::Return);
         let mut bytes = 0;
         match yielded {
             Yield::Saved => {
@@ -257,11 +272,12 @@ impl<T> Scheduler<T> {
         if passed_ms < PERIOD_MS {
             return;
         }
-        let next = Period { began_ms: now_ms, least_open: open, ..Period::default() };
+        let ever = self.ended + self.others.ended;
+        let next = Period { began_ms: now_ms, ended: ever, least_open: open, ..Period::default() };
         let Period { ended, least_open, saved, saving_ms, .. } =
             std::mem::replace(&mut self.period, next);
 
-        let ended = (ended as u64 * PERIOD_MS / passed_ms) as usize;
+        let ended = ((ever - ended) as u64 * PERIOD_MS / passed_ms) as usize;
         let floor = if least_open > ended { self.floor * 3 / 4 } else { self.floor * 9 / 8 };
         self.floor = floor.clamp(LAST_FLOOR, FIRST_FLOOR);
         self.window = ended.max(self.floor).min(self.most_open);

@@ -181,7 +181,7 @@ fn a_refused_device_waits_for_those_that_were_refused_before_it() {
 /// Plays an endless line for 20 s, and gives how many turns are open then. `took_ms` is how long a
 /// turn takes, given its number and how many are open.
 fn places_after(messages: usize, took_ms: impl Fn(u64, u64) -> u64) -> usize {
-    let (mut turns, mut open, mut number) = (Turns::new(), Vec::<(u64, Turn)>::new(), 0);
+    let (mut turns, mut open, mut number) = (Turns::new(1), Vec::<(u64, Turn)>::new(), 0);
     for now_ms in (0..20_000).step_by(10) {
         (turns.waiting()..2_000).for_each(|_| turns.join(now_ms, ()));
         turns.advance(now_ms, messages);

@@ -36,18 +36,23 @@ pub(crate) struct Turns<T> {
     /// One for every two live calls that are open, so that those can't starve the line.
     least_places: usize,
     prompt_ms: u64,
+    /// Each core has a line and places of its own, and may borrow those that the others don't use.
+    cores: usize,
+    pub spare_elsewhere: usize,
 }
 
 impl<T> Turns<T> {
-    pub fn new() -> Self {
+    pub fn new(cores: usize) -> Self {
         Self {
             line: VecDeque::new(),
             told: 0,
             open: BTreeMap::new(),
             last: 0,
             last_late: 0,
-            halves: 2 * SPARE_PLACES,
-            least_places: LEAST_PLACES,
+            halves: 2 * SPARE_PLACES.div_ceil(cores),
+            least_places: LEAST_PLACES.div_ceil(cores),
+            cores,
+            spare_elsewhere: 0,
             prompt_ms: PROMPT_MS,
         }
     }
@@ -56,8 +61,20 @@ impl<T> Turns<T> {
         self.line.len()
     }
 
+    pub fn open(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn places(&self) -> usize {
+        self.least_places.max(self.halves / 2)
+    }
+
+    fn share(&self, places: usize) -> usize {
+        places.div_ceil(self.cores)
+    }
+
     fn has_place(&self) -> bool {
-        self.open.len() < self.least_places.max(self.halves / 2)
+        self.open() < self.places() + self.spare_elsewhere
     }
 
     /// Whether a newcomer may begin at once.
@@ -86,8 +103,8 @@ impl<T> Turns<T> {
         self.count_late(now_ms);
         self.open.remove(&number);
         if number > self.last_late {
-            let is_needed =
-                !self.line.is_empty() || self.halves / 2 < 2 * self.open.len() + SPARE_PLACES;
+            let is_needed = !self.line.is_empty()
+                || self.halves / 2 < 2 * self.open.len() + self.share(SPARE_PLACES);
             self.halves = if is_needed { self.halves + 1 } else { self.halves - 1 };
         }
     }
@@ -96,7 +113,8 @@ impl<T> Turns<T> {
         let unjudged = self.open.range(self.last_late + 1..);
         let prompt_ms = self.prompt_ms;
         for (&number, _) in unjudged.take_while(|(_, began_ms)| now_ms > **began_ms + prompt_ms) {
-            (self.last_late, self.halves) = (number, (self.halves - 1).max(2 * LEAST_PLACES));
+            (self.last_late, self.halves) =
+                (number, (self.halves - 1).max(2 * self.share(LEAST_PLACES)));
         }
     }
 
@@ -108,8 +126,8 @@ impl<T> Turns<T> {
     /// Lets time pass, while this many live calls are open.
     pub fn advance(&mut self, now_ms: u64, live: usize) {
         // Longer turns need more places to serve as many devices a second.
-        let for_distance = SPARE_PLACES * (self.prompt_ms / PROMPT_MS - 1) as usize;
-        self.least_places = (live / 2).max(LEAST_PLACES + for_distance);
+        let for_distance = self.share(SPARE_PLACES) * (self.prompt_ms / PROMPT_MS - 1) as usize;
+        self.least_places = (live / 2).max(self.share(LEAST_PLACES) + for_distance);
         self.count_late(now_ms);
         let stuck_ms = STUCK_TIMES * self.prompt_ms;
         while let Some(stuck) = self.open.first_entry().filter(|it| now_ms >= it.get() + stuck_ms) {

@@ -7,7 +7,7 @@ use super::{Caller, Owner, Waiter};
 use crate::{
     backup::Wait,
     gateway::{
-        Context, Gateway,
+        Context, Gateway, Leaders,
         plan::{Plan, Planned, StepResult, Then, ThenBackedUp, ThenConfirmed, unexpected},
         router::{Freshness, Got},
     },
@@ -159,15 +159,15 @@ impl Gateway {
             }
             (Ok(Plan::AwaitRound(then)), _) => {
                 let waiter = AfterRound::Plan(owner, then);
-                return self.rounds.join(waiter, cx.now_ms, cx.links);
+                return self.rounds.join(waiter);
             }
             (Ok(Plan::Consult(then)), _) => {
-                let planned = then(&self.follower, &mut self.stats);
+                let planned = then(&self.common.follower(), &mut self.stats);
                 return self.run_plan(cx, owner, planned);
             }
             (Ok(Plan::Charge(payer, change, then)), _) => {
                 let per_s = self.config.limits.account_signatures_per_s;
-                if self.allowances.charge(payer, change, cx.now_ms, per_s) {
+                if self.common.allowances().charge(payer, change, cx.now_ms, per_s) {
                     return self.run_plan(cx, owner, then());
                 }
                 Err(unavailable(Outage::RateLimited))
@@ -201,19 +201,14 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn resume_confirmed(&mut self, cx: &mut Context) {
-        while let Some((waiters, leaders)) = self.rounds.next_ended(cx.now_ms, cx.cluster, cx.links)
-        {
-            for waiter in waiters {
-                match waiter {
-                    AfterRound::Plan(owner, then) => {
-                        self.run_plan(cx, owner, then(leaders.clone()))
-                    }
-                    AfterRound::Question(question) => {
-                        let (query, waiter) = *question;
-                        let step = leaders.ask(query, Freshness::BestEffort);
-                        self.route(cx, step.task(leaders.shards()), waiter);
-                    }
+    pub(crate) fn round_ended(&mut self, cx: &mut Context, leaders: &Leaders) {
+        for waiter in self.rounds.end_oldest() {
+            match waiter {
+                AfterRound::Plan(owner, then) => self.run_plan(cx, owner, then(leaders.clone())),
+                AfterRound::Question(question) => {
+                    let (query, waiter) = *question;
+                    let step = leaders.ask(query, Freshness::BestEffort);
+                    self.route(cx, step.task(leaders.shards()), waiter);
                 }
             }
         }

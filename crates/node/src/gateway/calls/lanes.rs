@@ -101,7 +101,7 @@ pub(crate) struct Lanes {
     all: BTreeMap<LaneId, Lane>,
     /// Those in which a call has ended.
     freed: BTreeSet<LaneId>,
-    pieces: usize,
+    pub pieces: usize,
 }
 
 impl Lanes {
@@ -139,7 +139,8 @@ impl Gateway {
             let lane = self.lanes.all.entry(id).or_default();
             if kind == Kind::Piece {
                 if lane.running >= kind.width()
-                    || self.lanes.pieces >= self.config.limits.open_pieces
+                    || self.lanes.pieces + self.router.scheduler.others.pieces
+                        >= self.config.limits.open_pieces
                 {
                     self.lanes.freed.insert(id);
                     let refusal = Err(unavailable(Outage::Overloaded));

@@ -36,7 +36,7 @@ use crate::{
 };
 
 /// How much of one connection's calls may wait for a check on its session.
-const WAITING_BYTES: u64 = 16 << 20;
+pub(crate) const WAITING_BYTES: u64 = 16 << 20;
 
 /// A call that is owed an answer.
 #[derive(Clone, Copy, Debug)]
@@ -129,6 +129,12 @@ impl Gateway {
             return self.answer(cx, Caller::of(conn, &call), Err(unavailable(why)));
         }
         self.offer(cx, conn, call);
+    }
+
+    pub(crate) fn refuse_as_too_many(&mut self, cx: &mut Context, conn: ConnId, call: &Checked) {
+        self.sessions.by_conn.entry(conn).and_modify(|session| session.open_calls += 1);
+        self.stats.calls += 1;
+        self.answer(cx, Caller::of(conn, call), Err(unavailable(Outage::RateLimited)));
     }
 
     /// Starts the call, unless it must wait for a check on its session, a report or an earlier call.
@@ -250,7 +256,8 @@ impl Gateway {
         let signed_in = user.as_ref().filter(|user| !user.is_shut_out());
         let Some(user) = signed_in else {
             let fits = guest_rate.take(now_ms, limits.guest_calls_per_s, limits.burst_s);
-            let room = scheduler.open() < limits.open_calls && scheduler.admits(Class::SignIn);
+            let room = scheduler.open() + scheduler.others.open < limits.open_calls
+                && scheduler.admits(Class::SignIn);
             return if !fits {
                 Err(Outage::RateLimited)
             } else if room {
@@ -276,7 +283,9 @@ impl Gateway {
             Ok(Request::Read(_) | Request::Moved { .. }) => true,
             _ => scheduler.admits(Class::Live),
         };
-        if !fits || self.router.command_bytes() >= limits.open_bytes {
+        if !fits
+            || self.router.command_bytes() + scheduler.others.command_bytes >= limits.open_bytes
+        {
             return Err(Outage::Overloaded);
         }
         // Only a key that the store has vouched for spends the account's rate.

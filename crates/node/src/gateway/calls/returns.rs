@@ -17,14 +17,14 @@ const CALL_BYTES: u64 = 128 << 10;
 pub(crate) struct Returns {
     pub turns: Turns<(ConnId, Checked)>,
     /// Of the calls in line.
-    bytes: u64,
+    pub bytes: u64,
     /// The call whose turn has come, while it is offered to its session again.
     called: Option<(ConnId, u64)>,
 }
 
 impl Returns {
-    pub fn new() -> Self {
-        Self { turns: Turns::new(), bytes: 0, called: None }
+    pub fn new(cores: usize) -> Self {
+        Self { turns: Turns::new(cores), bytes: 0, called: None }
     }
 }
 
@@ -38,7 +38,8 @@ impl Gateway {
         let Some(session) = self.sessions.by_conn.get_mut(&conn) else { return };
         if session.calls_in_line == CALLS_PER_CONNECTION
             || call.bytes > CALL_BYTES
-            || returns.bytes >= self.config.limits.open_bytes as u64
+            || returns.bytes + self.router.scheduler.others.line_bytes as u64
+                >= self.config.limits.open_bytes as u64
         {
             return self.answer(cx, caller, Err(unavailable(Outage::Overloaded)));
         }

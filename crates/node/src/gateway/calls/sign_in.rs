@@ -59,9 +59,9 @@ impl Gateway {
         let query = Query::SignIn { account, key };
         let waiter = Waiter::SignIn { caller, nodes_version };
         // A barrier takes fewer packets than a round, unless the round is going anyway.
-        if self.rounds.is_busy(cx.now_ms) {
+        if self.rounds.is_busy {
             let question = AfterRound::Question(Box::new((query, waiter)));
-            self.rounds.join(question, cx.now_ms, cx.links);
+            self.rounds.join(question);
         } else {
             self.route(cx, Step::Ask(query, Freshness::BestEffort).task(shards), waiter);
         }
@@ -255,7 +255,7 @@ impl Gateway {
                 } else if user.role != Some(session.role) {
                     let by = if let Role::Barred { by } = session.role { Some(by) } else { None };
                     self.change_bar(cx, conn, by);
-                } else if session.removing && self.follower.has_leapt() {
+                } else if session.removing && self.common.follower().has_leapt() {
                     // Only a sign-in tells a device of a removal that has been opened again.
                     self.notify(cx, conn, Notice::Role);
                 } else if !current || session.proposals > 0 {

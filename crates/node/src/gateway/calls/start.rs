@@ -99,7 +99,7 @@ impl Gateway {
             && let Some(session) = self.sessions.by_conn.get_mut(&caller.conn)
         {
             let per_s = self.config.limits.account_signatures_per_s;
-            if !self.allowances.spend(session, change, cx.now_ms, per_s) {
+            if !self.common.allowances().spend(session, change, cx.now_ms, per_s) {
                 return Err(unavailable(Outage::RateLimited));
             }
         }

@@ -8,7 +8,7 @@ use lanternpost_wire::{Body, ChatId, Entry, Saved};
 
 use super::*;
 use crate::{
-    Config, Host, Node, Time,
+    Config, Core, Host, Node, Time,
     gateway::{
         plan::Step,
         router::{Freshness, Got},
@@ -19,8 +19,16 @@ use crate::{
 
 const ACCOUNT: AccountId = AccountId([1; 32]);
 
+struct Serving(Node, Core);
+
+impl Serving {
+    fn gateway<R>(&mut self, act: impl FnOnce(&mut Gateway, &mut Context) -> R) -> R {
+        self.1.gateway(act)
+    }
+}
+
 /// A cluster of one node, which leads its one shard.
-fn serving() -> Node {
+fn serving() -> Serving {
     let me = NodeInfo { id: 1, name: String::new(), addr: String::new(), zone: String::new() };
     let (founders, tuning) = (vec![me.clone()], Default::default());
     let config = lanternpost_replica::Config {
@@ -42,9 +50,9 @@ fn serving() -> Node {
         operator_key: Default::default(),
         limits: Default::default(),
     };
-    let mut node = Node::new(config, host);
+    let (mut node, mut cores) = Node::new(config, host, 1);
     for steady_ms in 1..10_000 {
-        node.advance(Time { steady_ms, unix_ms: steady_ms });
+        node.advance(Time { steady_ms, unix_ms: steady_ms }, &mut [&mut cores[0]]);
         while let Some(output) = node.next_output() {
             if let Output::Job(job) = output {
                 node.job_done(job.run());
@@ -52,11 +60,13 @@ fn serving() -> Node {
         }
     }
     assert_eq!(node.host().leader(0), Some(1));
-    node
+    Serving(node, cores.remove(0))
 }
 
-fn run_for_half_a_second(node: &mut Node) {
-    (1..=5).for_each(|sweep| node.advance(Time { steady_ms: 9_999 + 100 * sweep, unix_ms: 0 }));
+fn run_for_half_a_second(Serving(node, core): &mut Serving) {
+    (1..=5).for_each(|sweep| {
+        node.advance(Time { steady_ms: 9_999 + 100 * sweep, unix_ms: 0 }, &mut [core])
+    });
 }
 
 fn connect(
@@ -157,7 +167,7 @@ fn an_answer_stands_in_for_the_push_of_its_own_entry_only() {
             gateway.deliver(
                 cx,
                 (0, 0),
-                Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true },
+                &Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true },
             );
             cx.outputs.len()
         };
@@ -178,7 +188,7 @@ fn other_answers_may_come_between_an_answer_and_its_delivery_but_not_two_sweeps(
         let pushes_then_sweep = |seq| {
             let (entry, (seals, hints, bars)) = (entry().into(), Default::default());
             let saved = SavedEntry { seq, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
-            let delivery = Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true };
+            let delivery = &Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true };
             gateway.deliver(cx, (0, 0), delivery);
             gateway.sweep_shards(cx);
             std::mem::take(&mut gateway.stats.pushes)
@@ -231,7 +241,7 @@ fn a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role() {
         gateway.deliver(
             cx,
             (0, 0),
-            Delivery::Entry { saved, readers: vec![ACCOUNT], answered: false },
+            &Delivery::Entry { saved, readers: vec![ACCOUNT], answered: false },
         );
         assert!(cx.outputs.is_empty(), "a device that may be out was pushed an entry");
     });

@@ -1,0 +1,285 @@
+//! One of a node's cores: the gateway of some of its devices, which any thread may run.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use lanternpost_store::Outcome;
+use lanternpost_wire::{Answer, Failure, Request, Version, limits::MAX_CALLS_IN_FLIGHT};
+
+use crate::{
+    Checked, Config, ConnId, Output, Time,
+    gateway::{self, Common, Gateway, Load, Session, WAITING_BYTES},
+    links::Links,
+    message::PeerMessage,
+    post::{self, Bulletin, Post, Progress, ToCore, ToHub, lock},
+    view::ClusterView,
+};
+
+/// How soon a core looks again at whether it may take the calls that wait.
+const DOUBT_POLL_MS: u64 = 5;
+
+/// A core. Feed it any number of inputs, have it advance, then take every output and every departure.
+///
+/// A connection may begin on any core. It moves to its account's when it signs in.
+pub struct Core {
+    index: usize,
+    post: Arc<Post>,
+    gateway: Gateway,
+    links: Links,
+    bulletin: Bulletin,
+    now_ms: u64,
+    /// Its own part of the bulletin's load.
+    load: Load,
+    progress: Progress,
+    /// For each report of usage that the hub awaits, the gateway's mark.
+    usage_marks: VecDeque<u64>,
+    /// Whether it has had input since its last turn.
+    has_input: bool,
+    calls: VecDeque<(ConnId, Checked)>,
+    /// Connections that move once their open calls have ended, each with its new core and later calls.
+    leaving: BTreeMap<ConnId, (usize, Vec<Checked>)>,
+    departures: VecDeque<(ConnId, Departure)>,
+    outputs: VecDeque<Output>,
+    mail: Vec<ToCore>,
+    to_hub: Vec<ToHub>,
+}
+
+/// A connection on its way to another core.
+pub struct Departure {
+    /// The core to [adopt](Core::adopt) it.
+    pub to: usize,
+    session: Box<Session>,
+    calls: Vec<Checked>,
+}
+
+impl Core {
+    pub(crate) fn new(index: usize, config: Config, post: Arc<Post>, common: Arc<Common>) -> Self {
+        let bulletin = lock(&post.bulletin).clone();
+        let cluster = ClusterView::new(&bulletin.snapshot, &bulletin.moment);
+        Self {
+            index,
+            links: Links::new(config.me),
+            gateway: Gateway::new(config, (index, post.cores.len()), common, cluster),
+            post,
+            bulletin,
+            now_ms: 0,
+            load: Load::default(),
+            progress: Progress::default(),
+            usage_marks: VecDeque::new(),
+            has_input: false,
+            calls: VecDeque::new(),
+            leaving: BTreeMap::new(),
+            departures: VecDeque::new(),
+            outputs: VecDeque::new(),
+            mail: Vec::new(),
+            to_hub: Vec::new(),
+        }
+    }
+
+    /// Its number among its node's cores.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// A device has connected.
+    pub fn connected(&mut self, conn: ConnId) {
+        self.gateway(|it, cx| it.connected(cx, conn));
+    }
+
+    /// Takes over a connection from another core. Its number may be a new one.
+    pub fn adopt(&mut self, conn: ConnId, Departure { session, calls, .. }: Departure) {
+        self.gateway(|it, cx| it.adopt(cx, conn, *session));
+        calls.into_iter().for_each(|call| self.call(conn, call));
+    }
+
+    /// A device has called.
+    pub fn call(&mut self, conn: ConnId, call: Checked) {
+        self.has_input = true;
+        self.calls.push_back((conn, call));
+    }
+
+    /// A device's connection has closed. Its calls that were already forwarded still run.
+    pub fn disconnected(&mut self, conn: ConnId) {
+        self.has_input = true;
+        self.leaving.remove(&conn);
+        self.gateway(|it, cx| it.disconnected(cx, conn));
+    }
+
+    /// Takes the result of an [`Output::File`].
+    pub fn file_done(&mut self, ticket: u64, result: Result<Answer, Failure>) {
+        self.has_input = true;
+        self.gateway(|it, cx| it.step_done(cx, ticket, 0, result.map(Outcome::Answer)));
+    }
+
+    /// Takes an [`Output::WakeCore`].
+    pub fn wake(&mut self) {
+        self.has_input = true;
+    }
+
+    /// Acts on all input since the last turn, and on timers. A core that is at hand for
+    /// [`Node::advance`](crate::Node::advance) needs no other turn.
+    pub fn advance(&mut self, now: Time) {
+        if self.is_due(now) && self.turn(now) {
+            self.outputs.push_back(Output::WakeHub);
+        }
+    }
+
+    /// The next thing for the runtime to do.
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// A connection that this core has given up, behind all its outputs.
+    pub fn next_departure(&mut self) -> Option<(ConnId, Departure)> {
+        self.departures.pop_front()
+    }
+
+    /// When a turn is due if nothing else happens, on the steady clock.
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        let held_ms = self.holds_calls().then_some(self.now_ms + DOUBT_POLL_MS);
+        let dues_ms = [self.has_input.then_some(0), held_ms, self.gateway.wake_at_ms()];
+        dues_ms.into_iter().flatten().min()
+    }
+
+    /// The cluster's active version, which is no older than any that this core has told a device of.
+    pub fn active_version(&self) -> Version {
+        ClusterView::new(&self.bulletin.snapshot, &self.bulletin.moment).active_version()
+    }
+
+    /// Whether calls wait for the hub, so that no more should be read.
+    pub fn holds_calls(&self) -> bool {
+        self.bulletin.moment.holds_calls && !self.calls.is_empty()
+    }
+
+    /// Whether a message would be refused for load, so that its signature need not be checked.
+    pub fn is_full(&mut self) -> bool {
+        if self.gateway.is_full() {
+            let all = lock(&self.post.bulletin).load;
+            self.gateway.set_others_load(all.combine(self.load, usize::wrapping_sub));
+        }
+        self.gateway.is_full()
+    }
+
+    pub(crate) fn is_due(&self, now: Time) -> bool {
+        !self.calls.is_empty() || self.wake_at_ms().is_some_and(|at_ms| at_ms <= now.steady_ms)
+    }
+
+    pub(crate) fn gateway<R>(
+        &mut self,
+        act: impl FnOnce(&mut Gateway, &mut gateway::Context) -> R,
+    ) -> R {
+        let Self { gateway, bulletin, links, outputs, now_ms, .. } = self;
+        let cluster = ClusterView::new(&bulletin.snapshot, &bulletin.moment);
+        act(gateway, &mut gateway::Context { now_ms: *now_ms, cluster, links, outputs })
+    }
+
+    /// Returns whether it has posted something that the hub should wake for.
+    pub(crate) fn turn(&mut self, now: Time) -> bool {
+        self.has_input = false;
+        let mut mail = std::mem::take(&mut self.mail);
+        std::mem::swap(&mut mail, &mut lock(&self.post.cores[self.index].mail));
+        self.read_bulletin(now);
+        for item in mail.drain(..) {
+            self.hear(item);
+            // An answer must reach its session before the pushes that follow it.
+            self.gateway(Gateway::finish_done);
+        }
+        self.mail = mail;
+        self.gateway.lose_track();
+        while let Some((conn, call)) =
+            self.calls.pop_front_if(|_| !self.bulletin.moment.holds_calls)
+        {
+            self.take_call(conn, call);
+        }
+        self.gateway(Gateway::advance);
+        self.see_off();
+        self.report()
+    }
+
+    fn read_bulletin(&mut self, now: Time) {
+        self.bulletin.clone_from(&lock(&self.post.bulletin));
+        self.bulletin.moment = self.bulletin.moment.run_on(now);
+        self.now_ms = self.now_ms.max(self.bulletin.moment.at.steady_ms);
+        self.gateway.set_others_load(self.bulletin.load.combine(self.load, usize::wrapping_sub));
+        self.gateway.set_rounds_busy(self.bulletin.are_rounds_busy);
+    }
+
+    fn hear(&mut self, mail: ToCore) {
+        match mail {
+            ToCore::Answer { from, ticket, ended } => {
+                self.gateway.hear_answer(from, ticket, ended, self.now_ms)
+            }
+            ToCore::Delivery(at, delivery) => self.gateway(|it, cx| it.deliver(cx, at, &delivery)),
+            ToCore::Round(leaders) => self.gateway(|it, cx| it.round_ended(cx, &leaders)),
+            ToCore::Sweep => {
+                self.progress.sweeps += 1;
+                self.gateway(Gateway::sweep_shards);
+                self.gateway(Gateway::sweep_sessions);
+            }
+            ToCore::ReportUsage => {
+                let mark = self.gateway(Gateway::report_usage);
+                self.usage_marks.push_back(mark);
+            }
+            ToCore::Act(act) => self.gateway(act),
+        }
+    }
+
+    fn take_call(&mut self, conn: ConnId, call: Checked) {
+        match (self.leaving.get_mut(&conn), &call.request) {
+            (Some((_, calls)), request) if !matches!(request, Ok(Request::Ping)) => {
+                let bytes = calls.iter().map(|call| call.bytes).sum::<u64>();
+                if calls.len() < MAX_CALLS_IN_FLIGHT && bytes < WAITING_BYTES {
+                    calls.push(call);
+                } else {
+                    self.gateway(|it, cx| it.refuse_as_too_many(cx, conn, &call));
+                }
+            }
+            (None, Ok(Request::SignIn(proof)))
+                if self.post.core_of(&proof.account) != self.index =>
+            {
+                self.leaving.insert(conn, (self.post.core_of(&proof.account), vec![call]));
+            }
+            _ => self.gateway(|it, cx| it.call(cx, conn, call)),
+        }
+    }
+
+    /// Lets those go that are leaving, and are owed nothing more here.
+    fn see_off(&mut self) {
+        let is_free = |conn: &ConnId, _: &mut _| self.calls.is_empty() && !self.gateway.owes(*conn);
+        for (conn, (to, calls)) in Vec::from_iter(self.leaving.extract_if(.., is_free)) {
+            if let Some(session) = self.gateway(|it, cx| it.disconnected(cx, conn)) {
+                self.departures.push_back((conn, Departure { to, session: session.into(), calls }));
+            }
+        }
+    }
+
+    /// Presence is among its messages to this node, so those go ahead of what they must precede.
+    fn report(&mut self) -> bool {
+        let Self { gateway, links, to_hub, progress, post, .. } = self;
+        to_hub.extend(std::iter::from_fn(|| links.next_own()).map(ToHub::Message));
+        to_hub.extend(links.take_frames().map(ToHub::Frames));
+        to_hub
+            .extend(gateway.ask_for_round().map(|calls| ToHub::Round { core: self.index, calls }));
+        while let Some((errand, has_succeeded)) = gateway.next_ended_errand() {
+            to_hub.push(ToHub::ErrandEnded(errand, has_succeeded));
+        }
+
+        while self.usage_marks.pop_front_if(|mark| gateway.has_reported(*mark)).is_some() {
+            progress.usage_reports += 1;
+        }
+        progress.stats = gateway.stats();
+        *lock(&post.cores[self.index].progress) = *progress;
+        let before = std::mem::replace(&mut self.load, gateway.load());
+        let growth = self.load.combine(before, usize::wrapping_sub);
+        let mut bulletin = lock(&post.bulletin);
+        bulletin.load = bulletin.load.combine(growth, usize::wrapping_add);
+        drop(bulletin);
+
+        let can_wait = |it: &ToHub| matches!(it, ToHub::Message(PeerMessage::Presence { .. }));
+        let is_urgent = !to_hub.iter().all(can_wait);
+        if !to_hub.is_empty() {
+            post::append(&post.hub, to_hub);
+        }
+        is_urgent
+    }
+}

@@ -1,0 +1,101 @@
+//! What a node does once for the gateways of all its cores: presence, following, rounds, and judging
+//! which nodes devices should shun. So peers see one gateway, however many cores there are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use lanternpost_wire::NodeId;
+
+use super::{allowance::Allowances, fitness::Fitness, follow::Follower, rounds::Rounds};
+use crate::{Limits, links::Links, message::PeerMessage, view::ClusterView};
+
+/// What the gateways of one node share.
+pub(crate) struct Common {
+    /// Only the relay writes it. It may be ahead of what a gateway has been handed, but never behind.
+    follower: RwLock<Follower>,
+    /// A guest on any core can bring an account's fact.
+    allowances: Mutex<Allowances>,
+}
+
+impl Common {
+    pub(super) fn follower(&self) -> RwLockReadGuard<'_, Follower> {
+        self.follower.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn allowances(&self) -> MutexGuard<'_, Allowances> {
+        self.allowances.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub(crate) struct Relay {
+    pub common: Arc<Common>,
+    /// Each waiter is a core.
+    pub rounds: Rounds<usize>,
+    pub fitness: Fitness,
+    /// How many accounts with each prefix have an active session.
+    present: BTreeMap<[u8; 8], u32>,
+}
+
+impl Relay {
+    pub fn new(limits: Limits) -> Self {
+        let follower = Follower::new(limits.summary_bytes).into();
+        Self {
+            common: Arc::new(Common { follower, allowances: Mutex::default() }),
+            rounds: Rounds::new(limits.round_questions_per_s),
+            fitness: Fitness::default(),
+            present: BTreeMap::new(),
+        }
+    }
+
+    pub fn follower(&self) -> RwLockWriteGuard<'_, Follower> {
+        self.common.follower.write().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn accounts_online(&self) -> usize {
+        self.present.len()
+    }
+
+    /// An account has gained its first active session here, or lost its last.
+    pub fn announce(&mut self, prefix: [u8; 8], online: bool, links: &mut Links) {
+        let count = self.present.entry(prefix).or_default();
+        *count = if online { *count + 1 } else { *count - 1 };
+        if *count == u32::from(online) {
+            links.broadcast(PeerMessage::Presence { prefix, online });
+        }
+        if *count == 0 {
+            self.present.remove(&prefix);
+        }
+    }
+
+    /// Tells the peer everyone who is here, before anything is followed there.
+    pub fn link_up(&mut self, peer: NodeId, cluster: ClusterView, links: &mut Links) {
+        for &prefix in self.present.keys() {
+            links.send(peer, PeerMessage::Presence { prefix, online: true });
+        }
+        self.follower().align_all(cluster, links);
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.follower().link_down(peer);
+        self.rounds.link_down(peer);
+    }
+
+    pub fn sweep(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Links) {
+        self.common.allowances().sweep(now_ms);
+        self.follower().sweep(cluster, links);
+        self.fitness.is_due = true;
+    }
+
+    /// The nodes to shun, if those are due to be reviewed and this node can tell.
+    pub fn review(
+        &mut self,
+        me: NodeId,
+        now_ms: u64,
+        cluster: ClusterView,
+    ) -> Option<BTreeSet<NodeId>> {
+        let nodes =
+            self.fitness.is_due.then(|| self.fitness.unfit_nodes(me, now_ms, cluster))??;
+        self.fitness.is_due = false;
+        Some(nodes)
+    }
+}

@@ -1,0 +1,76 @@
+//! Decides how many threads besides the hub's run cores.
+
+use std::time::{Duration, Instant};
+
+/// A thread that works for more of its time than this gets help.
+const STRAINED: f64 = 0.8;
+/// Threads go back to sleep if the rest would then work for less than this.
+const AT_EASE: f64 = 0.6;
+/// For how long that must hold. Help comes at once, since a queue costs more than a thread.
+const CALM: Duration = Duration::from_millis(500);
+
+pub(super) struct Staffing {
+    cores: usize,
+    hands: usize,
+    counted_at: Instant,
+    /// The time since calm was last judged, and the work that would have to be shared by fewer.
+    passed: Duration,
+    worked: Duration,
+}
+
+impl Staffing {
+    pub fn new(cores: usize, now: Instant) -> Self {
+        Self { cores, hands: 0, counted_at: now, passed: Duration::ZERO, worked: Duration::ZERO }
+    }
+
+    /// Takes how long each thread has `worked` since the last call, the hub's first. Waiting for a
+    /// processor counts as work, so a hub that is starved is rid of its devices too.
+    pub fn hands(&mut self, worked: &[Duration], now: Instant) -> usize {
+        let passed = now - std::mem::replace(&mut self.counted_at, now);
+        let with_cores = |hands: usize| worked.iter().skip(hands.min(1));
+        let fewer = self.hands.next_power_of_two() / 2;
+        self.passed += passed;
+        self.worked += with_cores(fewer).sum::<Duration>();
+        if with_cores(self.hands).any(|worked| *worked > passed.mul_f64(STRAINED)) {
+            self.hands = (2 * self.hands).clamp(1, self.cores);
+        } else if self.passed < CALM {
+            return self.hands;
+        } else if self.worked < self.passed.mul_f64(AT_EASE * fewer.max(1) as f64) {
+            self.hands = fewer;
+        }
+        (self.passed, self.worked) = (Duration::ZERO, Duration::ZERO);
+        self.hands
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_come_at_once_go_after_a_calm_and_stay_under_steady_load() {
+        let (mut now, step) = (Instant::now(), Duration::from_millis(50));
+        let mut staffing = Staffing::new(6, now);
+        // The hub's work and that of all cores, each in threads.
+        let mut hands_under = |hub: f64, cores: f64| {
+            let mut all = Vec::new();
+            for _ in 0..100 {
+                let shares = match staffing.hands {
+                    0 => vec![hub + cores],
+                    hands => [vec![hub], vec![cores / hands as f64; hands]].concat(),
+                };
+                now += step;
+                let worked = Vec::from_iter(shares.iter().map(|it| step.mul_f64(it.min(1.0))));
+                all.push(staffing.hands(&worked, now));
+            }
+            all.dedup();
+            all
+        };
+        assert_eq!(hands_under(0.3, 0.4), [0]);
+        assert_eq!(hands_under(0.9, 0.3), [1]);
+        assert_eq!(hands_under(0.9, 9.0), [2, 4, 6]);
+        assert_eq!(hands_under(0.5, 1.0), [6, 4, 2]);
+        assert_eq!(hands_under(0.3, 0.4), [2, 1]);
+        assert_eq!(hands_under(0.2, 0.3), [1, 0]);
+    }
+}
