@@ -68,6 +68,7 @@
 - [A suspended account's send was slow to be refused](bug-new-suspended-send-waits.md)
 - [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md)
 - [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md)
+- [A returning device sealed a new key to a stale epoch](bug-new-new-key-sealed-to-a-stale-epoch.md)
 
 ## Reading and keys
 - ["Current" is said while a saved message is held back](bug-00-current-while-holding.md)

@@ -59,6 +59,11 @@ impl Sender<'_> {
                 return Err(self.ask(cx, Question::State));
             }
         }
+        // A marker that has come since this job began voids what the store had said of the epochs.
+        let knows_epochs = self.outbox.store.opened || self.outbox.store.turn == RekeyTurn::Ours;
+        if self.log.stale_seq > roster.seq && !knows_epochs && !facts::plays_thief(cx) {
+            return Err(self.ask(cx, Question::State));
+        }
         let seated = roster.seats.iter().map(|seat| seat.account).collect();
         match self.members.store_state(&cx.db) {
             Some((state, import)) => {
