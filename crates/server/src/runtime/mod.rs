@@ -79,6 +79,8 @@ const RESERVED_FILES: usize = 2048;
 const READERS_PER_CPU: usize = 4;
 /// The memory budget that it takes to put a CPU to use.
 const BYTES_PER_CPU: usize = 32 << 20;
+/// The same for a core, whose thread's heap keeps what its devices' frames have taken.
+const BYTES_PER_CORE: usize = 128 << 20;
 /// With more cores than this, the hub is the limit.
 const MOST_CORES: usize = 8;
 
@@ -158,7 +160,7 @@ fn serve(dir: &Path) -> Result<()> {
     let signals = StopSignals::listen_as_service()?;
     let _lock = open::claim(dir, &settings)?;
     let cores = match settings.limits.socket_threads {
-        0 => cpus.min(MOST_CORES),
+        0 => cpus.min(settings.limits.memory_share(BYTES_PER_CORE)).clamp(1, MOST_CORES),
         chosen => chosen.min(devices::MAX_CORES),
     };
     let (node, cores) = open::node(dir, &settings, cores)?;
