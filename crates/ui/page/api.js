@@ -132,15 +132,19 @@ async function run(command, accept, onText, signal) {
 export async function exchange(what, given = new Blob()) {
   const order = JSON.stringify(what);
   try {
-    const bytes = new Uint8Array(await given.arrayBuffer());
-    if (inBrowser) return new Blob([(await browser().ask({ kind: "file", order, bytes })) ?? ""]);
+    if (inBrowser) {
+      const bytes = new Uint8Array(await given.arrayBuffer());
+      return new Blob([(await browser().ask({ kind: "file", order, bytes })) ?? ""]);
+    }
     const response = await request("/api/file", {
       method: "POST",
-      body: bytes,
+      body: given,
       headers: { order },
     });
-    return new Blob([await response.arrayBuffer()]);
+    return await response.blob();
   } catch (problem) {
+    // A request does not say that it failed because the user's file could not be read.
+    await given.slice(0, 1).arrayBuffer();
     throw new Failed(/** @type {Error} */ (problem).message.replace(RELOCATING, ""));
   }
 }

@@ -33,10 +33,10 @@ function choice(file) {
   const keep = async (keepsLocation) => {
     const { image, video, small } = (await looked) ?? (await look());
     const sent = image && !keepsLocation ? await exchange("remove_location", file) : file;
-    const hashes = await keepFile(id, sent, video && !keepsLocation, (value) =>
+    const keeping = keepFile(id, sent, video && !keepsLocation, (value) =>
       Object.assign(bar, { value }),
     );
-    if (small) await exchange({ keep: { id } }, small.jpeg);
+    const [hashes] = await Promise.all([keeping, small && exchange({ keep: { id } }, small.jpeg)]);
     const info = { name, media_type: image || file.type, pixels: small?.pixels };
     return { info, bytes: sent.size, hashes };
   };
@@ -148,7 +148,10 @@ export function attachButton(chat, pane, onSend) {
   };
   /** @param {Record<string, string>} attributes */
   const pick = (attributes) => {
-    const picker = h("input", { type: "file" });
+    const picker = h("input", { type: "file", hidden: true });
+    // One that is not in the page can be collected while the user chooses.
+    pane.querySelector("[type=file]")?.remove();
+    pane.append(picker);
     for (const [name, value] of Object.entries(attributes)) picker.setAttribute(name, value);
     picker.onchange = () => take(picker.files ?? []);
     picker.click();

@@ -13,6 +13,7 @@ import { reader } from "./pieces.js";
 const HARMLESS =
   /^(image\/(jpeg|png|gif|webp|avif)|audio\/(x-)?(aac|flac|m4a|mp4|mpeg|ogg|opus|wav|webm)|video\/(mp4|ogg|quicktime|webm))$/;
 const ANY_TYPE = "application/octet-stream";
+const MAX_THUMBNAIL_PIXELS = 1024;
 const MAX_VIEWS = 400;
 
 /** @type {Map<string, HTMLElement>} So that a reaction or an edit drops nothing that has been fetched. */
@@ -60,7 +61,9 @@ function draw(file, readPiece) {
   const unfit = "This browser cannot show it. Save it, and open it with another program.";
   const show = async () => {
     const image = withSource(h("img", { alt: name }), await read(), type);
-    await image.decode().catch(() => Promise.reject(new Failed(unfit)));
+    await new Promise((onload, fail) =>
+      Object.assign(image, { onload, onerror: () => fail(new Failed(unfit)) }),
+    );
     dialog(name, () => [image, button("Save", save)]).className = "viewer";
   };
   const place = h("div", "media");
@@ -81,10 +84,15 @@ function draw(file, readPiece) {
       // Its room is set aside at once, so that nothing moves when it comes.
       const ratio = Math.min(3, Math.max(0.75, pixels[0] / pixels[1]));
       place.style.setProperty("aspect-ratio", String(ratio));
-      const put = async (/** @type {Blob} */ jpeg) => {
-        const thumbnail = withSource(h("img", { alt: "" }), [jpeg], "image/jpeg");
-        await thumbnail.decode();
-        opener.prepend(thumbnail);
+      const put = (/** @type {Blob} */ jpeg) => {
+        const thumbnail = h("img", { alt: "", hidden: true });
+        // A few bytes can claim enough pixels to fill the memory. A hidden image is not decoded.
+        thumbnail.onload = () => {
+          if (Math.max(thumbnail.naturalWidth, thumbnail.naturalHeight) > MAX_THUMBNAIL_PIXELS)
+            thumbnail.remove();
+          else thumbnail.hidden = false;
+        };
+        opener.prepend(withSource(thumbnail, [jpeg], "image/jpeg"));
       };
       readPiece(null)
         .then(put)

@@ -38,7 +38,8 @@ export async function writePiece(id, index, piece) {
  * @param {number} index
  */
 export async function readPiece(id, index) {
-  return (await (await pieceFile(id, index, false)).getFile()).arrayBuffer();
+  const file = await pieceFile(id, index, false).catch(unlessAbsent);
+  return file ? (await file.getFile()).arrayBuffer() : new ArrayBuffer(0);
 }
 
 /** @param {Error} problem */

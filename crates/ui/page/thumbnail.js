@@ -6,26 +6,32 @@ import { withSource } from "./file.js";
 const SIDE_PIXELS = 320;
 const MAX_BYTES = 16 * 1024;
 /** A phone may load no video that the user has not started. */
-const VIDEO_WAIT_MS = 3000;
+const VIDEO_WAIT_MS = 5000;
+const VIDEO_POLL_MS = 25;
 
-/**
- * @param {Blob} file
- * @returns {Promise<HTMLVideoElement>}
- */
-function earlyFrame(file) {
-  return new Promise((resolve, reject) => {
-    const video = h("video", { muted: true, preload: "auto", onerror: reject });
-    video.onloadeddata = () => Object.assign(video, { currentTime: 0.1 });
-    video.onseeked = () => resolve(video);
-    withSource(video, [file], file.type);
-    setTimeout(reject, VIDEO_WAIT_MS);
-  });
+/** @param {Blob} file */
+async function earlyFrame(file) {
+  const video = withSource(h("video", { muted: true, preload: "auto" }), [file], file.type);
+  const deadline = performance.now() + VIDEO_WAIT_MS;
+  video.currentTime = 0.1;
+  try {
+    for (;;) {
+      await new Promise((resolve) => setTimeout(resolve, VIDEO_POLL_MS));
+      const frame = await createImageBitmap(video).catch((problem) => {
+        if (video.error || performance.now() > deadline) throw problem;
+      });
+      if (frame) return frame;
+    }
+  } finally {
+    // A browser has only so many players.
+    video.removeAttribute("src");
+    video.load();
+  }
 }
 
 /** @param {Blob} file */
 async function scale(file) {
-  const source = file.type.startsWith("video/") ? await earlyFrame(file) : file;
-  const image = await createImageBitmap(source);
+  const image = await (file.type.startsWith("video/") ? earlyFrame(file) : createImageBitmap(file));
   const pixels = [image.width, image.height];
   const factor = Math.min(1, SIDE_PIXELS / Math.max(...pixels));
   const [width = 1, height = 1] = pixels.map((side) => Math.ceil(side * factor));

@@ -13,8 +13,9 @@ use web_sys::{BinaryType, MessageEvent, WebSocket};
 
 /// The largest message that a front takes.
 const MESSAGE_BYTES: usize = 64 * 1024;
-/// Writers wait while the browser holds this much that it has not sent.
-const MAX_UNSENT_BYTES: u32 = 128 * 1024;
+/// Writers wait while the browser holds this much that it has not sent. No more than this goes in
+/// each [`ROOM_POLL`].
+const MAX_UNSENT_BYTES: u32 = 1024 * 1024;
 /// A browser has no event for room in that buffer.
 const ROOM_POLL: Duration = Duration::from_millis(10);
 /// A WebSocket can't be told to stop reading. The device takes each message before the browser gives

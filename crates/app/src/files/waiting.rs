@@ -32,7 +32,7 @@ pub trait Spool: Send + Sync {
     /// Ends once the piece would outlast a crash.
     fn write(&self, id: MessageId, index: u32, piece: Vec<u8>) -> Spooling<()>;
 
-    /// Gives what was written.
+    /// Gives what was written, or nothing if that is gone.
     fn read(&self, id: MessageId, index: u32) -> Spooling<Vec<u8>>;
 
     /// Removes a message's pieces, if it has any.

@@ -39,13 +39,17 @@ impl Spool for SpoolFolder {
     }
 
     fn read(&self, id: MessageId, index: u32) -> Spooling<Vec<u8>> {
-        self.in_folder(id, move |folder| fs::read(folder.join(index.to_string())))
+        self.in_folder(id, move |folder| unless_absent(fs::read(folder.join(index.to_string()))))
     }
 
     fn remove(&self, id: MessageId) -> Spooling<()> {
-        self.in_folder(id, |folder| match fs::remove_dir_all(folder) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        })
+        self.in_folder(id, |folder| unless_absent(fs::remove_dir_all(folder)))
+    }
+}
+
+fn unless_absent<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(T::default()),
+        result => result,
     }
 }

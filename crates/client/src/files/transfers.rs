@@ -15,7 +15,7 @@ use super::{Attachment, FileCall, NewFile, StoredFile};
 use crate::{ChatCommand, ChatRef, ChatReply, Client, Command, Error, Reply, Sent};
 
 /// How many pieces of one file are under way at once.
-const WINDOW: usize = 6;
+const WINDOW: usize = 4;
 /// The longest that one piece may take, although it keeps moving.
 const LONGEST_CALL: Duration = Duration::from_secs(30 * 60);
 /// How often pieces are put, if the cluster keeps finding some missing.

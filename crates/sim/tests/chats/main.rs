@@ -6,6 +6,7 @@ mod by_hand;
 mod catching_up;
 mod clocks;
 mod collusion;
+mod file_link;
 mod first_sight;
 mod forged_facts;
 mod forks;
