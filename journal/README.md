@@ -31,6 +31,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Getting a saved entry to the devices that are online](delivery.md)
 - ["Current" means that every saved message has been shown](current-means-shown.md)
 - [Files on the nodes](files-on-nodes.md)
+- [Files on a device](files-on-a-device.md)
 - [Noticing that a log has forked](log-hashes.md)
 - [A home that is a copy, and a key that is used again](copies-of-a-home.md)
 
