@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AdminError, DiskError, Job, Kv, NodeId, ShardId, Version};
 
-/// Names one request to a host until the event that ends it. Tokens grow within a run.
+/// Names one request to a host until the event that ends it. A shard's tokens grow within a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Token(pub u64);
 
 /// One replica of one shard's state. Every replica must compute the same from the same commands.
 pub trait Machine: Sized {
     /// What all the machines of a node are opened with.
-    type Config;
+    type Config: Clone;
     /// What applying a command yields.
     type Output;
 

@@ -15,3 +15,9 @@ pub(crate) type Slot = u32;
 
 /// The group that keeps the map.
 pub(crate) const MAP_GROUP: ShardId = ShardId::MAX;
+
+/// Which of `count` shares has a shard. Multiples of the golden ratio divide evenly even the shards
+/// that one node leads, which come at regular steps.
+pub fn share_of(shard: ShardId, count: usize) -> usize {
+    (usize::from(shard.wrapping_mul(40_503)) * count) >> ShardId::BITS
+}

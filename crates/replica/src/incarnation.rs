@@ -62,7 +62,7 @@ impl Incarnation {
 pub(crate) type Fences = BTreeMap<NodeId, Incarnation>;
 
 /// What a node stores of incarnations.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Incarnations {
     pub own: Incarnation,
     /// The disk is known to lack writes that were made before the incarnation of this number.

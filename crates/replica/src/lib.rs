@@ -22,7 +22,7 @@
 //! | `context` | What a group has of those two |
 //! | `group` | One replica |
 //! | `rafts` | A set of replicas, with their flushes, copies and repairs |
-//! | `host` | The round of work that drives them |
+//! | `host` | The round of work that drives them, on one thread or several |
 
 mod api;
 mod backup;
@@ -67,8 +67,8 @@ pub use backup::{Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, Lo
 pub use config::{Config, Tuning};
 pub use disk::{Disk, MemoryDisk, sync_path};
 pub use error::DiskError;
-pub use host::{DiskProbe, Host};
-pub use ids::{NodeId, ShardId, Version};
+pub use host::{DiskProbe, Host, Share};
+pub use ids::{NodeId, ShardId, Version, share_of};
 pub use job::{Done, Job, Lane};
 pub use kv::{History, HistoryError, Kv, Load, Loaded};
 pub use map::{Admin, AdminError, ClusterMap, Member, NodeInfo, NodeState};

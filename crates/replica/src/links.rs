@@ -13,11 +13,12 @@ const FRAME_BYTES: usize = 1 << 20;
 /// How many of a peer's incarnations are remembered. A run may end before it has heard of the last.
 const INCARNATIONS: usize = 4;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Links {
     pub peers: BTreeMap<NodeId, Peer>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Peer {
     pub linked: bool,
     /// Its frames are malformed, or of another cluster.
@@ -184,6 +185,21 @@ impl Outboxes {
             let outbox = self.of(to);
             outbox.urgent |= !matches!(item, Item::Raft(_, message) if message.is_routine());
             outbox.push(item);
+        }
+    }
+
+    /// Queues all of `later` behind what it has.
+    pub(crate) fn append(&mut self, later: Self) {
+        for (peer, later) in later.0 {
+            let outbox = self.of(peer);
+            outbox.urgent |= later.urgent;
+            outbox.bulk.extend(later.bulk);
+            for body in later.live {
+                match outbox.live.last_mut().filter(|open| open.len() + body.len() <= FRAME_BYTES) {
+                    Some(open) => open.extend_from_slice(&body),
+                    None => outbox.live.push(body),
+                }
+            }
         }
     }
 

@@ -12,6 +12,7 @@ use crate::stored::{
 };
 use crate::{Machine, NodeId, OpenError, Outside};
 
+#[derive(Clone)]
 pub(crate) struct Identity {
     pub outside: Outside,
     /// The counter shows that this node has been in a cluster since the machine booted.

@@ -25,6 +25,7 @@ use crate::speed::Speeds;
 use crate::stored::{self, CLUSTER_KEY, Charter, INCARNATIONS_KEY, NODE_SLOT, RESTORED_KEY};
 use crate::{ClusterMap, Config, Disk, Machine, NodeId, OpenError, Outside, ShardId};
 
+#[derive(Clone)]
 pub(crate) struct NodeControl {
     pub config: Config,
     /// The time that this node has been awake. Its own stalls are not blamed on its peers.
@@ -68,6 +69,7 @@ pub(crate) struct NodeControl {
 }
 
 /// An operator's word that the disks within reach will do.
+#[derive(Clone)]
 pub(crate) struct Trust {
     pub gone: BTreeSet<NodeId>,
     pub until_ms: u64,
@@ -106,6 +108,19 @@ pub(crate) trait Replicas<M: Machine> {
     fn obey(&mut self, control: &NodeControl, shared: &mut Shared<M>, order: Order);
 
     fn map_group(&self) -> MapGroup;
+}
+
+/// Stands in for the replicas in routine work, which goes on while they are spread.
+pub(crate) struct NoReplicas;
+
+impl<M: Machine> Replicas<M> for NoReplicas {
+    fn obey(&mut self, _: &NodeControl, _: &mut Shared<M>, _: Order) {
+        unreachable!("routine work gives no order")
+    }
+
+    fn map_group(&self) -> MapGroup {
+        unreachable!("routine work leaves the map alone")
+    }
 }
 
 /// What the control has of the rest of its node.

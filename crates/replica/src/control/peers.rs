@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-
 use super::{Context, NodeControl, Order};
-use crate::frame::{self, Beat, Claim, Header, Item};
+use crate::frame::{Beat, Claim, Header, Item};
+use crate::stored::MAP_GROUP;
 use crate::{Event, Liveness, Machine, NodeId, NodeInfo, Priority, ShardId};
 
 /// By then, the leaders have said whether a peer that has come up is behind.
@@ -45,18 +44,40 @@ impl NodeControl {
         self.peers().iter().all(|peer| self.liveness(peer.id) == Liveness::Down)
     }
 
+    /// Whether a frame has only Raft's messages for shards, and changes nothing that a group reads.
+    pub fn is_routine(&self, from: NodeId, header: &Header, items: &[Item]) -> bool {
+        let Some(peer) = self.links.peers.get(&from) else { return false };
+        let Header { version: _, active, cluster, mark, incarnation, fences, stamp: _, is_bulk } =
+            header;
+        let goes_on = peer.latest.is_some_and(|(known, before)| {
+            known == *incarnation && before.run == mark.run && before.writes <= mark.writes
+        });
+        goes_on
+            && peer.heard_ms.is_some()
+            && self.incarnations.others.get(&from) == Some(incarnation)
+            && *cluster == self.cluster_id()
+            && *active <= self.active_version
+            && fences.is_none()
+            && !is_bulk
+            && items.iter().all(|item| match item {
+                Item::Raft(shard, _) => *shard != MAP_GROUP,
+                Item::Beat(beat) => *beat == peer.beat,
+                _ => false,
+            })
+    }
+
     /// Acts on the header of a frame, and returns those of its items that count.
     pub fn open_frame(
         &mut self,
         cx: &mut Context<impl Machine>,
         from: NodeId,
-        frame: Bytes,
+        parsed: Result<(Header, Vec<Item>), lanternpost_cbor::Error>,
     ) -> Vec<Item> {
         let ours = self.cluster_id();
         let Some(peer) = self.links.peers.get_mut(&from).filter(|peer| peer.linked) else {
             return Vec::new();
         };
-        let (header, items) = match frame::parse(&frame) {
+        let (header, items) = match parsed {
             Ok(parsed) => parsed,
             Err(_) if std::mem::replace(&mut peer.foreign, true) => return Vec::new(),
             Err(error) => {

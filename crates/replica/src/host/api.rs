@@ -1,6 +1,7 @@
 //! The questions and requests that a host passes on to one of its parts.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -42,7 +43,7 @@ impl<M: Machine> Host<M> {
         lanternpost_cbor::to_vec(&Briefing {
             cluster: self.control.cluster_id(),
             fences: self.control.incarnations.others.clone(),
-            lists: self.rafts.members_since_leaps().collect(),
+            lists: self.whole(|it| it.members_since_leaps().collect()),
             era: self.control.era,
             active: self.control.active_version,
         })
@@ -79,7 +80,7 @@ impl<M: Machine> Host<M> {
         let date = date_of_word(self.control.era);
         let gone: BTreeSet<_> =
             gone.iter().copied().filter(|node| !self.control.is_up(*node)).collect();
-        let overruled = self.rafts.overruled_with(&gone);
+        let overruled = self.whole(|it| it.overruled_with(&gone));
         // Should they come back after all, they must neither serve nor be a majority of their own.
         for node in &gone {
             let known = self.control.incarnations.others.get(node).copied().unwrap_or_default();
@@ -94,15 +95,17 @@ impl<M: Machine> Host<M> {
 
     /// Has replicas that no fellow can vouch for wait up to `patience_ms` for [`Host::hear_backup`].
     pub fn expect_backup(&mut self, patience_ms: u64) {
+        self.gather();
         self.shared.witness.patience_ms = patience_ms;
     }
 
     /// Takes the last entry of each shard that a following backup has in its `folder`. Where a
     /// shard's voters are in doubt, and none has that entry, they wait for an operator.
     pub fn hear_backup(&mut self, folder: u64, saved: &[Position]) {
+        self.gather();
         if !saved.is_empty() && self.shared.witness.folders.insert(folder) {
             for (shard, at) in (0..).zip(saved) {
-                let known = self.shared.witness.saved.entry(shard).or_default();
+                let known = Arc::make_mut(&mut self.shared.witness.saved).entry(shard).or_default();
                 *known = *at.max(known);
             }
             self.control(NodeControl::ask_anew);
@@ -171,7 +174,7 @@ impl<M: Machine> Host<M> {
 
     /// How many commands the local replica has applied, if [`Host::read`] would answer.
     pub fn applied(&self, shard: ShardId) -> Option<u64> {
-        self.rafts.applied(shard)
+        self.whole(|it| it.applied(shard))
     }
 
     /// Who leads a shard, if that node is within reach. This is known on nodes with no replica too.
@@ -181,12 +184,12 @@ impl<M: Machine> Host<M> {
 
     /// How many groups this node leads, or has yet to hear a successor for.
     pub fn leading(&self) -> usize {
-        self.rafts.leading(&self.control)
+        self.whole(|it| it.leading(&self.control))
     }
 
     /// Why this node takes no work for a shard that it does not serve.
     pub fn why_not(&self, shard: ShardId) -> Refusal {
-        self.rafts.why_not(&self.control, shard)
+        self.whole(|it| it.why_not(&self.control, shard))
     }
 
     /// The cluster's active version, as far as this node has heard.
@@ -278,7 +281,7 @@ impl<M: Machine> Host<M> {
     /// Says that other traffic leaves for `peer` at once, which a stamp can ride with. Heartbeats
     /// alone are too far apart to meet a short stall.
     pub fn time_link(&mut self, peer: NodeId) {
-        self.control(|it, cx| it.time_link(cx, peer))
+        self.routine(|it, cx| it.time_link(cx, peer))
     }
 
     /// The present era: that of the latest [`Host::trust_disk`] on any node, or else the map's.
@@ -289,30 +292,30 @@ impl<M: Machine> Host<M> {
     /// Whether a restart could still undo some of what [`Host::trust_disk`] has begun. After that,
     /// the rest is in the next write to the log.
     pub fn is_acting_on_trust(&self) -> bool {
-        self.rafts.is_acting_on_trust(&self.control)
+        self.whole(|it| it.is_acting_on_trust(&self.control))
     }
 
     /// Pins the local replica as it is now, if [`Host::read`] would answer.
     pub fn export(&mut self, shard: ShardId) -> Option<Export> {
-        self.rafts.export(shard)
+        self.rafts(|it, _| it.export(shard))
     }
 
     /// Where each replica stands for which [`Host::read`] would answer. `hash` is given a machine,
     /// and the committed commands that it has yet to apply.
     pub fn commits<H>(&self, hash: impl Fn(&M, &[Bytes]) -> H) -> Vec<Commit<H>> {
-        self.rafts.commits(hash)
+        self.whole(|it| it.commits(hash))
     }
 
     /// The committed entries behind `after`, up to the index `until`, if the local log has them.
     /// Whether it is the log that `after` came from is for the caller to check, by its hash.
     pub fn read_log(&self, shard: ShardId, after: Position, until: u64) -> Option<LogRead> {
-        self.rafts.read_log(shard, after, until)
+        self.whole(|it| it.read_log(shard, after, until))
     }
 
     /// Keeps each shard's entries behind the index that `after` gives, as for a replica that is
     /// behind: up to [`Tuning::retain_log_bytes`](crate::Tuning::retain_log_bytes).
     pub fn keep_logs(&mut self, after: impl Fn(ShardId) -> Option<u64>) {
-        self.rafts.keep_logs(after)
+        self.rafts(|it, _| it.keep_logs(after))
     }
 
     /// Takes a following backup's word that a shard's `leader` of `term` lacks saved entries. The
@@ -323,11 +326,11 @@ impl<M: Machine> Host<M> {
 
     /// Metrics and health.
     pub fn status(&self) -> Status {
-        self.rafts.status(&self.control, &self.shared)
+        self.whole(|it| it.status(&self.control, &self.shared))
     }
 
     /// What this node answers when it is asked for its terms.
     pub fn terms(&self) -> Terms {
-        self.rafts.terms(&self.control, &self.shared)
+        self.whole(|it| it.terms(&self.control, &self.shared))
     }
 }

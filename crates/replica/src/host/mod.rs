@@ -5,18 +5,23 @@ mod api;
 pub(crate) mod fuzzing;
 #[cfg(test)]
 mod identity_tests;
+mod shares;
 #[cfg(test)]
 mod version_tests;
+
+use std::cell::RefCell;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::api::DiskProbe;
+pub use self::shares::Share;
+use self::shares::{Control, Hub, Shares};
 use crate::context::Context;
 use crate::control;
-use crate::control::NodeControl;
-use crate::frame::Item;
+use crate::control::{NoReplicas, NodeControl};
+use crate::frame::{self, Item};
 use crate::job::Work;
 use crate::log_writer::LogWriter;
 use crate::rafts::RaftHost;
@@ -28,9 +33,13 @@ use crate::{Config, Disk, Done, Event, Machine, NodeId, OpenError, Outside};
 ///
 /// After any batch of inputs, call [`Host::advance`] once and then drain [`Host::next_event`].
 pub struct Host<M: Machine> {
-    control: NodeControl,
-    rafts: RaftHost<M>,
+    control: Control,
+    /// It lacks the groups while they are spread. [`Host::rafts`] and [`Host::whole`] fetch them.
+    rafts: RefCell<RaftHost<M>>,
     shared: Shared<M>,
+    shares: Shares<M>,
+    /// Set in a share's own host.
+    hub: Option<Hub>,
 }
 
 impl<M: Machine> Host<M> {
@@ -59,7 +68,13 @@ impl<M: Machine> Host<M> {
         let control = NodeControl::load(config, &disk, outside, rng.random(), now_ms)?;
         let log = LogWriter::new(found, rng.random());
         let rafts = RaftHost::new(&disk);
-        let mut host = Self { control, shared: Shared::new(machines, disk, log, rng), rafts };
+        let mut host = Self {
+            control: Control(control.into()),
+            rafts: rafts.into(),
+            shared: Shared::new(machines, disk, log, rng),
+            shares: Shares::default(),
+            hub: None,
+        };
         host.control(NodeControl::start)?;
         host.rafts(RaftHost::load)?;
         Ok(host)
@@ -73,8 +88,9 @@ impl<M: Machine> Host<M> {
 
     /// Takes a job's result.
     pub fn job_done(&mut self, done: Done) {
+        let Some(done) = self.post_done(done) else { return };
         self.rafts(|it, cx| it.take_outcome(cx, done));
-        let is_full = self.rafts.lacks_space() || self.shared.log.is_stuck;
+        let is_full = self.rafts.get_mut().lacks_space() || self.shared.log.is_stuck;
         if std::mem::replace(&mut self.control.disk_full, is_full) != is_full {
             tracing::warn!(is_full, "the disk's state has changed");
             self.shared.news = true;
@@ -88,27 +104,39 @@ impl<M: Machine> Host<M> {
 
     /// When [`Host::advance`] is due if nothing else happens. It may be due already.
     pub fn wake_at_ms(&self) -> u64 {
-        let log = &self.shared.log;
-        let write_ms =
-            log.next_write_ms().filter(|_| !log.ops.is_empty() || self.rafts.has_batches());
-        let due_ms = if self.shared.must_review || self.shared.news {
+        let (log, rafts) = (&self.shared.log, self.rafts.borrow());
+        let write_ms = log.next_write_ms().filter(|_| !log.ops.is_empty() || rafts.has_batches());
+        let due_ms = if self.needs_groups() {
             0
         } else {
-            write_ms
-                .into_iter()
-                .chain(self.rafts.due_ms())
-                .fold(self.control.next_tick_ms, u64::min)
+            write_ms.into_iter().chain(rafts.due_ms()).fold(self.control.next_tick_ms, u64::min)
         };
         self.control.clock_ms + due_ms.saturating_sub(self.control.now_ms)
     }
 
     /// Acts on all input since the last call, and on timers.
     pub fn advance(&mut self, now_ms: u64) {
-        self.control(|it, cx| it.advance_clock(cx, now_ms));
-        if self.shared.has_failed() {
-            return;
+        if self.hub.is_some() {
+            return self.advance_share();
         }
+        self.routine(|it, cx| it.advance_clock(cx, now_ms));
         let is_tick = self.control.now_ms >= self.control.next_tick_ms;
+        if is_tick || !self.advance_spread() {
+            self.gather();
+            if self.shared.has_failed() {
+                return;
+            }
+            self.advance_whole(is_tick);
+        }
+        self.control.speeds.note_write(self.shared.log.under_way());
+        self.routine(|it, cx| it.send_frames(cx, is_tick));
+    }
+
+    fn needs_groups(&self) -> bool {
+        self.shared.must_review || self.shared.news
+    }
+
+    fn advance_whole(&mut self, is_tick: bool) {
         if is_tick {
             self.tick();
             self.control.tick_by_next_silence();
@@ -120,16 +148,18 @@ impl<M: Machine> Host<M> {
         if let Some(map) = self.shared.applied_map.take() {
             self.control(|it, cx| it.adopt_map(cx, map));
         }
-        if self.shared.news {
-            let replicas = self.rafts.describe(&self.control);
-            self.control(|it, cx| it.publish(cx, replicas));
-        }
+        self.publish_news();
         if !self.shared.has_failed() {
             self.start_log_write();
             self.rafts(RaftHost::start_jobs);
         }
-        self.control.speeds.note_write(self.shared.log.under_way());
-        self.control(|it, cx| it.send_frames(cx, is_tick));
+    }
+
+    fn publish_news(&mut self) {
+        if self.shared.news {
+            let replicas = self.rafts.get_mut().describe(&self.control);
+            self.control(|it, cx| it.publish(cx, replicas));
+        }
     }
 
     fn start_log_write(&mut self) {
@@ -146,20 +176,22 @@ impl<M: Machine> Host<M> {
     fn tick(&mut self) {
         self.control(NodeControl::begin_tick);
         self.rafts(RaftHost::tick_retired);
-        self.rafts.retry_reads();
-        let is_limping = self.rafts.is_limping();
+        self.rafts.get_mut().retry_reads();
+        let is_limping = self.rafts.get_mut().is_limping();
         // Under overload the log's thread is late too, and no other node would do better.
         let grace_ms = self.control.silence_ms() - self.control.config.tuning.silence_ms;
         let then_ms = self.control.now_ms.saturating_sub(grace_ms);
-        let is_stalled = self.shared.log.is_stalled(then_ms) || self.rafts.is_hung(then_ms);
+        let is_stalled =
+            self.shared.log.is_stalled(then_ms) || self.rafts.get_mut().is_hung(then_ms);
         if std::mem::replace(&mut self.control.disk_hung, is_stalled) != is_stalled {
             tracing::warn!(is_hung = is_stalled, "the disk's state has changed");
             self.shared.news = true;
         }
         self.weigh_reserve();
         self.shared.news |= self.control.ticks.is_multiple_of(4)
-            && (self.control.beat.degraded != self.rafts.knows_of_degraded(&self.control)
-                || self.control.beat.behind != self.rafts.laggards());
+            && (self.control.beat.degraded
+                != self.rafts.get_mut().knows_of_degraded(&self.control)
+                || self.control.beat.behind != self.rafts.get_mut().laggards());
         let is_cut = self.control(NodeControl::weigh_reach);
         let is_failing =
             self.control.stopping || is_limping || self.control.disk_full || is_stalled;
@@ -184,7 +216,7 @@ impl<M: Machine> Host<M> {
 
     /// A node that is behind keeps what it leads, but would stall any shard that it was handed.
     fn shuns_leadership(&self) -> bool {
-        self.control.unfit || self.rafts.is_behind()
+        self.control.unfit || self.rafts.borrow().is_behind()
     }
 
     /// Has every group look at liveness and the directory again.
@@ -198,8 +230,17 @@ impl<M: Machine> Host<M> {
 
     /// Takes a frame from a peer. One that is malformed, or of another cluster, is dropped whole.
     pub fn receive(&mut self, from: NodeId, frame: Bytes) {
-        for item in self.control(|it, cx| it.open_frame(cx, from, frame)) {
-            self.take_item(from, item);
+        let parsed = frame::parse(&frame);
+        let is_routine =
+            |(header, items): &(_, Vec<_>)| self.control.is_routine(from, header, items);
+        if self.is_spread() && parsed.as_ref().is_ok_and(is_routine) {
+            for item in self.routine(|it, cx| it.open_frame(cx, from, parsed)) {
+                self.post_item(from, item);
+            }
+        } else {
+            for item in self.control(|it, cx| it.open_frame(cx, from, parsed)) {
+                self.take_item(from, item);
+            }
         }
     }
 
@@ -225,11 +266,22 @@ impl<M: Machine> Host<M> {
         &mut self,
         act: impl FnOnce(&mut NodeControl, &mut control::Context<M>) -> R,
     ) -> R {
-        let Self { control, rafts, shared } = self;
-        act(control, &mut control::Context { shared, replicas: rafts })
+        self.gather();
+        let Self { control, rafts, shared, .. } = self;
+        act(control, &mut control::Context { shared, replicas: rafts.get_mut() })
+    }
+
+    /// For work of the control that leaves the groups alone, and all that they read.
+    fn routine<R>(
+        &mut self,
+        act: impl FnOnce(&mut NodeControl, &mut control::Context<M>) -> R,
+    ) -> R {
+        let Self { control, shared, .. } = self;
+        act(control, &mut control::Context { shared, replicas: &mut NoReplicas })
     }
 
     fn rafts<R>(&mut self, act: impl FnOnce(&mut RaftHost<M>, &mut Context<M>) -> R) -> R {
-        act(&mut self.rafts, &mut Context::new(&self.control, &mut self.shared))
+        self.gather();
+        act(self.rafts.get_mut(), &mut Context::new(&self.control, &mut self.shared))
     }
 }

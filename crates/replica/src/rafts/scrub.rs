@@ -37,7 +37,10 @@ pub(super) struct Scrub {
 
 impl Scrub {
     pub(super) fn load(disk: &Disk) -> Self {
-        let saved = disk.log.get(NODE_SLOT, SCRUB_KEY).and_then(|it| stored::decode(&it).ok());
+        Self::new(disk.log.get(NODE_SLOT, SCRUB_KEY).and_then(|it| stored::decode(&it).ok()))
+    }
+
+    pub(super) fn new(saved: Option<(ShardId, Cursor)>) -> Self {
         let at = saved.unwrap_or((0, Cursor::START));
         Self {
             is_saved: at != (0, Cursor::START),

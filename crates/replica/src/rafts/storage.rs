@@ -54,8 +54,8 @@ pub(super) struct Storage {
     /// How many of the chores go before the next flush.
     chores_due: usize,
     bulk_is_busy: bool,
-    /// Old log is read for one replica at a time, which leaves the other readers to commands.
-    reads_old_log: bool,
+    /// Old log is read for one replica of a share at a time, which leaves the other readers to commands.
+    reading_old_log: Vec<ShardId>,
     must_compact: bool,
     must_regroup: bool,
     /// The free space that background work may use.
@@ -104,6 +104,32 @@ enum Flush {
 impl Storage {
     pub(super) fn is_sealing(&self) -> bool {
         matches!(self.flush, Flush::Sealing(..))
+    }
+
+    /// The shards that are yet to be sealed, while a flush seals.
+    pub(super) fn unsealed(&mut self) -> Option<&mut Vec<ShardId>> {
+        if let Flush::Sealing(shards, _) = &mut self.flush { Some(shards) } else { None }
+    }
+
+    /// What a share needs, to seal its shards and to read their old log.
+    pub(super) fn split(&mut self, owns: impl Fn(&ShardId) -> bool) -> Self {
+        let own = |all: &mut Vec<_>| Vec::from_iter(all.extract_if(.., |shard| owns(shard)));
+        let unsealed = self.unsealed().map(own).filter(|shards| !shards.is_empty());
+        Self {
+            flush: unsealed.map_or(Flush::Idle, |shards| Flush::Sealing(shards, Vec::new())),
+            reading_old_log: own(&mut self.reading_old_log),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn absorb(&mut self, part: Self) {
+        self.reading_old_log.extend(part.reading_old_log);
+        if let Flush::Sealing(shards, writes) = &mut self.flush
+            && let Flush::Sealing(unsealed, sealed) = part.flush
+        {
+            shards.extend(unsealed);
+            writes.extend(sealed);
+        }
     }
 
     pub(super) fn is_hung(&self, now_ms: u64) -> bool {
@@ -243,7 +269,10 @@ impl<M: Machine> RaftHost<M> {
     }
 
     /// Ends a replica that was removed, or is damaged.
-    pub(super) fn close_group(&mut self, cx: &mut Context<M>, shard: ShardId) {
+    pub fn close_group(&mut self, cx: &mut Context<M>, shard: ShardId) {
+        if let Some(ended) = &mut self.ended {
+            return ended.extend(self.groups.remove_entry(&shard));
+        }
         let Some(mut group) = self.groups.remove(&shard) else { return };
         group.abandon(cx);
         if let Some(error) = group.kv.failure() {
@@ -387,20 +416,24 @@ impl<M: Machine> RaftHost<M> {
                 cx.shared.start(work);
             }
         }
-        while !self.storage.reads_old_log
-            && let Some(shard) = self.starved.pop_front()
-        {
-            if let Some(wanted) = self.groups.get(&shard).and_then(|group| group.take_wanted()) {
-                self.storage.reads_old_log = true;
-                cx.shared.start(Work::OldLog(shard, wanted));
-            }
-        }
+        self.read_old_log(cx);
         self.advance_flush(cx);
         if self.storage.state_since_ms.is_none()
             && let Some(work) = self.next_state_work(cx)
         {
             self.storage.state_since_ms = Some(now_ms);
             cx.shared.start(work);
+        }
+    }
+
+    pub(super) fn read_old_log(&mut self, cx: &mut Context<M>) {
+        while self.storage.reading_old_log.is_empty()
+            && let Some(shard) = self.starved.pop_front()
+        {
+            if let Some(wanted) = self.groups.get(&shard).and_then(|group| group.take_wanted()) {
+                self.storage.reading_old_log.push(shard);
+                cx.shared.start(Work::OldLog(shard, wanted));
+            }
         }
     }
 
@@ -415,19 +448,25 @@ impl<M: Machine> RaftHost<M> {
                 storage.flushing_bytes = cx.shared.unflushed_bytes;
                 storage.flush = Flush::Sealing(self.groups.keys().copied().collect(), Vec::new());
             }
-            Flush::Sealing(shards, writes) => {
-                let mut rest = std::iter::from_fn(|| shards.pop());
-                match rest.find_map(|shard| self.groups.get_mut(&shard)?.seal(cx)) {
-                    Some(write) => writes.push(write),
-                    None => {
-                        storage.flush = Flush::Sealed(take(writes));
-                        storage.flush_after_write =
-                            cx.shared.log.next_write - u64::from(cx.shared.log.ops.is_empty());
-                    }
+            Flush::Sealing(..) => {
+                if !self.seal_next(cx)
+                    && let Flush::Sealing(_, writes) = take(&mut self.storage.flush)
+                {
+                    self.storage.flush = Flush::Sealed(writes);
+                    self.storage.flush_after_write =
+                        cx.shared.log.next_write - u64::from(cx.shared.log.ops.is_empty());
                 }
             }
             _ => {}
         }
+    }
+
+    /// False if no shard was left to seal.
+    pub(super) fn seal_next(&mut self, cx: &mut Context<M>) -> bool {
+        let Flush::Sealing(shards, writes) = &mut self.storage.flush else { return false };
+        let mut rest = std::iter::from_fn(|| shards.pop());
+        let write = rest.find_map(|shard| self.groups.get_mut(&shard)?.seal(cx));
+        write.map(|write| writes.push(write)).is_some()
     }
 
     fn next_state_work(&mut self, cx: &mut Context<M>) -> Option<Work> {
@@ -468,7 +507,7 @@ impl<M: Machine> RaftHost<M> {
     pub fn take_outcome(&mut self, cx: &mut Context<M>, done: Done) {
         match done.0 {
             Outcome::Log(_) | Outcome::Load(..) => {}
-            Outcome::OldLog(..) => self.storage.reads_old_log = false,
+            Outcome::OldLog(shard, _) => self.storage.reading_old_log.retain(|it| *it != shard),
             Outcome::Answer(..)
             | Outcome::Receive(..)
             | Outcome::Supply(..)
@@ -545,11 +584,16 @@ impl<M: Machine> RaftHost<M> {
     }
 
     /// The log has reached this `write`.
-    fn log_written(&mut self, cx: &mut Context<M>, write: u64) {
-        self.answer_questions(cx);
+    pub fn log_written(&mut self, cx: &mut Context<M>, write: u64) {
+        self.end_waits_for_log(cx, write);
         for shard in take(&mut self.unsynced) {
             self.with_group(cx, shard, |group, cx| group.synced(cx, write));
         }
+    }
+
+    /// The same, for all that waits but the groups.
+    pub fn end_waits_for_log(&mut self, cx: &mut Context<M>, write: u64) {
+        self.answer_questions(cx);
         while let Some((_, work)) = self.storage.deferred.pop_front_if(|(after, _)| *after <= write)
         {
             self.storage.chores.push_back(work);

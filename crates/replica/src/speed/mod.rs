@@ -90,7 +90,7 @@ impl fmt::Display for Slow {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Watched {
     timing: LinkTiming,
     suspicion: Suspicion,
@@ -102,7 +102,7 @@ struct Watched {
 }
 
 /// One node's measurements, its votes, and the verdicts.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Speeds {
     peers: BTreeMap<NodeId, Watched>,
     /// Stamps wait here for the time that the next round brings.

@@ -36,7 +36,7 @@ const MOST_DOUBLINGS: u32 = 5;
 const FORGIVE_MS: u64 = 30 * 60_000;
 
 /// Which of the latest windows were late, and the figure of the last one that was.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct History {
     windows: u64,
     long_stalls: u64,
@@ -88,7 +88,7 @@ pub(super) fn is_late_write(write_ms: u64, usual_ms: u64) -> bool {
     write_ms > usual_ms.saturating_mul(4).saturating_add(WRITE_MS)
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Suspicion {
     pub link: History,
     pub disk: History,

@@ -42,7 +42,7 @@ pub(super) struct Trips {
 }
 
 /// One link's measurements.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct LinkTiming {
     /// How far the peer's clock seemed ahead, by the slowest stamp that has no echo yet.
     ahead_ms: Option<i64>,
@@ -77,7 +77,7 @@ impl LinkTiming {
 }
 
 /// This node's measurements of itself, in the window under way.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct OwnTiming {
     /// The write that is out: its number, and when it began.
     writing: Option<(u64, u64)>,

@@ -5,6 +5,7 @@ mod chaos;
 mod checker;
 mod cold;
 mod copies;
+mod crew;
 mod damage;
 mod errors;
 mod failover;

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checker::{Checker, Open};
+use crate::crew::Crew;
 use crate::toy::{LOGS, Toy, number};
 
 /// A frame, with when it arrives.
@@ -36,6 +37,10 @@ pub struct World {
     pub disk_ms: u64,
     /// The chance that a read misses the cache, on nodes that start from now on.
     pub miss_rate: f64,
+    /// Whether nodes that start from now on spread their groups. `SPREAD=1` sets it in every story.
+    pub spreads: bool,
+    /// How many events have come from shares.
+    pub share_events: usize,
     /// How many zones there are, how many of them are far from the rest, and how far one way.
     zones: (NodeId, NodeId, u64),
     /// Whether any host has ever found a node slow.
@@ -52,6 +57,7 @@ pub struct World {
 #[derive(Default)]
 pub struct Node {
     pub host: Option<Host<Toy>>,
+    crew: Option<Crew>,
     pub disk: MemoryDisk,
     pub outside: Outside,
     pub paused: bool,
@@ -112,6 +118,8 @@ impl World {
             command_bytes: 8,
             disk_ms: 3,
             miss_rate: 0.0,
+            spreads: std::env::var_os("SPREAD").is_some(),
+            share_events: 0,
             zones: (1, 0, 0),
             has_demoted: false,
             trace: crc32fast::Hasher::new(),
@@ -165,7 +173,10 @@ impl World {
         let me = founder.cloned().unwrap_or_else(|| info(id % TWIN));
         let config = Config { version: 4, me, seed: self.rng.random(), ..self.config.clone() };
         let outside = self.node(id).outside.clone();
-        self.node(id).host = Some(Host::open_with(config, (), disk, outside, self.now_ms)?);
+        let seed = config.seed;
+        let mut host = Host::open_with(config, (), disk, outside, self.now_ms)?;
+        self.node(id).crew = self.spreads.then(|| Crew::new(&mut host, seed));
+        self.node(id).host = Some(host);
         Ok(())
     }
 
@@ -239,18 +250,23 @@ impl World {
         node.host.as_mut().map(give);
     }
 
+    fn ask<R>(&mut self, id: NodeId, shard: ShardId, ask: impl Fn(&mut Host<Toy>) -> R) -> R {
+        let answer = self.node(id).crew.as_mut().and_then(|crew| crew.ask(shard, &ask));
+        answer.unwrap_or_else(|| ask(self.host(id)))
+    }
+
     pub fn propose(&mut self, id: NodeId, shard: ShardId) -> Result<(), Refusal> {
         self.last_command += 1;
         let mut command = self.last_command.to_be_bytes().to_vec();
         command.resize(self.command_bytes, 7);
-        let token = self.host(id).propose(shard, command.into())?;
+        let token = self.ask(id, shard, |host| host.propose(shard, command.clone().into()))?;
         self.checker.open.insert((id, token), Open::Proposal(self.last_command));
         self.node(id).has_input = true;
         Ok(())
     }
 
     pub fn barrier(&mut self, id: NodeId, shard: ShardId) -> Result<(), Refusal> {
-        let token = self.host(id).read_barrier(shard)?;
+        let token = self.ask(id, shard, |host| host.read_barrier(shard))?;
         self.checker.open.insert((id, token), Open::Barrier(self.checker.length(shard)));
         Ok(())
     }
@@ -436,10 +452,12 @@ impl World {
             // Counting is a read too.
             *total += count() - before - 1;
         };
+        let mut offer_turns = || node.crew.iter_mut().for_each(Crew::offer_turns);
         for (&(from, _), frames) in
             self.links.iter_mut().filter(|(pair, _)| pair.1 == id && !self.cuts.contains(pair))
         {
             while let Some((.., frame)) = frames.pop_front_if(|(at_ms, ..)| *at_ms <= now_ms) {
+                offer_turns();
                 counted(&mut || host.receive(from % TWIN, frame.clone()));
                 node.has_input = true;
             }
@@ -455,12 +473,19 @@ impl World {
             host.job_done(job.run());
             node.has_input = true;
         }
+        offer_turns();
+        node.has_input |=
+            node.crew.as_mut().is_some_and(|it| std::mem::take(&mut it.has_woken_hub));
         if !std::mem::take(&mut node.has_input) && now_ms < host.wake_at_ms() {
             return;
         }
         counted(&mut || host.advance(now_ms));
         self.has_demoted |= host.slow_nodes().next().is_some();
-        while let Some(event) = host.next_event() {
+        let mut events = Vec::from_iter(node.crew.iter_mut().flat_map(|it| it.events.drain(..)));
+        self.share_events += events.len();
+        events.extend(std::iter::from_fn(|| host.next_event()));
+        node.crew.iter_mut().for_each(|crew| crew.end_hub_turn(host));
+        for event in events {
             match event {
                 Event::Send { to, frame, priority } => {
                     self.trace.update(&frame);
