@@ -222,7 +222,7 @@ impl World {
     /// Ends a node at once. Each of its writes that is under way is either kept or lost.
     pub fn kill(&mut self, id: NodeId) {
         let node = self.node(id);
-        (node.host, node.paused, node.loads) = (None, false, Vec::new());
+        (node.host, node.crew, node.paused, node.loads) = (None, None, false, Vec::new());
         for (_, job) in std::mem::take(&mut node.jobs).into_values() {
             self.rng.random_bool(0.5).then(|| job.run());
         }
