@@ -122,6 +122,8 @@ pub enum Output {
         /// How soon, and whether later frames may pass it.
         priority: Priority,
     },
+    /// Have some thread give this share a [turn](crate::ShardShare::turn).
+    WakeShare(usize),
     /// Run this on its lane, then call [`crate::Node::job_done`].
     Job(Job),
     /// Run this on any thread, then call [`crate::Node::read_done`].

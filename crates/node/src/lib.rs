@@ -45,4 +45,5 @@ pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;
 pub use node::Node;
 pub use read::{ReadDone, ReadJob};
+pub use shard::{ShardShare, Turn};
 pub use wakeup::{Addressee, PushServices, WakeupConfig, WakeupFate, WakeupJob, is_public};

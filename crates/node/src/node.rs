@@ -12,12 +12,11 @@ use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 use crate::{
     Channel, Config, Core, Host, Inquiry, Output, ReadDone, Stats, Time,
     backup::{Answering, Ask, Lag, Pin, Point, Reader},
-    errand::Errand,
     gateway::{self, Gateway, Heard, Relay},
     links::{self, Links},
     message::PeerMessage,
     post::{self, Outgoing, Post, ToCore, ToHub, lock},
-    shard::{self, Backups, Shards},
+    shard::{self, Backups, ShardSet, ShardShare, Shards},
     time::{Moment, Timekeeper},
     view::{ClusterView, Snapshot},
     wakeup::{Addressee, WakeupFate, Word},
@@ -40,7 +39,7 @@ pub struct Node {
     /// How many sweeps and reports of usage the cores have been asked for.
     sweeps: u64,
     usage_reports: u64,
-    shards: Shards,
+    shards: ShardSet,
     backups: Backups,
     host: Host,
     time: Timekeeper,
@@ -59,7 +58,7 @@ enum Input {
 
 impl Node {
     /// Wraps an opened host. Nothing that is stored or sent depends on the number of `cores`.
-    pub fn new(config: Config, host: Host, cores: usize) -> (Self, Vec<Core>) {
+    pub fn new(config: Config, mut host: Host, cores: usize) -> (Self, Vec<Core>) {
         let (time, backups) = (Timekeeper::open(&host), Backups::open(&host));
         let (links, relay) = (Links::new(config.me), Relay::new(config.limits));
         let snapshot = Arc::new(Snapshot::of(&host, None, &backups.coverage, &links));
@@ -75,7 +74,7 @@ impl Node {
             is_snapshot_stale: false,
             sweeps: 0,
             usage_reports: 0,
-            shards: Shards::new(config.limits),
+            shards: ShardSet::new(config.me, config.limits, &mut host, cores.len()),
             links,
             backups,
             host,
@@ -85,6 +84,16 @@ impl Node {
             sweep_at_ms: 0,
         };
         (node, cores)
+    }
+
+    /// The shares of its shards, one for each core. They are given out once.
+    pub fn take_shares(&mut self) -> Vec<ShardShare> {
+        std::mem::take(&mut self.shards.shares)
+    }
+
+    /// Says whether other threads are to run those. Otherwise the hub does, which takes less CPU.
+    pub fn set_spread(&mut self, should_spread: bool) {
+        self.shards.should_spread = should_spread;
     }
 
     /// A link to `peer` is open. It replaces any other.
@@ -142,6 +151,10 @@ impl Node {
             self.backups(Backups::resume);
         }
         self.follow_era();
+        if self.shards.must_recall() {
+            self.recall_shards();
+        }
+        self.shards(ShardSet::take_reports);
         while let Some(input) = self.inputs.pop_front() {
             self.take(input);
         }
@@ -151,15 +164,17 @@ impl Node {
         self.settle(at_hand);
         // Events can lead to more work for the host, such as the next step of a plan.
         loop {
-            self.shards(Shards::advance_host);
+            self.shards(ShardSet::advance_host);
             self.take_events();
-            self.shards(Shards::answer_rounds);
+            self.shards(ShardSet::answer_rounds);
             if !self.settle(at_hand) {
                 break;
             }
         }
         self.links.urgent_peers().for_each(|peer| self.host.time_link(peer));
         self.take_events();
+        self.follow_era();
+        self.shards(ShardSet::end_turn);
         self.links.flush(&mut self.outputs);
         self.publish();
         for core in 0..self.cores.0.len() {
@@ -176,7 +191,8 @@ impl Node {
 
     /// When [`Node::advance`] is due if nothing else happens, on the steady clock.
     pub fn wake_at_ms(&self) -> u64 {
-        let due_ms = self.host.wake_at_ms().min(self.sweep_at_ms);
+        let due_ms = if self.shards.must_recall() { 0 } else { self.sweep_at_ms };
+        let due_ms = self.host.wake_at_ms().min(due_ms);
         self.relay.rounds.wake_at_ms().map_or(due_ms, |at_ms| at_ms.min(due_ms))
     }
 
@@ -253,7 +269,9 @@ impl Node {
     /// As [`Host::is_acting_on_trust`](lanternpost_replica::Host::is_acting_on_trust), or a shard
     /// that this node leads has yet to leap.
     pub fn is_acting_on_trust(&mut self) -> bool {
-        self.host.is_acting_on_trust() || self.shards(Shards::must_leap)
+        let mut is_acting = self.host.is_acting_on_trust();
+        self.shards(|set, cx| set.each(cx, |it, cx| is_acting |= it.must_leap(cx)));
+        is_acting
     }
 
     /// Takes a follower's question.
@@ -321,21 +339,38 @@ impl Node {
         mail.map(|mail| post::append(&self.post.cores[core].mail, mail)).is_some()
     }
 
-    fn shards<R>(&mut self, act: impl FnOnce(&mut Shards, &mut shard::Context) -> R) -> R {
+    /// Has the hub do the shards' work itself for the rest of this turn, beginning with what waits.
+    fn recall_shards(&mut self) {
+        if self.shards.is_out() {
+            self.host.gather();
+            self.take_events();
+            self.shards(ShardSet::read_mail);
+        }
+    }
+
+    fn tell_shard(
+        &mut self,
+        shard: ShardId,
+        act: impl FnOnce(&mut Shards, &mut shard::Context) + Send + 'static,
+    ) {
+        self.shards(|set, cx| set.tell(cx, shard, act));
+    }
+
+    fn shards<R>(&mut self, act: impl FnOnce(&mut ShardSet, &mut shard::Context) -> R) -> R {
         let now_ms = self.now_ms();
         let Self { shards, host, time, links, outputs, .. } = self;
-        act(shards, &mut shard::Context { now_ms, time, host, links, outputs })
+        act(shards, &mut shard::Context { now_ms, running: &time.running, host, links, outputs })
     }
 
     fn backups<R>(&mut self, act: impl FnOnce(&mut Backups, &mut shard::Context) -> R) -> R {
         let now_ms = self.now_ms();
         self.is_snapshot_stale = true;
         let Self { backups, host, time, links, outputs, .. } = self;
-        act(backups, &mut shard::Context { now_ms, time, host, links, outputs })
+        act(backups, &mut shard::Context { now_ms, running: &time.running, host, links, outputs })
     }
 
     fn follow_era(&mut self) {
-        if let Some(word) = self.shards(Shards::follow_era) {
+        if let Some(word) = self.shards(ShardSet::follow_era) {
             self.time.running.begin_generation(word);
             self.cores.tell_all(Gateway::begin_era);
         }
@@ -349,6 +384,7 @@ impl Node {
             Input::LinkUp(peer) => {
                 self.forget_link(peer);
                 self.links.up(peer);
+                self.shards.link_up(peer);
                 self.backups(|it, cx| it.link_up(cx, peer));
                 self.time.link_up(peer, &mut self.links);
                 self.relay(|it, cluster, links| it.link_up(peer, cluster, links));
@@ -359,6 +395,7 @@ impl Node {
     }
 
     fn forget_link(&mut self, peer: NodeId) {
+        self.recall_shards();
         if self.links.reaches(peer) {
             self.links.down(peer);
             self.relay.link_down(peer);
@@ -376,7 +413,7 @@ impl Node {
         let mut asked = false;
         loop {
             self.advance_relay();
-            self.start_errands(Shards::take_debts);
+            self.start_errands();
             self.run_cores(at_hand);
             self.take_mail();
             self.relay.rounds.begin(self.time.now.steady_ms, &mut self.links);
@@ -429,16 +466,20 @@ impl Node {
                     self.relay.rounds.join(core, calls, now_ms, &self.links)
                 }
                 ToHub::ErrandEnded(errand, has_succeeded) => {
-                    self.shards.errand_ended(errand, has_succeeded, now_ms);
-                    self.start_errands(Shards::take_debts);
+                    if let Some(shard) = errand.sender() {
+                        self.tell_shard(shard, move |it, _| {
+                            it.errand_ended(errand, has_succeeded, now_ms)
+                        });
+                    }
+                    self.start_errands();
                 }
             }
         }
         self.mail = mail;
     }
 
-    fn start_errands(&mut self, due: impl FnOnce(&mut Shards, &mut shard::Context) -> Vec<Errand>) {
-        for errand in self.shards(due) {
+    fn start_errands(&mut self) {
+        for errand in self.shards(ShardSet::take_errands) {
             self.cores.tell_first(|it, cx| it.run_errand(cx, errand));
         }
     }
@@ -451,9 +492,13 @@ impl Node {
             PeerMessage::Presence { prefix, online } => self.shards.presence(from, prefix, online),
             PeerMessage::Follow { shard, id, since, leap, heard } => {
                 let since = since.map(|index| (leap, index));
-                self.shards(|it, cx| it.follow(cx, (from, id), shard, since, heard));
+                self.tell_shard(shard, move |it, cx| {
+                    it.follow(cx, (from, id), shard, since, heard)
+                });
             }
-            PeerMessage::Unfollow { shard } => self.shards.unfollow(from, shard),
+            PeerMessage::Unfollow { shard } => {
+                self.tell_shard(shard, move |it, _| it.unfollow(from, shard))
+            }
             PeerMessage::AskTerms { round, haste } => self.shards.hear_round(from, round, haste),
 
             PeerMessage::Answer { ticket, ended } => {
@@ -479,7 +524,7 @@ impl Node {
                 if let Word::Watch(shard, is_on) = word {
                     self.cores.tell_all(move |it, _| it.watch_devices(shard, from, is_on));
                 }
-                self.shards(|it, cx| it.wakeups.hear(cx, from, &word));
+                self.shards(|it, cx| it.hear_wakeup(cx, from, word));
             }
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
@@ -509,19 +554,21 @@ impl Node {
                 });
             }
             Event::Job(job) => self.outputs.push_back(Output::Job(job)),
-            Event::Applied { shard, index, output, token } => {
-                self.shards(|it, cx| it.applied(cx, (shard, index), output, token))
+            Event::Applied { shard, .. }
+            | Event::Readable { shard, .. }
+            | Event::Failed { shard, .. }
+            | Event::Reset { shard } => {
+                self.shards(|set, cx| set.at_once(cx, shard, |it, cx| it.handle(cx, event)))
             }
-            Event::Readable { shard, token } => self.shards(|it, cx| it.readable(cx, shard, token)),
-            Event::Failed { token, fate, .. } => self.shards(|it, cx| it.failed(cx, token, fate)),
-            Event::Reset { shard } => self.shards(|it, cx| it.reset(cx, shard)),
             Event::Leader { shard, leader } => {
                 self.relay(|it, cluster, links| it.follower().align(shard, cluster, links));
                 self.cores.tell_all(move |it, cx| it.leader_changed(cx, shard, leader));
                 if let Some(leader) = leader {
                     self.time.running.note_leader(leader == self.links.me);
                 }
-                self.shards(|it, cx| it.leader_changed(cx, shard, leader));
+                self.shards(|set, cx| {
+                    set.at_once(cx, shard, |it, cx| it.leader_changed(cx, shard, leader))
+                });
             }
             Event::Peer { node, liveness } => {
                 self.relay.fitness.is_due = true;
@@ -544,14 +591,14 @@ impl Node {
 
     fn sweep(&mut self) {
         self.sweep_at_ms = self.now_ms() + SWEEP_MS;
-        self.shards(Shards::sweep);
+        self.shards(|set, cx| set.tell_all(cx, Shards::sweep));
         self.backups(Backups::sweep);
         let now_ms = self.now_ms();
         self.relay(|it, cluster, links| it.sweep(now_ms, cluster, links));
         self.time.sweep_running(&mut self.host, &mut self.links);
-        for shard in 0..self.shards(|_, cx| cx.shards()) {
-            self.start_errands(|it, cx| it.review(cx, shard));
-        }
+        let date_ms = self.time.clocks.date(self.time.now).ok();
+        self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.review_all(cx, date_ms)));
+        self.start_errands();
         self.time.sweep_clocks(&mut self.links);
         self.cores.send_all(|| ToCore::Sweep);
         self.sweeps += 1;

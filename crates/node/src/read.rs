@@ -12,6 +12,8 @@ pub struct ReadJob {
     pub(crate) read: Read,
     pub(crate) recipient: Recipient,
     pub(crate) is_bulk: bool,
+    /// The share that waits for it.
+    pub(crate) share: usize,
 }
 
 /// A [`ReadJob`]'s result.
@@ -19,6 +21,7 @@ pub struct ReadJob {
 pub struct ReadDone {
     pub(crate) recipient: Recipient,
     pub(crate) result: Done,
+    pub(crate) share: usize,
 }
 
 #[derive(Debug)]
@@ -74,7 +77,7 @@ impl ReadJob {
                 }
             }),
         };
-        ReadDone { recipient: self.recipient, result }
+        ReadDone { recipient: self.recipient, result, share: self.share }
     }
 }
 

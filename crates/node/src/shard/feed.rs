@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeBounds;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use foldhash::HashSet;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{AccountChange, Change, Commit, SavedEntry, Shard};
 use lanternpost_wire::{Audience, Body, NodeId, account_prefix};
 
+use super::Common;
 use super::periods::{Periods, Told};
+use super::presence::Online;
 use crate::{
     Host,
     links::Links,
@@ -44,31 +46,23 @@ struct ShardFeed {
     periods: Periods,
 }
 
-/// The prefixes of the accounts with active sessions at each node. One table for all would take
-/// several times the memory, and hold up the node each time that it grew or a peer was lost.
-type Presence = BTreeMap<NodeId, HashSet<[u8; 8]>>;
-
 #[derive(Debug, Default)]
-pub(crate) struct Feed {
-    presence: Presence,
+pub(super) struct Feed {
+    common: Arc<Common>,
     shards: BTreeMap<ShardId, ShardFeed>,
     /// How far each local replica was last seen to have leapt.
     leaps: BTreeMap<ShardId, u64>,
     ring_bytes: usize,
+    /// How many of them are in the common count.
+    counted_bytes: usize,
 }
 
 impl Feed {
-    pub fn presence(&mut self, node: NodeId, prefix: [u8; 8], online: bool) {
-        let accounts = self.presence.entry(node).or_default();
-        if online {
-            accounts.insert(prefix);
-        } else {
-            accounts.remove(&prefix);
-        }
+    pub fn new(common: Arc<Common>) -> Self {
+        Self { common, ..Self::default() }
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
-        self.presence.remove(&peer);
         for feed in self.shards.values_mut() {
             feed.subscribers.remove(&peer);
         }
@@ -114,7 +108,8 @@ impl Feed {
                 let missed =
                     feed.ring.range(feed.ring.partition_point(|kept| kept.index <= since)..);
                 for Kept { index, change, .. } in missed {
-                    if let Some(readers) = readers_at(&self.presence, node, change) {
+                    let readers = readers_at(&self.common.presence.read(), node, change);
+                    if let Some(readers) = readers {
                         say(News::Change {
                             index: *index,
                             delivery: deliver(change, readers, false),
@@ -149,7 +144,8 @@ impl Feed {
         let Some(change) = change else { return };
         feed.periods.note(&change);
         for (&node, subscriber) in &mut feed.subscribers {
-            if let Some(readers) = readers_at(&self.presence, node, &change) {
+            let readers = readers_at(&self.common.presence.read(), node, &change);
+            if let Some(readers) = readers {
                 subscriber.told_index = index;
                 let delivery = deliver(&change, readers, gateway == Some(node));
                 let news = News::Change { index, delivery };
@@ -188,12 +184,15 @@ impl Feed {
 
     /// Moves followers' cursors on, and forgets the oldest changes.
     pub fn sweep(&mut self, now_ms: u64, most_bytes: usize, links: &mut Links) {
-        let keep_ms = if self.ring_bytes <= most_bytes {
+        let counted = std::mem::replace(&mut self.counted_bytes, self.ring_bytes);
+        self.common.ring_bytes.fetch_add(self.ring_bytes, Relaxed);
+        let all_bytes = self.common.ring_bytes.fetch_sub(counted, Relaxed) - counted;
+        let keep_ms = if all_bytes <= most_bytes {
             RING_MS
         } else {
             let fronts = self.shards.values().filter_map(|feed| feed.ring.front());
             let span_ms = fronts.map(|kept| now_ms - kept.at_ms).max().unwrap_or(0);
-            span_ms * most_bytes as u64 / self.ring_bytes as u64
+            span_ms * most_bytes as u64 / all_bytes as u64
         };
         for (&shard, feed) in &mut self.shards {
             for (&node, subscriber) in &mut feed.subscribers {
@@ -246,7 +245,7 @@ impl ShardFeed {
 }
 
 /// Who of its audience is online at `node`, if anyone.
-fn readers_at(presence: &Presence, node: NodeId, change: &Change) -> Option<Vec<AccountId>> {
+fn readers_at(presence: &Online, node: NodeId, change: &Change) -> Option<Vec<AccountId>> {
     let audience = match change {
         Change::Entry { audience, .. } => audience,
         Change::Account(AccountChange { account, .. })

@@ -13,12 +13,17 @@ pub(super) struct FileNews(BTreeMap<ShardId, u64>);
 
 impl FileNews {
     /// Returns the errand that the shard's leader should run, if an upload may have expired.
-    pub fn review(&mut self, cx: &mut Context, shard: ShardId) -> Option<Errand> {
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        date_ms: Option<u64>,
+    ) -> Option<Errand> {
         let files = cx.host.read(shard, |machine, _| machine.files())?;
         if self.0.insert(shard, files.log_end).unwrap_or(0) != files.log_end {
             cx.outputs.push_back(Output::FileLogEnd(shard, files.log_end));
         }
-        let (due_ms, at_ms) = (files.expiry_ms?, cx.time.clocks.date(cx.time.now).ok()?);
+        let (due_ms, at_ms) = (files.expiry_ms?, date_ms?);
         (due_ms <= at_ms).then_some(Errand::Expire { shard, at_ms })
     }
 }

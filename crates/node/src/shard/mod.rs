@@ -3,6 +3,8 @@
 //! It does the work that gateways bring (`serve`, `lulls`), feeds them its changes (`feed`, `periods`), sees
 //! that accounts' standings reach their conversations (`outbox`), mends what a trusted disk has lost
 //! (`reconcile`), and hands its logs to backups (`backups`). It knows nothing of sessions.
+//!
+//! The shards are divided into shares, which can run on other threads (`set`, `share`, `rounds`).
 
 mod backups;
 mod feed;
@@ -10,31 +12,38 @@ mod files;
 mod lulls;
 mod outbox;
 mod periods;
+mod presence;
 mod reconcile;
+mod rounds;
 mod serve;
+mod set;
+mod share;
 mod wakeups;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, atomic::AtomicUsize};
 
-use lanternpost_replica::{Fate, Refusal, ShardId, Token};
+use lanternpost_replica::{Event, Refusal, ShardId, Token, share_of};
 use lanternpost_store::{Applied, Change, Commit};
 use lanternpost_wire::NodeId;
 
 pub(crate) use self::backups::Source as Backups;
-use self::{feed::Feed, outbox::Outbox, reconcile::Reconciling, serve::Server};
+pub(crate) use self::set::ShardSet;
+pub use self::share::{ShardShare, Turn};
+use self::{feed::Feed, outbox::Outbox, presence::Presence, reconcile::Reconciling, serve::Server};
 use crate::{
-    Host, Limits, Output, ReadDone,
+    Host, Limits, Output,
     errand::{Errand, ErrandId},
     links::Links,
-    message::{Ended, FollowId, Haste, PeerMessage, Work},
-    time::Timekeeper,
+    message::{Ended, FollowId, Work},
+    time::RunningTime,
 };
 
 /// All that the shards have of the rest of their node.
 pub(crate) struct Context<'a> {
     /// On the steady clock.
     pub now_ms: u64,
-    pub time: &'a Timekeeper,
+    pub running: &'a RunningTime,
     pub host: &'a mut Host,
     pub links: &'a mut Links,
     pub outputs: &'a mut VecDeque<Output>,
@@ -51,49 +60,54 @@ impl Context<'_> {
     }
 }
 
+/// What all the shares of a node use together.
+#[derive(Debug, Default)]
+struct Common {
+    presence: Presence,
+    open_reads: AtomicUsize,
+    /// As of each share's last sweep.
+    ring_bytes: AtomicUsize,
+}
+
+/// The shards of one share.
 pub(crate) struct Shards {
+    /// Its index, and the count of shares.
+    share: (usize, usize),
     limits: Limits,
     server: Server,
     feed: Feed,
     outbox: Outbox,
     pub wakeups: wakeups::Wakeups,
     reconciling: Reconciling,
-    /// Each gateway's latest round that has yet to be answered.
-    rounds: BTreeMap<NodeId, (u64, Haste)>,
+    /// Each gateway's latest round that waits for this share's part.
+    rounds: BTreeMap<NodeId, u64>,
     files: files::FileNews,
+    errands: Vec<Errand>,
 }
 
 impl Shards {
-    pub fn new(limits: Limits) -> Self {
+    fn new(limits: Limits, share: (usize, usize), common: Arc<Common>) -> Self {
         Self {
+            share,
             limits,
-            server: Server::new(limits.open_reads),
-            feed: Feed::default(),
+            server: Server::new(limits.open_reads, share.0, common.clone()),
+            feed: Feed::new(common),
             outbox: Outbox::default(),
             wakeups: Default::default(),
             reconciling: Reconciling::default(),
             rounds: BTreeMap::new(),
             files: Default::default(),
+            errands: Vec::new(),
         }
     }
 
-    pub fn ask(
-        &mut self,
-        cx: &mut Context,
-        (from, ticket): (NodeId, u64),
-        shard: ShardId,
-        work: Work,
-    ) {
+    fn ask(&mut self, cx: &mut Context, (from, ticket): (NodeId, u64), shard: ShardId, work: Work) {
         self.reconciling.leap_first(cx, shard);
         let asker = cx.links.asker(from, ticket, &work);
-        if matches!(work, Work::Dated(_, at) if cx.time.running.has_outlived(at, cx.host.map())) {
+        if matches!(work, Work::Dated(_, at) if cx.running.has_outlived(at, cx.host.map())) {
             return cx.links.answer(asker, Ended::Refused(Refusal::Busy));
         }
         self.server.ask(asker, shard, work, cx);
-    }
-
-    pub fn presence(&mut self, from: NodeId, prefix: [u8; 8], online: bool) {
-        self.feed.presence(from, prefix, online);
     }
 
     /// `since` is the follower's cursor, with how far the shard had leapt by then.
@@ -113,36 +127,27 @@ impl Shards {
         self.feed.unfollow(from, shard);
     }
 
-    pub fn hear_round(&mut self, from: NodeId, round: u64, haste: Haste) {
-        let earlier = self.rounds.get(&from).map_or(haste, |(_, haste)| *haste);
-        self.rounds.insert(from, (round, haste.max(earlier)));
+    fn link_down(&mut self, peer: NodeId) {
+        self.feed.link_down(peer);
+        self.wakeups.link_down(peer);
     }
 
-    /// To be called once the host's events have been taken, so that it has applied what it can.
-    pub fn answer_rounds(&mut self, cx: &mut Context) {
-        for (node, (round, haste)) in std::mem::take(&mut self.rounds) {
-            self.feed.summarise_for(node, cx.host, cx.links);
-            cx.links.send(node, PeerMessage::Terms { round, haste, terms: cx.host.terms() });
+    /// Takes one of the events that a share's host can have.
+    pub fn handle(&mut self, cx: &mut Context, event: Event<Applied>) {
+        match event {
+            Event::Applied { shard, index, output, token } => {
+                self.applied(cx, (shard, index), output, token)
+            }
+            Event::Readable { shard, token } => self.server.readable(shard, token, cx),
+            Event::Failed { token, fate, .. } => self.server.failed(token, fate, cx.links),
+            Event::Reset { shard } => self.reset(cx, shard),
+            Event::Job(job) => cx.outputs.push_back(Output::Job(job)),
+            Event::Fatal(error) => cx.outputs.push_back(Output::Fatal(error)),
+            _ => unreachable!("the rest come from the hub's control"),
         }
     }
 
-    /// A question on a link that has gone may be from a process that has gone too.
-    pub fn link_down(&mut self, peer: NodeId) {
-        self.feed.link_down(peer);
-        self.wakeups.link_down(peer);
-        self.rounds.remove(&peer);
-    }
-
-    pub fn read_done(&mut self, cx: &mut Context, done: ReadDone) {
-        self.server.read_done(done, cx);
-    }
-
-    pub fn advance_host(&mut self, cx: &mut Context) {
-        self.server.start_barriers();
-        cx.host.advance(cx.now_ms);
-    }
-
-    pub fn applied(
+    fn applied(
         &mut self,
         cx: &mut Context,
         at: (ShardId, u64),
@@ -157,14 +162,6 @@ impl Shards {
         self.feed.applied(at, change, gateway, cx.now_ms, cx.links);
     }
 
-    pub fn readable(&mut self, cx: &mut Context, shard: ShardId, token: Token) {
-        self.server.readable(shard, token, cx);
-    }
-
-    pub fn failed(&mut self, cx: &mut Context, token: Token, fate: Fate) {
-        self.server.failed(token, fate, cx.links);
-    }
-
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
         self.outbox.may_owe(shard);
         if leader == Some(cx.links.me) {
@@ -172,24 +169,30 @@ impl Shards {
         }
     }
 
-    pub fn reset(&mut self, cx: &mut Context, shard: ShardId) {
+    fn reset(&mut self, cx: &mut Context, shard: ShardId) {
         self.feed.reset(shard, cx.links);
-        self.files.review(cx, shard);
+        self.files.review(cx, shard, None);
     }
 
     /// Acts on an era that an operator has begun. Returns its word, once.
-    pub fn follow_era(&mut self, cx: &mut Context) -> Option<u64> {
+    fn follow_era(&mut self, cx: &mut Context) -> Option<u64> {
         self.reconciling.follow_era(cx)
+    }
+
+    fn own(&self, cx: &Context) -> impl Iterator<Item = ShardId> + use<> {
+        let (index, count) = self.share;
+        (0..cx.shards()).filter(move |shard| share_of(*shard, count) == index)
     }
 
     /// Whether a shard that this node leads has yet to leap into the present era.
     pub fn must_leap(&mut self, cx: &mut Context) -> bool {
-        (0..cx.shards()).any(|shard| self.reconciling.must_leap(cx, shard))
+        self.own(cx).any(|shard| self.reconciling.must_leap(cx, shard))
     }
 
-    /// The standings that are due to be carried, and the errands for wake-ups.
-    pub fn take_debts(&mut self, cx: &mut Context) -> Vec<Errand> {
-        let mut errands = self.outbox.take(cx.links.me, cx.host);
+    /// What reviews have found, the standings that are due to be carried, and the errands for wake-ups.
+    fn take_errands(&mut self, cx: &mut Context) -> Vec<Errand> {
+        let mut errands = std::mem::take(&mut self.errands);
+        errands.extend(self.outbox.take(cx.links.me, cx.host));
         errands.append(&mut self.wakeups.errands);
         errands
     }
@@ -209,8 +212,16 @@ impl Shards {
         self.wakeups.sweep(cx);
     }
 
+    /// `date_ms` is the Unix time, if that is sure.
+    pub fn review_all(&mut self, cx: &mut Context, date_ms: Option<u64>) {
+        for shard in self.own(cx) {
+            let due = self.review(cx, shard, date_ms);
+            self.errands.extend(due);
+        }
+    }
+
     /// Looks at how far one shard has come since its last leap, and says what is due.
-    pub fn review(&mut self, cx: &mut Context, shard: ShardId) -> Vec<Errand> {
+    fn review(&mut self, cx: &mut Context, shard: ShardId, date_ms: Option<u64>) -> Vec<Errand> {
         self.reconciling.leap_first(cx, shard);
         let state = cx.host.read(shard, |machine, _| (machine.leap(), machine.watch()));
         let Some((leap, watch)) = state else { return Vec::new() };
@@ -219,7 +230,7 @@ impl Shards {
             self.outbox.may_owe(shard);
         }
         self.feed.note_leap(shard, leap.by, cx.links);
-        let expire = self.files.review(cx, shard);
+        let expire = self.files.review(cx, shard, date_ms);
         if !cx.leads(shard) {
             return Vec::new();
         }
@@ -231,7 +242,7 @@ impl Shards {
             true => Some(Errand::Check { shard, shards, leap }),
             false => leap.is_in_doubt.then_some(Errand::Assure { shard, shards, leap }),
         };
-        let times = cx.time.running.times(cx.host.map()).ok().filter(|it| watch.is_due(*it));
+        let times = cx.running.times(cx.host.map()).ok().filter(|it| watch.is_due(*it));
         let tick = times.map(|times| Errand::Tick { shard, times });
         mend.into_iter()
             .chain(tick)

@@ -1,14 +1,15 @@
 //! Does the work that gateways bring to this node's replicas.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
 use lanternpost_store::{self as store, Offered, Outcome, Query};
 use lanternpost_wire::{ChatId, NodeId};
 
-use super::Context;
 use super::lulls::Lulls;
+use super::{Common, Context};
 use crate::{
     Output,
     links::Links,
@@ -20,7 +21,7 @@ use crate::{
 const MAX_QUEUED: usize = 8_192;
 
 #[derive(Debug, Default)]
-pub(crate) struct Server {
+pub(super) struct Server {
     proposed: BTreeMap<Token, Asker>,
     /// Entries that wait for a read before they are proposed, in order.
     queues: BTreeMap<(ShardId, ChatId), Vec<(Asker, Offered)>>,
@@ -28,14 +29,15 @@ pub(crate) struct Server {
     barriers: BTreeMap<Token, Vec<(Asker, Work)>>,
     /// Barriers that have been asked for but not yet started, which later queries may share.
     unstarted: BTreeMap<ShardId, Token>,
-    open_reads: usize,
+    common: Arc<Common>,
+    share: usize,
     most_reads: usize,
     lulls: Lulls,
 }
 
 impl Server {
-    pub fn new(most_reads: usize) -> Self {
-        Self { most_reads, ..Self::default() }
+    pub fn new(most_reads: usize, share: usize, common: Arc<Common>) -> Self {
+        Self { most_reads, share, common, ..Self::default() }
     }
 
     pub fn ask(&mut self, asker: Asker, shard: ShardId, work: Work, cx: &mut Context) {
@@ -150,7 +152,7 @@ impl Server {
     }
 
     pub fn read_done(&mut self, done: ReadDone, cx: &mut Context) {
-        self.open_reads = self.open_reads.saturating_sub(1);
+        self.common.open_reads.fetch_sub(1, Relaxed);
         match done.result {
             Done::Ended(ended) => cx.links.answer(done.recipient.asker, ended),
             Done::Keys(at, loaded) => {
@@ -170,7 +172,7 @@ impl Server {
 
     fn query(&mut self, asker: Asker, shard: ShardId, work: Work, cx: &mut Context) {
         let (query, call) = match work {
-            Work::Page { .. } if self.open_reads >= self.most_reads => {
+            Work::Page { .. } if self.common.open_reads.load(Relaxed) >= self.most_reads => {
                 return cx.links.answer(asker, Ended::Refused(Refusal::Busy));
             }
             Work::Page { query, call, .. } => (query, Some(call)),
@@ -201,8 +203,8 @@ impl Server {
     }
 
     fn start(&mut self, read: Read, recipient: Recipient, is_bulk: bool, cx: &mut Context) {
-        self.open_reads += 1;
-        cx.outputs.push_back(Output::Read(ReadJob { read, recipient, is_bulk }));
+        self.common.open_reads.fetch_add(1, Relaxed);
+        cx.outputs.push_back(Output::Read(ReadJob { read, recipient, is_bulk, share: self.share }));
     }
 
     fn answer(&mut self, recipient: Recipient, work: store::Work, is_bulk: bool, cx: &mut Context) {

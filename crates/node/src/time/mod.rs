@@ -7,8 +7,9 @@ mod running;
 
 use lanternpost_wire::NodeId;
 
+use self::clocks::Clocks;
 pub(crate) use self::moment::Moment;
-use self::{clocks::Clocks, running::RunningTime};
+pub(crate) use self::running::RunningTime;
 use crate::{
     Host, Time,
     links::Links,

@@ -20,7 +20,7 @@ const TELL_EVERY_MS: u64 = 1_000;
 /// So much is lost if all nodes stop, which lengthens a wait.
 const SAVE_EVERY_MS: u64 = 60_000;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RunningTime {
     pub count: Count,
     /// The steady time up to which it has counted.

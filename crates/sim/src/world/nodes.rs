@@ -179,7 +179,7 @@ impl World {
             Ok(host) => host,
             Err(error) => return self.note(format_args!("node {id} can't open its disk: {error}")),
         };
-        let (node, cores) = Node::new(
+        let (mut node, cores) = Node::new(
             lanternpost_node::Config {
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
@@ -193,8 +193,8 @@ impl World {
         );
         let (run, files) = (self.next_number(), self.start_files(id));
         self.slot(id).process = Some(Process {
+            cores: Cores::new(&mut node, cores, schedule),
             node,
-            cores: Cores::new(cores, schedule),
             door: Default::default(),
             files,
             run,
@@ -459,7 +459,10 @@ impl World {
                 }),
                 Output::FileLogEnd(shard, end) => self.set_file_log_end(id, shard, end),
                 Output::MapChanged => self.give_files_the_map(id),
-                Output::AdminDone { .. } | Output::WakeCore(_) | Output::WakeHub => {}
+                Output::AdminDone { .. }
+                | Output::WakeCore(_)
+                | Output::WakeHub
+                | Output::WakeShare(_) => {}
                 Output::Wakeup(job) => self.post_wakeup(id, run, *job),
             }
         }

@@ -1,0 +1,94 @@
+//! The threads that run shares of the shards, once the hub has too much to do even without devices.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use lanternpost_node::{Node, ShardShare};
+use mio::{Events, Poll};
+
+use super::mailbox::Mailbox;
+use super::staffing::Staffing;
+use super::{Shared, process};
+
+const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+
+pub(super) struct ShardThreads {
+    team: Arc<Team>,
+    staffing: Staffing,
+}
+
+struct Team {
+    /// Each with whether it has been woken.
+    shares: Vec<(ShardShare, AtomicBool)>,
+    /// How many threads the shares are dealt to.
+    hands: AtomicUsize,
+    bells: Vec<Mailbox<()>>,
+    /// For each thread, how long it has worked since that was last taken.
+    worked_us: Vec<AtomicU64>,
+}
+
+impl ShardThreads {
+    pub fn start(shared: &Arc<Shared>, node: &mut Node) -> io::Result<Self> {
+        let shares = Vec::from_iter(node.take_shares().into_iter().map(|it| (it, false.into())));
+        let (bells, polls): (_, Vec<_>) =
+            shares.iter().map(|_| Mailbox::new()).collect::<io::Result<_>>()?;
+        let staffing = Staffing::new(shares.len(), Instant::now());
+        let worked_us = shares.iter().map(|_| 0.into()).collect();
+        let team = Arc::new(Team { shares, hands: 0.into(), bells, worked_us });
+        for (thread, poll) in polls.into_iter().enumerate() {
+            let (shared, team) = (shared.clone(), team.clone());
+            process::spawn("shards", move || team.run(&shared, thread, poll))?;
+        }
+        Ok(Self { team, staffing })
+    }
+
+    pub fn wake(&self, share: usize) {
+        self.team.wake(share);
+    }
+
+    /// Takes how long the hub has worked since the last call, on what no core could take over.
+    pub fn staff(&mut self, node: &mut Node, hub_worked: Duration, now: Instant) {
+        let Team { shares, worked_us, .. } = &*self.team;
+        let worked = worked_us.iter().map(|us| Duration::from_micros(us.swap(0, SeqCst)));
+        let hands = self.staffing.hands(&Vec::from_iter([hub_worked].into_iter().chain(worked)), now);
+        let hands = std::env::var("LP_SH").map_or(hands, |it| it.parse::<usize>().unwrap_or(0).min(shares.len())); // KNOB
+        node.set_spread(hands > 0);
+        if self.team.hands.swap(hands, SeqCst) != hands {
+            (0..shares.len()).for_each(|share| self.wake(share));
+        }
+    }
+}
+
+impl Team {
+    fn thread_of(&self, share: usize) -> usize {
+        share.checked_rem(self.hands.load(SeqCst)).unwrap_or(0)
+    }
+
+    fn wake(&self, share: usize) {
+        self.shares[share].1.store(true, SeqCst);
+        self.bells[self.thread_of(share)].ring();
+    }
+
+    fn run(&self, shared: &Shared, thread: usize, mut poll: Poll) -> io::Result<()> {
+        let mut events = Events::with_capacity(1);
+        loop {
+            self.bells[thread].wait(&mut poll, &mut events, LONGEST_SLEEP, &mut Vec::new())?;
+            let (began, mut wakes_hub) = (Instant::now(), false);
+            for (index, (share, is_woken)) in self.shares.iter().enumerate() {
+                if self.thread_of(index) == thread && is_woken.swap(false, SeqCst) {
+                    let turn = share.turn();
+                    wakes_hub |= turn.wakes_hub;
+                    if turn.has_work_left {
+                        self.wake(index);
+                    }
+                }
+            }
+            if wakes_hub {
+                shared.core.ring();
+            }
+            self.worked_us[thread].fetch_add(began.elapsed().as_micros() as u64, SeqCst);
+        }
+    }
+}
