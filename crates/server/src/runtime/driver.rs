@@ -18,6 +18,7 @@ use super::front::Dialler;
 use super::link::Link;
 use super::links::Links;
 use super::pace::Pace;
+use super::shard_threads::ShardThreads;
 use super::shift::Shift;
 use super::staffing::Staffing;
 use super::standing::Presence;
@@ -52,6 +53,7 @@ pub(super) struct Driver {
     workers: Workers,
     links: Links,
     shift: Shift,
+    shard_threads: ShardThreads,
     changes: BTreeMap<Token, oneshot::Sender<Result<(), AdminError>>>,
     faults: Faults,
     bad_link: BadLink,
@@ -64,13 +66,14 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(
         shared: Arc<Shared>,
-        node: Node,
+        mut node: Node,
         poll: Poll,
         workers: Workers,
         dialler: Dialler,
-    ) -> Self {
+    ) -> Result<Self> {
         let settings = &shared.settings;
-        Self {
+        Ok(Self {
+            shard_threads: ShardThreads::start(&shared, &mut node)?,
             links: Links::new(settings.node.id, dialler, settings.limits.link_bytes()),
             shift: Shift::new(shared.clone(), HUB),
             changes: BTreeMap::new(),
@@ -83,7 +86,7 @@ impl Driver {
             node,
             poll,
             workers,
-        }
+        })
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -122,7 +125,12 @@ impl Driver {
                         "stopping, since one of the node's cores has not run for {LONGEST_STUCK_MS} ms"
                     );
                 }
-                self.shared.set_hands(staffing.hands(&self.shared.crew.take_work(), now));
+                let worked = self.shared.crew.take_work();
+                // The cores leave the hub's thread first, since a message crosses to them less often.
+                let by_hub =
+                    if self.shared.crew.hands() > 0 { worked[HUB] } else { Duration::ZERO };
+                self.shard_threads.staff(&mut self.node, by_hub, now);
+                self.shared.set_hands(staffing.hands(&worked, now));
                 self.links.tend(&mut self.node, now);
                 self.shared.standing.note_fences(&self.node);
                 round = pace.round(self.node.stats().saved, now);
@@ -223,6 +231,7 @@ impl Driver {
                 Output::ToPeer { to, channel, frame, priority } => {
                     self.links.send(to, channel, frame, priority)
                 }
+                Output::WakeShare(share) => self.shard_threads.wake(share),
                 Output::Job(job) => self.workers.run(job),
                 Output::Read(job) => self.workers.read(job),
                 Output::FileLogEnd(shard, end) => {

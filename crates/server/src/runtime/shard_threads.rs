@@ -52,8 +52,10 @@ impl ShardThreads {
     pub fn staff(&mut self, node: &mut Node, hub_worked: Duration, now: Instant) {
         let Team { shares, worked_us, .. } = &*self.team;
         let worked = worked_us.iter().map(|us| Duration::from_micros(us.swap(0, SeqCst)));
-        let hands = self.staffing.hands(&Vec::from_iter([hub_worked].into_iter().chain(worked)), now);
-        let hands = std::env::var("LP_SH").map_or(hands, |it| it.parse::<usize>().unwrap_or(0).min(shares.len())); // KNOB
+        let hands =
+            self.staffing.hands(&Vec::from_iter([hub_worked].into_iter().chain(worked)), now);
+        let hands = std::env::var("LP_SH")
+            .map_or(hands, |it| it.parse::<usize>().unwrap_or(0).min(shares.len())); // KNOB
         node.set_spread(hands > 0);
         if self.team.hands.swap(hands, SeqCst) != hands {
             (0..shares.len()).for_each(|share| self.wake(share));
