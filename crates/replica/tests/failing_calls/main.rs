@@ -8,6 +8,8 @@ mod calls;
 #[allow(dead_code)]
 #[path = "../sim/checker.rs"]
 mod checker;
+#[path = "../sim/crew.rs"]
+mod crew;
 #[path = "../sim/toy.rs"]
 mod toy;
 #[allow(dead_code)]
