@@ -167,7 +167,7 @@ impl Node {
             self.shards(ShardSet::advance_host);
             self.take_events();
             self.shards(ShardSet::answer_rounds);
-            if !self.settle(at_hand) {
+            if !self.settle(at_hand) || self.shards.is_out() {
                 break;
             }
         }

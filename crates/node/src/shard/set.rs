@@ -6,7 +6,7 @@
 use std::mem::take;
 use std::sync::{Arc, Mutex};
 
-use lanternpost_replica::{ShardId, share_of};
+use lanternpost_replica::{SHARE_PATIENCE_MS, ShardId, share_of};
 use lanternpost_store::Placed;
 use lanternpost_wire::NodeId;
 
@@ -20,9 +20,6 @@ use crate::{
     post::lock,
     wakeup::Word,
 };
-
-/// The hub reads mail that has waited for this long, so a thread that is starved holds nothing up.
-const PATIENCE_MS: u64 = 50;
 
 pub(crate) struct ShardSet {
     desks: Vec<Arc<Desk>>,
@@ -257,7 +254,7 @@ impl ShardSet {
             if !had_mail {
                 inbox.since_ms = cx.now_ms;
             }
-            self.must_recall |= cx.now_ms >= inbox.since_ms + PATIENCE_MS;
+            self.must_recall |= cx.now_ms >= inbox.since_ms + SHARE_PATIENCE_MS;
             (inbox.now_ms, inbox.running) = (cx.now_ms, *cx.running);
             inbox.mail.append(mail);
         }

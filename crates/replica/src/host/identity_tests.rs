@@ -7,7 +7,7 @@ use crate::incarnation::Incarnation;
 use crate::stored::{CLUSTER_KEY, MARK_KEY, REPLICA_KEY};
 use crate::{Config, Disk, Event, Kv, MemoryDisk, NodeInfo, ShardId};
 
-struct Blank;
+pub(super) struct Blank;
 
 impl Machine for Blank {
     type Config = ();
@@ -23,7 +23,7 @@ impl Machine for Blank {
 }
 
 /// Starts the only node of a cluster, and lets a second pass.
-fn run(id: NodeId, disk: Disk) -> Result<Host<Blank>, OpenError> {
+pub(super) fn run(id: NodeId, disk: Disk) -> Result<Host<Blank>, OpenError> {
     let me = NodeInfo { id, name: format!("n{id}"), addr: String::new(), zone: String::new() };
     let (founders, tuning) = (vec![me.clone()], Default::default());
     let config = Config { me, founders, shards: 1, replicas: 1, seed: 1, version: 4, tuning };
@@ -32,7 +32,7 @@ fn run(id: NodeId, disk: Disk) -> Result<Host<Blank>, OpenError> {
     Ok(host)
 }
 
-fn work(host: &mut Host<Blank>) {
+pub(super) fn work(host: &mut Host<Blank>) {
     for _ in 0..1_000 {
         host.advance(host.control.clock_ms + 1);
         while let Some(event) = host.next_event() {
@@ -92,7 +92,7 @@ fn a_disk_of_the_earlier_format_opens_whole_but_only_for_its_own_node() {
 #[test]
 fn a_lone_disk_of_the_earlier_format_waits_if_its_node_has_had_fellows() {
     for has_had_fellows in [false, true] {
-        let config = run(1, MemoryDisk::new().disk()).unwrap().control.config;
+        let config = run(1, MemoryDisk::new().disk()).unwrap().control.config.clone();
         let outside = Outside { meetings: has_had_fellows.into(), ..Outside::default() };
         let mut host = Host::<Blank>::open_with(config, (), earlier_disk(), outside, 0).unwrap();
         work(&mut host);

@@ -5,6 +5,8 @@ mod api;
 pub(crate) mod fuzzing;
 #[cfg(test)]
 mod identity_tests;
+#[cfg(test)]
+mod share_tests;
 mod shares;
 #[cfg(test)]
 mod version_tests;
@@ -16,8 +18,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::api::DiskProbe;
-pub use self::shares::Share;
 use self::shares::{Control, Hub, Shares};
+pub use self::shares::{SHARE_PATIENCE_MS, Share};
 use crate::context::Context;
 use crate::control;
 use crate::control::{NoReplicas, NodeControl};
@@ -106,7 +108,7 @@ impl<M: Machine> Host<M> {
     pub fn wake_at_ms(&self) -> u64 {
         let (log, rafts) = (&self.shared.log, self.rafts.borrow());
         let write_ms = log.next_write_ms().filter(|_| !log.ops.is_empty() || rafts.has_batches());
-        let due_ms = if self.needs_groups() {
+        let due_ms = if self.needs_groups() || self.uses_mail() && !self.is_spread() {
             0
         } else {
             write_ms.into_iter().chain(rafts.due_ms()).fold(self.control.next_tick_ms, u64::min)
@@ -122,7 +124,7 @@ impl<M: Machine> Host<M> {
         self.routine(|it, cx| it.advance_clock(cx, now_ms));
         let is_tick = self.control.now_ms >= self.control.next_tick_ms;
         if is_tick || !self.advance_spread() {
-            self.gather();
+            self.gather_for_round();
             if self.shared.has_failed() {
                 return;
             }
@@ -146,7 +148,7 @@ impl<M: Machine> Host<M> {
         }
         self.rafts(RaftHost::advance_groups);
         if let Some(map) = self.shared.applied_map.take() {
-            self.control(|it, cx| it.adopt_map(cx, map));
+            self.on_timer(|it, cx| it.adopt_map(cx, map));
         }
         self.publish_news();
         if !self.shared.has_failed() {
@@ -158,7 +160,7 @@ impl<M: Machine> Host<M> {
     fn publish_news(&mut self) {
         if self.shared.news {
             let replicas = self.rafts.get_mut().describe(&self.control);
-            self.control(|it, cx| it.publish(cx, replicas));
+            self.on_timer(|it, cx| it.publish(cx, replicas));
         }
     }
 
@@ -174,7 +176,7 @@ impl<M: Machine> Host<M> {
     }
 
     fn tick(&mut self) {
-        self.control(NodeControl::begin_tick);
+        self.on_timer(NodeControl::begin_tick);
         self.rafts(RaftHost::tick_retired);
         self.rafts.get_mut().retry_reads();
         let is_limping = self.rafts.get_mut().is_limping();
@@ -192,14 +194,14 @@ impl<M: Machine> Host<M> {
             && (self.control.beat.degraded
                 != self.rafts.get_mut().knows_of_degraded(&self.control)
                 || self.control.beat.behind != self.rafts.get_mut().laggards());
-        let is_cut = self.control(NodeControl::weigh_reach);
+        let is_cut = self.on_timer(NodeControl::weigh_reach);
         let is_failing =
             self.control.stopping || is_limping || self.control.disk_full || is_stalled;
         let unfit = is_failing || is_cut;
         (self.control.unfit, self.control.is_only_cut) = (unfit, is_cut && !is_failing);
         self.shared.news |= self.control.beat.unfit != self.shuns_leadership();
         self.rafts(RaftHost::tick_groups);
-        self.control(NodeControl::tick_cluster);
+        self.on_timer(NodeControl::tick_cluster);
         self.rafts(RaftHost::tick_copies);
         self.rafts(RaftHost::tick_partials);
         self.rafts(RaftHost::tick_repairs);
@@ -222,8 +224,8 @@ impl<M: Machine> Host<M> {
     /// Has every group look at liveness and the directory again.
     fn review(&mut self) {
         if std::mem::take(&mut self.shared.must_review) {
-            self.control(NodeControl::count_votes);
-            self.control(NodeControl::rebuild_directory);
+            self.on_timer(NodeControl::count_votes);
+            self.on_timer(NodeControl::rebuild_directory);
         }
         self.rafts(RaftHost::review_groups);
     }
@@ -233,7 +235,7 @@ impl<M: Machine> Host<M> {
         let parsed = frame::parse(&frame);
         let is_routine =
             |(header, items): &(_, Vec<_>)| self.control.is_routine(from, header, items);
-        if self.is_spread() && parsed.as_ref().is_ok_and(is_routine) {
+        if self.uses_mail() && parsed.as_ref().is_ok_and(is_routine) {
             for item in self.routine(|it, cx| it.open_frame(cx, from, parsed)) {
                 self.post_item(from, item);
             }
@@ -263,6 +265,15 @@ impl<M: Machine> Host<M> {
     }
 
     fn control<R>(
+        &mut self,
+        act: impl FnOnce(&mut NodeControl, &mut control::Context<M>) -> R,
+    ) -> R {
+        self.recall();
+        self.on_timer(act)
+    }
+
+    /// For work of the control that no word from outside has caused, and that may pass the mail.
+    fn on_timer<R>(
         &mut self,
         act: impl FnOnce(&mut NodeControl, &mut control::Context<M>) -> R,
     ) -> R {

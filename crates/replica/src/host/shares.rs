@@ -4,9 +4,10 @@
 //! *spread* the other groups into *shares*. A share is a host with some groups and a copy of the
 //! node's control. It does only routine work: Raft's messages, proposals, reads and applying.
 //!
-//! For all else the hub first *gathers*. It waits for each share's turn to end, takes the groups
-//! back, and reads the mail that they had not. It is then a host that was never spread, so fences,
-//! copies and the rest know nothing of threads. See `journal/spreading-the-shards.md`.
+//! For all else the hub first *gathers*: it waits for each share's turn to end, and takes the groups
+//! back. It is then a host that was never spread, so fences, copies and the rest know nothing of
+//! threads. Timers and jobs may pass the shares' unread mail, which could as well have been late.
+//! Nothing that a peer or an operator says does. See `journal/spreading-the-shards.md`.
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -25,13 +26,27 @@ use crate::rafts::RaftHost;
 use crate::stored::MAP_GROUP;
 use crate::{Done, Machine, NodeId, share_of};
 
+/// The hub reads mail that has waited for this long, so a thread that is starved holds nothing up.
+pub const SHARE_PATIENCE_MS: u64 = 50;
+
 /// What the hub has of its shares.
 pub(super) struct Shares<M: Machine> {
     all: Vec<Share<M>>,
     common: Arc<Common>,
-    are_spread: bool,
+    stage: Stage,
     /// Those that have been given work since the driver last asked.
     to_wake: BTreeSet<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The hub has the groups, and there is no mail.
+    Whole,
+    Spread,
+    /// The hub has the groups. Routine work still goes by mail, since they are about to be spread.
+    Gathered,
+    /// The same, once it has had its round. If it begins another, it reads the mail itself.
+    Advanced,
 }
 
 /// One share of a host's groups, which any thread may run.
@@ -43,7 +58,8 @@ pub struct Share<M: Machine> {
 struct Desk<M: Machine> {
     /// It is locked for a whole turn, and is `None` while the groups are gathered.
     host: Mutex<Option<Host<M>>>,
-    inbox: Mutex<Vec<Mail>>,
+    /// Each with the time at which it was posted.
+    inbox: Mutex<Vec<(u64, Mail)>>,
 }
 
 enum Mail {
@@ -100,14 +116,7 @@ impl DerefMut for Control {
 
 impl<M: Machine> Default for Shares<M> {
     fn default() -> Self {
-        Self { all: Vec::new(), common: Arc::default(), are_spread: false, to_wake: [].into() }
-    }
-}
-
-impl<M: Machine> Shares<M> {
-    fn post(&mut self, to: usize, mail: Mail) {
-        lock(&self.all[to].desk.inbox).push(mail);
-        self.to_wake.insert(to);
+        Self { all: Vec::new(), common: Arc::default(), stage: Stage::Whole, to_wake: [].into() }
     }
 }
 
@@ -134,7 +143,7 @@ impl<M: Machine> Share<M> {
     fn read_mail(&self, host: &mut Host<M>) {
         let inbox = take(&mut *lock(&self.desk.inbox));
         host.rafts(|rafts, cx| {
-            for mail in inbox {
+            for (_, mail) in inbox {
                 match mail {
                     Mail::Item(from, item) => rafts.take_shard_item(cx, from, item),
                     Mail::Done(done) => rafts.take_outcome(cx, done),
@@ -148,7 +157,7 @@ impl<M: Machine> Share<M> {
 impl<M: Machine> Host<M> {
     /// Makes `count` shares, in place of any others. Nothing that is stored depends on the count.
     pub fn make_shares(&mut self, count: usize) -> Vec<Share<M>> {
-        self.gather();
+        self.recall();
         let desk = |_| Arc::new(Desk { host: Mutex::new(None), inbox: Mutex::default() });
         let desks = Vec::from_iter((0..count).map(desk));
         let common = &self.shares.common;
@@ -159,7 +168,7 @@ impl<M: Machine> Host<M> {
 
     /// Whether the shares have the groups. Any call may end that.
     pub fn is_spread(&self) -> bool {
-        self.shares.are_spread
+        self.shares.stage == Stage::Spread
     }
 
     /// Whether the node is fit to spread. What a full disk may still take is counted in one place.
@@ -178,13 +187,14 @@ impl<M: Machine> Host<M> {
         }
         let count = self.shares.all.len();
         let Some(parts) = self.rafts.get_mut().split(count) else { return };
-        let Shares { all, common, are_spread, to_wake } = &mut self.shares;
+        let Shares { all, common, stage, to_wake } = &mut self.shares;
         let next_write = self.shared.log.next_write;
         let may_wait = |it: &RaftHost<M>| it.awaits_write() || it.due_ms().is_some();
         let awaited = parts.iter().map(|it| if may_wait(it) { next_write } else { 0 });
         *lock(&common.tray) = Tray { next_write, awaited: awaited.collect(), ..Tray::default() };
         for (index, rafts) in parts.into_iter().enumerate() {
-            to_wake.extend(rafts.due_ms().map(|_| index));
+            let is_due = rafts.due_ms().is_some() || !lock(&all[index].desk.inbox).is_empty();
+            to_wake.extend(is_due.then_some(index));
             *lock(&all[index].desk.host) = Some(Self {
                 control: self.control.clone(),
                 rafts: rafts.into(),
@@ -193,19 +203,20 @@ impl<M: Machine> Host<M> {
                 hub: Some(Hub { common: common.clone(), index, has_halted: false }),
             });
         }
-        *are_spread = true;
+        *stage = Stage::Spread;
         common.is_gathering.store(false, SeqCst);
     }
 
     /// Takes the groups back, once the turns that are under way have ended.
     pub fn gather(&mut self) {
-        if !take(&mut self.shares.are_spread) {
+        if !self.is_spread() {
             return;
         }
+        self.shares.stage = Stage::Gathered;
         self.shares.common.is_gathering.store(true, SeqCst);
         self.shares.to_wake.clear();
-        let (all, mut ended) = (take(&mut self.shares.all), Vec::new());
-        for share in &all {
+        let mut ended = Vec::new();
+        for share in &self.shares.all {
             let host = lock(&share.desk.host).take().expect("the share was given its groups");
             self.shared.absorb(host.shared);
             ended.extend(self.rafts.get_mut().absorb(host.rafts.into_inner()));
@@ -216,9 +227,42 @@ impl<M: Machine> Host<M> {
         }
         // The driver must hear that a group has begun to serve before it proposes anything there.
         self.publish_news();
-        all.iter().for_each(|share| share.read_mail(self));
-        self.shares.all = all;
         self.rafts(|it, cx| it.end_waits_for_log(cx, cx.shared.log.mark.writes));
+    }
+
+    /// Gathers, and reads the shares' mail.
+    pub(super) fn recall(&mut self) {
+        self.gather();
+        if std::mem::replace(&mut self.shares.stage, Stage::Whole) != Stage::Whole {
+            self.read_mail_up_to(u64::MAX);
+        }
+    }
+
+    /// Reads all the mail of each share that has some from before that time.
+    fn read_mail_up_to(&mut self, then_ms: u64) {
+        let all = take(&mut self.shares.all);
+        let is_due = |it: &&Share<M>| lock(&it.desk.inbox).first().is_some_and(|it| it.0 < then_ms);
+        all.iter().filter(is_due).for_each(|share| share.read_mail(self));
+        self.shares.all = all;
+    }
+
+    pub(super) fn gather_for_round(&mut self) {
+        self.gather();
+        if self.shares.stage != Stage::Gathered {
+            return self.recall();
+        }
+        self.shares.stage = Stage::Advanced;
+        self.read_mail_up_to(self.control.clock_ms.saturating_sub(SHARE_PATIENCE_MS));
+    }
+
+    /// Whether routine work goes by mail.
+    pub(super) fn uses_mail(&self) -> bool {
+        self.shares.stage != Stage::Whole
+    }
+
+    fn post(&mut self, to: usize, mail: Mail) {
+        lock(&self.shares.all[to].desk.inbox).push((self.control.clock_ms, mail));
+        self.shares.to_wake.insert(to);
     }
 
     /// The shares that have been given work since the last call, and so need a [`Share::turn`].
@@ -246,11 +290,11 @@ impl<M: Machine> Host<M> {
         self.rafts.borrow_mut().look_with(hosts.map(|it| it.rafts.get_mut()).collect(), look)
     }
 
-    /// Takes an item of a routine frame while the groups are spread.
+    /// Takes an item of a routine frame.
     pub(super) fn post_item(&mut self, from: NodeId, item: Item) {
         match item {
             Item::Raft(shard, _) => {
-                self.shares.post(share_of(shard, self.shares.all.len()), Mail::Item(from, item))
+                self.post(share_of(shard, self.shares.all.len()), Mail::Item(from, item))
             }
             Item::Beat(beat) => self.routine(|it, cx| it.take_beat(cx, from, beat)),
             _ => unreachable!("no other item is routine"),
@@ -260,16 +304,16 @@ impl<M: Machine> Host<M> {
     /// Passes a routine job's result on to the shares that wait for it, or else gives it back.
     pub(super) fn post_done(&mut self, done: Done) -> Option<Done> {
         match done.0 {
-            _ if !self.is_spread() => return Some(done),
+            _ if !self.uses_mail() => return Some(done),
             Outcome::Load(shard, _) | Outcome::OldLog(shard, _) if shard != MAP_GROUP => {
-                self.shares.post(share_of(shard, self.shares.all.len()), Mail::Done(done));
+                self.post(share_of(shard, self.shares.all.len()), Mail::Done(done));
             }
-            Outcome::Log(Ok(())) => {
+            Outcome::Log(Ok(())) if self.is_spread() => {
                 let before = self.shared.log.mark.writes;
                 let write = self.shared.log.written(Ok(()), self.control.now_ms).ok()?;
                 let awaited = lock(&self.shares.common.tray).awaited.clone();
                 for index in (0..awaited.len()).filter(|index| awaited[*index] > before) {
-                    self.shares.post(index, Mail::Written(write));
+                    self.post(index, Mail::Written(write));
                 }
             }
             _ => return Some(done),
