@@ -32,6 +32,8 @@ fn spread() -> (Host<Blank>, Share<Blank>) {
     hub.link_up(2);
     hub.receive(2, frame(&hub, |_| ()));
     work(&mut hub);
+    hub.receive(2, frame(&hub, |_| ()));
+    round(&mut hub);
     let share = hub.make_shares(1).remove(0);
     hub.spread();
     assert!(hub.is_spread());
