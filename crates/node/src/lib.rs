@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `wakeup`, `outage`, `invitation`, `summary`, `errand` | Values that the rest pass around |
+//! | `wakeup`, `outage`, `invitation`, `summary`, `errand`, `locks` | Values that the rest pass around |
 //! | `backup` | What a [`backup`] and the nodes say to each other, and the program that takes one |
 //! | `message` | What gateways and shards say to each other |
 //! | `read` | Reads that run on other threads |
@@ -26,6 +26,7 @@ mod errand;
 mod gateway;
 mod invitation;
 mod links;
+mod locks;
 mod message;
 mod node;
 mod outage;

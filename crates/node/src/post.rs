@@ -3,12 +3,13 @@
 //! Cores never talk to each other or to peers. So whatever is sent because of something else comes
 //! after it everywhere, as if the node had one thread.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_wire::NodeId;
 
+pub(crate) use crate::locks::{append, lock};
 use crate::{
     Stats,
     errand::ErrandId,
@@ -100,18 +101,6 @@ impl Post {
 
     pub fn progress(&self) -> impl Iterator<Item = Progress> {
         self.cores.iter().map(|core| *lock(&core.progress))
-    }
-}
-
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// Moves `batch` to the end of `queue`.
-pub(crate) fn append<T>(queue: &Mutex<Vec<T>>, batch: &mut Vec<T>) {
-    match &mut *lock(queue) {
-        empty if empty.is_empty() => std::mem::swap(empty, batch),
-        queue => queue.append(batch),
     }
 }
 

@@ -16,8 +16,8 @@ use super::{Common, Context, Shards};
 use crate::{
     Host, Limits, Output, ReadDone,
     errand::Errand,
+    locks::lock,
     message::{Haste, Work},
-    post::lock,
     wakeup::Word,
 };
 

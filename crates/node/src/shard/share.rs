@@ -15,8 +15,8 @@ use crate::{
     Host, Output, ReadDone,
     errand::Errand,
     links::{Frames, Links},
+    locks::{append, lock},
     message::{PeerMessage, Work},
-    post::{self, lock},
     time::RunningTime,
 };
 
@@ -136,7 +136,7 @@ impl ShardShare {
         reports.extend(std::iter::from_fn(|| links.next_own()).map(Report::Message));
         reports.extend(links.take_frames().map(Report::Frames));
         reports.extend(outputs.into_iter().map(Report::Output).chain(terms));
-        post::append(&self.reports, &mut reports);
+        append(&self.reports, &mut reports);
         Turn { wakes_hub: true, has_work_left: host.has_work_left() }
     }
 
