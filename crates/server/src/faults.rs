@@ -21,6 +21,10 @@ pub struct Faults {
     pub timer_offset_ms: u64,
     /// Whether it misses its own freezes, as a virtual machine does whose clocks are paused with it.
     pub clocks_miss_pauses: bool,
+    // It gains nothing, and costs half as much CPU again at light load. Turn it on to test those
+    // threads without the load that brings them. See journal/spreading-the-shards.md.
+    /// Runs every share of the shards on a thread of its own, as only a busy node would.
+    pub spreads_shards: bool,
     /// Added to each write to the disk, those under way included. The largest value hangs the disk.
     pub disk_delay_ms: u64,
     /// Nodes that differ in this share no memory, as if on different machines. It is read at a start.

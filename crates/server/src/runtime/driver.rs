@@ -198,6 +198,7 @@ impl Driver {
                 self.shared.offsets.follow(&self.faults);
                 self.links.deaf_to.clone_from(&self.faults.deaf_to);
                 self.presence.is_blind = self.faults.clocks_miss_pauses;
+                self.shard_threads.is_forced = self.faults.spreads_shards;
                 self.bad_link.faults = self.faults.link;
             }
             Input::Stop => {

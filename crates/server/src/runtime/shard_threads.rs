@@ -16,7 +16,9 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
 pub(super) struct ShardThreads {
     team: Arc<Team>,
-    staffing: Staffing,
+    staffing: Option<Staffing>,
+    /// Whether each share has a thread, whatever the load.
+    pub is_forced: bool,
 }
 
 struct Team {
@@ -34,14 +36,15 @@ impl ShardThreads {
         let shares = Vec::from_iter(node.take_shares().into_iter().map(|it| (it, false.into())));
         let (bells, polls): (_, Vec<_>) =
             shares.iter().map(|_| Mailbox::new()).collect::<io::Result<_>>()?;
-        let staffing = Staffing::new(shares.len(), Instant::now());
+        // Shards are about a third of a node's work, so on two cores a third thread would only take turns.
+        let staffing = (shares.len() > 2).then(|| Staffing::new(shares.len() / 2, Instant::now()));
         let worked_us = shares.iter().map(|_| 0.into()).collect();
         let team = Arc::new(Team { shares, hands: 0.into(), bells, worked_us });
         for (thread, poll) in polls.into_iter().enumerate() {
             let (shared, team) = (shared.clone(), team.clone());
             process::spawn("shards", move || team.run(&shared, thread, poll))?;
         }
-        Ok(Self { team, staffing })
+        Ok(Self { team, staffing, is_forced: false })
     }
 
     pub fn wake(&self, share: usize) {
@@ -52,10 +55,9 @@ impl ShardThreads {
     pub fn staff(&mut self, node: &mut Node, hub_worked: Duration, now: Instant) {
         let Team { shares, worked_us, .. } = &*self.team;
         let worked = worked_us.iter().map(|us| Duration::from_micros(us.swap(0, SeqCst)));
-        let hands =
-            self.staffing.hands(&Vec::from_iter([hub_worked].into_iter().chain(worked)), now);
-        let hands = std::env::var("LP_SH")
-            .map_or(hands, |it| it.parse::<usize>().unwrap_or(0).min(shares.len())); // KNOB
+        let worked = Vec::from_iter([hub_worked].into_iter().chain(worked));
+        let hands = self.staffing.as_mut().map_or(0, |it| it.hands(&worked, now));
+        let hands = if self.is_forced { shares.len() } else { hands };
         node.set_spread(hands > 0);
         if self.team.hands.swap(hands, SeqCst) != hands {
             (0..shares.len()).for_each(|share| self.wake(share));
