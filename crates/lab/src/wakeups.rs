@@ -23,7 +23,9 @@ use crate::{DeviceNo, Micros, NEVER, SECOND_US, User};
 
 /// A device is quiet once it has been offline for this long, with no wake-up.
 const QUIET_US: Micros = 2 * SECOND_US;
-/// It counts only if it then stays offline for this long, since a connection takes a wake-up's place.
+/// A shorter stay may end before the device has signed in, which leaves its gap running.
+const SIGN_IN_US: Micros = SECOND_US;
+/// A device counts only if it stays offline for this long, since a connection takes a wake-up's place.
 const STAYS_US: Micros = 5 * SECOND_US;
 
 /// When each device's wake-ups came.
@@ -85,7 +87,10 @@ impl PushService {
             let returns = device.stays.iter().skip(1).map(|it| it.from_us);
             let end_us = record.run.phase_ends_us.last().copied();
             for (stay, return_us) in device.stays.iter().zip(returns.chain(end_us)) {
-                let Some(left_us) = stay.until_us else { continue };
+                let Some(left_us) = stay.until_us.filter(|it| *it >= stay.from_us + SIGN_IN_US)
+                else {
+                    continue;
+                };
                 let later = sends.iter().filter(|it| it.begun_us >= left_us + QUIET_US);
                 let first = later.filter_map(|it| Some((it.saved_us?, it.begun_us))).min();
                 let post_us = posts.iter().copied().find(|it| *it >= left_us).unwrap_or(NEVER);
