@@ -19,6 +19,25 @@ The conversation's leader passes new messages to the leaders of the readers' sha
 | An alert for the removed device | It would tell an owner whose phone a thief has removed | None, since wake-ups are to stop with the removal. It would also tell a thief when to answer. |
 | Where previews' keys are | IndexedDB | A file. Chromium's databases [keep what is deleted](model-review-phones.md#notifications-that-outlast-the-device). |
 
+## Speed and cost
+
+The goal is a p99 under 2 s for a quiet device's first wake-up, for under 10% more CPU at the peak. These are two runs of
+`lanternpost-lab run workloads/mix.toml --real-share 0.01 --wakeups 1` at `115d4521`, with three nodes on a busy machine. That is a quarter of the peak.
+
+| Run | Samples | p50 | p99 |
+|---|---|---|---|
+| Under a profiler; void, since the generator lagged | 1,017 | 315 ms | 9.7 s |
+| Valid | 767 | 280 ms | 503 ms |
+
+The second run had two samples over 1 s. Both devices had been online for under 4 ms, too briefly to sign in, so their gaps were still running.
+The lab now leaves out stays under a second. The first run's slow samples were not looked at, and we only suppose that they had the same cause.
+
+In the first run, at 900 wake-ups a second, the thread that posts took 2.5% of the nodes' CPU, or 95 µs for each, and the deciding functions about 0.5%.
+That leaves out the shards' reads and the frames between nodes, and the stub needs no TLS. No run with `--wakeups 0` was compared, and none was at the whole peak.
+
+`web-push-native` took 193 µs to encrypt a wake-up. `ring` takes 44 µs for the key agreement, which is nearly all of the work, so nodes compose RFC 8291 from that.
+The library checks the result in a test, and decrypts on the command line.
+
 ## What went wrong
 
 - The first relay sent each message once. In the simulator, one of ten failovers lost the wake-up, which had gone to a leader that was already cut off. A new leader is now told the last 1.5 s again, so a wake-up can come twice.
