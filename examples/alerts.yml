@@ -58,6 +58,13 @@ groups:
           severity: critical
         annotations:
           summary: No backup follows this cluster.
+      - alert: LanternpostFilesAtRisk
+        expr: lanternpost_files_short_shards + lanternpost_files_lost_pieces + lanternpost_files_refused > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: A node lacks pieces of files, or has no room for them. See `cluster status`.
       - alert: LanternpostBackupBehind
         expr: min by (job) (lanternpost_backup_age_seconds and lanternpost_backup_followed == 1) > 2
         for: 1m

@@ -52,6 +52,15 @@ and a later restore may bring that history back.
 If a cut waited for its files, a removal would wait behind a video, and more texts would be lost with the cluster. A message
 without its file is still more than no message. So cuts don't wait, and the follower copies pieces beside them.
 
+## Tests
+
+The simulator's mode `files` passed seeds 40 to 1,539. Its first 760 seeds had 20 failures, all of the check itself: the story's `trust-disk`
+closed the connection of the final fetch. The check now begins after that.
+
+Two rules were broken on purpose: the majority, and the wait before a former home deletes. A scripted test caught each, and 40 random stories caught
+neither. The homes fetch small pieces within milliseconds, so the stories rarely meet that window. The stories now also count copies at each step, which still
+did not catch the first in 40 seeds.
+
 ## What is left
 
 - A restore from a following backup can bring back one of the last messages without its file.

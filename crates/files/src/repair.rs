@@ -134,7 +134,7 @@ impl FileService {
             let by_tries = |home: &mut Home| home.wanted.iter().map(|it| (*it.1, *it.0)).collect();
             let mut wanted: Vec<_> = self.edit(stay, by_tries).unwrap_or_default();
             wanted.sort_unstable();
-            wanted.truncate(TURN_PIECES);
+            wanted.truncate(if self.state().is_full { 1 } else { TURN_PIECES });
             let fetches = stream::iter(wanted).map(|(_, name)| self.fetch(stay, name));
             let settled: Vec<_> = fetches.buffer_unordered(COPIES).collect().await;
             if !settled.contains(&true) {

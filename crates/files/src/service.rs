@@ -44,6 +44,8 @@ pub struct FileStatus {
     pub handing_over: usize,
     /// How many pieces it has found that no node has.
     pub lost: usize,
+    /// Whether its disk refused the last piece, to keep its reserve.
+    pub is_full: bool,
     /// Whether it keeps pieces in a bucket.
     pub has_bucket: bool,
 }
@@ -74,6 +76,8 @@ pub(crate) struct State {
     pub strays: BTreeMap<ShardId, u64>,
     /// The shard whose pieces a hand-over is deleting.
     pub deleting: Option<ShardId>,
+    /// See [`FileStatus::is_full`].
+    pub is_full: bool,
     /// The peers that have yet to answer their last call.
     pub laggards: BTreeSet<NodeId>,
 }
@@ -176,6 +180,7 @@ impl FileService {
             short: short.map(|(shard, _)| *shard).collect(),
             handing_over: state.strays.len(),
             lost: state.homes.values().map(|home| home.lost.len()).sum(),
+            is_full: state.is_full,
             has_bucket,
         }
     }
@@ -202,8 +207,11 @@ impl FileService {
     async fn try_answer(&self, call: Call) -> io::Result<Reply> {
         Ok(match call {
             Call::Put(name, bytes) => {
-                self.on_disk(move |disk| disk.write(&name, &bytes)).await?;
+                let written = self.on_disk(move |disk| disk.write(&name, &bytes)).await;
                 let mut state = self.state();
+                state.is_full =
+                    written.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::StorageFull);
+                written?;
                 if !self.belongs_here(name.shard, &state) {
                     *state.strays.entry(name.shard).or_default() += 1;
                     self.changed.notify_waiters();

@@ -125,11 +125,16 @@ impl NodeStatus {
     }
 
     fn file_problems(&self) -> impl Iterator<Item = String> {
-        let FileStatus { short, handing_over, lost, .. } =
+        let FileStatus { short, handing_over, lost, is_full, .. } =
             self.files().cloned().unwrap_or_default();
         let all = [
             (short.len(), format!("it is fetching the files of {} shards", short.len())),
             (handing_over, format!("it is handing over the files of {handing_over} shards")),
+            (
+                is_full.into(),
+                "it takes no files, since its disk is down to the reserve; make room or add nodes"
+                    .into(),
+            ),
             (lost, format!("no node has {lost} pieces of its files")),
         ];
         all.into_iter().filter(|(count, _)| *count > 0).map(|(_, text)| text)

@@ -133,6 +133,24 @@ fn files_move_to_garage_and_outlast_its_death_and_a_restore() {
 }
 
 #[test]
+#[ignore = "it needs the program `garage`, which .ci/run installs"]
+fn an_abandoned_upload_is_deleted_from_garage() {
+    let (garage, mut cluster) = (Garage::new(), Cluster::new(1));
+    restart_with(&mut cluster, &[0], &garage.s3);
+    let mut uploader = Uploader::sign_up(&cluster);
+    uploader.upload(&cluster, 0).unwrap();
+    uploader.send(&cluster, 0).unwrap();
+    let holds = |count| {
+        let info = garage.run("bucket info files").unwrap();
+        info.lines().any(|line| line.split_whitespace().eq(["Objects:", count]))
+    };
+    wait_until("Garage has counted the pieces", || holds("4"));
+    cluster.jump_clock(0, 2 * lanternpost_wire::limits::UPLOAD_LIFE_MS as i64).unwrap();
+    wait_until("the unsent ones are gone", || holds("2"));
+    uploader.check(&cluster, 0).unwrap();
+}
+
+#[test]
 fn a_node_does_not_start_without_the_buckets_credentials() {
     let mut cluster = Cluster::new(1);
     let credentials = cluster.dir().join("credentials");

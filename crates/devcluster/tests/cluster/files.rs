@@ -100,6 +100,7 @@ fn texts_go_on_when_files_reach_their_limit_or_the_disks_reserve() {
         matches!(refusal, Err(Failure::Unavailable { why: Outage::DiskFull, .. })),
         "{refusal:?}"
     );
+    assert!(cluster.status_from(1).to_string().contains("down to the reserve"));
     uploader.say(&cluster, 0, None);
     uploader.check(&cluster, 0).unwrap();
 }

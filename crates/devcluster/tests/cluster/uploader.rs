@@ -112,8 +112,8 @@ impl Uploader {
         self.append(cluster, node, body, file);
     }
 
-    /// Saves a file of two pieces, the first of which is as large as any.
-    pub fn send(&mut self, cluster: &Cluster, node: usize) -> Result<(), Failure> {
+    /// Uploads a file of two pieces, the first of which is as large as any.
+    pub fn upload(&self, cluster: &Cluster, node: usize) -> Result<(FileId, Vec<Bytes>), Failure> {
         let bytes = [lanternpost_wire::limits::MAX_PIECE_BYTES, 1000].map(|length| {
             let mut piece = vec![0; length];
             rand::rng().fill_bytes(&mut piece);
@@ -128,8 +128,13 @@ impl Uploader {
             let ciphertext = bytes[index as usize].clone();
             self.ask(cluster, node, Request::PutPiece { chat, file, index, ciphertext })?;
         }
+        Ok((file, bytes.into()))
+    }
+
+    pub fn send(&mut self, cluster: &Cluster, node: usize) -> Result<(), Failure> {
+        let (file, pieces) = self.upload(cluster, node)?;
         self.say(cluster, node, Some(file));
-        self.saved.push((file, bytes.into()));
+        self.saved.push((file, pieces));
         Ok(())
     }
 
