@@ -27,6 +27,7 @@ struct Inner {
     last_synced: Option<Contents>,
     fault: Option<DiskError>,
     is_hung: bool,
+    compacts_for_ever: bool,
     free_bytes: Option<u64>,
     /// Damaged data has been set aside, and takes all but a little of the space.
     holds_damaged: bool,
@@ -112,6 +113,11 @@ impl MemoryDisk {
     /// Has the disk report this much free space, or plenty. Writes work all the same.
     pub fn set_free_bytes(&self, free_bytes: Option<u64>) {
         self.lock().free_bytes = free_bytes;
+    }
+
+    /// From now on compaction always has another step to do, as under heavy writes.
+    pub fn compact_for_ever(&self) {
+        self.lock().compacts_for_ever = true;
     }
 
     /// Hangs the disk, or lets it go on. A simulator holds back each job that writes to a hung disk.
@@ -322,7 +328,7 @@ impl StateStore for MemoryDisk {
     }
 
     fn compact(&self) -> Result<bool, DiskError> {
-        Ok(false)
+        Ok(self.lock().compacts_for_ever)
     }
 
     fn slots(&self) -> Result<Vec<Slot>, DiskError> {

@@ -53,7 +53,10 @@ pub(super) struct Storage {
     state_since_ms: Option<u64>,
     /// How many of the chores go before the next flush.
     chores_due: usize,
-    bulk_is_busy: bool,
+    /// When the bulk lane's work began, if any is out.
+    bulk_since_ms: Option<u64>,
+    /// Until then, copies go before compaction.
+    copies_first_until_ms: u64,
     /// Old log is read for one replica of a share at a time, which leaves the other readers to commands.
     reading_old_log: Vec<ShardId>,
     must_compact: bool,
@@ -408,13 +411,11 @@ impl<M: Machine> RaftHost<M> {
 
     pub fn start_jobs(&mut self, cx: &mut Context<M>) {
         let now_ms = cx.now_ms;
-        if !self.storage.bulk_is_busy {
-            let must_compact = self.storage.room_bytes > 0 && take(&mut self.storage.must_compact);
-            if let Some(work) = must_compact.then_some(Work::Compact).or_else(|| self.next_read(cx))
-            {
-                self.storage.bulk_is_busy = true;
-                cx.shared.start(work);
-            }
+        if self.storage.bulk_since_ms.is_none()
+            && let Some(work) = self.next_bulk_work(cx)
+        {
+            self.storage.bulk_since_ms = Some(cx.now_ms);
+            cx.shared.start(work);
         }
         self.read_old_log(cx);
         self.advance_flush(cx);
@@ -435,6 +436,15 @@ impl<M: Machine> RaftHost<M> {
                 cx.shared.start(Work::OldLog(shard, wanted));
             }
         }
+    }
+
+    /// Under heavy writes compaction is never done. So copies get the lane for as long as its last step had it.
+    fn next_bulk_work(&mut self, cx: &mut Context<M>) -> Option<Work> {
+        let is_copying = self.copies.is_active() || self.partials.is_active();
+        let yields = is_copying && cx.now_ms < self.storage.copies_first_until_ms;
+        let compacts =
+            !yields && self.storage.room_bytes > 0 && take(&mut self.storage.must_compact);
+        compacts.then_some(Work::Compact).or_else(|| self.next_read(cx))
     }
 
     fn advance_flush(&mut self, cx: &mut Context<M>) {
@@ -511,8 +521,11 @@ impl<M: Machine> RaftHost<M> {
             Outcome::Answer(..)
             | Outcome::Receive(..)
             | Outcome::Supply(..)
-            | Outcome::Scrub(_)
-            | Outcome::Compact(_) => self.storage.bulk_is_busy = false,
+            | Outcome::Scrub(_) => self.storage.bulk_since_ms = None,
+            Outcome::Compact(_) => {
+                let took_ms = self.storage.bulk_since_ms.take().map_or(0, |it| cx.now_ms - it);
+                self.storage.copies_first_until_ms = cx.now_ms + took_ms;
+            }
             Outcome::Space(_) => self.storage.state_since_ms = None,
             _ => (self.storage.state_since_ms, self.storage.must_compact) = (None, true),
         }

@@ -181,6 +181,20 @@ fn a_copy_resumes_after_its_receiver_has_failed_to_read() {
 }
 
 #[test]
+fn a_copy_ends_although_compaction_never_does() {
+    let mut world = World::serving(1, 3, 1, 3);
+    (1..=3).for_each(|id| world.node(id).disk.compact_for_ever());
+    write(&mut world, 10_000_000);
+    let wiped = a_follower(&mut world);
+    world.kill(wiped);
+    world.node(wiped).disk = MemoryDisk::new();
+    world.node(wiped).disk.compact_for_ever();
+    world.start(wiped);
+    world.settle();
+    assert!(copied(&mut world) > 5_000_000, "it caught up without a copy");
+}
+
+#[test]
 fn copies_end_however_low_their_rate_is() {
     let mut world = World::new(1, 3, 8, 3);
     (world.command_bytes, world.config.tuning.copy_bytes_per_s) = (COMMAND_BYTES as usize, 30_000);
