@@ -80,7 +80,7 @@ for one to two sweeps, and no message changed.
 
 ## The design for cores
 
-None of this is built.
+This was the plan. [A hub and cores](a-hub-and-cores.md) and [spreading the shards](spreading-the-shards.md) say what was built instead.
 
 | Each core | Once for the node |
 |---|---|

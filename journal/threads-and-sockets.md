@@ -1,5 +1,7 @@
 # Which thread does what in a node
 
+The layout below gave way to [a hub and cores](a-hub-and-cores.md).
+
 ## The problem
 A message crosses four links and waits for two disks, and a node holds up to 250,000 connections that
 are nearly all idle. On the virtual machines used here, putting a thread to sleep and waking it costs

@@ -112,7 +112,7 @@ impl Shared {
 
     pub fn ring(&self, thread: usize) {
         match thread {
-            HUB => self.core.ring(),
+            HUB => self.hub.ring(),
             _ => self.crew.bells[thread - 1].ring(),
         }
     }

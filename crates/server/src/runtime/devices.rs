@@ -110,7 +110,7 @@ impl Device {
         &mut self,
         (batch, calls): (&mut Batch, &mut Vec<Parsed>),
         (now_ms, signatures_per_s): (u64, u32),
-        core_seen_ms: u64,
+        hub_seen_ms: u64,
         mut visit: Visit,
     ) -> Result<bool, Denial> {
         let mut at = 0;
@@ -124,7 +124,7 @@ impl Device {
                     } else if !call.is_ping() {
                         self.seat.set_standby(false);
                     }
-                    if call.is_ping() && self.pings.skips_core(now_ms, core_seen_ms) {
+                    if call.is_ping() && self.pings.skips_core(now_ms, hub_seen_ms) {
                         let pong = FromNode::Answer { id: call.id(), result: Ok(Answer::Done) };
                         self.stream.push(BINARY, encode(&pong));
                     } else if let Some(failure) = visit.refusal(&call) {
@@ -471,13 +471,13 @@ impl Sockets {
                 device.stream.inbound = Vec::new();
                 Ok(false)
             } else {
-                let Shared { started, settings, core_seen_ms, .. } = &*self.shared;
+                let Shared { started, settings, hub_seen_ms, .. } = &*self.shared;
                 let [now_ms, waited_ms] =
                     [*started, since].map(|at| (self.now - at).as_millis() as u64);
                 let visit = self.door.visit(now_ms, waited_ms, is_full);
                 let rate = (now_ms, settings.load.account_signatures_per_s);
                 device.gate.set_active(self.core.active_version());
-                device.parse((&mut self.batch, calls), rate, core_seen_ms.load(Relaxed), visit)
+                device.parse((&mut self.batch, calls), rate, hub_seen_ms.load(Relaxed), visit)
             };
             if read.is_err() {
                 self.remove(slot);

@@ -101,7 +101,7 @@ impl Driver {
         let (mut pace, mut round) = (Pace::new(tend_at), Duration::ZERO);
         let mut staffing = Staffing::new(self.shared.crew.cores(), tend_at);
         loop {
-            self.shared.core.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
+            self.shared.hub.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
             let now = Instant::now();
             events
                 .iter()
@@ -114,7 +114,7 @@ impl Driver {
             if now >= tend_at {
                 tend_at = now + TEND_EVERY;
                 self.shared
-                    .core_seen_ms
+                    .hub_seen_ms
                     .store((now - self.shared.started).as_millis() as u64, Relaxed);
                 self.links.judge_rivals(&mut self.node, self.poll.registry(), now);
                 if self.links.is_refused(now) {
@@ -133,6 +133,7 @@ impl Driver {
                 self.shared.set_hands(staffing.hands(&worked, now));
                 self.links.tend(&mut self.node, now);
                 self.shared.standing.note_fences(&self.node);
+                pace.note(worked.iter().sum());
                 round = pace.round(self.node.stats().saved, now);
                 self.node.host_mut().set_busy(pace.is_saturated());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
@@ -151,7 +152,6 @@ impl Driver {
             let again = self.carry_out(now)? || self.links.has_unread();
             self.shared.counters.core_rounds.record(taken_in.elapsed());
             let done = self.shift.give_out(now);
-            pace.note(done - now);
             let due_in =
                 self.shared.until(self.node.wake_at_ms(), done).min(self.shift.due_in(done));
             let dues = self.links.write_at().into_iter().chain(self.bad_link.due_at());

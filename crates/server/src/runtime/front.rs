@@ -188,7 +188,7 @@ async fn greet(
             let (socket, tls) = tls.into_inner();
             let stream = Stream::new(socket, tls, Vec::new())?.closing_first(shared.peers_fd);
             if let Some(link) = shared.halves.join(peer, number, stream) {
-                shared.core.send(Input::Link(peer, Box::new(link)));
+                shared.hub.send(Input::Link(peer, Box::new(link)));
             }
         }
         Some(FILES_PROTOCOL) => {
@@ -319,20 +319,20 @@ impl Dialler {
     pub fn dial(&self, peer: NodeId, addr: String) {
         let dialler = self.clone();
         self.front.spawn(async move {
-            let core = &dialler.shared.core;
+            let hub = &dialler.shared.hub;
             match timeout(DIAL_TIMEOUT, dialler.open(peer, &addr))
                 .await
                 .map_err(io::Error::from)
                 .flatten()
             {
-                Ok(Some(link)) => core.send(Input::Link(peer, Box::new(link))),
+                Ok(Some(link)) => hub.send(Input::Link(peer, Box::new(link))),
                 // No more dials to this peer: the stop is under way.
                 Ok(None) => {
                     tracing::error!(
                         "node {peer} says that this node has been removed from the cluster, so it stops; \
                          to use this machine again, give it a new token and an empty folder"
                     );
-                    return core.send(Input::Stop);
+                    return hub.send(Input::Stop);
                 }
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     let other_version =
@@ -347,7 +347,7 @@ impl Dialler {
                 }
                 Err(error) => tracing::debug!("can't reach node {peer} at {addr}: {error}"),
             }
-            core.send(Input::DialEnded(peer));
+            hub.send(Input::DialEnded(peer));
         });
     }
 

@@ -89,7 +89,7 @@ const MOST_CORES: usize = 8;
 struct Shared {
     settings: Settings,
     started: Instant,
-    core: Mailbox<Input>,
+    hub: Mailbox<Input>,
     crew: crew::Crew,
     /// Devices' unfinished frames in and unsent frames out.
     held_bytes: AtomicUsize,
@@ -107,9 +107,9 @@ struct Shared {
     stopping: AtomicBool,
     /// Whether a health check has seen all its replicas vote since it started.
     has_caught_up: AtomicBool,
-    /// When the core last showed that it runs, counted from `started`.
-    core_seen_ms: AtomicU64,
-    /// The least time between two of the core's rounds.
+    /// When the hub last showed that it runs, counted from `started`.
+    hub_seen_ms: AtomicU64,
+    /// The least time between two of a thread's rounds.
     round_us: AtomicU64,
     faults: watch::Sender<Faults>,
     offsets: clock::Offsets,
@@ -166,13 +166,13 @@ fn serve(dir: &Path) -> Result<()> {
     };
     let (node, cores) = open::node(dir, &settings, cores)?;
 
-    let (core, core_poll) = Mailbox::new()?;
+    let (hub, hub_poll) = Mailbox::new()?;
     let (crew, polls) = crew::Crew::new(cores.len())?;
     let faults = settings.faults.as_deref().map(Faults::load).transpose()?.unwrap_or_default();
     let shared = Arc::new(Shared {
         settings,
         started: Instant::now(),
-        core,
+        hub,
         crew,
         held_bytes: AtomicUsize::new(0),
         seats: seats::Seats::new(seats),
@@ -184,7 +184,7 @@ fn serve(dir: &Path) -> Result<()> {
         is_signalled: AtomicBool::new(false),
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),
-        core_seen_ms: AtomicU64::new(0),
+        hub_seen_ms: AtomicU64::new(0),
         round_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),
         offsets: Default::default(),
@@ -211,7 +211,7 @@ fn serve(dir: &Path) -> Result<()> {
     let me = &shared.settings.node;
     tracing::info!("node {} ({}) has room for {seats} devices", me.id, me.name);
 
-    let driver = Driver::new(shared.clone(), node, core_poll, workers, dialler)?;
+    let driver = Driver::new(shared.clone(), node, hub_poll, workers, dialler)?;
     let hub = std::thread::Builder::new().name("hub".into()).spawn(|| driver.run())?;
     let result = hub.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the hub thread panicked")));
     drop(_entered);

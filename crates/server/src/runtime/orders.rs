@@ -72,7 +72,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
         }
         Order::Change(change) => {
             let (answer, answered) = oneshot::channel();
-            shared.core.send(Input::Change(change, answer));
+            shared.hub.send(Input::Change(change, answer));
             answered.await??;
         }
         Order::Backup(ask) => backup.ask(shared, ask).await?,
@@ -128,7 +128,7 @@ pub(super) async fn visit<R: Send + 'static>(
     look: impl FnOnce(&mut Node) -> R + Send + 'static,
 ) -> Result<R> {
     let (answer, answered) = oneshot::channel();
-    shared.core.send(Input::Visit(Box::new(|node| drop(answer.send(look(node))))));
+    shared.hub.send(Input::Visit(Box::new(|node| drop(answer.send(look(node))))));
     Ok(answered.await?)
 }
 

@@ -14,8 +14,13 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Below this many entries a second, rounds would be too empty to save anything.
-const QUIET_PER_S: f64 = 1_000.0;
-/// The core's round is at its longest from this many, if it also works for this share of its time.
+const QUIET_PER_S: f64 = 200.0;
+/// Up to this many, work that shares few wake-ups takes a longer round to gather. That round grows as
+/// the node's work goes from the first of these shares of one thread's time to the second.
+const SPARSE_PER_S: f64 = 1_000.0;
+const SPARSE_SHARES: (f64, f64) = (0.25, 0.4);
+const SPARSE_ROUND: Duration = Duration::from_millis(1);
+/// The usual round is at its longest from this many, if the node also works for this share.
 const BUSY_PER_S: f64 = 2_500.0;
 const BUSY_SHARE: f64 = 0.33;
 const LONGEST_ROUND: Duration = Duration::from_micros(600);
@@ -96,7 +101,7 @@ impl Pace {
         }
     }
 
-    /// The core has worked for this long.
+    /// The hub and the cores have worked for this long.
     pub fn note(&mut self, worked: Duration) {
         self.worked += worked;
     }
@@ -116,8 +121,11 @@ impl Pace {
         let before = std::mem::replace(&mut self.cpu, thread_cpu());
         self.cpu_share =
             blend(self.cpu_share, self.cpu.saturating_sub(before).as_secs_f64(), passed);
-        let by_rate = (self.per_s - QUIET_PER_S) / (BUSY_PER_S - QUIET_PER_S);
-        LONGEST_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE).clamp(0.0, 1.0))
+        let by_rate = ((self.per_s - SPARSE_PER_S) / (BUSY_PER_S - SPARSE_PER_S)).clamp(0.0, 1.0);
+        let (from, to) = SPARSE_SHARES;
+        let need = ((self.busy - from) / (to - from)).min(self.per_s / QUIET_PER_S - 1.0);
+        let sparse = SPARSE_ROUND.mul_f64(need.clamp(0.0, 1.0 - by_rate));
+        LONGEST_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE)) + sparse
     }
 }
 
@@ -168,7 +176,9 @@ mod tests {
             (0..ms / 50).map(step).fold(Duration::ZERO, |_, round| round)
         };
         assert_eq!(round_after(50, 5_000, 1.0), Duration::ZERO);
-        assert_eq!(round_after(5_000, 900, 1.0), Duration::ZERO);
+        assert_eq!(round_after(5_000, 180, 1.0), Duration::ZERO);
+        assert_eq!(round_after(5_000, 900, 0.2), Duration::ZERO);
+        assert_eq!(round_after(5_000, 420, 0.5), SPARSE_ROUND);
         assert_eq!(round_after(1_000, 3_000, 1.0), LONGEST_ROUND);
         let at_ease = round_after(5_000, 3_000, BUSY_SHARE / 2.0);
         assert_eq!(at_ease.as_micros(), LONGEST_ROUND.as_micros() / 2);

@@ -17,9 +17,9 @@ pub(super) struct Pings {
 
 impl Pings {
     /// Whether the ping that comes at `now_ms` is answered on the spot.
-    pub fn skips_core(&mut self, now_ms: u64, core_seen_ms: u64) -> bool {
+    pub fn skips_core(&mut self, now_ms: u64, hub_seen_ms: u64) -> bool {
         let is_idle = now_ms >= std::mem::replace(&mut self.next_ms, now_ms + LEAST_GAP_MS);
-        is_idle && now_ms < core_seen_ms + CORE_QUIET_MS
+        is_idle && now_ms < hub_seen_ms + CORE_QUIET_MS
     }
 
     /// Whether the bytes that have just come earn a pong. The device's own ping is behind its frame.

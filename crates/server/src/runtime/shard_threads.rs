@@ -90,7 +90,7 @@ impl Team {
                 }
             }
             if wakes_hub {
-                shared.core.ring();
+                shared.hub.ring();
             }
             self.worked_us[thread].fetch_add(began.elapsed().as_micros() as u64, SeqCst);
         }

@@ -66,6 +66,6 @@ fn finish(shared: &Shared, WakeupJob { wakeup, to }: WakeupJob, fate: WakeupFate
     if is_taken { &counters.wakeups } else { &counters.failed_wakeups }.fetch_add(1, Relaxed);
     // The node has nothing to do about the usual case.
     if !is_taken || wakeup == Wakeup::Alert {
-        shared.core.send(Input::Visit(Box::new(move |node| node.wakeup_done(to, fate))));
+        shared.hub.send(Input::Visit(Box::new(move |node| node.wakeup_done(to, fate))));
     }
 }

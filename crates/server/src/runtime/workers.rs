@@ -87,7 +87,7 @@ fn pool<J: Send + 'static>(
         process::spawn(name, move || {
             process::yield_cpu(niceness);
             loop {
-                shared.core.send(work(&shared, jobs.pop()));
+                shared.hub.send(work(&shared, jobs.pop()));
             }
         })?;
     }
