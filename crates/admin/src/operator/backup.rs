@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternpost_crypto::Hash;
-use lanternpost_node::backup::{Action, Answer, Ask, Catalog, Follower, Goal, Pin, Point, Reader};
+use lanternpost_node::backup::{
+    Action, Answer, Ask, Catalog, Follower, Goal, Pin, Point, Reader, answer_limit_ms,
+};
 use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_server::control::{Order, Reply};
 use lanternpost_server::counter::BOOT_ID;
@@ -23,11 +25,10 @@ use crate::archive::{
     Backup, BackupSummary, CopyError, CopyFiles, NewCopy, Writer, read_chunk, write_chunk,
 };
 
-/// How long a node may take to answer before its connection is given up. Rounds don't wait so long.
-/// It is below the time that a rebooted node waits for the follower.
-const ASK_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a single backup goes on while nothing comes of it.
+/// How long a single backup goes on while nothing comes of it. The time of this many of the slowest
+/// answer is added, since a round takes two, and the first rounds only show how long to wait.
 const STUCK: Duration = Duration::from_secs(30);
+const STUCK_ANSWERS: u32 = 6;
 
 /// What a backup tells its caller.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +56,7 @@ pub enum BackupEvent {
 }
 
 enum Input {
-    Answered(NodeId, Result<Answer>),
+    Answered(NodeId, Result<Answer>, Duration),
     Pinned(NodeId, Pin),
     Copied { node: NodeId, copy: u64, files: Result<CopyFiles, CopyError> },
 }
@@ -76,6 +77,7 @@ struct Driver<'a> {
     /// When a copy last ended well or the log grew, and when there last was a whole cut.
     moved: Instant,
     cut: Instant,
+    slowest_answer: Duration,
     last_error: Option<anyhow::Error>,
     tell: &'a mut dyn FnMut(BackupEvent) -> Result<()>,
 }
@@ -146,6 +148,7 @@ impl Operator {
             copying: 0,
             moved: started,
             cut: started,
+            slowest_answer: Duration::ZERO,
             last_error: None,
             tell,
         };
@@ -169,7 +172,8 @@ impl Operator {
                 driver.awaits_files = None;
                 (driver.tell)(BackupEvent::Ready)?;
             }
-            let is_stuck = driver.copying == 0 && driver.moved.elapsed() >= STUCK;
+            let patience = STUCK + STUCK_ANSWERS * driver.slowest_answer;
+            let is_stuck = driver.copying == 0 && driver.moved.elapsed() >= patience;
             if goal == Goal::Once && is_stuck {
                 bail!(
                     "the backup is unfinished, since {}; run it again to go on",
@@ -195,7 +199,7 @@ impl Operator {
             }
             let rest = Duration::from_millis(driver.follower.wake_at_ms().saturating_sub(now_ms()));
             for input in arrivals.recv_timeout(rest).into_iter().chain(arrivals.try_iter()) {
-                driver.take(input)?;
+                driver.take(input, now_ms())?;
             }
         }
     }
@@ -263,13 +267,14 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn take(&mut self, input: Input) -> Result<()> {
+    fn take(&mut self, input: Input, now_ms: u64) -> Result<()> {
         match input {
-            Input::Answered(node, Ok(answer)) => {
+            Input::Answered(node, Ok(answer), took) => {
+                self.slowest_answer = took.max(self.slowest_answer);
                 self.pieces.iter().for_each(|it| it.set_node(node, Some(self.address(node))));
-                self.follower.answered(node, answer)
+                self.follower.answered(node, answer, now_ms)
             }
-            Input::Answered(node, Err(error)) => {
+            Input::Answered(node, Err(error), _) => {
                 self.pieces.iter().for_each(|it| it.set_node(node, None));
                 self.follower.unanswered(node);
                 self.last_error = Some(error.context(format!("node {node}")));
@@ -371,16 +376,22 @@ fn start_asker(
     let (asker, asks) = mpsc::channel::<(String, Ask)>();
     std::thread::spawn(move || {
         let mut kept: Option<Line> = None;
+        let mut took = Duration::ZERO;
         for (addr, ask) in asks {
-            let line = kept.take().map_or_else(|| Line::open(tls.clone(), &addr, ASK_TIMEOUT), Ok);
+            // For a node that was prompt, this is below the time that it waits for the follower after a reboot.
+            let limit = Duration::from_millis(answer_limit_ms(took.as_millis() as u64));
+            let line = kept.take().map_or_else(|| Line::open(tls.clone(), &addr, limit), Ok);
+            let asked = Instant::now();
             let answer = line.and_then(|mut line| {
+                line.stream.get_ref().sock.set_read_timeout(Some(limit))?;
                 line.ask(&Order::Backup(ask))?;
                 let chunk = read_chunk(&mut line.stream)?.unwrap_or_default();
                 let answer = cbor::from_slice(&chunk).context("its answer makes no sense")?;
                 kept = Some(line);
                 Ok(answer)
             });
-            inputs.send(Input::Answered(node, answer)).ok();
+            took = asked.elapsed();
+            inputs.send(Input::Answered(node, answer, took)).ok();
         }
     });
     asker

@@ -21,8 +21,8 @@ const ROUND_MS: u64 = 200;
 /// A round waits for a node three times as long as half the nodes took, within these bounds.
 const LEAST_PATIENCE_MS: u64 = 300;
 const MOST_PATIENCE_MS: u64 = 2_000;
-/// How long it waits for a node whose answers come, but too late for that.
-const LATE_PATIENCE_MS: u64 = 5_000;
+/// The bounds for a node whose answers come, but too late for that. Nodes forget a round after a minute.
+const LATE_PATIENCE_MS: (u64, u64) = (5_000, 25_000);
 /// How long a shard's log must be out of reach before the shard is copied again.
 const STRANDED_MS: u64 = 1_000;
 /// How long cuts wait for a shard to find a leader, before they go on without it.
@@ -30,6 +30,11 @@ const FAILOVER_MS: u64 = 700;
 /// A copy that only shortens the log reads all of its shard, and all shards fall due together. So only one
 /// node in this many sends such a copy at a time. See `journal/full-size.md`.
 const NODES_PER_FRESH_COPY: usize = 24;
+
+/// How long to wait for a node's answer, if its last one took `took_ms`.
+pub fn answer_limit_ms(took_ms: u64) -> u64 {
+    (took_ms + took_ms / 2).clamp(LATE_PATIENCE_MS.0, LATE_PATIENCE_MS.1)
+}
 
 /// How long a backup goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,10 +98,10 @@ pub struct Follower {
     on_disk: Catalog,
     nodes: BTreeMap<NodeId, String>,
     nodes_version: u64,
-    /// Nodes that owe an answer, perhaps to an earlier round.
-    busy: BTreeSet<NodeId>,
-    /// Nodes that have answered after their round, while a shard was short of notes.
-    late: BTreeSet<NodeId>,
+    /// Nodes that owe an answer, perhaps to an earlier round, each with when it was asked.
+    busy: BTreeMap<NodeId, u64>,
+    /// Nodes that have answered after their round, while a shard was short of notes. Each has how long that took.
+    late: BTreeMap<NodeId, u64>,
     /// The shard and the number of the copy that each node is sending.
     copying: BTreeMap<NodeId, (ShardId, u64)>,
     /// The number of each shard's latest copy of this run, whole or not.
@@ -173,8 +178,8 @@ impl Follower {
             on_disk,
             nodes,
             nodes_version: 0,
-            busy: BTreeSet::new(),
-            late: BTreeSet::new(),
+            busy: BTreeMap::new(),
+            late: BTreeMap::new(),
             copying: BTreeMap::new(),
             tried: BTreeMap::new(),
             lacking: BTreeSet::new(),
@@ -230,7 +235,8 @@ impl Follower {
     /// When [`Follower::next_action`] is due if nothing else happens.
     pub fn wake_at_ms(&self) -> u64 {
         let Round { awaited, phase_ms, deadline_ms, .. } = &self.round;
-        if awaited.is_disjoint(&self.late) { *deadline_ms } else { phase_ms + LATE_PATIENCE_MS }
+        let took_ms = awaited.iter().filter_map(|node| self.late.get(node)).max();
+        took_ms.map_or(*deadline_ms, |took_ms| phase_ms + answer_limit_ms(*took_ms))
     }
 
     /// The next thing to do. `now_ms` is on any clock that never goes back.
@@ -243,7 +249,7 @@ impl Follower {
             round.deadline_ms = round.deadline_ms.min(end_ms);
         }
         if round.phase == Phase::Fetching && now_ms < round.began_ms + LEAST_PATIENCE_MS {
-            self.late.retain(|node| !round.steady.contains(node));
+            self.late.retain(|node, _| !round.steady.contains(node));
         }
         if self.actions.is_empty() && self.wake_at_ms() <= now_ms {
             match self.round.phase {
@@ -257,11 +263,12 @@ impl Follower {
     }
 
     /// Takes a node's answer.
-    pub fn answered(&mut self, node: NodeId, answer: Answer) {
+    pub fn answered(&mut self, node: NodeId, answer: Answer, now_ms: u64) {
+        let took_ms = self.busy.get(&node).map_or(0, |asked_ms| now_ms - asked_ms);
         let is_awaited = self.round.awaited.contains(&node);
         self.unanswered(node);
         if !is_awaited && !self.leaderless.is_empty() {
-            self.late.insert(node);
+            self.late.insert(node, took_ms);
         }
         match answer {
             Answer::Marked(note) if is_awaited => self.take_note(node, note),
@@ -326,7 +333,7 @@ impl Follower {
             version: self.version,
             era: self.catalog.era,
         };
-        let idle = self.nodes.keys().filter(|node| !self.busy.contains(node));
+        let idle = self.nodes.keys().filter(|node| !self.busy.contains_key(node));
         let asks = idle.map(|node| (*node, Ask::Mark(marker.clone()))).collect();
         self.begin_phase(Phase::Marking, asks, now_ms);
     }
@@ -337,7 +344,7 @@ impl Follower {
             (phase, now_ms, now_ms + MOST_PATIENCE_MS);
         round.awaited = asks.iter().map(|(node, _)| *node).collect();
         round.asked = asks.len();
-        self.busy.extend(&round.awaited);
+        self.busy.extend(round.awaited.iter().map(|node| (*node, now_ms)));
         self.actions.extend(asks.into_iter().map(|(node, ask)| Action::Ask(node, ask)));
     }
 

@@ -19,7 +19,7 @@ pub use catalog::{Catalog, Head, LogLimit};
 pub(crate) use coverage::{Coverage, Wait};
 pub use coverage::{Lag, STOPPED_MS};
 pub use cut::{Cut, Point, Stretch};
-pub use follower::{Action, Follower, Goal};
+pub use follower::{Action, Follower, Goal, answer_limit_ms};
 use lanternpost_cbor as cbor;
 use lanternpost_replica::{NodeId, Position, ShardId};
 use lanternpost_store::Moment;

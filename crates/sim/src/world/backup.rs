@@ -378,9 +378,10 @@ impl World {
             node,
             |node| node.ask_for_backup(ask),
             move |world, answering| {
+                let now_ms = world.now_ms;
                 let answer = answering.map(|answering| answering.run());
                 world.feed_backup(run, |process| match answer {
-                    Some(answer) => process.follower.answered(node, answer),
+                    Some(answer) => process.follower.answered(node, answer, now_ms),
                     None => process.follower.unanswered(node),
                 });
             },

@@ -703,9 +703,8 @@ fn a_removal_does_not_wait_for_a_followers_earlier_run() {
 }
 
 #[test]
-#[should_panic(expected = "no backup with a node that is 6000 ms away")]
-fn known_issue_a_backup_is_made_although_a_node_takes_over_5_s_to_answer() {
-    for delay_ms in [4_000, 6_000] {
+fn a_backup_is_made_although_a_node_takes_over_5_s_to_answer() {
+    for delay_ms in [4_000, 6_000, 20_000] {
         let mut world = World::with(1, Setup { shards: 3, ..Setup::default() });
         world.run_for(10_000);
         assert!((0..3).any(|shard| world.leader(shard) == Some(3)));

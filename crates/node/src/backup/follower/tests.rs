@@ -92,7 +92,7 @@ fn round_of(
                 });
                 let commits = (0..shards).map(|shard| Commit { shard, ..commit(5, node == 1) });
                 let note = Note { node, round, commits: commits.collect(), cluster };
-                follower.answered(node, Answer::Marked(note));
+                follower.answered(node, Answer::Marked(note), now_ms);
             }
             Action::Ask(node, Ask::Fetch(Fetch { round, .. })) => {
                 let (stretches, lacks, kept_note) =
@@ -100,6 +100,7 @@ fn round_of(
                 follower.answered(
                     node,
                     Answer::Fetched(Fetched { round, kept_note, stretches, lacks }),
+                    now_ms,
                 );
             }
             action => rest.push(action),
