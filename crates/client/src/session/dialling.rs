@@ -78,7 +78,8 @@ impl<T> Session<T> {
         }
         let reached = self.spares.iter().filter(|link| link.is_reached());
         let count = reached.clone().count();
-        let hedge_ms = HEDGE_DIAL_MS * self.nodes.caution() * count.pow(2) as u64;
+        let hedge_ms = HEDGE_DIAL_MS * self.nodes.caution() * count.pow(2) as u64
+            + self.rest_ms().min(CROWDED_MS);
         let gap_ms = HEDGE_DIAL_MS >> self.nodes.swept().saturating_sub(1).min(8);
         let after = |link: &Link| match link.is_reached() {
             true => link.dialled_ms + hedge_ms,
@@ -98,6 +99,13 @@ impl<T> Session<T> {
         let asked = self.calls.oldest_ms().into_iter().chain(active.pinged_ms);
         let asked = asked.filter(|asked_ms| *asked_ms > self.spare_sought_ms);
         let late = |asked_ms: u64| asked_ms.max(active.heard_ms) + LATE_MS + sign_in_ms;
+        // Where every answer is late, a standby is worth its handshake only once a ping is late too.
+        if self.rest_ms() >= CROWDED_MS {
+            return active
+                .pinged_ms
+                .filter(|pinged_ms| *pinged_ms > self.spare_sought_ms)
+                .map(late);
+        }
         Some(asked.map(late).fold(standby_ms, u64::min))
     }
 

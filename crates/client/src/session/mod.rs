@@ -394,10 +394,9 @@ impl<T> Session<T> {
     fn doubt_ms(&self) -> u64 {
         // Until it has signed in, a device has no standby that could tell it to leave.
         match self.active.as_ref().filter(|link| link.is_signing_in && self.patience == 1) {
-            Some(link) => (FIRST_DOUBT_MS + link.handshake_ms).min(DOUBT_MS),
-            None => {
-                DOUBT_MS * self.calls.oldest_ms().map_or(1, |_| SILENCE_PATIENCE).min(self.patience)
-            }
+            Some(link) => (FIRST_DOUBT_MS + link.handshake_ms + self.rest_ms()).min(DOUBT_MS),
+            None if self.calls.oldest_ms().is_none() => DOUBT_MS,
+            None => (DOUBT_MS * self.patience.min(SILENCE_PATIENCE)).max(self.rest_ms()),
         }
     }
 
@@ -425,10 +424,14 @@ impl<T> Session<T> {
 
     fn watch_active(&mut self, now_ms: u64) {
         let Some(link) = &self.active else { return };
-        let Link { id, heard_ms, pinged_ms, progress_ms, .. } = *link;
+        let Link { id, heard_ms, pinged_ms, progress_ms, is_in_frame, .. } = *link;
         let waiting_ms = self.calls.oldest_ms();
         let ping_ms = match waiting_ms {
-            Some(sent_ms) => heard_ms.max(sent_ms) + self.doubt_ms(),
+            Some(sent_ms) => {
+                // A node that speaks and has yet to answer is busy, so the gaps between pings double.
+                let busy_ms = heard_ms.saturating_sub(sent_ms).min(DOUBT_MS * SILENCE_PATIENCE);
+                heard_ms.max(sent_ms) + self.doubt_ms().max(if is_in_frame { 0 } else { busy_ms })
+            }
             None if self.is_unguarded() => heard_ms + UNGUARDED_PING_MS,
             None => heard_ms + self.idle_ping_ms,
         };
