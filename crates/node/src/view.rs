@@ -17,6 +17,7 @@ pub(crate) struct Snapshot {
     liveness: BTreeMap<NodeId, Liveness>,
     slow_nodes: Vec<Slow>,
     distance_ms: u64,
+    patience: u64,
     era: u64,
     active_version: Version,
     backups: Coverage,
@@ -38,6 +39,7 @@ impl Snapshot {
             liveness: nodes.map(|node| (node, host.liveness(node))).collect(),
             slow_nodes: host.slow_nodes().collect(),
             distance_ms: host.distance_ms(),
+            patience: host.patience(),
             era: host.era(),
             active_version: host.active_version(),
             backups: backups.clone(),
@@ -87,6 +89,10 @@ impl<'a> ClusterView<'a> {
 
     pub fn distance_ms(self) -> u64 {
         self.snapshot.distance_ms
+    }
+
+    pub fn patience(self) -> u64 {
+        self.snapshot.patience
     }
 
     pub fn era(self) -> u64 {

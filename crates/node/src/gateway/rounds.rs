@@ -25,6 +25,7 @@ const BUSY_MS: u64 = 500;
 /// The least time between a busy gateway's rounds, for each peer that they ask.
 const GAP_PER_PEER_MS: u64 = 1;
 /// How long a round waits for a node that seems well. Shards that it leaves out are asked one by one.
+/// That is far more work, so a busy node's patience stretches it.
 const PATIENCE_MS: u64 = 400;
 
 /// What a round has found. A shard that is missing needs a barrier of its own.
@@ -182,7 +183,8 @@ impl<W> Rounds<W> {
                 && cluster.liveness(node) == Liveness::Up
                 && (node == links.me || cluster.slow_nodes().all(|slow| slow.node != node))
         };
-        if now_ms < began_ms + PATIENCE_MS && links.nodes().any(is_awaited) {
+        let patience_ms = PATIENCE_MS * cluster.patience();
+        if now_ms < began_ms + patience_ms && links.nodes().any(is_awaited) {
             return None;
         }
         let fresh = self.answers.iter().filter(|(_, (round, _))| *round >= number);

@@ -20,6 +20,8 @@ use crate::{
 
 /// How long work waits for a shard to find a leader: longer than a failover.
 const HOLD_MS: u64 = 800;
+/// Busy nodes take longer even to hand a shard over, so their patience stretches that, up to this.
+const LONGEST_HOLD_MS: u64 = 4_000;
 /// How long work may go unanswered by a node that seems alive.
 const ANSWER_MS: u64 = 5_000;
 /// How long work waits for a slow node that no longer leads its shard.
@@ -268,7 +270,8 @@ impl<W> Router<W> {
         let began_ms = pending.permit.began_ms;
         let waiting_since_ms =
             self.leaderless_since_ms.get(&shard).map_or(began_ms, |&since| since.min(began_ms));
-        let overdue = now_ms >= waiting_since_ms + HOLD_MS;
+        let hold_ms = (HOLD_MS * cluster.patience()).min(LONGEST_HOLD_MS);
+        let overdue = now_ms >= waiting_since_ms + hold_ms;
 
         let (to, barrier) =
             if freshness == Freshness::Any || (overdue && freshness == Freshness::BestEffort) {
@@ -339,6 +342,7 @@ impl Task {
         match &self.work {
             Work::Query(Query::SignIn { .. }, _) => Class::SignIn,
             Work::Query(Query::Moved { .. } | Query::Shards { .. }, _) => Class::Return,
+            _ if self.is_command() => Class::Write,
             _ => Class::Live,
         }
     }

@@ -19,6 +19,7 @@ use crate::{
 };
 
 /// How long a change is kept for followers that come from another source.
+/// It is stretched by the host's patience, since busy nodes fail over later and can least afford a gap.
 const RING_MS: u64 = 3_000;
 
 #[derive(Debug)]
@@ -183,12 +184,12 @@ impl Feed {
     }
 
     /// Moves followers' cursors on, and forgets the oldest changes.
-    pub fn sweep(&mut self, now_ms: u64, most_bytes: usize, links: &mut Links) {
+    pub fn sweep(&mut self, now_ms: u64, patience: u64, most_bytes: usize, links: &mut Links) {
         let counted = std::mem::replace(&mut self.counted_bytes, self.ring_bytes);
         self.common.ring_bytes.fetch_add(self.ring_bytes, Relaxed);
         let all_bytes = self.common.ring_bytes.fetch_sub(counted, Relaxed) - counted;
         let keep_ms = if all_bytes <= most_bytes {
-            RING_MS
+            RING_MS * patience
         } else {
             let fronts = self.shards.values().filter_map(|feed| feed.ring.front());
             let span_ms = fronts.map(|kept| now_ms - kept.at_ms).max().unwrap_or(0);

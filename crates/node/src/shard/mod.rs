@@ -206,7 +206,7 @@ impl Shards {
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
-        self.feed.sweep(cx.now_ms, self.limits.ring_bytes, cx.links);
+        self.feed.sweep(cx.now_ms, cx.host.patience(), self.limits.ring_bytes, cx.links);
         self.feed.summarise(cx.now_ms, self.limits.summary_period_ms, cx.host, cx.links);
         self.outbox.retry_failed();
         self.wakeups.sweep(cx);

@@ -228,6 +228,11 @@ impl NodeControl {
         self.patience.limit_ms(self.config.tuning.silence_ms)
     }
 
+    /// How many times the usual limit that is.
+    pub fn patience(&self) -> u64 {
+        (self.silence_ms() / self.config.tuning.silence_ms.max(1)).max(1)
+    }
+
     /// The gap between two rounds of timer work.
     pub fn tick_ms(&self) -> u64 {
         (self.config.tuning.heartbeat_ms / 2).max(1)

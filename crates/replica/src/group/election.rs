@@ -18,6 +18,11 @@ const SETTLE_MS: u64 = 1_000;
 /// How long a slow leader has to hand over, before its followers elect another without it.
 const DEPOSE_MS: u64 = 200;
 
+/// How long one step of an election may take. Busy nodes need longer, or each attempt would end the last.
+fn turn_ms(control: &NodeControl) -> u64 {
+    control.config.tuning.heartbeat_ms * control.patience()
+}
+
 #[derive(Default)]
 pub(crate) struct Election {
     pub claim: Option<Claim>,
@@ -210,8 +215,9 @@ impl<M: Machine> Group<M> {
             self.election.campaign_at_ms = None;
         } else if term_is_new {
             // Someone is standing. Votes wait for disks, so give each new term longer than the last.
-            let wait_ms =
-                (2 * cx.control.config.tuning.heartbeat_ms) << self.election.fruitless_terms.min(4);
+            let most_ms = cx.control.silence_ms().max(32 * cx.control.config.tuning.heartbeat_ms);
+            let wait_ms = (2 * turn_ms(cx.control)) << self.election.fruitless_terms.min(4);
+            let wait_ms = wait_ms.min(most_ms);
             self.election.fruitless_terms += 1;
             self.election.campaign_at_ms =
                 Some(cx.now_ms + cx.shared.rng.random_range(wait_ms..=2 * wait_ms));
@@ -221,7 +227,7 @@ impl<M: Machine> Group<M> {
     }
 
     fn campaign_if_due(&mut self, cx: &mut Context<M>) {
-        let turn_ms = cx.control.config.tuning.heartbeat_ms;
+        let turn_ms = turn_ms(cx.control);
         let due_ms = self.election.campaign_at_ms.unwrap_or_else(|| {
             // Voters stand in the map's order, so that they don't split the vote.
             let is_ahead = |node: &&NodeId| {

@@ -242,7 +242,12 @@ impl<M: Machine> Host<M> {
         self.control.slow_nodes()
     }
 
-    /// The round trip to the farthest peer at its shortest, which is without any queue.
+    /// How many times as long as usual it now waits for a silent peer, since its own rounds come late.
+    pub fn patience(&self) -> u64 {
+        self.control.patience()
+    }
+
+    /// The round trip to the farthest peer, without the time that either node keeps it waiting.
     pub fn distance_ms(&self) -> u64 {
         self.control.distance_ms()
     }

@@ -30,6 +30,8 @@ const WINDOW_MS: u64 = 250;
 const STAMP_MS: u64 = 10;
 /// If the usual link stalls for this long, the cluster or the observer is overloaded.
 const OVERLOAD_MS: u64 = 50;
+/// A round trip that is this many times as long as either node's pauses is the link's doing.
+const PAUSES_PER_TRIP: u64 = 16;
 /// A node that is well again gets its shards back over this long.
 const RETURN_MS: u64 = 10_000;
 /// One that was away gets them about this far apart, if that is quicker.
@@ -96,6 +98,8 @@ struct Watched {
     suspicion: Suspicion,
     /// The shortest round trip ever.
     best_ms: Option<u64>,
+    /// The shortest since the last window in which neither node kept frames waiting.
+    distance_ms: Option<u64>,
     /// What others are compared with: its longest round trip and its slowest writes of late.
     most_ms: Option<u64>,
     write_ms: Option<u64>,
@@ -155,7 +159,8 @@ impl Speeds {
     /// A link has opened or closed, so no stamp from before may be echoed.
     pub(crate) fn forget_link(&mut self, peer: NodeId) {
         self.arrived.retain(|(from, _)| *from != peer);
-        self.peers.entry(peer).or_default().timing = LinkTiming::default();
+        let watched = self.peers.entry(peer).or_default();
+        (watched.timing, watched.distance_ms) = (LinkTiming::default(), watched.best_ms);
     }
 
     pub(crate) fn stamp(&mut self, to: NodeId) -> Stamp {
@@ -234,6 +239,11 @@ impl Speeds {
             let of_late = Trips { most_ms: peer.most_ms.unwrap_or(0), ..trips };
             let best_ms = peer.best_ms.map_or(trips.least_ms, |ms| ms.min(trips.least_ms));
             peer.best_ms = Some(best_ms);
+            let is_late =
+                |it: &Vitals| it.is_busy || it.paused_ms * PAUSES_PER_TRIP > trips.least_ms;
+            let kept_ms =
+                peer.distance_ms.filter(|_| [self.vitals, peer.timing.vitals].iter().any(is_late));
+            peer.distance_ms = Some(kept_ms.unwrap_or(u64::MAX).min(trips.least_ms));
             let write_ms = peer.write_ms;
             heard.push(Heard { node, zone: zone(node), trips, of_late, best_ms, write_ms });
         }
@@ -308,7 +318,8 @@ impl Speeds {
     }
 
     pub(crate) fn distance_ms(&self) -> u64 {
-        self.peers.values().filter_map(|peer| peer.best_ms).max().unwrap_or(0)
+        let awaited = self.peers.iter().filter(|(node, _)| !self.is_slow(**node));
+        awaited.filter_map(|(_, peer)| peer.distance_ms).max().unwrap_or(0)
     }
 
     pub(crate) fn is_slow(&self, node: NodeId) -> bool {

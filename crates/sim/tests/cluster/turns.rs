@@ -131,8 +131,7 @@ fn idle_nodes_that_are_far_apart_keep_no_long_line() {
 }
 
 #[test]
-#[should_panic(expected = "still wait in line")]
-fn known_issue_idle_nodes_whose_links_have_grown_long_keep_no_long_line() {
+fn idle_nodes_whose_links_have_grown_long_keep_no_long_line() {
     crowd_returns_to_distant_nodes(|_| {});
 }
 

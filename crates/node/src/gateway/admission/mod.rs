@@ -5,7 +5,7 @@
 //! 2. Live work never queues. Once the window is full, the [`Door`] refuses messages unchecked.
 //! 3. Returning devices take [`Turns`]. What one asks once it has had its turn waits behind no newcomer.
 //! 4. Other work queues by [`Class`]. It starts in that order while the window is under half full,
-//!    and past that each class keeps a small share.
+//!    and past that each class keeps a share.
 //! 5. History also has a budget of bytes, which shrinks while messages are slow to be saved.
 
 mod door;
@@ -47,6 +47,8 @@ const CREEP_US: u64 = 125;
 /// Kinds of work, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
+    /// A message, or another command.
+    Write,
     Live,
     /// A step of "what moved". It has had its turn already, and takes no part of the window.
     Return,
@@ -57,7 +59,8 @@ pub(crate) enum Class {
     Bulk,
 }
 
-const CLASSES: [Class; 5] = [Class::Live, Class::Return, Class::SignIn, Class::Read, Class::Bulk];
+const CLASSES: [Class; 6] =
+    [Class::Write, Class::Live, Class::Return, Class::SignIn, Class::Read, Class::Bulk];
 
 /// Open work, to be given back to [`Scheduler::ended`].
 #[derive(Clone, Copy, Debug)]
@@ -135,7 +138,12 @@ impl<T> Scheduler<T> {
     }
 
     pub fn open_live(&self) -> usize {
-        self.queues[Class::Live as usize].open
+        self.queues[Class::Write as usize].open + self.queues[Class::Live as usize].open
+    }
+
+    /// The fewest returning devices to serve at once. Each asks many shards, outside the window.
+    pub fn least_turns(&self) -> usize {
+        (self.open_live() / 2).min(self.window / 8)
     }
 
     pub fn load(&self) -> Load {
@@ -153,8 +161,10 @@ impl<T> Scheduler<T> {
         self.queues.iter().map(|queue| queue.waiting.len()).sum::<usize>() + self.readers.held()
     }
 
+    /// Other calls mostly prepare sends, so they never keep messages from half of the window.
     pub fn is_full(&self) -> bool {
-        self.open_in_window() >= self.window
+        let (open, writes) = (self.open_in_window(), self.queues[Class::Write as usize].open);
+        open >= self.most_open || open >= self.window && writes >= self.window / 2
     }
 
     /// Whether to take a new call that begins with work of this class.
@@ -163,6 +173,7 @@ impl<T> Scheduler<T> {
         match class {
             // Messages that got past the door have been paid for, and refusing one would void the
             // rest of its chain.
+            Class::Write => !self.is_full() || self.admits(Class::Live),
             Class::Live => self.open_in_window() < self.most_open.min(2 * self.window),
             Class::Read | Class::Bulk => self.waiting() + self.others.waiting < 4 * self.most_open,
             // Reads are counted apart, so that a flood of them keeps no one from signing in.
@@ -217,14 +228,24 @@ impl<T> Scheduler<T> {
     fn may_start(&self, class: Class, now_ms: u64) -> bool {
         let Queue { waiting, open, usual_bytes } = &self.queues[class as usize];
         let budget_bytes = match class {
-            Class::Live | Class::Return => return !waiting.is_empty(),
+            Class::Write | Class::Live | Class::Return => return !waiting.is_empty(),
             Class::Bulk if now_ms < self.rest_until_ms => 0,
             Class::Bulk => self.budget_bytes,
             _ => MOST_BYTES,
         };
         !waiting.is_empty()
             && open * usual_bytes < budget_bytes
-            && (self.open_in_window() < self.window / 2 || *open < self.window.div_ceil(SHARES))
+            && (self.open_in_window() < self.window / 2 || *open < self.share(class))
+    }
+
+    /// A device can't send before it has signed in and read what it lacks. With less than this,
+    /// those who have would keep the window full, and all others out.
+    fn share(&self, class: Class) -> usize {
+        let least = self.window.div_ceil(SHARES);
+        match class {
+            Class::SignIn | Class::Read => (self.open_live() / 2).min(self.window / 4).max(least),
+            _ => least,
+        }
     }
 
     /// Takes out work that has queued for too long, if there is any.

@@ -23,7 +23,7 @@ fn read(it: &mut Tested, reader: Reader, count: usize, now_ms: u64) -> usize {
 fn save(it: &mut Tested, periods: u64, messages: usize, took_ms: u64) {
     for _ in 0..periods {
         let now_ms = it.period.began_ms;
-        for permit in start(it, Class::Live, messages, now_ms) {
+        for permit in start(it, Class::Write, messages, now_ms) {
             it.ended(permit, now_ms + took_ms, Yield::Saved);
         }
         it.advance(now_ms + PERIOD_MS);
@@ -55,7 +55,7 @@ fn the_window_follows_the_rate_between_a_floor_and_the_limit() {
 #[test]
 fn the_floor_outlasts_a_failover_but_not_a_standing_queue() {
     let mut it = Tested::new(20_000);
-    let stuck = start(&mut it, Class::Live, 900, 0);
+    let stuck = start(&mut it, Class::Write, 900, 0);
     save(&mut it, 3, 300, 5);
     assert!(!it.is_full());
     save(&mut it, 9, 300, 5);
@@ -72,7 +72,18 @@ fn a_crowd_leaves_half_the_window_to_messages_and_a_flood_starves_no_class() {
     assert_eq!(start(&mut it, Class::SignIn, 100, 0).len(), 32);
     assert!(!it.is_full());
     assert_eq!(start(&mut it, Class::Live, 500, 0).len(), 500);
-    assert_eq!(start(&mut it, Class::Read, 100, 0).len(), 2);
+    assert_eq!(start(&mut it, Class::Read, 100, 0).len(), 16);
+    assert_eq!(start(&mut it, Class::Bulk, 100, 0).len(), 2);
+}
+
+#[test]
+fn calls_that_prepare_sends_neither_shut_messages_out_nor_let_a_crowd_in() {
+    let mut it = Tested::new(20_000);
+    start(&mut it, Class::Live, 2 * FIRST_FLOOR, 0);
+    assert!(!it.is_full() && it.admits(Class::Write) && !it.admits(Class::Live));
+    start(&mut it, Class::Write, FIRST_FLOOR / 2, 0);
+    assert!(it.is_full() && !it.admits(Class::Write));
+    assert_eq!(it.least_turns(), FIRST_FLOOR / 8);
 }
 
 #[test]
@@ -184,7 +195,7 @@ fn places_after(messages: usize, took_ms: impl Fn(u64, u64) -> u64) -> usize {
     let (mut turns, mut open, mut number) = (Turns::new(1), Vec::<(u64, Turn)>::new(), 0);
     for now_ms in (0..20_000).step_by(10) {
         (turns.waiting()..2_000).for_each(|_| turns.join(now_ms, ()));
-        turns.advance(now_ms, messages);
+        turns.advance(now_ms, messages / 2);
         open.extract_if(.., |it| it.0 <= now_ms).for_each(|(_, turn)| turns.end(turn, now_ms));
         while turns.next().is_some() {
             number += 1;

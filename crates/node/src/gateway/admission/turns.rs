@@ -33,7 +33,7 @@ pub(crate) struct Turns<T> {
     last_late: u64,
     /// Twice the number of places, since each turn adds or takes away half of one.
     halves: usize,
-    /// One for every two live calls that are open, so that those can't starve the line.
+    /// They grow with the live calls that are open, so that those can't starve the line.
     least_places: usize,
     prompt_ms: u64,
     /// Each core has a line and places of its own, and may borrow those that the others don't use.
@@ -118,16 +118,20 @@ impl<T> Turns<T> {
         }
     }
 
-    /// Takes the round trip to the farthest node, with no queue in it.
-    pub fn set_distance(&mut self, trip_ms: u64) {
-        self.prompt_ms = PROMPT_MS.max(PROMPT_TRIPS * trip_ms);
+    /// Takes the round trip to the farthest node. It counts as longer only while few turns are open,
+    /// since many may themselves have filled a narrow link.
+    pub fn set_distance(&mut self, trip_ms: u64, owed: usize) {
+        let prompt_ms = PROMPT_MS.max(PROMPT_TRIPS * trip_ms);
+        if prompt_ms < self.prompt_ms || self.open.len() <= self.share(SPARE_PLACES).max(owed) {
+            self.prompt_ms = prompt_ms;
+        }
     }
 
-    /// Lets time pass, while this many live calls are open.
-    pub fn advance(&mut self, now_ms: u64, live: usize) {
+    /// Lets time pass, while the line is `owed` this many places.
+    pub fn advance(&mut self, now_ms: u64, owed: usize) {
         // Longer turns need more places to serve as many devices a second.
         let for_distance = self.share(SPARE_PLACES) * (self.prompt_ms / PROMPT_MS - 1) as usize;
-        self.least_places = (live / 2).max(self.share(LEAST_PLACES) + for_distance);
+        self.least_places = owed.max(self.share(LEAST_PLACES) + for_distance);
         self.count_late(now_ms);
         let stuck_ms = STUCK_TIMES * self.prompt_ms;
         while let Some(stuck) = self.open.first_entry().filter(|it| now_ms >= it.get() + stuck_ms) {

@@ -281,6 +281,7 @@ impl Gateway {
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
             // These wait for their turns.
             Ok(Request::Read(_) | Request::Moved { .. }) => true,
+            Ok(Request::Append(_)) => scheduler.admits(Class::Write),
             _ => scheduler.admits(Class::Live),
         };
         if !fits

@@ -64,8 +64,9 @@ impl Gateway {
 
     pub(crate) fn sweep_returns(&mut self, cx: &mut Context) {
         let turns = &mut self.returns.turns;
-        turns.set_distance(cx.cluster.distance_ms());
-        turns.advance(cx.now_ms, self.router.scheduler.open_live());
+        let owed = self.router.scheduler.least_turns();
+        turns.set_distance(cx.cluster.distance_ms(), owed);
+        turns.advance(cx.now_ms, owed);
         let untold = turns.take_untold(cx.now_ms).map(|(conn, call)| {
             (*conn, call.id, matches!(call.request, Ok(Request::Moved { backlog: Some(_), .. })))
         });
