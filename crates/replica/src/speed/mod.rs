@@ -100,6 +100,8 @@ struct Watched {
     best_ms: Option<u64>,
     /// The shortest since the last window in which neither node kept frames waiting.
     distance_ms: Option<u64>,
+    /// In which of the last eight windows it was busy. A node near its limit is so only now and then.
+    busy_windows: u8,
     /// What others are compared with: its longest round trip and its slowest writes of late.
     most_ms: Option<u64>,
     write_ms: Option<u64>,
@@ -257,7 +259,8 @@ impl Speeds {
             let stall_ms = median(others.clone().map(|it| it.of_late.most_ms - it.best_ms));
             let is_calm = stall_ms.is_some_and(|ms| ms < OVERLOAD_MS);
             // A peer that said nothing is silent, which is for failover to deal with.
-            let own = own.filter(|_| is_calm && !vitals.is_busy);
+            peer.busy_windows = peer.busy_windows << 1 | u8::from(vitals.is_busy);
+            let own = own.filter(|_| is_calm && peer.busy_windows == 0);
             let trip_ms = own.and_then(|own| {
                 let beside = others.clone().filter(|it| it.zone.eq_ignore_ascii_case(own.zone));
                 // One that is alone in its zone may simply be further away than the rest.

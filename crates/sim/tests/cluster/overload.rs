@@ -162,3 +162,21 @@ fn starved_nodes_still_pass_over_the_shards_that_have_no_news() {
     people[..5].iter().for_each(|who| world.sync(*who));
     assert_eq!(asked(&world), before);
 }
+
+#[test]
+fn a_node_that_returns_and_answers_late_is_sent_its_backlog_once() {
+    let cost_ms = |delay_ms| {
+        let mut world = World::new(1, 3);
+        let ada = world.sign_up("ada").0;
+        world.partition(&[3]);
+        world.run_for(6_000);
+        (0..100).for_each(|_| _ = world.say(ada, "@ada", &"x".repeat(1_500)));
+        world.set_drag(3, Drag { delay_ms, ..Drag::default() });
+        let before_ms = world.cpu_ms();
+        world.heal();
+        world.run_for(4_000);
+        world.cpu_ms() - before_ms
+    };
+    let [prompt_ms, late_ms] = [0, 500].map(cost_ms);
+    assert!(late_ms < 2 * prompt_ms, "it cost {late_ms} ms against {prompt_ms}");
+}

@@ -4,6 +4,8 @@
 pub(crate) struct Load {
     pub open: usize,
     pub open_in_window: usize,
+    /// Those of them that are commands.
+    pub writes: usize,
     pub waiting: usize,
     /// How much of the window's work has ever ended.
     pub ended: usize,
@@ -21,6 +23,7 @@ impl Load {
         Self {
             open: by(self.open, other.open),
             open_in_window: by(self.open_in_window, other.open_in_window),
+            writes: by(self.writes, other.writes),
             waiting: by(self.waiting, other.waiting),
             ended: by(self.ended, other.ended),
             command_bytes: by(self.command_bytes, other.command_bytes),

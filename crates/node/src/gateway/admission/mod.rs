@@ -143,13 +143,19 @@ impl<T> Scheduler<T> {
 
     /// The fewest returning devices to serve at once. Each asks many shards, outside the window.
     pub fn least_turns(&self) -> usize {
-        (self.open_live() / 2).min(self.window / 8)
+        (self.open_live() / 2).min(self.own_window() / 8)
+    }
+
+    /// This core's part of the window, by its part of the open work.
+    fn own_window(&self) -> usize {
+        self.window * self.load().open_in_window / self.open_in_window().max(1)
     }
 
     pub fn load(&self) -> Load {
         let (open, waiting, ended) = (self.open(), self.waiting(), self.ended);
         let open_in_window = self.open_in_window() - self.others.open_in_window;
-        Load { open, open_in_window, waiting, ended, ..Load::default() }
+        let writes = self.queues[Class::Write as usize].open;
+        Load { open, open_in_window, writes, waiting, ended, ..Load::default() }
     }
 
     /// On all cores.
@@ -163,7 +169,8 @@ impl<T> Scheduler<T> {
 
     /// Other calls mostly prepare sends, so they never keep messages from half of the window.
     pub fn is_full(&self) -> bool {
-        let (open, writes) = (self.open_in_window(), self.queues[Class::Write as usize].open);
+        let open = self.open_in_window();
+        let writes = self.queues[Class::Write as usize].open + self.others.writes;
         open >= self.most_open || open >= self.window && writes >= self.window / 2
     }
 
@@ -243,7 +250,9 @@ impl<T> Scheduler<T> {
     fn share(&self, class: Class) -> usize {
         let least = self.window.div_ceil(SHARES);
         match class {
-            Class::SignIn | Class::Read => (self.open_live() / 2).min(self.window / 4).max(least),
+            Class::SignIn | Class::Read => {
+                (self.open_live() / 2).min(self.own_window() / 4).max(least)
+            }
             _ => least,
         }
     }
