@@ -102,6 +102,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 ## Load
 - [An overloaded cluster that stayed down](overload.md)
 - [Returning devices take turns](returns-take-turns.md)
+- [Why an overload outlasted a lost zone](overload-after-a-lost-zone.md)
 - [Faults near capacity: every run](faults-at-capacity.md)
 - [One scheduler, and a connection for bulk](one-scheduler.md)
 - [What others see of a reconnect storm](reconnect-storm.md)

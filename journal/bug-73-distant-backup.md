@@ -18,9 +18,9 @@ node cost that long.
 `a_backup_ends_and_is_whole_however_far_its_nodes_are`, in the simulator, with up to 1.2 s to one node or 0.9 s to all.
 
 ## What it cost
-If a late node freezes, one round takes 5 s. A node that takes over 5 s to answer still can't be backed up from:
-`known_issue_a_backup_is_made_although_a_node_takes_over_5_s_to_answer`.
-A longer limit was weighed, and not built. It is also how long a follower stays on a connection that a power cut has silenced, and [rebooted shards wait only 8 s for it](backup-as-witness.md).
+If a late node freezes, one round takes 5 s. At first that was also the most that a node could take. A longer limit for all was not built: it is also how long a follower stays on a connection that a power cut has silenced,
+and [rebooted shards wait only 8 s for it](backup-as-witness.md). Instead, rounds and connections now wait for each node one and a half times as long as it last took, from 5 to 25 s. Nodes forget a round after a minute.
+`a_backup_is_made_although_a_node_takes_over_5_s_to_answer` shows that up to 20 s. The connections' part was not tried on real processes, and a handshake still has 3 s.
 
 ## Attempts to break it
 In the simulator we tried six more patterns of delay, from just around 300 ms to 4.8 s, each on three seeds, with and

@@ -95,7 +95,7 @@ No run had a violation. A figure near 29 s means that over one message in a hund
 *before its send began*, on a device that had come online before the cut, and it was then saved in 5 ms. With `f143952e`, the median catch-up was 13 s, the nodes saved 750 to 970 messages a second
 near the end, against 700 offered, and they answered 100,000 calls with `done` and 14,000 with `chat`. So the nodes seem to gain on the backlog while some senders starve, and what those wait for before they send is the next thing to trace.
 The last row, in which messages from before the fault were held to the end, is unexplained too. No report of those two runs was kept.
-Why the two early runs passed is not known either.
+[A later trace](overload-after-a-lost-zone.md) explained both, and led to the fix.
 
 ## The way home
 A device heard which node is its home only as it signed in, so one that had left a failed node stayed away. Now a gateway looks at its sessions 15 s after a change of leader.
@@ -133,7 +133,8 @@ ever seen to the farthest peer, which has no queue in it. Nodes that are under 8
 | **Six round trips, with those places** | **0** |
 
 The guess that a turn takes three round trips was wrong. A trace showed 3.7 or 4.7, so four left two of the nodes at their fewest places. Six round trips were not tried without the further places.
-Links that grow long while the nodes run are still taken for load, until the nodes restart.
+At first, links that grew long while the nodes ran were taken for load. The measure now starts afresh in each window in which neither node is busy, or pauses for a 16th of the round trip.
+A gateway believes a longer one only while few turns are open, since its own crowd could fill a narrow link and so earn more places. A demoted node does not count.
 
 ### A quiet `sync`
 It takes seven round trips. By the code, the last three are `News::tell` in the app, and none is needed for being current.

@@ -115,8 +115,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 70 | [An old cluster file cut a working device off, and a sleeper could not be given a new one](bug-70-old-cluster-file.md) | fixed |  |
 | 71 | [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md) | fixed |  |
 | 72 | [One bit in a finished log file failed every start](bug-72-bad-bit-in-a-finished-log-file.md) | fixed |  |
-| 73 | [A backup needed the operator close to every node](bug-73-distant-backup.md) | partly fixed | A node that takes over 5 s to answer can't be backed up from: *not reached*. |
-| 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | [Returns now take turns](returns-take-turns.md), but on nodes at their limit an overload still outlasts a lost zone: *tried and failed*. Since 0.4.0, a message of an unknown kind is skipped, but a malformed one takes its frame with it. |
+| 73 | [A backup needed the operator close to every node](bug-73-distant-backup.md) | partly fixed | A node that takes over 25 s to answer, or 3 s for a handshake, can't be backed up from: *not reached*. |
+| 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | [Returns now take turns](returns-take-turns.md), and [an overload ends once a lost zone is back](overload-after-a-lost-zone.md). Since 0.4.0, a message of an unknown kind is skipped, but a malformed one takes its frame with it. |
 | 75 | [SIGTERM did not end `watch` or `sync` behind a stalled reader](bug-75-stalled-reader-ignores-sigterm.md) | partly fixed | SIGSTOP on a home's owner holds up its other commands: *impossible*. So does a job in the background that is stopped for reading its terminal: *not reached*. |
 | 76 | [A sixth tab hung the page, typed text was wiped, and states went stale](bug-76-page-hangs-and-goes-stale.md) | fixed |  |
 | 77 | [A silent keyring hung sign-up, and a dangling `key.json` overflowed the stack](bug-77-silent-keyring-and-dangling-key.md) | fixed |  |
