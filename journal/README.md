@@ -123,6 +123,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Which thread does what in a node](threads-and-sockets.md)
 - [Keeping a beat under load](keeping-a-beat.md)
 - [Splitting the node's state, and a design for several cores](splitting-the-node.md)
+- [Running a node's shards on several threads](spreading-the-shards.md)
 - [A hub and cores](a-hub-and-cores.md)
 - [Cheaper connections](cheaper-connections.md)
 

@@ -41,6 +41,11 @@ impl LocalCluster {
         self.set_faults(index, |faults| faults.clocks_miss_pauses = true)
     }
 
+    /// Has a node run its shards on other threads from now on, as only a busy one would.
+    pub fn spread_shards(&mut self, index: usize) -> Result<()> {
+        self.set_faults(index, |faults| faults.spreads_shards = true)
+    }
+
     /// Lets a frozen or stuttering node go on.
     pub fn resume(&mut self, index: usize) -> Result<()> {
         self.processes[index].set_paused(false)

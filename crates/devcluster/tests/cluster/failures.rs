@@ -8,7 +8,10 @@ use crate::world::{Cluster, PATIENCE, People, wait_until};
 
 /// Does `fault` to each of three nodes in turn under load, and starts that node again.
 fn to_each_node(fault: impl Fn(&mut Cluster, usize)) {
-    let mut cluster = Cluster::new(3);
+    to_each_node_of(Cluster::new(3), fault);
+}
+
+fn to_each_node_of(mut cluster: Cluster, fault: impl Fn(&mut Cluster, usize)) {
     let mut people = People::sign_up(&cluster.cluster_file(), 8);
     people.start_chatting();
     for node in 0..3 {
@@ -25,6 +28,13 @@ fn to_each_node(fault: impl Fn(&mut Cluster, usize)) {
 #[test]
 fn killing_any_node_under_load_loses_nothing() {
     to_each_node(|cluster, node| cluster.kill(node).unwrap());
+}
+
+#[test]
+fn killing_nodes_whose_shards_run_on_several_threads_loses_nothing() {
+    let mut cluster = Cluster::new(3);
+    (0..3).for_each(|node| cluster.spread_shards(node).unwrap());
+    to_each_node_of(cluster, |cluster, node| cluster.kill(node).unwrap());
 }
 
 #[test]

@@ -135,7 +135,8 @@ impl Driver {
                 self.shared.standing.note_fences(&self.node);
                 pace.note(worked.iter().sum());
                 round = pace.round(self.node.stats().saved, now);
-                self.node.host_mut().set_busy(pace.is_saturated());
+                let is_busy = pace.is_saturated() || self.shard_threads.are_saturated();
+                self.node.host_mut().set_busy(is_busy);
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
                 if self.has_stopped(now) {
                     match self.node.host().leading() {

@@ -9,6 +9,7 @@ use lanternpost_node::{Node, ShardShare};
 use mio::{Events, Poll};
 
 use super::mailbox::Mailbox;
+use super::pace::Pace;
 use super::staffing::Staffing;
 use super::{Shared, process};
 
@@ -29,6 +30,7 @@ struct Team {
     bells: Vec<Mailbox<()>>,
     /// For each thread, how long it has worked since that was last taken.
     worked_us: Vec<AtomicU64>,
+    saturated: Vec<AtomicBool>,
 }
 
 impl ShardThreads {
@@ -39,7 +41,8 @@ impl ShardThreads {
         // Shards are about a third of a node's work, so on two cores a third thread would only take turns.
         let staffing = (shares.len() > 2).then(|| Staffing::new(shares.len() / 2, Instant::now()));
         let worked_us = shares.iter().map(|_| 0.into()).collect();
-        let team = Arc::new(Team { shares, hands: 0.into(), bells, worked_us });
+        let saturated = shares.iter().map(|_| false.into()).collect();
+        let team = Arc::new(Team { shares, hands: 0.into(), bells, worked_us, saturated });
         for (thread, poll) in polls.into_iter().enumerate() {
             let (shared, team) = (shared.clone(), team.clone());
             process::spawn("shards", move || team.run(&shared, thread, poll))?;
@@ -49,6 +52,11 @@ impl ShardThreads {
 
     pub fn wake(&self, share: usize) {
         self.team.wake(share);
+    }
+
+    /// The hub waits for such a thread at each tick, which must not make the node count as slow.
+    pub fn are_saturated(&self) -> bool {
+        self.team.saturated[..self.team.hands.load(SeqCst)].iter().any(|it| it.load(SeqCst))
     }
 
     /// Takes how long the hub has worked since the last call, on what no core could take over.
@@ -76,7 +84,7 @@ impl Team {
     }
 
     fn run(&self, shared: &Shared, thread: usize, mut poll: Poll) -> io::Result<()> {
-        let mut events = Events::with_capacity(1);
+        let (mut events, mut pace) = (Events::with_capacity(1), Pace::new(Instant::now()));
         loop {
             self.bells[thread].wait(&mut poll, &mut events, LONGEST_SLEEP, &mut Vec::new())?;
             let (began, mut wakes_hub) = (Instant::now(), false);
@@ -92,6 +100,8 @@ impl Team {
             if wakes_hub {
                 shared.hub.ring();
             }
+            pace.round(0, began);
+            self.saturated[thread].store(pace.is_saturated(), SeqCst);
             self.worked_us[thread].fetch_add(began.elapsed().as_micros() as u64, SeqCst);
         }
     }
