@@ -54,6 +54,10 @@ Loading 10,000 dormant accounts into one node with 340 MiB is nearly all misses 
 
 So a saturated node now makes none (`a2bc0c8`), and such a load still costs at least 18% more than it did. A larger one, of 60,000 accounts, went from 233 s to 363 s at `61f086e`.
 
+That rule had a hole. Without dry runs a replica gets one read in each round, however idle the disk is. At 1.3 million accounts, a saturated node with rounds of 15 ms stayed behind on 16 of
+the 21 replicas that it did not lead, for eight minutes. A replica that is over 64 entries behind now makes dry runs even on such a node. In a simulated story of 20 s, that alone left 1,383 commands unapplied
+in place of 1,801, because each flush outdated what had been loaded. So they are also made again after a flush, which leaves under 200. It has not been tried again at full size.
+
 On the warm path each send copies the values that it changes, in case it is undone. That was not timed by itself. The whole node's CPU did not rise against the blocking switch, but that switch makes the same copies.
 
 ## What went wrong

@@ -69,6 +69,11 @@ impl Backlog {
             && !self.loans.is_borrowing()
     }
 
+    /// A flush outdates what dry runs have loaded, so they are made again.
+    pub(super) fn note_flushed(&mut self) {
+        self.dry_run_index = 0;
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.bytes > BACKLOG_BYTES
     }
@@ -98,9 +103,10 @@ impl<M: Machine> Group<M> {
             }
         }
         self.backlog.bytes -= bytes;
-        // Dry runs spend the core's time to save waiting, so a saturated node makes none.
+        // Dry runs spend the core's time to save waiting, so a saturated node makes none. But
+        // without them a replica gets one read a round, and one that is behind would stay so.
         let is_cold = self.applied.commands < self.backlog.cold_until;
-        if is_cold && !cx.control.speeds.is_busy() && !self.kv.is_lost() {
+        if is_cold && (!cx.control.speeds.is_busy() || self.is_behind()) && !self.kv.is_lost() {
             self.look_ahead(cx);
         }
     }

@@ -4,6 +4,7 @@ use lanternpost_replica::{Disk, Loaded, NodeId, Role};
 use tempfile::TempDir;
 
 use crate::real_disk::{folder, serving};
+use crate::toy::KEYED_COMMAND_BYTES;
 use crate::world::World;
 
 /// Three nodes, on which every read of flushed state misses.
@@ -62,6 +63,23 @@ fn most_reads_are_loaded_before_their_entry_is_committed() {
     let after = counts(&mut world);
     let (commands, waits) = (after.0 - before.0, after.1 - before.1);
     assert!(commands > 500 && waits < commands / 2, "{waits} waits in {commands} commands");
+}
+
+#[test]
+fn a_saturated_node_applies_more_than_one_cold_entry_in_each_of_its_long_rounds() {
+    let mut world = World::new(6, 3, 1, 3);
+    (world.miss_rate, world.command_bytes) = (1.0, KEYED_COMMAND_BYTES);
+    (1..=3).for_each(|id| world.start(id));
+    world.run(2_000);
+    let busy = world.host(1).leader(0).unwrap() % 3 + 1;
+    world.host(busy).set_busy(true);
+    world.node(busy).drag.stutter_ms = Some((14, 15));
+    world.run(20_000);
+    let (lacks, copied) = (
+        world.checker.length(0) - applied(&mut world, busy),
+        (1..=3).map(|id| world.host(id).status().copied_bytes).sum::<u64>(),
+    );
+    assert!(lacks < 200 && copied == 0, "it lacks {lacks} commands, and was sent {copied} bytes");
 }
 
 #[test]

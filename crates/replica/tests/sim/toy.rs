@@ -13,6 +13,8 @@ pub const RECALL_COMMAND_BYTES: usize = 13;
 /// Commands of these lengths change that key, and delete one that the scan comes upon.
 pub const OVERWRITE_COMMAND_BYTES: usize = 14;
 pub const DELETE_COMMAND_BYTES: usize = 15;
+/// One of this length reads a key that it names, in place of a record that depends on its index.
+pub const KEYED_COMMAND_BYTES: usize = 17;
 pub const RECALLED: u64 = 1_001;
 
 /// Keeps a hash of all commands in memory, and writes it back only on a flush.
@@ -43,7 +45,11 @@ impl Machine for Toy {
         let id = number(command);
         let key = [b'k', (id % 23) as u8];
         let scanned = kv.scan(b"k", Some(&key), 3).into_iter().map(|(_, value)| value);
-        let read = scanned.chain(kv.get(&key)).chain(kv.record(index / 2 % LOGS, index / 2));
+        let old = match command.len() {
+            KEYED_COMMAND_BYTES => kv.get(&cold_key(id)),
+            _ => kv.record(index / 2 % LOGS, index / 2),
+        };
+        let read = scanned.chain(kv.get(&key)).chain(old);
         let recalled = (command.len() == RECALL_COMMAND_BYTES).then(|| {
             let around = kv.scan(b"w", Some(&cold_key(RECALLED - 2)), 3);
             around.into_iter().map(|(_, value)| value).chain(kv.get(&cold_key(RECALLED)))
