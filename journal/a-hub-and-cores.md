@@ -35,6 +35,8 @@ The simulator runs the same values. With `Setup::threads`, each core runs before
 
 - A connection that moved to a core which had never had a list of nodes to shun was sent an empty frame. A seed of `upgrades` found it.
 - A node with 128 MiB got four cores, and a flood of unread frames took it to 119–148 MiB. With one core it takes 75–103. We blame a heap for each thread, but did not prove it. There is now one core for each 128 MiB.
+- The hub posted its mail within its turn, before the runtime had checked whether a restore had replaced the cluster during a freeze. A core on another thread could then have confirmed a send from before the freeze.
+  A model review found it by reading. Mail is now posted as the turn's outputs are taken.
 - The new order of frames exposed [a device's bug](bug-new-new-key-sealed-to-a-stale-epoch.md), and [four stories](replaced-tests.md#after-a-node-got-cores) that had passed by luck.
 
 ## What one thread saves

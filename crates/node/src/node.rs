@@ -177,16 +177,18 @@ impl Node {
         self.shards(ShardSet::end_turn);
         self.links.flush(&mut self.outputs);
         self.publish();
-        for core in 0..self.cores.0.len() {
-            if self.post_to(core) {
-                self.outputs.push_back(Output::WakeCore(core));
-            }
-        }
+        let with_mail = self.cores.0.iter().enumerate().filter(|(_, mail)| !mail.is_empty());
+        self.outputs.extend(with_mail.map(|(core, _)| Output::WakeCore(core)));
     }
 
-    /// The next thing for the runtime to do.
+    /// The next thing for the runtime to do. A turn has no effect on devices until its outputs are
+    /// taken, so a node that wakes after a restore can still stop without confirming anything.
     pub fn next_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        let output = self.outputs.pop_front()?;
+        if let Output::WakeCore(core) = output {
+            self.post_to(core);
+        }
+        Some(output)
     }
 
     /// When [`Node::advance`] is due if nothing else happens, on the steady clock.

@@ -78,9 +78,9 @@ impl Cores {
         if runs(hub) {
             node.advance(now, &mut cores[cuts[0]..cuts[1]]);
         }
+        let mut outputs = Vec::from_iter(std::iter::from_fn(|| Some((0, node.next_output()?))));
         cores[cuts[1]..].iter_mut().for_each(|core| core.advance(now));
 
-        let mut outputs = Vec::from_iter(std::iter::from_fn(|| Some((0, node.next_output()?))));
         for core in &mut self.all {
             outputs.extend(std::iter::from_fn(|| Some((core.index(), core.next_output()?))));
         }

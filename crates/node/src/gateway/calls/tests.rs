@@ -300,3 +300,18 @@ fn a_key_has_no_more_running_by_connecting_again() {
         assert_eq!((gateway.sessions.by_conn[&21].open_calls, gateway.stats.unavailable), (0, 0));
     });
 }
+
+#[test]
+fn a_core_on_another_thread_hears_nothing_of_a_turn_until_its_outputs_are_taken() {
+    let Serving(mut node, mut core) = serving();
+    let now = Time { steady_ms: 10_100, unix_ms: 10_100 };
+    node.advance(now, &mut []);
+    let mut has_swept = |node: &Node| {
+        core.wake();
+        core.advance(now);
+        node.stuck_ms() == 0
+    };
+    assert!(!has_swept(&node));
+    while node.next_output().is_some() {}
+    assert!(has_swept(&node));
+}
