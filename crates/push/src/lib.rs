@@ -29,6 +29,8 @@ pub use crate::vapid::VapidKey;
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// A service that stalls can hold up only its own requests.
 const REQUESTS_PER_SERVICE: usize = 128;
+/// Further wake-ups for one service fail at once, which leaves the caller room for the other services.
+pub const WAITING_PER_SERVICE: usize = 2048;
 /// Each can take a socket.
 const REQUESTS: usize = 512;
 const IDLE_CONNECTION: Duration = Duration::from_secs(30);
@@ -105,6 +107,10 @@ impl Pusher {
         body: Vec<u8>,
     ) -> Result<StatusCode, Box<dyn std::error::Error + Send + Sync>> {
         let service = self.service(origin);
+        // The table and this request each hold it too.
+        if Arc::strong_count(&service) >= WAITING_PER_SERVICE + 2 {
+            return Err("too many wake-ups are waiting for it".into());
+        }
         let _turns = (service.turns.acquire().await?, self.turns.acquire().await?);
         let request = Request::post(uri)
             .header("authorization", &service.authorization)
@@ -152,4 +158,31 @@ fn origin(uri: &Uri) -> String {
 
 fn now_s() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_crypto::Secret;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_service_that_stalls_gets_only_its_share_of_the_queue() {
+        let deaf = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stub = deaf.local_addr().unwrap();
+        let key = VapidKey::of_cluster(&Secret::from_bytes([1; 32]));
+        let endpoint = format!("http://{stub}/");
+        let to = Subscription { endpoint, p256dh: key.public(), auth: [0; 16] };
+        let pusher = Pusher::new(key, PushServices { stub: Some(stub), ..PushServices::default() });
+        let mut waiting = Vec::new();
+        for _ in 0..WAITING_PER_SERVICE + 10 {
+            let mut post = Box::pin(pusher.post(&to, &Wakeup::Alert));
+            tokio::select! {
+                biased;
+                fate = &mut post => assert_eq!(fate, WakeupFate::Failed),
+                () = async {} => waiting.push(post),
+            }
+        }
+        assert_eq!(waiting.len(), WAITING_PER_SERVICE);
+    }
 }
