@@ -69,6 +69,9 @@ impl PushServices {
         if endpoint.len() > MAX_ENDPOINT_BYTES {
             return Err("the endpoint is longer than 1,024 bytes");
         }
+        if !endpoint.bytes().all(|it| it.is_ascii_graphic()) {
+            return Err("the endpoint has a space, or an invisible or non-ASCII character");
+        }
         let uri: Uri = endpoint.parse().map_err(|_| "the endpoint is not a web address")?;
         let authority = uri.authority().map_or("", |it| it.as_str()).to_ascii_lowercase();
         if let Some(stub) = self.stub {
@@ -149,6 +152,9 @@ mod tests {
             assert!(any.check(endpoint).is_err(), "{endpoint}");
         }
         assert!(any.check("https://A.example:443/up?x=1").is_ok());
+        for pasted in ["https://a.example/up\u{200b}", "\u{feff}https://a.example/up"] {
+            assert!(any.check(pasted).is_err_and(|why| why.contains("invisible")), "{pasted}");
+        }
     }
 
     #[test]
