@@ -5,7 +5,7 @@ A phone's device stops two seconds after its app is hidden, so its owner heard o
 
 ## Who decides
 
-Subscriptions are in the account's shard, since that is where a removal is ordered. The step that removes a device deletes its subscription, and marks an alert for the others.
+Subscriptions are in the account's shard, since that is where a removal is ordered. The step that removes a device marks an alert for all, and the removed one's subscription ends with that alert.
 The conversation's leader passes new messages to the leaders of the readers' shards every 100 ms, in frames that wait for other traffic. Each of those asks its own shard about the accounts that are due, at most every 400 ms.
 
 | Question | Weighed | Chosen, and why |
@@ -16,7 +16,7 @@ The conversation's leader passes new messages to the leaders of the readers' sha
 | Who knows of connections | Every node, as for accounts | The leader asks the gateways, and only if its shard has a subscriber. A cluster with none does no new work. |
 | What a late wake-up carries | The latest message | Only its conversation. The message may have been deleted, which nodes can't see, and 15 minutes of them would take memory. |
 | What lasts through a crash | Everything, at a write for each wake-up | Only alerts. |
-| An alert for the removed device | It would tell an owner whose phone a thief has removed | None, since wake-ups are to stop with the removal. It would also tell a thief when to answer. |
+| An alert for the removed device | At first none, since it would tell a thief when to answer | One, since it tells an owner whose phone a thief has removed. [The model review](model-review-wake-ups.md) has the reasons. |
 | Where previews' keys are | IndexedDB | A file. Chromium's databases [keep what is deleted](model-review-phones.md#notifications-that-outlast-the-device). |
 
 ## Speed and cost

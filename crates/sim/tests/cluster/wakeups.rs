@@ -142,7 +142,7 @@ fn a_new_group_wakes_only_those_who_have_written_to_its_founder() {
 }
 
 #[test]
-fn a_removal_alerts_the_rest_at_once_and_the_removed_device_never_again() {
+fn a_removal_alerts_the_rest_at_once_and_the_removed_device_one_last_time() {
     let (mut world, phone, bob) = friends(4);
     let laptop = world.link(&[phone]);
     let stolen = world.link(&[phone, laptop]);
@@ -153,9 +153,38 @@ fn a_removal_alerts_the_rest_at_once_and_the_removed_device_never_again() {
     world.say(bob, "@ada", "waits for its end");
     world.remove(&[laptop], stolen);
     assert_eq!(woken(&mut world, phone, 1_000), [Wakeup::Alert]);
+    assert_eq!(woken(&mut world, stolen, 0), [Wakeup::Alert]);
     world.say(bob, "@ada", "afterwards");
     assert_eq!(woken(&mut world, stolen, 60_000), []);
     assert!(!woken(&mut world, phone, 0).contains(&Wakeup::Alert));
+}
+
+#[test]
+fn a_removed_device_is_owed_only_its_alert_whatever_is_lost() {
+    let (mut world, phone, bob) = friends(10);
+    let thief = world.link(&[phone]);
+    sleep(&mut world, phone);
+    let before = world.back_up();
+    world.answer_wakeups(WakeupFate::Failed);
+    world.say(bob, "@ada", "to be tried again");
+    assert_eq!(woken(&mut world, phone, 1_000).len(), 1);
+    let device = world.keys(phone).1.id();
+    world.change(&[thief], Command::Remove(vec![device]));
+    world.say(bob, "@ada", "afterwards");
+    assert_eq!(woken(&mut world, phone, 20_000), [const { Wakeup::Alert }; 3]);
+    let owing = world.back_up();
+    world.answer_wakeups(WakeupFate::Taken);
+    for backup in [owing, before] {
+        world.restore(&backup);
+        world.run_for(10_000);
+        [thief, bob].into_iter().for_each(|who| world.sync(who));
+        world.say(bob, "@ada", "after a restore");
+        assert_eq!(woken(&mut world, phone, 60_000), [Wakeup::Alert]);
+    }
+    let other = world.link(&[thief]);
+    let device = world.keys(other).1.id();
+    world.change(&[thief], Command::Remove(vec![device]));
+    assert_eq!(woken(&mut world, phone, 60_000), []);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! An account's subscriptions to wake-ups, and what deserves one.
 
-use lanternpost_identity::{AccountId, DeviceId};
+use lanternpost_identity::{AccountId, DeviceId, MAX_MEMBERS};
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::{ChatId, Denial, Stance, Subscription};
 use minicbor::{Decode, Encode};
@@ -39,6 +39,9 @@ pub struct Subscriber {
     /// The shard's index at the latest removal or bar, while the device has yet to be alerted to it.
     #[n(2)]
     pub alert: Option<u64>,
+    /// Whether it has been removed. Its subscription then ends with the alert for that.
+    #[n(3)]
+    pub is_out: bool,
 }
 
 /// All that decides whether a message deserves a wake-up.
@@ -118,12 +121,15 @@ impl Accounts {
         index: u64,
         kv: &mut Kv,
     ) -> Result<Option<Change>, Denial> {
-        require_holder(self.load(&account, kv)?.1, &device.key())?;
+        if let WakeupChange::Subscribe(_) | WakeupChange::Mute(..) = change {
+            require_holder(self.load(&account, kv)?.1, &device.key())?;
+        }
         match change {
             WakeupChange::Subscribe(new) => edit(&account, kv, |all| {
                 let old = all.extract_if(.., |it| it.device == device).last();
                 let alert = old.and_then(|it| it.alert);
-                all.extend(new.map(|subscription| Subscriber { device, subscription, alert }));
+                let of = |subscription| Subscriber { device, subscription, alert, is_out: false };
+                all.extend(new.map(of));
             }),
             WakeupChange::Mute(chats, turn) => {
                 let (key, turn) = (Space::Muted.of(account), turn.min(index));
@@ -136,6 +142,7 @@ impl Accounts {
                 let own =
                     all.iter_mut().filter(|it| (it.device, it.alert) == (device, Some(index)));
                 own.for_each(|it| it.alert = None);
+                all.retain(|it| !it.is_out || it.alert.is_some());
             }),
             WakeupChange::Gone(gone) => {
                 edit(&account, kv, |all| all.retain(|it| it.subscription != gone));
@@ -145,12 +152,17 @@ impl Accounts {
     }
 }
 
-/// In the step that removes or bars a device, ends a removed one's subscription and alerts the rest.
+/// In the step that removes or bars a device, alerts them all. If a thief has removed it, its owner has
+/// three days to answer, and may have no other device.
 pub(crate) fn follow(change: &AccountChange, index: u64, kv: &mut Kv) {
     if !change.out.is_empty() || change.bars.iter().any(|(_, by)| by.is_some()) {
         edit(&change.account, kv, |all| {
-            all.retain(|it| !change.out.contains(&it.device.key()));
-            all.iter_mut().for_each(|it| it.alert = Some(index));
+            // A push service that takes no alert must not make the row grow for ever.
+            let excess = all.iter().filter(|it| it.is_out).count().saturating_sub(MAX_MEMBERS);
+            all.extract_if(.., |it| it.is_out).take(excess).for_each(drop);
+            for it in all.iter_mut().filter(|it| !it.is_out) {
+                (it.alert, it.is_out) = (Some(index), change.out.contains(&it.device.key()));
+            }
         });
     }
 }
@@ -181,7 +193,9 @@ fn list(account: AccountId, causes: &[Cause], kv: &Kv) -> WakeupList {
     };
     let is_suspended = Quota::load(&account, kv).is_suspended;
     let latest = causes.iter().rposition(deserves).filter(|_| !is_suspended);
-    let (dispute, devices) = (Dispute::load(&account, kv), subscribers.iter().map(|it| it.device));
-    let barred = devices.filter(|it| dispute.barred_by(*it).is_some()).collect();
+    let dispute = Dispute::load(&account, kv);
+    let barred =
+        subscribers.iter().filter(|it| it.is_out || dispute.barred_by(it.device).is_some());
+    let barred = barred.map(|it| it.device).collect();
     WakeupList { account, subscribers, barred, latest }
 }

@@ -141,7 +141,7 @@ impl Recipient {
         let latest = self.messages.drain(asked).nth(list.latest.unwrap_or(usize::MAX));
         let (before, mut jobs) = (std::mem::take(&mut self.sleepers), Vec::new());
         self.sleepers.reserve_exact(list.subscribers.len());
-        for &Subscriber { device, ref subscription, alert } in &list.subscribers {
+        for &Subscriber { device, ref subscription, alert, .. } in &list.subscribers {
             let known = before.iter().find(|it| it.device == device);
             let mut sleeper = known.copied().unwrap_or(Sleeper { device, ..Sleeper::default() });
             let mut send = |wakeup, alert| {
