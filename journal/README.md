@@ -141,6 +141,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A model review of storage and consensus](model-review-storage.md)
 - [Model review of the tests behind the promises](model-review-tests.md)
 - [Model review of the browser's device and the front](model-review-phones.md)
+- [Model review of wake-ups](model-review-wake-ups.md)
 
 ## Bugs
 

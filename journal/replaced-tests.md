@@ -425,6 +425,10 @@ Cores change the order of a node's frames, and so every later draw of a seed. Fo
 | `no_text_under_a_removed_devices_key_is_logged` | The sender moved to its home node in mid-story, and so offered no stale text to check. | The move comes first. |
 | `standbys_return_to_a_zone_that_is_back` | A device was between two nodes at the instant of its first check. | It waits up to 2 s for an instant at which all have standbys. |
 
+## A removed device's alert
+
+`a_removal_alerts_the_rest_at_once_and_the_removed_device_never_again` allowed a removed device no wake-up, [which left a thief's victim unwarned](model-review-wake-ups.md#the-last-alert). Its name now ends in `one_last_time`, and it demands exactly one alert, and then nothing.
+
 ## The share of short reads
 
 `a_crowd_leaves_half_the_window_to_messages_and_a_flood_starves_no_class` demanded that short reads get a 32nd of a full window, [which starved senders](overload-after-a-lost-zone.md). It now demands exactly a quarter for them, and a 32nd for long ones.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use lanternpost_app::{
     App, Command, Credentials, DeviceCommand, Error, Line, Link, Out, Outcome, Protection, Send,
-    SharesCommand,
+    SharesCommand, WakeupsCommand,
 };
 use lanternpost_ui::Server;
 use lanternpost_wire::JoinLink;
@@ -30,7 +30,9 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
         send.text = Some(input::text()?);
     }
     let joins = !command.needs_account();
-    let outcome = with_app(options, |runtime, app| {
+    // The cluster takes a device that connects to have its messages, and drops the wake-ups that it owes.
+    let online = !matches!(command, Command::Wakeups(WakeupsCommand::Open { .. }));
+    let outcome = with_app(options, online, |runtime, app| {
         if !options.json && !confirmed(runtime, app, &command)? {
             bail!("nothing was removed");
         }
@@ -48,7 +50,7 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
 
 pub(crate) fn serve_page(options: &Options, ui: Ui) -> Result<Outcome> {
     let cluster = ui.cluster.as_deref().map(lanternpost_app::read_cluster_file).transpose()?;
-    with_app(options, |runtime, app| {
+    with_app(options, true, |runtime, app| {
         let link = ui.cluster.as_deref().and_then(as_link).map(String::from);
         let (cluster_json, command) =
             (link.or(cluster.map(|file| file.to_json())), command_again(options, &ui)?);
@@ -146,13 +148,14 @@ pub(crate) fn protect(options: &Options, protection: Protection) -> Result<Outco
 /// The device and its followers are served by worker threads, so this one may block on a terminal.
 fn with_app(
     options: &Options,
+    online: bool,
     work: impl FnOnce(&Runtime, &App) -> Result<Outcome>,
 ) -> Result<Outcome> {
     suspend::defer()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
-    let app =
-        runtime.block_on(App::open(&options.home()?, credentials(options)?, options.timeout))?;
+    let (home, keys) = (options.home()?, credentials(options)?);
+    let app = runtime.block_on(App::open_with(&home, keys, options.timeout, online))?;
     let app = if options.no_sync { app.without_sync() } else { app };
     suspend::step_aside_first(runtime.handle().clone(), app.clone());
     let outcome = work(&runtime, &app);

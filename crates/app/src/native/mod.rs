@@ -29,6 +29,16 @@ use crate::{App, Error};
 impl App {
     /// Opens the device in `home`, creating the folder if need be. It does not wait for the network.
     pub async fn open(home: &Path, keys: Credentials, timeout: Duration) -> Result<Self, Error> {
+        Self::open_with(home, keys, timeout, true).await
+    }
+
+    /// As [`open`](Self::open). Unless `online`, the device connects only if another process uses it too.
+    pub async fn open_with(
+        home: &Path,
+        keys: Credentials,
+        timeout: Duration,
+        online: bool,
+    ) -> Result<Self, Error> {
         // A home that another process has open is joined without being unlocked.
         keys.check_needed(home)?;
         let folder = home.to_owned();
@@ -36,7 +46,7 @@ impl App {
             let unlocking = tokio::task::spawn_blocking(move || keys.unlock(&folder));
             unlocking.await.unwrap_or(Err(Error::Closed))
         };
-        Ok(Self::new(Shared::open(home, unlock, timeout).await?, Folder::at(home)))
+        Ok(Self::new(Shared::open(home, unlock, timeout, online).await?, Folder::at(home)))
     }
 }
 

@@ -60,10 +60,12 @@ impl Owner {
         key: &Secret,
         mut rendezvous: Rendezvous,
         pulse: &watch::Sender<Pulse>,
+        online: bool,
     ) -> Result<Self, Error> {
         // With a full disk there may be no socket. Then others wait until there is.
         let listener = rendezvous.listen(home).ok();
-        let client = start_client(Options::home(home, key.clone()), pulse.clone())?;
+        let options = Options { online, ..Options::home(home, key.clone()) };
+        let client = start_client(options, pulse.clone())?;
         Ok(Self { home: home.to_owned(), client, key: key.clone(), listener, rendezvous })
     }
 
@@ -141,6 +143,7 @@ impl Owner {
         exit: &Exit,
     ) {
         let mut greet = |stream, turn: &CancellationToken| {
+            self.client.set_online(true);
             let (client, key, pulse) =
                 (self.client.clone(), self.key.clone(), link.pulse.subscribe());
             followers.spawn(serve(stream, client, key, pulse, turn.clone(), exit.clone()));

@@ -101,3 +101,21 @@ fn a_node_follows_no_redirect() -> Result<()> {
     assert_eq!([service.next()?.0, service.next()?.0], ["/307"; 2]);
     Ok(())
 }
+
+#[test]
+fn opening_a_wakeup_does_not_cancel_one_that_is_owed() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, _, bob) = service.friends(503)?;
+    bob.send("@alice", "lunch?")?;
+    // Through a pipe, the command lasts until the next attempt, and so has time to connect.
+    let (body, pipe) = (service.next()?.1, service.stage.home("pipe").dir);
+    anyhow::ensure!(std::process::Command::new("mkfifo").arg(&pipe).status()?.success());
+    let opening = std::thread::spawn({
+        let pipe = pipe.to_string_lossy().into_owned();
+        move || phone.run(&["wakeups", "open", &pipe])
+    });
+    let again = service.next();
+    std::fs::write(pipe, body)?;
+    assert_eq!(opening.join().unwrap()?.done()?.last()?["title"], "@bob");
+    again.map(drop)
+}

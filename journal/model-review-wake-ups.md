@@ -1,0 +1,34 @@
+# Model review of wake-ups
+
+A model that had written none of [this feature](wake-ups.md) read it, and ran it on three real nodes with their shards spread over threads, against a stub on loopback.
+
+## What was found
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A phone that a thief removed got no alert. | With two devices, only the thief was alerted. After a recovery with stolen shares, no one was. | [One last alert](#the-last-alert). |
+| `wakeups open` cancelled the next wake-up. | A second message came during the gap, the first wake-up was opened, and none followed. The command connected, and nodes take a device that has called to have its messages. | It no longer connects, unless another process uses the home. |
+| A stalled push service held up the others. | By reading. All services shared 4,096 places, each held for up to 10 s, so 410 wake-ups a second to one filled them. | One service gets 2,048 of 8,192. |
+| An endpoint that ended in a zero-width space was taken. | `wakeups on` said done. A service would answer 404, which silently ends the subscription. | It is refused, with the cause. |
+
+## The last alert
+
+The objection was that it tells a thief when to answer. But a thief can stay connected and hear of the removal at once, and a barred device was already alerted.
+An owner whose phone sleeps has no such way, and only three days to vote. The alert names no device and carries no entry, so it gives a removed device nothing that signing in would not.
+
+The subscription stays, marked as out, until the push service has taken that alert. It is woken for nothing else, and later removals do not renew it.
+A restore from before the service took it repeats the alert. An account keeps at most 24 such subscriptions.
+
+## What held
+
+Mutes, blocks, requests, reactions, edits, deletions, read marks, renames and departures woke no one. Every body had 2,151 bytes. Sends took 0.07 to 0.15 s while the stub stalled or refused, and those wake-ups were tried again.
+With each node frozen in turn, every device was woken once. Mute and pin agreed on three devices, and with archive they outlasted a recovery. After a change of keys, a preview had only the title.
+No node's text log had an endpoint's path or a message's text. The filter of addresses was only read and run as a function, and showed no hole.
+
+The browser test of previews had failed once, with no log kept. It then passed 34 runs of 34, of which 18 ran six at a time on four cores. The cause of that failure is unknown.
+
+## What is left
+
+- Any call counts as having received earlier messages. So a command that connects and shows no messages ends the wake-ups that are owed. Closing that needs an acknowledgement from the device.
+- By reading, a thief's mutes stay at the cluster until it is removed and a device that has subscribed or muted something next syncs. Alerts still come.
+- Four services that stall together still fill a node's queue.
