@@ -126,7 +126,8 @@ export class Site extends Stage {
   #pass(caller) {
     if (this.#isCut) return caller.destroy();
     const front = connect({ port: this.#fronts[0]?.port ?? 0, host: "127.0.0.1", noDelay: true });
-    this.#callers.add(caller);
+    // A cut must reach the front at once, since a command that follows it blocks this process.
+    this.#callers.add(caller).add(front);
     /** @type {(from: Socket, to: Socket) => void} */
     const carry = (from, to) => {
       /** @param {() => unknown} act */
