@@ -23,9 +23,11 @@ Each is a rule that is sound on a prompt node, and adds work or withholds it on 
 | Calls were refused after 800 ms without a leader, and rounds ended after 400 ms. | Patience stretches both. | A hand-over refused 44 calls, then 15, and with the elections none. |
 | Calls that prepare a send could fill the window, so one run saved one message in 5 s. And returning devices had a place for every two live calls, without limit. | Messages always have half of the window. Those places stop at an eighth of it. | Only a unit test. |
 | Devices pinged each second, doubted their links and dialled more. | Gaps between pings double, doubts and raced dials wait for a slow node, and it gets no routine standby. | Only on real processes, below. |
-| A node near its limit counts as busy only now and then, and was demoted in between. | It is excused for 2 s. | One seed of `peak.rs` had failed before its fault. |
+| A node near its limit counts as busy only now and then, and its queue passed for a delayed link in between. | It is excused for 2 s. | In `peak.rs`, 6 of 12 stories demoted a sound node, and none of 21 does. |
 
 The cost is that a device or a node which has lately seen slow answers takes longer to leave a dead one: a device up to 8 s in place of 2, unless its standby tells it.
+
+The three stories of `peak.rs` now pass on seeds 1 to 7, with the p99 at 18 to 81% of its limit. With all but the short probes and the full excuse, the lost zone failed on three seeds of five.
 
 ## On real processes
 Each figure is one run on a machine with a load average of 35 to 100. The load changed what a share of a core could do, so only runs in one row, which ran side by side, can be compared.
@@ -49,8 +51,10 @@ and under 40 messages a second were saved from the start, by any build. So this 
 ## Wrong guesses
 - We first blamed the handshakes, whose thread yields to the others. They took a sixth of the CPU, and the waiting devices had theirs behind them.
 - The share of sign-ins seemed to be the cure. Alone it made the fault's own time worse: 27 to 166 messages saved a second, against 340 to 530. The starved sign-ins had been shedding load.
+- Excusing a busy node only from the rules over windows, for 2 s or for 8, changed nothing. The quick rule for delays had been demoting it.
 - Summing the nodes' metrics misled us, since a busy node answers late. The devices' counts were right.
 
 ## What is left
 - While the zone is out, these nodes save 280 to 830 messages a second, and refuse others. Devices that wait in line still pay one more call for each send.
+- [The goals at 60% of capacity](faults-at-capacity.md) were not measured again.
 - A node whose follower replicas fall behind for want of CPU is not demoted, since it is busy.

@@ -206,7 +206,11 @@ impl Speeds {
     ) -> bool {
         let stands_out = |(&node, peer): (&NodeId, &Watched)| {
             let LinkTiming { delay, vitals, .. } = &peer.timing;
-            if !delay.is_proven(self.now_ms) || vitals.is_busy || !is_settled(node) {
+            if !delay.is_proven(self.now_ms)
+                || vitals.is_busy
+                || peer.busy_windows != 0
+                || !is_settled(node)
+            {
                 return None;
             }
             let is_quick = |(_, it): &(_, &Watched)| {

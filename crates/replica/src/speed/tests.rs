@@ -99,3 +99,21 @@ fn a_node_joins_a_verdict_and_holds_it_until_long_after_the_last_late_window() {
         assert_eq!(speeds.votes().len(), votes);
     }
 }
+
+#[test]
+fn a_stream_of_late_frames_makes_no_suspect_of_a_peer_that_was_busy_a_moment_ago() {
+    for (windows_since, is_suspect) in [(1, false), (8, true)] {
+        let mut speeds = Speeds::default();
+        for nth in 0..=windows_since {
+            speeds.peers.entry(1).or_default().timing.vitals.is_busy = nth == 0;
+            window(&mut speeds, [2; 3]);
+        }
+        for _ in 0..4 {
+            speeds.now_ms += 10;
+            for (peer, trip_ms) in speeds.peers.values_mut().zip([100, 2, 2]) {
+                peer.timing.delay.note(speeds.now_ms, trip_ms, 1);
+            }
+        }
+        assert_eq!(speeds.find_delays(|_| "", |_| true), is_suspect);
+    }
+}
