@@ -25,7 +25,10 @@ Mutes, blocks, requests, reactions, edits, deletions, read marks, renames and de
 With each node frozen in turn, every device was woken once. Mute and pin agreed on three devices, and with archive they outlasted a recovery. After a change of keys, a preview had only the title.
 No node's text log had an endpoint's path or a message's text. The filter of addresses was only read and run as a function, and showed no hole.
 
-The browser test of previews had failed once, with no log kept. It then passed 34 runs of 34, of which 18 ran six at a time on four cores. The cause of that failure is unknown.
+## The flaky test
+
+The browser test of previews had failed once. It passed 34 further runs, and then failed 3 of 12 with six copies on two cores. The test cut the browser's socket and ran two commands that block its own process,
+so its balancer closed the other half only after them. The cluster thus saw the device leave too late for the message to be carried. A cut now closes both halves at once, and 24 of 24 such runs passed at their first attempt.
 
 ## What is left
 
