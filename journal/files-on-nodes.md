@@ -52,6 +52,12 @@ and a later restore may bring that history back.
 If a cut waited for its files, a removal would wait behind a video, and more texts would be lost with the cluster. A message
 without its file is still more than no message. So cuts don't wait, and the follower copies pieces beside them.
 
+That alone let a restore bring back a message without its file. So the sender waits instead: the follower tells each shard how far it has copied, and the call that ends an upload
+is answered once that covers the file. The gateway looks again at each cut, so a follower should add 200 to 400 ms to a file, which is reckoned and not measured. It gives up after 8 s of cuts, as a removal does.
+The simulator's follower does not tell the shards, so only a test on real processes covers this.
+
+A backup also passed over a piece that no node had, for good. It now lists such pieces apart, and asks again at each run, or once a minute while it follows a busy shard.
+
 ## Tests
 
 The simulator's mode `files` passed seeds 40 to 1,539. Its first 760 seeds had 20 failures, all of the check itself: the story's `trust-disk`
@@ -63,8 +69,6 @@ did not catch the first in 40 seeds.
 
 ## What is left
 
-- A restore from a following backup can bring back one of the last messages without its file.
-- A backup does not try again for a piece that every node has once said it lacks.
 - Pieces of uploads that a restore or `trust-disk` ended are never deleted. One that arrives after its expiry stays until the next scrub, or for good in a bucket.
 - A file stays on its account's bill if a leader dies between its expiry and its refund, or if its sender gives up between the charge and the reservation.
 - Nothing deletes a file that has been sent.

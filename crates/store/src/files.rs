@@ -30,6 +30,20 @@ pub struct Upload {
     pub pieces: Vec<Piece>,
 }
 
+/// How far a file has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub enum FileStage {
+    /// A majority may not hold each piece yet.
+    #[n(0)]
+    Reserved,
+    /// It became whole at this Unix time, and a following backup is yet to copy it.
+    #[n(1)]
+    AwaitsBackup(#[n(0)] u64),
+    /// It is whole, and has nothing to wait for.
+    #[n(2)]
+    Ready,
+}
+
 /// What has become of an upload.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum FileEvent {
@@ -99,6 +113,14 @@ pub enum FileCommand {
         #[n(1)]
         at_ms: u64,
     },
+    /// Says that a following backup has the pieces up to this `position` of the file log. Safe to repeat.
+    #[n(5)]
+    BackedUp {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        position: u64,
+    },
 }
 
 impl Placed for FileCommand {
@@ -106,7 +128,7 @@ impl Placed for FileCommand {
         match self {
             Self::Charge { charge, .. } | Self::Refund(charge) => charge.account.shard(shards),
             Self::Reserve { chat, .. } | Self::Complete { chat, .. } => chat.shard(shards),
-            Self::Expire { shard, .. } => *shard,
+            Self::Expire { shard, .. } | Self::BackedUp { shard, .. } => *shard,
         }
     }
 }
@@ -118,6 +140,8 @@ pub struct Files {
     pub log_end: u64,
     /// No upload expires before this Unix time. `None` if none is left to expire.
     pub expiry_ms: Option<u64>,
+    /// How far a following backup has copied the file log. `None` if none ever has.
+    pub backed_up: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -156,8 +180,15 @@ impl File {
         !self.seqs.is_empty() || self.upload.number >> INDEX_ERA_SHIFT == index >> INDEX_ERA_SHIFT
     }
 
-    pub fn outcome(self) -> Outcome {
-        Outcome::File(self.upload, self.logged.is_some())
+    pub fn outcome(self, files: &Files) -> Outcome {
+        let stage = match self.logged {
+            None => FileStage::Reserved,
+            Some(position) if files.backed_up.is_some_and(|copied| copied < position) => {
+                FileStage::AwaitsBackup(self.expiry_ms - UPLOAD_LIFE_MS)
+            }
+            Some(_) => FileStage::Ready,
+        };
+        Outcome::File(self.upload, stage)
     }
 
     fn is_whole(&self) -> bool {
@@ -236,6 +267,10 @@ impl Files {
                 self.complete(file, index, at_ms, kv);
             }
             FileCommand::Expire { at_ms, .. } => return Ok(self.expire(index, at_ms, kv)),
+            FileCommand::BackedUp { position, .. } => {
+                self.backed_up = self.backed_up.max(Some(position.min(self.log_end)));
+                self.save(kv);
+            }
         }
         Ok(Outcome::Answer(Answer::Done))
     }

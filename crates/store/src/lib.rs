@@ -35,7 +35,7 @@ pub use chat::{Consent, NewFacts, Offered};
 pub use closure::Closure;
 pub use command::{Caller, Command, Origin, Times};
 pub use file_quota::{FileCharge, FileQuota};
-pub use files::{FileCommand, FileEvent, FileLog, Files, Upload};
+pub use files::{FileCommand, FileEvent, FileLog, FileStage, Files, Upload};
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use outcome::{

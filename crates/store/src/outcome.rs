@@ -132,9 +132,9 @@ pub enum Outcome {
     /// What an account's closing is to name, of one shard's groups.
     #[n(89)]
     LastFacts(#[n(0)] Vec<crate::closure::AgedFact>),
-    /// A file's upload, and whether that is whole.
+    /// A file's upload, and how far that has come.
     #[n(100)]
-    File(#[n(0)] crate::Upload, #[n(1)] bool),
+    File(#[n(0)] crate::Upload, #[n(1)] crate::FileStage),
     /// A page of the file log.
     #[n(101)]
     FileLog(#[n(0)] crate::FileLog),

@@ -21,6 +21,8 @@ const RECORD_BYTES: usize = 48;
 pub(crate) struct Pieces {
     root: PathBuf,
     folder: PieceFolder,
+    /// What its lists' names begin with.
+    lists: &'static str,
 }
 
 /// How far a shard's pieces have been copied.
@@ -46,7 +48,12 @@ impl Pieces {
     /// Pieces may fill the disk up to the default reserve, so that the rest of the backup goes on.
     pub fn of(backup: &Path) -> Self {
         let root = backup.join(FOLDER);
-        Self { folder: PieceFolder::new(root.clone(), None), root }
+        Self { folder: PieceFolder::new(root.clone(), None), root, lists: "list" }
+    }
+
+    /// The same, with the lists of the pieces that no node had when it was asked.
+    pub fn lacking_in(backup: &Path) -> Self {
+        Self { lists: "lacking", ..Self::of(backup) }
     }
 
     pub fn tidy(&self) -> io::Result<()> {
@@ -54,7 +61,7 @@ impl Pieces {
     }
 
     fn list_path(&self, shard: ShardId) -> PathBuf {
-        self.root.join(format!("list-{shard}"))
+        self.root.join(format!("{}-{shard}", self.lists))
     }
 
     /// Gives `visit` each listed piece. A crash can have torn only what follows the last position.

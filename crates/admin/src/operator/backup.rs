@@ -137,7 +137,9 @@ impl Operator {
         let mut files = status.nodes.iter().flat_map(|node| &node.report).map(|it| &it.files);
         let is_on_disks = files.any(|it| !it.has_bucket || it.handing_over > 0);
         let mut driver = Driver {
-            pieces: is_on_disks.then(|| PieceCopier::start(dir, self.tls.clone())).transpose()?,
+            pieces: is_on_disks
+                .then(|| PieceCopier::start(dir, self.tls.clone(), goal != Goal::Once))
+                .transpose()?,
             awaits_files: None,
             dir,
             tls: self.tls.clone(),
@@ -208,7 +210,7 @@ impl Operator {
 /// A following backup that has had no whole cut for this long no longer keeps its promise.
 const LATE: Duration = Duration::from_millis(super::backup_status::KEEPS_UP_MS);
 /// The largest file takes longer than that to copy.
-const FILES_LATE: Duration = Duration::from_secs(20);
+const FILES_LATE: Duration = Duration::from_secs(8);
 
 fn outdated(dir: &Path) -> String {
     format!(

@@ -18,6 +18,8 @@ use crate::archive::{ListEnd, Pieces, read_chunk};
 
 const THREADS: usize = 4;
 const RETRY: Duration = Duration::from_millis(100);
+/// The least time between two requests for a piece that no node had.
+const RETRY_LACKING: Duration = Duration::from_secs(60);
 /// Longer than a node looks for a piece.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -26,6 +28,9 @@ pub(super) struct PieceCopier(Arc<Shared>);
 
 struct Shared {
     pieces: Pieces,
+    lacking: Pieces,
+    /// New files wait for a follower, so it tells the shards how far it has come.
+    follows: bool,
     tls: Arc<ClientConfig>,
     state: Mutex<State>,
     changed: Condvar,
@@ -38,17 +43,20 @@ struct State {
     due: BTreeMap<ShardId, Instant>,
     busy: BTreeMap<ShardId, Instant>,
     ends: BTreeMap<ShardId, ListEnd>,
+    /// The positions that the shards have been told.
+    told: BTreeMap<ShardId, u64>,
+    retried_lacking: BTreeMap<ShardId, Instant>,
     progressed: Option<Instant>,
     error: Option<String>,
     has_ended: bool,
 }
 
 impl PieceCopier {
-    pub fn start(backup: &Path, tls: Arc<ClientConfig>) -> Result<Self> {
-        let pieces = Pieces::of(backup);
+    pub fn start(backup: &Path, tls: Arc<ClientConfig>, follows: bool) -> Result<Self> {
+        let (pieces, lacking) = (Pieces::of(backup), Pieces::lacking_in(backup));
         pieces.tidy()?;
-        let shared =
-            Arc::new(Shared { pieces, tls, state: Mutex::default(), changed: Condvar::new() });
+        let (state, changed) = Default::default();
+        let shared = Arc::new(Shared { pieces, lacking, follows, tls, state, changed });
         for turn in 0..THREADS {
             let worker = Worker { shared: shared.clone(), line: None, turn };
             std::thread::Builder::new().spawn(|| worker.run())?;
@@ -162,23 +170,63 @@ impl Worker {
         let shared = self.shared.clone();
         let known = shared.state().ends.get(&shard).copied();
         let mut end = known.map_or_else(|| shared.pieces.walk(shard, |_| Ok(())), Ok)?;
+        if shared.state().retried_lacking.get(&shard).is_none_or(|at| at.elapsed() >= RETRY_LACKING)
+        {
+            end = self.retry_lacking(shard, end)?;
+            shared.state().retried_lacking.insert(shard, Instant::now());
+        }
         loop {
             shared.state().ends.insert(shard, end);
+            self.tell(shard, end.position)?;
             let FileLog { events, until } = self.file_log(shard, end.position)?;
             if until <= end.position {
                 return Ok(());
             }
-            let mut copied = Vec::new();
+            let (mut copied, mut lacking) = (Vec::new(), Vec::new());
             for event in events {
                 let FileEvent::Whole(upload) = event else { continue };
                 for name in PieceName::all(shard, &upload) {
-                    copied.extend(self.copy_piece(name)?.then_some(name));
+                    if self.copy_piece(name)? { &mut copied } else { &mut lacking }.push(name);
                     shared.state().progressed = Some(Instant::now());
                 }
             }
             ensure!(!shared.state().has_ended, "the backup has ended");
+            if !lacking.is_empty() {
+                let end = shared.lacking.walk(shard, |_| Ok(()))?;
+                shared.lacking.extend(shard, end, &lacking, until)?;
+            }
             end = shared.pieces.extend(shard, end, &copied, until)?;
         }
+    }
+
+    /// Asks again for the pieces that no node had, since a disk or a sender may have brought them back.
+    fn retry_lacking(&mut self, shard: ShardId, mut end: ListEnd) -> Result<ListEnd> {
+        let (shared, mut copied, mut lacking) = (self.shared.clone(), Vec::new(), Vec::new());
+        shared.lacking.walk(shard, |name| {
+            if let Ok(name) = name {
+                if self.copy_piece(name)? { &mut copied } else { &mut lacking }.push(name);
+            }
+            Ok(())
+        })?;
+        if !copied.is_empty() {
+            end = shared.pieces.extend(shard, end, &copied, end.position)?;
+            shared.state().ends.insert(shard, end);
+            shared.lacking.extend(shard, ListEnd::default(), &lacking, end.position)?;
+        }
+        Ok(end)
+    }
+
+    /// A shard that refuses is told at the next look. Its files wait only so long.
+    fn tell(&mut self, shard: ShardId, position: u64) -> Result<()> {
+        if self.shared.follows && self.shared.state().told.get(&shard) != Some(&position) {
+            let order = Order::Inquire(vec![Inquiry::FilesBackedUp(shard, position)]);
+            if let Reply::Outcomes(outcomes, ..) = self.line()?.ask(&order)?
+                && matches!(outcomes[..], [Ok(_)])
+            {
+                self.shared.state().told.insert(shard, position);
+            }
+        }
+        Ok(())
     }
 
     fn file_log(&mut self, shard: ShardId, after: u64) -> Result<FileLog> {

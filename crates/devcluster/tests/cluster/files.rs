@@ -77,6 +77,37 @@ fn files_are_backed_up_verified_and_restored() {
 }
 
 #[test]
+fn a_file_can_be_sent_only_once_a_follower_has_it_or_has_stopped() {
+    let mut cluster = Cluster::new(1);
+    let mut uploader = Uploader::sign_up(&cluster);
+    cluster.follow(PATIENCE).unwrap();
+    for files in 1..=5 {
+        uploader.upload(&cluster, 0).unwrap();
+        assert_eq!(pieces_in(&cluster.backup_dir()).len(), 2 * files);
+    }
+    cluster.kill_follower().unwrap();
+    uploader.send(&cluster, 0).unwrap();
+}
+
+#[test]
+fn a_backup_asks_again_for_a_piece_that_no_node_had() {
+    let cluster = Cluster::new(1);
+    let (shell, mut uploader, dir) =
+        (Shell::new(), Uploader::sign_up(&cluster), cluster.backup_dir());
+    let operator = cluster.dir().join("operator");
+    let back_up = format!("cluster --operator {} backup {}", operator.display(), dir.display());
+    uploader.send(&cluster, 0).unwrap();
+    let (piece, aside) =
+        (pieces_in(&cluster.nodes()[0].data).remove(0), cluster.dir().join("aside"));
+    fs::rename(&piece, &aside).unwrap();
+    shell.run(&back_up);
+    assert_eq!(pieces_in(&dir).len(), 1);
+    fs::rename(&aside, &piece).unwrap();
+    shell.run(&back_up);
+    assert_eq!(pieces_in(&dir).len(), 2);
+}
+
+#[test]
 fn texts_go_on_when_files_reach_their_limit_or_the_disks_reserve() {
     let mut cluster = Cluster::new(1);
     let (shell, mut uploader) = (Shell::new(), Uploader::sign_up(&cluster));

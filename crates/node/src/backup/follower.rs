@@ -17,7 +17,7 @@ use super::{
 };
 
 /// The gap between the starts of two rounds.
-const ROUND_MS: u64 = 200;
+pub(crate) const ROUND_MS: u64 = 200;
 /// A round waits for a node three times as long as half the nodes took, within these bounds.
 const LEAST_PATIENCE_MS: u64 = 300;
 const MOST_PATIENCE_MS: u64 = 2_000;

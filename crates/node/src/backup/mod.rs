@@ -20,6 +20,7 @@ pub(crate) use coverage::{Coverage, Wait};
 pub use coverage::{Lag, STOPPED_MS};
 pub use cut::{Cut, Point, Stretch};
 pub use follower::{Action, Follower, Goal, answer_limit_ms};
+pub(crate) use follower::ROUND_MS;
 use lanternpost_cbor as cbor;
 use lanternpost_replica::{NodeId, Position, ShardId};
 use lanternpost_store::Moment;

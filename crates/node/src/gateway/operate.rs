@@ -3,7 +3,7 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Claim, Closure, Command, Outcome, Query, Restriction};
+use lanternpost_store::{Claim, Closure, Command, FileCommand, Outcome, Query, Restriction};
 use lanternpost_wire::{Answer, Failure};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub enum Inquiry {
     FileLog(ShardId, u64),
     /// The same, from any replica, which may be behind.
     AnyFileLog(ShardId, u64),
+    /// Says that a following backup has copied a shard's files up to this position.
+    FilesBackedUp(ShardId, u64),
 }
 
 impl Gateway {
@@ -49,6 +51,9 @@ impl Gateway {
             Inquiry::FileLog(shard, after) => Step::current(Query::FileLog { shard, after }),
             Inquiry::AnyFileLog(shard, after) => {
                 Step::Ask(Query::FileLog { shard, after }, super::router::Freshness::Any)
+            }
+            Inquiry::FilesBackedUp(shard, position) => {
+                Step::Do(Command::File(FileCommand::BackedUp { shard, position }))
             }
             Inquiry::Profile(account) => Step::current(Query::Profile { account }),
             Inquiry::Restrict(account, restriction, seen) => {

@@ -184,6 +184,7 @@ impl World {
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
                 receipt_key: cluster_key(),
+                has_bucket: false,
                 wakeups: super::push::config(),
                 operator_key: operator_key(),
                 limits: self.setup.limits,

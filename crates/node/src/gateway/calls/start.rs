@@ -244,8 +244,15 @@ impl Gateway {
             | Request::GetPiece { chat, .. } => {
                 let (shard, limit_bytes) =
                     (chat.shard(shards), self.config.limits.account_file_bytes);
-                let call =
-                    plan::files::FileCall { account, asker, chat, shard, at_ms, limit_bytes };
+                let call = plan::files::FileCall {
+                    account,
+                    asker,
+                    chat,
+                    shard,
+                    at_ms,
+                    limit_bytes,
+                    has_bucket: self.config.has_bucket,
+                };
                 return Ok(Start::Plan(call.plan(request)));
             }
             Request::GroupFacts { chat, after } => {

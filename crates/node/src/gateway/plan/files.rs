@@ -3,10 +3,13 @@
 use lanternpost_files::{PieceName, Task};
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Asker, Command, FileCharge, FileCommand, Outcome, Query, Upload};
-use lanternpost_wire::{Answer, ChatId, Denial, Failure, FileId, Piece, Request};
+use lanternpost_store::{
+    Asker, Command, FileCharge, FileCommand, FileStage, Outcome, Query, Upload,
+};
+use lanternpost_wire::{Answer, BackedUp, ChatId, Denial, Failure, FileId, Piece, Request};
 
 use super::{Plan, Planned, Step, answer, unexpected};
+use crate::backup::{ROUND_MS, STOPPED_MS};
 use crate::gateway::router::Freshness;
 
 /// A piece takes whole blocks of a disk.
@@ -22,6 +25,8 @@ pub(crate) struct FileCall {
     pub at_ms: u64,
     /// What an account's files may take by default.
     pub limit_bytes: u64,
+    /// Backups don't copy a bucket.
+    pub has_bucket: bool,
 }
 
 impl FileCall {
@@ -59,7 +64,7 @@ impl FileCall {
         let file = FileId::of(&chat, &account, &pieces);
         Step::current(Query::OwnFile { account, asker, chat, file }).with_result(move |found| {
             match found {
-                Ok(Outcome::File(upload, is_whole)) => self.resume(file, &upload, is_whole),
+                Ok(Outcome::File(upload, stage)) => self.resume(file, &upload, stage),
                 Err(Failure::Denied(Denial::NoSuchFile)) => self.reserve(file, pieces),
                 found => found.and_then(|_| unexpected()),
             }
@@ -77,14 +82,34 @@ impl FileCall {
     }
 
     /// A whole file is checked too, so that its sender can give back what has been lost.
-    fn resume(self, file: FileId, upload: &Upload, is_whole: bool) -> Planned {
+    fn resume(self, file: FileId, upload: &Upload, stage: FileStage) -> Planned {
         let (Self { chat, shard, at_ms, .. }, number) = (self, upload.number);
         run(Task::Check(shard, PieceName::all(shard, upload)), move |outcome| match &outcome {
-            Outcome::Answer(Answer::MissingPieces(missing)) if missing.is_empty() && !is_whole => {
-                change(FileCommand::Complete { chat, file, number, at_ms })
-                    .then(|_| answer(outcome))
-            }
+            Outcome::Answer(Answer::MissingPieces(missing)) if missing.is_empty() => match stage {
+                FileStage::Reserved => change(FileCommand::Complete { chat, file, number, at_ms })
+                    .then(move |_| self.await_backup(file)),
+                _ => self.await_backup(file),
+            },
             _ => answer(outcome),
+        })
+    }
+
+    /// Lets a whole file be sent once a following backup has it, so that no cut has a message without
+    /// its file. Like a removal, it waits only until that backup counts as stopped.
+    fn await_backup(self, file: FileId) -> Planned {
+        let Self { account, asker, chat, at_ms, has_bucket, .. } = self;
+        let ready = || Ok(Plan::Answer(Answer::MissingPieces(Vec::new())));
+        let after_cut = move |backed_up| match backed_up {
+            BackedUp::Yes => Self { at_ms: at_ms + ROUND_MS, ..self }.await_backup(file),
+            BackedUp::No | BackedUp::Unfollowed => ready(),
+        };
+        Step::current(Query::OwnFile { account, asker, chat, file }).then(move |it| match it {
+            Outcome::File(_, FileStage::AwaitsBackup(since_ms))
+                if !has_bucket && at_ms.abs_diff(since_ms) < STOPPED_MS =>
+            {
+                Ok(Plan::AwaitBackup(vec![self.shard], Box::new(after_cut)))
+            }
+            _ => ready(),
         })
     }
 }
