@@ -249,10 +249,11 @@ fn a_thief_who_writes_flat_out_cannot_hold_off_a_recovery() {
     let (refusals, mut refused_ms) = (std::sync::mpsc::channel(), Vec::new());
     world.filter(move |who, frame| {
         if let lanternpost_sim::Frame::Down(
-            lanternpost_wire::FromNode::Answer { result: Err(_), .. },
+            lanternpost_wire::FromNode::Answer { result: Err(failure), .. },
             Some(lanternpost_wire::Request::Submit(_)),
         ) = frame
-            && who == heir
+            && let lanternpost_wire::Failure::Unavailable { why, .. } = failure
+            && (who, *why) == (heir, lanternpost_wire::Outage::RateLimited)
         {
             refusals.0.send(()).ok();
         }

@@ -97,11 +97,23 @@ fn pair(seed: u64, limits: AccountLimits) -> Pair {
     Pair { world, near, far, shard, leader }
 }
 
-/// Sends until the limit that is `named` refuses. Returns the bytes that may have been saved.
+/// Sends until the limit that is `named` refuses. Returns the bytes saved.
 fn fill(world: &mut World, who: Who, chat: &str, named: &str) -> usize {
+    fill_but_for(0, world, who, chat, named)
+}
+
+/// As [`fill`], but so many sends may end `unconfirmed`. They count as saved.
+fn fill_but_for(
+    mut unconfirmed: u32,
+    world: &mut World,
+    who: Who,
+    chat: &str,
+    named: &str,
+) -> usize {
     for saved in 0..70 {
         match world.send(who, chat, &"x".repeat(TEXT_BYTES)).status {
-            SendStatus::Saved | SendStatus::Unconfirmed => {}
+            SendStatus::Saved => {}
+            SendStatus::Unconfirmed if unconfirmed > 0 => unconfirmed -= 1,
             SendStatus::Refused(why) if why.contains(named) => return saved * TEXT_BYTES,
             other => panic!("{other:?} does not name the {named}"),
         }
@@ -116,7 +128,8 @@ fn check_that_limits_hold(delay_ms: u64) {
         let first = fill(&mut world, near, "@friend", named);
         assert!((1_900_000..2_200_000).contains(&first), "seed {seed}: {first}");
         world.set_drag(leader, Drag { delay_ms, ..Drag::default() });
-        let past = fill(&mut world, far, "@friend", named);
+        // One send may be in flight when a slow leader is given up.
+        let past = fill_but_for((delay_ms >= 250).into(), &mut world, far, "@friend", named);
         assert!(past <= 512 << 10, "seed {seed}: the {named} is passed by {past} bytes");
     }
 }

@@ -116,11 +116,14 @@ fn standbys_return_to_a_zone_that_is_back() {
     let mut ring = Ring::new(5, 6, 2, 3);
     let zone = ring.world.zone_around(1);
     ring.lose(&zone, Loss::Freeze);
-    ring.world.run_for(8_000);
-    // Devices whose shards have no majority keep trying other nodes.
+    let back_at_ms = ring.world.now_ms() + 8_000;
+    // It need not last, since devices whose shards have no majority go on to try other nodes.
+    let are_live =
+        |nodes: Vec<NodeId>| nodes.len() == 2 && !nodes.iter().any(|it| zone.contains(it));
     let have_standbys =
-        |world: &mut World| ring.people.iter().all(|who| world.nodes_of(*who).len() == 2);
-    assert!(ring.world.run_until(2_000, have_standbys));
+        |world: &mut World| ring.people.iter().all(|who| are_live(world.nodes_of(*who)));
+    assert!(ring.world.run_until(8_000, have_standbys));
+    ring.world.run_for(back_at_ms.saturating_sub(ring.world.now_ms()));
     for node in zone {
         ring.world.set_frozen(node, false);
         ring.world.set_reachable(node, true);
