@@ -416,7 +416,7 @@ Four tests in the simulator's `turns.rs` form a line by slowing a node's reading
 
 ## After a node got cores
 
-Cores change the order of a node's frames, and so every later draw of a seed. Four stories had passed by their draws.
+Cores change the order of a node's frames, and so every later draw of a seed. Four stories had passed by their draws. A second reader [tightened three of these changes again](model-review-cores.md#what-was-wrong).
 
 | Test | What it met | Change |
 |---|---|---|
