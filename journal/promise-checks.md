@@ -406,3 +406,15 @@ These used a release build, on a machine with a load average of 15 to 70. The fi
 | All faults, five nodes, seed 98305 | All 52 held, in 49,040 saved messages and 410,409 shows. |
 | The scripted cases | 140 of 142 held. [An overload outlasted a lost zone](returns-take-turns.md), and a quiet `sync` took seven round trips, with 304 wake-ups in an idle minute. |
 | `restores` and `rollbacks`, 20,000 seeds each from 7,100,000 | None failed. The other nine modes had only the smaller sweeps above. |
+
+## With a node's threads forced on
+
+A model that had written none of the changes ran these side by side on release builds, at a load average of 60 to 275. Light load uses no further thread, so most had a patch in `Staffing::hands`, which was not kept.
+It gave *all* the threads allowed, eight for cores and four for shards, or a *changing* number, drawn again about three times a second. The threads' CPU times showed that they ran. The judge had the two edits above.
+
+| Check | Commit | Threads | Result |
+|---|---|---|---|
+| The scripted cases | `efa6b5e8` | No patch | 141 of 142 held. A quiet `sync` still takes five to seven round trips, and an idle minute 134 wake-ups. |
+| All faults, five nodes, seed 110805 | `efa6b5e8` | All | 50 promises held, in 73,500 saved messages and 691,076 shows. P9 and C8 were not exercised. |
+| Chaos, five nodes, 420 s, seed 110811 | `efa6b5e8` | Changing | **It failed.** There was no violation in 552,533 shows, but after five faults devices took 36 to 53 s to agree, where 30 are allowed. It ran at the height of the load, and its generator lagged by 76 ms at p99. |
+| Four restarts of three nodes on 1 to 32 CPUs, and 21 freezes of 0.15 to 20 s, under load | `efa6b5e8` | Changing | All 33,200 saved messages came once and in order, and no node stopped. |
