@@ -418,3 +418,7 @@ It gave *all* the threads allowed, eight for cores and four for shards, or a *ch
 | All faults, five nodes, seed 110805 | `efa6b5e8` | All | 50 promises held, in 73,500 saved messages and 691,076 shows. P9 and C8 were not exercised. |
 | Chaos, five nodes, 420 s, seed 110811 | `efa6b5e8` | Changing | **It failed.** There was no violation in 552,533 shows, but after five faults devices took 36 to 53 s to agree, where 30 are allowed. It ran at the height of the load, and its generator lagged by 76 ms at p99. |
 | Four restarts of three nodes on 1 to 32 CPUs, and 21 freezes of 0.15 to 20 s, under load | `efa6b5e8` | Changing | All 33,200 saved messages came once and in order, and no node stopped. |
+| The failed chaos run again, to tell the machine's load from the code | `efa6b5e8` | Changing | Devices agreed within 6.6 s, with no violation in 554,307 shows. That points to the load, but does not prove it. |
+| Chaos with `--spread`, three nodes, 240 s, seed 110812 | `72eef7fb` | All | Devices agreed within 6.7 s, with no violation in 307,126 shows. |
+| The usual faults, three nodes, seed 110813 | `72eef7fb` | Changing | 49 promises held, in 28,533 saved messages. P9, A3 and O3 were not exercised. |
+| All faults, three nodes, seed 110803 | `efa6b5e8` | Changing | It had no verdict after 25 minutes. Its later faults took about 80 s each, although the cluster was whole when we looked. |
