@@ -143,6 +143,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Model review of the browser's device and the front](model-review-phones.md)
 - [Model review of wake-ups](model-review-wake-ups.md)
 - [Model review of a node's threads](model-review-cores.md)
+- [Model review of files](model-review-files.md)
 
 ## Bugs
 

@@ -56,7 +56,7 @@ That alone let a restore bring back a message without its file. So the sender wa
 is answered once that covers the file. The gateway looks again at each cut, so a follower should add 200 to 400 ms to a file, which is reckoned and not measured. It gives up after 8 s of cuts, as a removal does.
 The simulator's follower does not tell the shards, so only a test on real processes covers this.
 
-A backup also passed over a piece that no node had, for good. It now lists such pieces apart, and asks again at each run, or once a minute while it follows a busy shard.
+A backup also passed over a piece that no node had, for good. It now notes such pieces apart, and asks again at each run, or every 10 s while it follows.
 
 ## Tests
 

@@ -397,6 +397,8 @@ The second drops no assertion, but no test now opens a link while the worker is 
 | `known_issue_*_line_of_65_devices` | Its story now must hold for 256 devices, and is a known issue at 257. |
 | `known_issue_*_loses_her_last_change_for_good` | Its story now must hold for 1 and 31 unseen changes, and is a known issue at 32. |
 
+A second model review found both stricter. The stories, seeds and assertions are the same, and each limit is tested from both sides.
+
 ## A salvage keeps more
 
 `a_slot_comes_out_whole_or_with_a_gap_or_with_only_its_history_or_empty` demanded that some bad block costs a replica its checkpoint, which [none now does](bug-18-flipped-bits.md#a-damaged-checkpoint-or-index).
@@ -409,6 +411,8 @@ The second drops no assertion, but no test now opens a link while the worker is 
 | `assert_dated_right_after` | A date may be 10 ms out, where 50 were allowed. |
 | `calls_wait_for_a_moment_after_a_step_and_not_after_a_slip` | It demanded the bug. Its successor demands the same wait after a step, and after a slip too. |
 | `only_a_majority_overrules_a_clock` | A clock 1 s ahead of both peers is now corrected by their readings. It used to be by a message that this test did not send. |
+
+A second model review found all three as strict or stricter. The wait of 500 ms is the old constant's value, and now begins at a slip of 3 ms, where it began at 101. The cases in which a minority must overrule nothing are unchanged.
 
 ## Backlogs that need no reading thread
 

@@ -27,12 +27,19 @@ pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path
         )?;
         // The replay ends by marking the folder as restored.
         let (pieces, folder) = (Pieces::of(from), settings.files.folder(&data));
+        let lost = pieces.lost();
         for shard in loaded.shards() {
             let failed = |error| DiskError::Failed(format!("can't copy the files: {error:#}"));
             unreadable += pieces.copy_to(shard, &folder).map_err(failed)?;
+            unreadable += lost.iter().filter(|name| name.shard == shard).count();
         }
         backup.cut.replay(backup.log(), loaded, (&restore.closures, restore.era))
     });
+    if let Err(error) = backup.check_file_lists() {
+        eprintln!("Files may have been left out, because {error:#}.");
+    } else if let Some(behind_s) = backup.summary().files_behind_s {
+        eprintln!("Files of the backup's last {} s may be missing from it.", behind_s + 1);
+    }
     if unreadable > 0 {
         eprintln!(
             "{unreadable} pieces of files are damaged or missing in the backup, and were left out."

@@ -26,6 +26,9 @@ pub enum Call {
     /// `Missing` only by a node whose map has this version.
     #[n(3)]
     Keeps(#[n(0)] PieceName, #[n(1)] u64),
+    /// A reader found no sound copy, so a home is to look for one until it has. Answered `Done`.
+    #[n(4)]
+    Seek(#[n(0)] PieceName),
 }
 
 /// The answer to a [`Call`].
@@ -40,7 +43,7 @@ pub enum Reply {
     /// The node has no sound copy.
     #[n(2)]
     Missing,
-    /// For each piece, whether it is synced there.
+    /// For each piece, whether a sound copy is synced there.
     #[n(3)]
     Held(#[n(0)] Vec<bool>),
     /// The disk is down to its reserve.

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, try_join_all};
 use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -48,6 +48,8 @@ pub struct FileStatus {
     pub is_full: bool,
     /// Whether it keeps pieces in a bucket.
     pub has_bucket: bool,
+    /// Whether any shard of which it is a home has had a file.
+    pub has_files: bool,
 }
 
 /// Stores, fetches and looks after pieces, for one node.
@@ -182,6 +184,9 @@ impl FileService {
             lost: state.homes.values().map(|home| home.lost.len()).sum(),
             is_full: state.is_full,
             has_bucket,
+            has_files: log_ends
+                .iter()
+                .any(|(shard, end)| *end > 0 && state.homes.contains_key(shard)),
         }
     }
 
@@ -212,6 +217,7 @@ impl FileService {
                 state.is_full =
                     written.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::StorageFull);
                 written?;
+                state.homes.entry(name.shard).and_modify(|home| _ = home.lost.remove(&name));
                 if !self.belongs_here(name.shard, &state) {
                     *state.strays.entry(name.shard).or_default() += 1;
                     self.changed.notify_waiters();
@@ -222,14 +228,29 @@ impl FileService {
                 Some(bytes) => Reply::Piece(bytes),
                 None => self.on_own_disk(name).await?.map_or(Reply::Missing, Reply::Piece),
             },
-            Call::Has(names) => Reply::Held(self.on_disk(move |disk| disk.has(&names)).await?),
+            Call::Has(names) => Reply::Held(self.has_sound(&names).await?),
             Call::Keeps(name, version) if self.keeps(name.shard, version) => {
-                let is_kept = self.on_disk(move |disk| disk.has(&[name])).await? == [true]
-                    && self.on_own_disk(name).await?.is_some();
-                if is_kept { Reply::Done } else { Reply::Missing }
+                if self.has_sound(&[name]).await? == [true] { Reply::Done } else { Reply::Missing }
             }
             Call::Keeps(..) => Reply::Failed,
+            Call::Seek(name) => {
+                let want = |home: &mut Home| _ = home.wanted.entry(name).or_default();
+                self.change(|state| _ = state.homes.entry(name.shard).and_modify(want));
+                Reply::Done
+            }
         })
+    }
+
+    /// Reads each piece, because a damaged copy must not count towards a majority.
+    async fn has_sound(&self, names: &[PieceName]) -> io::Result<Vec<bool>> {
+        let shares = names.chunks(names.len().div_ceil(COPIES).max(1)).map(<[_]>::to_vec);
+        let check = |share: Vec<PieceName>| {
+            self.on_disk(move |disk| {
+                let is_sound = |(name, has)| has && matches!(read_sound(disk, name), Ok(Some(_)));
+                Ok(Vec::from_iter(share.iter().zip(disk.has(&share)?).map(is_sound)))
+            })
+        };
+        Ok(try_join_all(shares.map(check)).await?.concat())
     }
 
     /// Two nodes with different maps could otherwise each delete a piece on the other's word.
@@ -246,14 +267,7 @@ impl FileService {
 
     /// The disk's copy, if it is sound.
     pub(crate) async fn on_own_disk(&self, name: PieceName) -> io::Result<Option<Bytes>> {
-        let read = move |disk: &dyn PieceDisk| {
-            let mut copy = disk.read(&name)?;
-            if copy.take_if(|bytes| !name.fits(bytes)).is_some() {
-                tracing::warn!("the piece {} is damaged", name.path());
-            }
-            Ok(copy)
-        };
-        self.on_disk(read).await
+        self.on_disk(move |disk| read_sound(disk, &name)).await
     }
 
     async fn in_bucket(&self, name: PieceName) -> io::Result<Option<Bytes>> {
@@ -337,6 +351,14 @@ impl FileService {
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn read_sound(disk: &dyn PieceDisk, name: &PieceName) -> io::Result<Option<Bytes>> {
+    let mut copy = disk.read(name)?;
+    if copy.take_if(|bytes| !name.fits(bytes)).is_some() {
+        tracing::warn!("the piece {} is damaged", name.path());
+    }
+    Ok(copy)
 }
 
 /// The entries of `all`, beginning after `last`, so that shards take turns.

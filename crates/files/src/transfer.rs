@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use lanternpost_replica::{NodeId, ShardId};
@@ -116,8 +117,12 @@ impl FileService {
     }
 
     async fn get(&self, name: PieceName) -> Result<Bytes, Failure> {
-        let (bytes, lacking) = self.find(name).await?;
-        let homes = self.homes(name.shard);
+        let (found, homes) = (self.find(name).await, self.homes(name.shard));
+        if matches!(found, Err(Failure::Denied(Denial::FileLost))) {
+            let told = join_all(homes.iter().map(|node| self.ask(*node, Call::Seek(name))));
+            self.within(HEDGE_MS, told).await;
+        }
+        let (bytes, lacking) = found?;
         if let Some(node) = lacking.into_iter().find(|node| homes.contains(node)) {
             self.within(HEDGE_MS, self.ask(node, Call::Put(name, bytes.clone()))).await;
         }

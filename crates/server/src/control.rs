@@ -36,6 +36,8 @@ pub enum Order {
     Piece(lanternpost_files::PieceName),
     /// Raise the cluster's active version.
     Activate(Version),
+    /// A follower says whether it lacks files that it should have by now. It keeps repeating a yes.
+    FilesBehind(bool),
 }
 
 /// What a node answers.
@@ -92,6 +94,9 @@ pub struct Report {
     /// What the files of an account may take by default.
     #[serde(default)]
     pub account_file_bytes: u64,
+    /// Whether a follower has just said that it lacks files.
+    #[serde(default)]
+    pub backup_lacks_files: bool,
     /// Its replicas and peers.
     pub status: Status,
     /// The number that was drawn when its cluster was founded.

@@ -6,7 +6,7 @@
 //! | `shard-S-N` | Copy number N, of shard S: in full, or what it adds to an earlier one. It never changes. |
 //! | `shard-S-N.inventory` | What that copy holds, so that the next need only add to it. |
 //! | `log-N` | All shards' entries since their copies. Only the last of these files grows. |
-//! | `files/` | The [pieces] of files, with a list for each shard. No manifest names them. |
+//! | `files/` | The [pieces] of files, with a list for each shard. The manifest says only how far those reach. |
 //! | `before-fork-T/` | A backup of its own: this one at time T, after which a shard lost entries. |
 //! | `restored-N` | Nothing. The cluster's restore number N was begun from this folder. |
 //!
@@ -24,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use lanternpost_files::PieceName;
 use lanternpost_node::backup::{Catalog, Cut, Point, Stretch};
 use lanternpost_replica::{Chunks, DiskError, ShardId};
 use lanternpost_wire::ERA_SHIFT;
@@ -34,7 +35,7 @@ use self::chunks::{ChunkFile, unreadable};
 
 pub(crate) use self::chunks::{read_chunk, write_chunk};
 pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
-pub(crate) use self::pieces::{ListEnd, Pieces};
+pub(crate) use self::pieces::{Coverage, ListEnd, Pieces};
 pub(crate) use self::writer::Writer;
 use lanternpost_server::files;
 
@@ -54,6 +55,8 @@ struct Manifest {
     /// By number.
     copies: BTreeMap<u64, Copy>,
     log: log::End,
+    #[serde(default, skip_serializing_if = "Coverage::is_empty")]
+    files: Coverage,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -148,17 +151,16 @@ pub struct BackupSummary {
     pub entries: u64,
     /// Shards that had no leader then, so that their last entries may be missing.
     pub shards_behind: Vec<ShardId>,
+    /// For how long files had been waiting to be copied then, if any may have been.
+    pub files_behind_s: Option<u64>,
+    /// How many pieces of files it lacks because the cluster had lost them.
+    pub lost_pieces: usize,
 }
 
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     let summary = verify_with(dir, |file| file.verify(dir))?;
-    let (pieces, mut bytes) = (Pieces::of(dir), summary.bytes);
-    for shard in 0..Backup::open(dir)?.cut.points.len() as ShardId {
-        let read = |name: Result<_>| pieces.read(&name?).map(|piece| bytes += piece.len() as u64);
-        pieces.walk(shard, read).context("a restore from the backup would lack a file")?;
-    }
-    Ok(BackupSummary { bytes, ..summary })
+    Backup::open(dir)?.add_pieces(summary, |pieces, name| Ok(pieces.read(name)?.len() as u64))
 }
 
 /// No finished file is read twice, or a large backup that keeps changing might never be got through.
@@ -232,7 +234,31 @@ impl Backup {
             taken_at_s: self.manifest.taken_at_s,
             entries: self.cut.points.iter().map(|point| point.until).sum(),
             shards_behind: self.cut.behind.clone(),
+            files_behind_s: (self.manifest.files.behind_since_s)
+                .map(|since_s| self.manifest.taken_at_s.saturating_sub(since_s)),
+            lost_pieces: Pieces::of(&self.dir).lost().len(),
         }
+    }
+
+    /// Adds each listed piece's `size` to a summary.
+    pub fn add_pieces(
+        &self,
+        mut summary: BackupSummary,
+        size: impl Fn(&Pieces, &PieceName) -> Result<u64>,
+    ) -> Result<BackupSummary> {
+        let (pieces, mut shards) = (Pieces::of(&self.dir), 0..self.cut.points.len() as ShardId);
+        let mut add = |name: Result<_>| size(&pieces, &name?).map(|bytes| summary.bytes += bytes);
+        self.check_file_lists()
+            .and_then(|()| shards.try_for_each(|shard| pieces.walk(shard, &mut add).map(drop)))
+            .context("a restore from the backup would lack a file")?;
+        Ok(summary)
+    }
+
+    /// Fails if pieces may be missing that no list names.
+    pub fn check_file_lists(&self) -> Result<()> {
+        let files = &self.manifest.files;
+        ensure!(files.behind_since_s != Some(0), "the backup has not finished copying the files");
+        Pieces::of(&self.dir).check_lists(files)
     }
 
     /// Checks all that a restore reads.

@@ -2,7 +2,9 @@
 //!
 //! Each shard has a list of those that have been copied. It is a row of records, each of which ends in
 //! its own checksum: a piece, or the position in the shard's file log that those before it cover.
+//! A piece that the cluster has lost is not listed, and has an empty file in `lost/` instead.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
@@ -14,15 +16,15 @@ use lanternpost_crypto::Hash;
 use lanternpost_files::{PieceDisk, PieceName};
 use lanternpost_replica::{ShardId, sync_path};
 use lanternpost_server::pieces::{FOLDER, PieceFolder};
+use serde::{Deserialize, Serialize};
 
+const LOST: &str = "lost";
 /// Eight bytes of upload or position, a hash that is zero for a position, and eight of checksum.
 const RECORD_BYTES: usize = 48;
 
 pub(crate) struct Pieces {
     root: PathBuf,
     folder: PieceFolder,
-    /// What its lists' names begin with.
-    lists: &'static str,
 }
 
 /// How far a shard's pieces have been copied.
@@ -31,6 +33,21 @@ pub(crate) struct ListEnd {
     /// In the shard's file log.
     pub position: u64,
     bytes: u64,
+}
+
+/// What a manifest says of the pieces.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Coverage {
+    /// The position that each shard's list has reached, at least.
+    pub lists: BTreeMap<ShardId, u64>,
+    /// Files from this Unix time on may be yet to be copied. It is 0 until the first copying ends.
+    pub behind_since_s: Option<u64>,
+}
+
+impl Coverage {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 fn record(number: u64, hash: Hash) -> Vec<u8> {
@@ -48,12 +65,7 @@ impl Pieces {
     /// Pieces may fill the disk up to the default reserve, so that the rest of the backup goes on.
     pub fn of(backup: &Path) -> Self {
         let root = backup.join(FOLDER);
-        Self { folder: PieceFolder::new(root.clone(), None), root, lists: "list" }
-    }
-
-    /// The same, with the lists of the pieces that no node had when it was asked.
-    pub fn lacking_in(backup: &Path) -> Self {
-        Self { lists: "lacking", ..Self::of(backup) }
+        Self { folder: PieceFolder::new(root.clone(), None), root }
     }
 
     pub fn tidy(&self) -> io::Result<()> {
@@ -61,7 +73,7 @@ impl Pieces {
     }
 
     fn list_path(&self, shard: ShardId) -> PathBuf {
-        self.root.join(format!("{}-{shard}", self.lists))
+        self.root.join(format!("list-{shard}"))
     }
 
     /// Gives `visit` each listed piece. A crash can have torn only what follows the last position.
@@ -132,6 +144,41 @@ impl Pieces {
             self.folder.read(name)?.with_context(|| format!("{} is missing", path.display()))?;
         ensure!(name.fits(&bytes), "{} is damaged", path.display());
         Ok(bytes)
+    }
+
+    pub fn size(&self, name: &PieceName) -> Result<u64> {
+        let path = self.folder.path(name);
+        Ok(path.metadata().with_context(|| format!("{} is missing", path.display()))?.len())
+    }
+
+    /// Fails if a list is shorter than the manifest knows it to have been.
+    pub fn check_lists(&self, coverage: &Coverage) -> Result<()> {
+        coverage.lists.iter().try_for_each(|(&shard, &position)| {
+            let is_whole = self.walk(shard, |_| Ok(()))?.position >= position;
+            ensure!(is_whole, "{} is missing or cut short", self.list_path(shard).display());
+            Ok(())
+        })
+    }
+
+    /// The pieces that the cluster had lost when they were last asked for.
+    pub fn lost(&self) -> Vec<PieceName> {
+        let notes = fs::read_dir(self.root.join(LOST)).into_iter().flatten().flatten();
+        notes.filter_map(|it| PieceName::at(&it.file_name().to_str()?.replace('_', "/"))).collect()
+    }
+
+    fn loss_path(&self, name: &PieceName) -> PathBuf {
+        self.root.join(LOST).join(name.path().replace('/', "_"))
+    }
+
+    pub fn note_loss(&self, name: &PieceName) -> io::Result<()> {
+        fs::create_dir_all(self.root.join(LOST))?;
+        File::create(self.loss_path(name))?;
+        sync_path(&self.root.join(LOST))
+    }
+
+    /// A note that stays only costs another search.
+    pub fn forget_loss(&self, name: &PieceName) {
+        fs::remove_file(self.loss_path(name)).ok();
     }
 
     /// Copies a shard's pieces to a node's folder.

@@ -14,7 +14,7 @@ use rustix::fs::{AtFlags, unlinkat};
 use super::chunks::check_in_place;
 use super::copy::inventory_name;
 use super::log::{self, Appender};
-use super::{Copy, CopyFiles, MANIFEST, Manifest, NewCopy, VERSION};
+use super::{Copy, CopyFiles, Coverage, MANIFEST, Manifest, NewCopy, VERSION};
 
 /// How often the time in the manifest is renewed while the cluster is idle.
 const IDLE_S: u64 = 5;
@@ -53,10 +53,18 @@ impl Writer {
                 dir.read_dir()?.flatten().all(is_incidental),
                 "{place} is not empty, and holds no backup; choose a new folder"
             );
-            let (copies, log) = Default::default();
+            let (copies, log, files) = Default::default();
             let authority = authority.into();
-            Manifest { version: VERSION, authority, taken_at_s: 0, catalog: empty, copies, log }
-                .save(&folder, dir)?;
+            Manifest {
+                version: VERSION,
+                authority,
+                taken_at_s: 0,
+                catalog: empty,
+                copies,
+                log,
+                files,
+            }
+            .save(&folder, dir)?;
         }
         sync_path(dir).with_context(|| format!("can't write {place}"))?;
         let (manifest, _) = Manifest::load(dir)?;
@@ -114,6 +122,24 @@ impl Writer {
 
     pub fn append(&mut self, stretch: &Stretch) -> Result<()> {
         self.log.append(stretch)
+    }
+
+    /// The Unix time up to which the folder has all files.
+    pub fn has_files_until_s(&self) -> u64 {
+        self.saved.files.behind_since_s.unwrap_or(self.saved.taken_at_s)
+    }
+
+    /// Takes what the next save is to say of the pieces.
+    pub fn cover(&mut self, Coverage { lists, behind_since_s }: Coverage) {
+        self.manifest.files.lists.extend(lists);
+        self.manifest.files.behind_since_s = behind_since_s;
+    }
+
+    /// Commits that alone. The log may be ahead of the last catalog.
+    pub fn save_coverage(&mut self) -> Result<()> {
+        self.check_in_place()?;
+        self.saved.files = self.manifest.files.clone();
+        self.saved.save(&self.folder, &self.dir)
     }
 
     /// Commits the log and `catalog`. `is_current` says that its cut has just been made.

@@ -17,9 +17,20 @@ pub(super) fn take(operator: &Operator, dir: &Path, follow: bool, json: bool) ->
     if follow {
         return keep_following(operator, dir, tell);
     }
-    let BackupSummary { bytes, .. } = operator.back_up(dir, &mut tell)?;
+    let BackupSummary { bytes, lost_pieces, .. } = operator.back_up(dir, &mut tell)?;
     let text = format!("Backed up {} MiB to {}.", bytes.div_ceil(1 << 20), dir.display());
-    say(json, json!({"status": "done", "bytes": bytes}), text)
+    say(
+        json,
+        json!({"status": "done", "bytes": bytes, "lost_pieces": lost_pieces}),
+        text + &losses(lost_pieces),
+    )
+}
+
+fn losses(pieces: usize) -> String {
+    match pieces {
+        0 => String::new(),
+        _ => format!(" It lacks {pieces} pieces of files, which the cluster had lost."),
+    }
 }
 
 /// A container's first process ignores the signals that it does not handle. The folder survives the
@@ -87,16 +98,22 @@ fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
 
 pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
     let now_s = UNIX_EPOCH.elapsed()?.as_secs();
-    let BackupSummary { bytes, taken_at_s, entries, shards_behind } = verify_backup(dir)?;
+    let BackupSummary { bytes, taken_at_s, entries, shards_behind, files_behind_s, lost_pieces } =
+        verify_backup(dir)?;
     let (mib, age_s) = (bytes.div_ceil(1 << 20), now_s.saturating_sub(taken_at_s));
     let mut text = format!("{} is whole: {mib} MiB, as of {age_s} s ago.", dir.display());
     text += &format!(" It covers {entries} log entries.");
     if !shards_behind.is_empty() {
         text += &format!(" Shards {shards_behind:?} had no leader then, and may be older.");
     }
+    if let Some(behind_s) = files_behind_s {
+        text += &format!(" Files of its last {} s may be missing.", behind_s + 1);
+    }
+    text += &losses(lost_pieces);
     let line = json!({
         "status": "done", "bytes": bytes, "taken_at_s": taken_at_s, "entries": entries,
-        "shards_behind": shards_behind
+        "shards_behind": shards_behind, "files_behind_s": files_behind_s,
+        "lost_pieces": lost_pieces
     });
     say(json, line, text)
 }

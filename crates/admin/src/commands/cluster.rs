@@ -83,6 +83,12 @@ enum Command {
         /// The nodes' names
         #[arg(required = true)]
         nodes: Vec<String>,
+        // It lets a removal end although a lost disk had the last copy of a file. It is off because a
+        // node that is merely down looks the same. Turn it on once that disk is gone for good. See
+        // journal/model-review-files.md.
+        /// Go on although a node that is down may have the only copy of some files, which are then lost
+        #[arg(long)]
+        give_up_files: bool,
         #[command(flatten)]
         patience: Patience,
     },
@@ -209,8 +215,8 @@ impl ClusterArgs {
                 open()?.resume(node)?;
                 done(format!("{node} takes its share again."))?;
             }
-            Command::Remove { nodes, patience } => {
-                open()?.remove(nodes, patience.timeout(), &mut progress)?;
+            Command::Remove { nodes, give_up_files, patience } => {
+                open()?.retire(nodes, *give_up_files, patience.timeout(), &mut progress)?;
                 done(format!("Removed, and safe to switch off: {}.", nodes.join(", ")))?;
             }
             Command::Backup { dir, follow } => backup::take(&open()?, dir, *follow, json)?,

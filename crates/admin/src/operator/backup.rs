@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternpost_crypto::Hash;
@@ -22,7 +22,8 @@ use rustls::ClientConfig;
 use super::backup_pieces::PieceCopier;
 use super::{Line, ORDER_TIMEOUT, Operator};
 use crate::archive::{
-    Backup, BackupSummary, CopyError, CopyFiles, NewCopy, Writer, read_chunk, write_chunk,
+    Backup, BackupSummary, CopyError, CopyFiles, Coverage, NewCopy, Pieces, Writer, read_chunk,
+    write_chunk,
 };
 
 /// How long a single backup goes on while nothing comes of it. The time of this many of the slowest
@@ -55,6 +56,9 @@ pub enum BackupEvent {
     },
 }
 
+/// A node's address, what it is asked, and whether it is to be told that the backup lacks files.
+type Question = (String, Ask, bool);
+
 enum Input {
     Answered(NodeId, Result<Answer>, Duration),
     Pinned(NodeId, Pin),
@@ -70,9 +74,12 @@ struct Driver<'a> {
     pieces: Option<PieceCopier>,
     /// Whether all is ready but the files, and if so since when.
     awaits_files: Option<Instant>,
+    /// Up to what Unix time earlier runs had copied the files, until this one has caught up.
+    inherited_s: Option<u64>,
+    lacks_files: bool,
     inputs: Sender<Input>,
-    /// A thread for each node, which takes its address and a question.
-    askers: BTreeMap<NodeId, Sender<(String, Ask)>>,
+    /// A thread for each node.
+    askers: BTreeMap<NodeId, Sender<Question>>,
     copying: usize,
     /// When a copy last ended well or the log grew, and when there last was a whole cut.
     moved: Instant,
@@ -107,7 +114,8 @@ impl Operator {
         tell: &mut dyn FnMut(BackupEvent) -> Result<()>,
     ) -> Result<BackupSummary> {
         self.drive(dir, Goal::Once, tell)?;
-        Ok(Backup::open(dir)?.summary())
+        let backup = Backup::open(dir)?;
+        backup.add_pieces(backup.summary(), Pieces::size)
     }
 
     /// As [`Operator::back_up`], and then keeps up with the cluster. It returns only with an error.
@@ -135,12 +143,15 @@ impl Operator {
         let follower = follower_of(dir, writer.catalog(), goal, nodes)?;
         let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
         let mut files = status.nodes.iter().flat_map(|node| &node.report).map(|it| &it.files);
+        let has_files = files.clone().any(|it| it.has_files);
         let is_on_disks = files.any(|it| !it.has_bucket || it.handing_over > 0);
         let mut driver = Driver {
             pieces: is_on_disks
                 .then(|| PieceCopier::start(dir, self.tls.clone(), goal != Goal::Once))
                 .transpose()?,
             awaits_files: None,
+            inherited_s: (is_on_disks && has_files).then(|| writer.has_files_until_s()),
+            lacks_files: false,
             dir,
             tls: self.tls.clone(),
             follower,
@@ -158,20 +169,20 @@ impl Operator {
         let (mut has_cut, mut is_behind) = (false, false);
         let mut listed = self.roster()?;
         loop {
+            let is_late = driver.pieces.as_ref().and_then(PieceCopier::lag) >= Some(FILES_LATE);
+            driver.lacks_files = goal == Goal::Follow && (is_late || driver.inherited_s.is_some());
             while let Some(action) = driver.follower.next_action(now_ms()) {
                 has_cut |= matches!(action, Action::Save { is_current: true, .. });
                 if matches!(action, Action::Ready) && goal == Goal::Once {
-                    return driver
-                        .pieces
-                        .iter()
-                        .try_for_each(|it| it.finish(driver.shards(), STUCK));
+                    driver.pieces.iter().try_for_each(|it| it.finish(driver.shards(), STUCK))?;
+                    return driver.note_files_caught_up();
                 }
                 driver.act(action)?;
             }
             let waited = driver.awaits_files.map(|since| since.elapsed());
             let file_lag = driver.pieces.as_ref().and_then(PieceCopier::lag);
             if file_lag < waited {
-                driver.awaits_files = None;
+                driver.note_files_caught_up()?;
                 (driver.tell)(BackupEvent::Ready)?;
             }
             let patience = STUCK + STUCK_ANSWERS * driver.slowest_answer;
@@ -225,7 +236,11 @@ impl Driver<'_> {
             Action::Ask(node, ask) => {
                 let addr = self.address(node);
                 let start = || start_asker(node, self.tls.clone(), self.inputs.clone());
-                self.askers.entry(node).or_insert_with(start).send((addr, ask))?;
+                self.askers.entry(node).or_insert_with(start).send((
+                    addr,
+                    ask,
+                    self.lacks_files,
+                ))?;
             }
             Action::Copy { node, shard, copy, cut } => self.start_copy(node, shard, copy, cut),
             Action::Append(stretch) => {
@@ -238,6 +253,8 @@ impl Driver<'_> {
             Action::Save { catalog, is_current } => {
                 let (shards, of) = (catalog.copied(), catalog.heads.len());
                 let has_more = shards > self.writer.catalog().copied();
+                self.pieces.iter().for_each(PieceCopier::seek_lost);
+                self.writer.cover(self.coverage()?);
                 self.writer.save(catalog, is_current)?;
                 if is_current && self.follower.leaderless().is_empty() {
                     (self.cut, self.last_error) = (Instant::now(), None);
@@ -267,6 +284,21 @@ impl Driver<'_> {
             ),
         }
         Ok(())
+    }
+
+    fn note_files_caught_up(&mut self) -> Result<()> {
+        (self.awaits_files, self.inherited_s) = (None, None);
+        self.writer.cover(self.coverage()?);
+        self.writer.save_coverage()
+    }
+
+    fn coverage(&self) -> Result<Coverage> {
+        let now = UNIX_EPOCH.elapsed()?;
+        let coverage = self.pieces.as_ref().map(|pieces| {
+            let since_s = pieces.lag().map(|lag| now.saturating_sub(lag).as_secs());
+            Coverage { lists: pieces.positions(), behind_since_s: self.inherited_s.or(since_s) }
+        });
+        Ok(coverage.unwrap_or_default())
     }
 
     fn take(&mut self, input: Input, now_ms: u64) -> Result<()> {
@@ -370,22 +402,22 @@ fn take_copy(new: NewCopy, Line { mut stream }: Line) -> Result<CopyFiles, CopyE
 }
 
 /// The thread ends with the sender.
-fn start_asker(
-    node: NodeId,
-    tls: Arc<ClientConfig>,
-    inputs: Sender<Input>,
-) -> Sender<(String, Ask)> {
-    let (asker, asks) = mpsc::channel::<(String, Ask)>();
+fn start_asker(node: NodeId, tls: Arc<ClientConfig>, inputs: Sender<Input>) -> Sender<Question> {
+    let (asker, asks) = mpsc::channel::<Question>();
     std::thread::spawn(move || {
         let mut kept: Option<Line> = None;
-        let mut took = Duration::ZERO;
-        for (addr, ask) in asks {
+        let (mut took, mut has_lacked) = (Duration::ZERO, false);
+        for (addr, ask, lacks_files) in asks {
             // For a node that was prompt, this is below the time that it waits for the follower after a reboot.
             let limit = Duration::from_millis(answer_limit_ms(took.as_millis() as u64));
             let line = kept.take().map_or_else(|| Line::open(tls.clone(), &addr, limit), Ok);
             let asked = Instant::now();
             let answer = line.and_then(|mut line| {
                 line.stream.get_ref().sock.set_read_timeout(Some(limit))?;
+                if lacks_files || has_lacked {
+                    line.ask(&Order::FilesBehind(lacks_files))?;
+                    has_lacked = lacks_files;
+                }
                 line.ask(&Order::Backup(ask))?;
                 let chunk = read_chunk(&mut line.stream)?.unwrap_or_default();
                 let answer = cbor::from_slice(&chunk).context("its answer makes no sense")?;

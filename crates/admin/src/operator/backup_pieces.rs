@@ -1,6 +1,6 @@
 //! Copies files' pieces into a backup. It has threads and connections of its own, so no cut waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -18,17 +18,16 @@ use crate::archive::{ListEnd, Pieces, read_chunk};
 
 const THREADS: usize = 4;
 const RETRY: Duration = Duration::from_millis(100);
-/// The least time between two requests for a piece that no node had.
-const RETRY_LACKING: Duration = Duration::from_secs(60);
 /// Longer than a node looks for a piece.
 const TIMEOUT: Duration = Duration::from_secs(15);
+/// How often lost pieces are asked for again, since a sender or a disk may have brought them back.
+const SEEK_EVERY: Duration = Duration::from_secs(10);
 
 /// Its threads end when it is dropped.
 pub(super) struct PieceCopier(Arc<Shared>);
 
 struct Shared {
     pieces: Pieces,
-    lacking: Pieces,
     /// New files wait for a follower, so it tells the shards how far it has come.
     follows: bool,
     tls: Arc<ClientConfig>,
@@ -45,7 +44,9 @@ struct State {
     ends: BTreeMap<ShardId, ListEnd>,
     /// The positions that the shards have been told.
     told: BTreeMap<ShardId, u64>,
-    retried_lacking: BTreeMap<ShardId, Instant>,
+    /// The shards whose lost pieces are to be asked for, and when that was last decided.
+    seeking: BTreeSet<ShardId>,
+    sought: Option<Instant>,
     progressed: Option<Instant>,
     error: Option<String>,
     has_ended: bool,
@@ -53,10 +54,10 @@ struct State {
 
 impl PieceCopier {
     pub fn start(backup: &Path, tls: Arc<ClientConfig>, follows: bool) -> Result<Self> {
-        let (pieces, lacking) = (Pieces::of(backup), Pieces::lacking_in(backup));
+        let pieces = Pieces::of(backup);
         pieces.tidy()?;
         let (state, changed) = Default::default();
-        let shared = Arc::new(Shared { pieces, lacking, follows, tls, state, changed });
+        let shared = Arc::new(Shared { pieces, follows, tls, state, changed });
         for turn in 0..THREADS {
             let worker = Worker { shared: shared.clone(), line: None, turn };
             std::thread::Builder::new().spawn(|| worker.run())?;
@@ -80,6 +81,22 @@ impl PieceCopier {
         self.0.changed.notify_all();
     }
 
+    /// Has it ask for the pieces that the cluster had lost, unless it has done so lately.
+    pub fn seek_lost(&self) {
+        if self.0.state().sought.is_none_or(|at| at.elapsed() >= SEEK_EVERY) {
+            let shards = BTreeSet::from_iter(self.0.pieces.lost().iter().map(|name| name.shard));
+            self.0.state().sought = Some(Instant::now());
+            self.0.state().seeking.extend(&shards);
+            self.look_at(shards);
+        }
+    }
+
+    /// How far it has copied each file log that has anything.
+    pub fn positions(&self) -> BTreeMap<ShardId, u64> {
+        let ends = &self.0.state().ends;
+        ends.iter().map(|(shard, end)| (*shard, end.position)).filter(|it| it.1 > 0).collect()
+    }
+
     /// For how long a shard has been waiting. `None` if all are done.
     pub fn lag(&self) -> Option<Duration> {
         let state = self.0.state();
@@ -92,6 +109,7 @@ impl PieceCopier {
         shards: impl IntoIterator<Item = ShardId>,
         patience: Duration,
     ) -> Result<()> {
+        self.seek_lost();
         self.look_at(shards);
         self.0.state().progressed = Some(Instant::now());
         while self.lag().is_some() {
@@ -170,50 +188,28 @@ impl Worker {
         let shared = self.shared.clone();
         let known = shared.state().ends.get(&shard).copied();
         let mut end = known.map_or_else(|| shared.pieces.walk(shard, |_| Ok(())), Ok)?;
-        if shared.state().retried_lacking.get(&shard).is_none_or(|at| at.elapsed() >= RETRY_LACKING)
-        {
-            end = self.retry_lacking(shard, end)?;
-            shared.state().retried_lacking.insert(shard, Instant::now());
-        }
         loop {
             shared.state().ends.insert(shard, end);
             self.tell(shard, end.position)?;
             let FileLog { events, until } = self.file_log(shard, end.position)?;
             if until <= end.position {
-                return Ok(());
+                return self.copy_lost(shard, end);
             }
-            let (mut copied, mut lacking) = (Vec::new(), Vec::new());
+            let mut copied = Vec::new();
             for event in events {
-                let FileEvent::Whole(upload) = event else { continue };
-                for name in PieceName::all(shard, &upload) {
-                    if self.copy_piece(name)? { &mut copied } else { &mut lacking }.push(name);
+                let (FileEvent::Whole(upload) | FileEvent::Expired(upload)) = &event;
+                for name in PieceName::all(shard, upload) {
+                    match event {
+                        FileEvent::Expired(_) => shared.pieces.forget_loss(&name),
+                        FileEvent::Whole(_) if self.copy_piece(name)? => copied.push(name),
+                        FileEvent::Whole(_) => shared.pieces.note_loss(&name)?,
+                    }
                     shared.state().progressed = Some(Instant::now());
                 }
             }
             ensure!(!shared.state().has_ended, "the backup has ended");
-            if !lacking.is_empty() {
-                let end = shared.lacking.walk(shard, |_| Ok(()))?;
-                shared.lacking.extend(shard, end, &lacking, until)?;
-            }
             end = shared.pieces.extend(shard, end, &copied, until)?;
         }
-    }
-
-    /// Asks again for the pieces that no node had, since a disk or a sender may have brought them back.
-    fn retry_lacking(&mut self, shard: ShardId, mut end: ListEnd) -> Result<ListEnd> {
-        let (shared, mut copied, mut lacking) = (self.shared.clone(), Vec::new(), Vec::new());
-        shared.lacking.walk(shard, |name| {
-            if let Ok(name) = name {
-                if self.copy_piece(name)? { &mut copied } else { &mut lacking }.push(name);
-            }
-            Ok(())
-        })?;
-        if !copied.is_empty() {
-            end = shared.pieces.extend(shard, end, &copied, end.position)?;
-            shared.state().ends.insert(shard, end);
-            shared.lacking.extend(shard, ListEnd::default(), &lacking, end.position)?;
-        }
-        Ok(end)
     }
 
     /// A shard that refuses is told at the next look. Its files wait only so long.
@@ -225,6 +221,28 @@ impl Worker {
             {
                 self.shared.state().told.insert(shard, position);
             }
+        }
+        Ok(())
+    }
+
+    fn copy_lost(&mut self, shard: ShardId, mut end: ListEnd) -> Result<()> {
+        let shared = self.shared.clone();
+        if !shared.state().seeking.remove(&shard) {
+            return Ok(());
+        }
+        for name in shared.pieces.lost().into_iter().filter(|name| name.shard == shard) {
+            // While a node is down, no other can say that a piece is still lost.
+            let Ok(is_back) = self.copy_piece(name) else {
+                (self.line, self.turn) = (None, self.turn + 1);
+                break;
+            };
+            if is_back {
+                ensure!(!shared.state().has_ended, "the backup has ended");
+                end = shared.pieces.extend(shard, end, &[name], end.position)?;
+                shared.state().ends.insert(shard, end);
+                shared.pieces.forget_loss(&name);
+            }
+            shared.state().progressed = Some(Instant::now());
         }
         Ok(())
     }

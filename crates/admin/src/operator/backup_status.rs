@@ -21,6 +21,8 @@ pub struct BackupStatus {
     pub stopped_shards: usize,
     /// How many shards have stopped, since they lack entries that it has.
     pub forked_shards: usize,
+    /// Whether it lacks files that are older than its cut by more than a moment.
+    pub files_behind: bool,
 }
 
 /// How a following backup is doing.
@@ -41,6 +43,7 @@ impl BackupStatus {
     /// A node dates only the cuts that it took part in, so its age can be too high but not too low.
     pub(super) fn of<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> Option<Self> {
         let lags = reports.clone().filter_map(|report| report.backup);
+        let files_behind = reports.clone().any(|report| report.backup_lacks_files);
         let forked_shards = BTreeSet::from_iter(reports.flat_map(|it| &it.status.forked)).len();
         let best =
             |lag: &Lag| (lag.age_ms.unwrap_or(u64::MAX), std::cmp::Reverse(lag.stopped_shards));
@@ -50,10 +53,10 @@ impl BackupStatus {
         let state = match age_ms {
             _ if forked_shards > 0 => BackupState::Forked,
             _ if stopped_shards > 0 => BackupState::Stopped,
-            Some(..=KEEPS_UP_MS) => BackupState::Following,
+            Some(..=KEEPS_UP_MS) if !files_behind => BackupState::Following,
             _ => BackupState::Behind,
         };
-        Some(Self { state, age_ms, stopped_shards, forked_shards })
+        Some(Self { state, age_ms, stopped_shards, forked_shards, files_behind })
     }
 
     /// Whether an operator must act.
@@ -83,6 +86,8 @@ impl fmt::Display for BackupStatus {
                 write!(f, "the backup has stopped for {} shards", self.stopped_shards)
             }
         }?;
-        write!(f, ": a restore would lose {loss}")
+        let files =
+            if self.files_behind { ", and earlier files that it has yet to copy" } else { "" };
+        write!(f, ": a restore would lose {loss}{files}")
     }
 }

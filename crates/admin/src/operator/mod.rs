@@ -292,6 +292,17 @@ impl Operator {
         timeout: Duration,
         progress: &mut dyn FnMut(&ClusterStatus),
     ) -> Result<()> {
+        self.retire(names, false, timeout, progress)
+    }
+
+    /// With `gives_up_files`, it does not wait for files that only a silent node may have.
+    pub(crate) fn retire(
+        &self,
+        names: &[String],
+        gives_up_files: bool,
+        timeout: Duration,
+        progress: &mut dyn FnMut(&ClusterStatus),
+    ) -> Result<()> {
         let status = self.status()?;
         let roster = self.roster()?;
         let mut ids = Vec::new();
@@ -309,7 +320,9 @@ impl Operator {
         ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Draining))?;
         self.wait(timeout, |status| {
             progress(status);
-            status.unsettled(&ids)
+            status
+                .unsettled(&ids)
+                .or_else(|| status.stranded_files(&ids).filter(|_| !gives_up_files))
         })?;
         let status = self.status()?;
         ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Removed))?;

@@ -393,6 +393,30 @@ impl ClusterStatus {
         Some(format!("{} is still handing over files", node.info.name))
     }
 
+    /// A silent node may have left a shard, and have yet to hand over pieces that no home has.
+    pub(crate) fn stranded_files(&self, leaving: &[NodeId]) -> Option<String> {
+        let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
+        let mut members = self.nodes.iter().filter(|node| node.is_in_cluster()).filter(is_meant);
+        let silent = members.find(|node| node.report.is_none() || node.has_hung_disk())?;
+        let reports = || self.nodes.iter().filter_map(|node| node.report.as_ref());
+        let mut short = BTreeSet::from_iter(reports().flat_map(|it| &it.files.short));
+        for report in reports() {
+            let held =
+                report.status.shards.iter().filter(|it| it.voters.contains(&report.status.node));
+            for whole in held.filter(|it| !report.files.short.contains(&it.shard)) {
+                short.remove(&whole.shard);
+            }
+        }
+        (!short.is_empty()).then(|| {
+            format!(
+                "{} may have the only copy of files of {} shards, so bring it back, or remove it with \
+                 --give-up-files",
+                silent.info.name,
+                short.len()
+            )
+        })
+    }
+
     /// The summary, why each node that should have answered has not, and how repairs stand.
     pub(crate) fn progress(&self) -> String {
         let nodes = self.nodes.iter().filter(|node| node.is_in_cluster());
@@ -401,6 +425,7 @@ impl ClusterStatus {
         let damaged = self.nodes.iter().filter(|node| !node.damaged_histories().is_empty());
         let repairs =
             damaged.map(|node| format!("{}: {}", node.info.name, node.problems().join("; ")));
+        let repairs = repairs.chain(self.stranded_files(&[]));
         Vec::from_iter([self.summary()].into_iter().chain(silent).chain(repairs)).join("; ")
     }
 

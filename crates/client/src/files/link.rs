@@ -14,6 +14,8 @@ use crate::{CommandId, Ctx, Error, Input, Lost, Output, Reply};
 
 /// How long the connection stays open for the next file.
 const IDLE_MS: u64 = 10_000;
+const GONE: &str =
+    "the cluster does not have this file, as after a restore from backup; ask for it again";
 
 /// One step of a transfer. [`Transfers`](crate::Transfers) takes them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -190,9 +192,8 @@ impl Open {
             Ok(_) => return Some(Ok(Reply::Done)),
             Err(Lost::Failed(Failure::Denied(denial))) if denial != Denial::NotSignedIn => {
                 return Some(Err(match (&self.call, &denial) {
-                    (FileCall::Get { .. }, Denial::NoSuchFile | Denial::FileLost) => {
-                        Error::NotFound(denial.to_string())
-                    }
+                    (FileCall::Get { .. }, Denial::NoSuchFile) => Error::NotFound(GONE.into()),
+                    (FileCall::Get { .. }, Denial::FileLost) => Error::NotFound(denial.to_string()),
                     _ => crate::chat::refusal(&denial),
                 }));
             }

@@ -95,7 +95,11 @@ impl NewFile {
         let read = Arc::new(move |span: Range<usize>| {
             let mut piece = vec![0; span.len() + FileKey::OVERHEAD_BYTES];
             piece.truncate(span.len());
-            file.read_exact_at(&mut piece, span.start as u64).map_err(&failed).map(|()| piece)
+            let read = file.read_exact_at(&mut piece, span.start as u64);
+            if file.metadata().map_err(&failed)?.len() != bytes {
+                return Err(super::transfers::changed());
+            }
+            read.map_err(&failed).map(|()| piece)
         });
         let read = location.apply(&start, bytes, read);
         Ok(Self { bytes, read, ..Self::new(&name, Vec::new(), location)? })
@@ -110,5 +114,22 @@ impl NewFile {
     pub fn message(&self, stored: &StoredFile) -> Content {
         let Self { info, caption, thumbnail, .. } = self.clone();
         Attachment { file: stored.clone(), info, caption, reply_to: None, thumbnail }.into()
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_has_another_size_than_when_it_was_opened_is_not_sent_in_part() {
+        let on_disk = tempfile::NamedTempFile::new().unwrap();
+        on_disk.as_file().set_len(2 << 20).unwrap();
+        let file = NewFile::open(on_disk.path(), Location::Remove).unwrap();
+        assert_eq!((file.read)(0..9), Ok(vec![0; 9]));
+        for bytes in [3 << 20, 5] {
+            on_disk.as_file().set_len(bytes).unwrap();
+            assert_eq!((file.read)(0..9), Err(crate::files::transfers::changed()));
+        }
     }
 }

@@ -219,8 +219,8 @@ async fn hash_pieces(
         .await
 }
 
-fn changed() -> Error {
-    Error::invalid("the file changed while it was being sent; send it again")
+pub(super) fn changed() -> Error {
+    Error::invalid("the file changed while it was being sent; send it again, or send a copy")
 }
 
 fn odd_answer() -> Error {

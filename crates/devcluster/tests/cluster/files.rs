@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use lanternpost_wire::{Failure, Outage};
 
@@ -46,6 +47,29 @@ fn a_settled_cluster_has_every_piece_after_wipes_damage_and_the_loss_of_its_foun
     cluster.drain(&[0, 1, 2], 2 * PATIENCE).unwrap();
     assert_eq!(Vec::from_iter((0..6).map(|node| on(&cluster, node).len())), [0, 0, 0, 2, 2, 2]);
     uploader.check(&cluster, new[1]).unwrap();
+}
+
+#[test]
+fn a_node_that_is_down_with_the_only_copy_of_a_file_is_removed_only_if_that_is_given_up() {
+    let mut cluster = Cluster::new(3);
+    let mut uploader = Uploader::sign_up(&cluster);
+    uploader.send(&cluster, 0).unwrap();
+    let new = [(); 3].map(|()| cluster.add_node().unwrap());
+    cluster.wait_ready(PATIENCE).unwrap();
+    let old = ["n1", "n2", "n3"].map(String::from);
+    old.iter().for_each(|name| _ = cluster.operator().drain(name).unwrap());
+    cluster.wait_settled(2 * PATIENCE).unwrap();
+    // As if the shards had moved, and the pieces had yet to follow.
+    cluster.kill_together(&[0, 1, 2, 3, 4, 5]).unwrap();
+    new.iter().for_each(|it| fs::remove_dir_all(cluster.nodes()[*it].data.join("files")).unwrap());
+    new.iter().for_each(|it| cluster.restart(*it).unwrap());
+    wait_until("the files alone hold the removal up", || {
+        let refusal = cluster.operator().remove(&old, Duration::ZERO, &mut |_| ()).unwrap_err();
+        refusal.to_string().contains("0 s: n1 may have the only copy of files of 1 shards")
+    });
+    let operator = cluster.dir().join("operator");
+    Shell::new()
+        .run(&format!("cluster --operator {} remove n1 n2 n3 --give-up-files", operator.display()));
 }
 
 #[test]
@@ -105,6 +129,46 @@ fn a_backup_asks_again_for_a_piece_that_no_node_had() {
     fs::rename(&aside, &piece).unwrap();
     shell.run(&back_up);
     assert_eq!(pieces_in(&dir).len(), 2);
+}
+
+#[test]
+fn a_backup_says_which_files_it_lacks_and_takes_them_once_it_can() {
+    let cluster = Cluster::new(1);
+    let (shell, dir) = (Shell::new(), cluster.backup_dir());
+    let operator = format!("cluster --operator {}", cluster.dir().join("operator").display());
+    let back_up = || shell.run(&format!("{operator} backup {}", dir.display()));
+    let verify = || lanternpost_admin::verify_backup(&dir).map_err(|error| format!("{error:#}"));
+    let mut uploader = Uploader::sign_up(&cluster);
+    uploader.send(&cluster, 0).unwrap();
+    flip_a_bit(&pieces_in(&cluster.nodes()[0].data)[0]);
+    assert!(back_up().contains("It lacks 1 pieces of files"));
+    assert_eq!((verify().unwrap().lost_pieces, pieces_in(&dir).len()), (1, 1));
+
+    uploader.store(&cluster, 0, &uploader.saved[0].1).unwrap();
+    assert!(back_up().starts_with("Backed up 2 MiB"));
+    assert_eq!((verify().unwrap().lost_pieces, pieces_in(&dir).len()), (0, 2));
+
+    fs::remove_dir_all(dir.join("files")).unwrap();
+    assert!(verify().unwrap_err().contains("is missing or cut short"));
+    back_up();
+    assert_eq!((verify().unwrap().files_behind_s, pieces_in(&dir).len()), (None, 2));
+}
+
+#[test]
+fn a_backup_that_has_its_cut_but_not_its_files_is_not_called_whole() {
+    let mut cluster = Cluster::new(1);
+    Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
+    // Reading a pipe never ends, so the piece is neither copied nor called lost.
+    let (piece, dir) = (pieces_in(&cluster.nodes()[0].data).remove(0), cluster.backup_dir());
+    fs::remove_file(&piece).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(piece).status().unwrap().success());
+    assert!(cluster.follow(Duration::ZERO).is_err());
+    wait_until("status says that a fresh cut lacks files", || {
+        let backup = cluster.status().ok().and_then(|status| status.backup);
+        backup.is_some_and(|it| it.age_ms.is_some() && it.files_behind)
+    });
+    Shell::new()
+        .fails(&format!("cluster verify {}", dir.display()), "not finished copying the files");
 }
 
 #[test]

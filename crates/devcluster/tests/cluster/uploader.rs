@@ -119,6 +119,15 @@ impl Uploader {
             rand::rng().fill_bytes(&mut piece);
             Bytes::from(piece)
         });
+        Ok((self.store(cluster, node, &bytes)?, bytes.into()))
+    }
+
+    pub fn store(
+        &self,
+        cluster: &Cluster,
+        node: usize,
+        bytes: &[Bytes],
+    ) -> Result<FileId, Failure> {
         let (chat, pieces) = (self.chat, Vec::from_iter(bytes.iter().map(|it| Piece::of(it))));
         let (file, store) =
             (FileId::of(&chat, &self.account, &pieces), Request::StoreFile { chat, pieces });
@@ -128,7 +137,7 @@ impl Uploader {
             let ciphertext = bytes[index as usize].clone();
             self.ask(cluster, node, Request::PutPiece { chat, file, index, ciphertext })?;
         }
-        Ok((file, bytes.into()))
+        Ok(file)
     }
 
     pub fn send(&mut self, cluster: &Cluster, node: usize) -> Result<(), Failure> {

@@ -107,6 +107,8 @@ struct Shared {
     stopping: AtomicBool,
     /// Whether a health check has seen all its replicas vote since it started.
     has_caught_up: AtomicBool,
+    /// When a follower last said that it lacks files.
+    backup_lacked_files: tokio::sync::Mutex<Option<std::time::Instant>>,
     /// When the hub last showed that it runs, counted from `started`.
     hub_seen_ms: AtomicU64,
     /// The least time between two of a thread's rounds.
@@ -185,6 +187,7 @@ fn serve(dir: &Path) -> Result<()> {
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),
         hub_seen_ms: AtomicU64::new(0),
+        backup_lacked_files: Default::default(),
         round_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),
         offsets: Default::default(),

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use lanternpost_node::{Inquiry, Node};
@@ -19,6 +19,7 @@ use super::{Input, Shared, stranded};
 use crate::control::{MAX_LINE_BYTES, Order, Reply, Report};
 use crate::pki::node_behind;
 
+const FOLLOWERS_WORD_LASTS: Duration = Duration::from_secs(8);
 /// An operator who says nothing for this long is gone, and what is pinned for them is let go.
 const PATIENCE: Duration = Duration::from_secs(600);
 
@@ -80,6 +81,9 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
             return Ok(Reply::Pinned(backup.pin(shared, shard, reader, cut).await?));
         }
         Order::Piece(name) => return backup.piece(shared, name).await,
+        Order::FilesBehind(yes) => {
+            *shared.backup_lacked_files.lock().await = yes.then(Instant::now)
+        }
         Order::Activate(version) => {
             let raised = visit(shared, move |node| node.host_mut().activate(version)).await?;
             raised
@@ -166,6 +170,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         )
     };
     let (usage, stored_bytes, disk) = tokio::task::spawn_blocking(measure).await?;
+    let lacked_files = *shared.backup_lacked_files.lock().await;
     Ok(Report {
         release: env!("CARGO_PKG_VERSION").into(),
         uptime_s: shared.started.elapsed().as_secs(),
@@ -181,6 +186,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         backup: visit(shared, |node| node.backup_lag()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
         files: shared.files.wait().service.settled_status().await,
+        backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),
         account_file_bytes: shared.settings.files.account_bytes,
         status,
         cluster: visit(shared, |node| node.host().cluster_id()).await?,

@@ -173,6 +173,21 @@ fn a_piece_is_called_lost_only_if_every_node_says_so_and_its_sender_can_give_it_
 }
 
 #[test]
+fn a_loss_that_a_reader_meets_is_reported_and_sending_the_file_again_mends_it() {
+    let (mut world, upload, _) = scene(Setup::default());
+    save(&mut world, &upload);
+    await_pieces(&mut world, 3);
+    world.run_for(1_000);
+    (1..=3).for_each(|id| world.damage_pieces(id));
+    assert_eq!(upload.ask(&mut world, 1, upload.store()), Ok(Answer::MissingPieces(vec![0, 1, 2])));
+    assert_eq!(upload.ask(&mut world, 1, upload.get(0)), Err(Denial::FileLost.into()));
+    assert!(world.run_until(1_000, |world| world.file_status(2).is_some_and(|it| it.lost == 1)));
+    save(&mut world, &upload);
+    await_pieces(&mut world, 3);
+    assert!(world.run_until(1_000, |world| world.file_status(2).is_some_and(|it| it.lost == 0)));
+}
+
+#[test]
 fn former_homes_keep_and_serve_pieces_until_all_the_new_ones_have_them() {
     let (mut world, upload, _) = scene(Setup::default());
     save(&mut world, &upload);

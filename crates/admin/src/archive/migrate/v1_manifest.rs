@@ -35,6 +35,6 @@ impl From<FirstManifest> for Manifest {
             (u64::from(shard), Copy { shard, files: Some(files), first_log: 0 })
         });
         let (copies, log) = (copies.collect(), log::End::default());
-        Self { version, authority, taken_at_s, catalog, copies, log }
+        Self { version, authority, taken_at_s, catalog, copies, log, files: Default::default() }
     }
 }
