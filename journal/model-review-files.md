@@ -34,5 +34,6 @@ The check now costs each home one more reading of the file, usually from memory.
 ## What is left
 
 - A bucket is only asked whether an object exists, since reading each one back would double its traffic. So sending a file again does not mend a damaged object.
+- A node reports its first file only after a sweep. A backup that begins before that counts as behind with its files, and not as unfinished. A new test met this in 2 of 12 runs, and now waits for the report.
 - `cluster status` reports lost pieces, but still exits 0.
 - `send --stdin --file /dev/stdin` takes the input as the caption, and sends an empty file.

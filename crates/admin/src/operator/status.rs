@@ -398,7 +398,8 @@ impl ClusterStatus {
         let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
         let mut members = self.nodes.iter().filter(|node| node.is_in_cluster()).filter(is_meant);
         let silent = members.find(|node| node.report.is_none() || node.has_hung_disk())?;
-        let reports = || self.nodes.iter().filter_map(|node| node.report.as_ref());
+        let working = || self.nodes.iter().filter(|node| !node.has_hung_disk());
+        let reports = || working().filter_map(|node| node.report.as_ref());
         let mut short = BTreeSet::from_iter(reports().flat_map(|it| &it.files.short));
         for report in reports() {
             let held =

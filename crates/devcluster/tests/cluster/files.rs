@@ -158,6 +158,10 @@ fn a_backup_says_which_files_it_lacks_and_takes_them_once_it_can() {
 fn a_backup_that_has_its_cut_but_not_its_files_is_not_called_whole() {
     let mut cluster = Cluster::new(1);
     Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
+    wait_until("the node reports its first file", || {
+        let report = cluster.status().ok().and_then(|mut status| status.nodes.pop()?.report);
+        report.is_some_and(|it| it.files.has_files)
+    });
     // Reading a pipe never ends, so the piece is neither copied nor called lost.
     let (piece, dir) = (pieces_in(&cluster.nodes()[0].data).remove(0), cluster.backup_dir());
     fs::remove_file(&piece).unwrap();
