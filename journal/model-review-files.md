@@ -30,10 +30,12 @@ The check now costs each home one more reading of the file, usually from memory.
 - Empty files, pipes, folders, eleven hostile names, 42 variants of a table, an image of noise and one of 15,000 by 1 pixels gave the right bytes or a clear refusal. Progress showed at a terminal.
 - The cluster of the 0.3.0 fixture took files in its old chats.
 - Firefox sent and saved photos, a video, a voice note and an empty file. The camera button worked in Chromium's imitation of a phone.
+- The browser tests of files passed 20 times at loads of 60 to 170 on 32 cores, so [the lost thumbnail](files-on-a-device.md#one-failure-that-we-did-not-explain) stays unexplained.
+- In a later run, a following backup was killed 0.45 s after a file of 60 MiB was saved, and lacked it. `verify`, `node join` and the next backup each said so. A send [now waits](files-on-nodes.md#backups) for the follower.
 
 ## What is left
 
 - A bucket is only asked whether an object exists, since reading each one back would double its traffic. So sending a file again does not mend a damaged object.
-- A node reports its first file only after a sweep. A backup that begins before that counts as behind with its files, and not as unfinished. A new test met this in 2 of 12 runs, and now waits for the report.
+- A node reports its first file only after a sweep. A backup that begins before that counts as behind with its files, and not as unfinished. A new test met this in 11 of about 27 runs, and now waits for the report.
 - `cluster status` reports lost pieces, but still exits 0.
 - `send --stdin --file /dev/stdin` takes the input as the caption, and sends an empty file.

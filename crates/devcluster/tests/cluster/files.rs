@@ -57,7 +57,7 @@ fn a_node_that_is_down_with_the_only_copy_of_a_file_is_removed_only_if_that_is_g
     let new = [(); 3].map(|()| cluster.add_node().unwrap());
     cluster.wait_ready(PATIENCE).unwrap();
     let old = ["n1", "n2", "n3"].map(String::from);
-    old.iter().for_each(|name| _ = cluster.operator().drain(name).unwrap());
+    old.iter().for_each(|name| cluster.operator().drain(name).unwrap());
     cluster.wait_settled(2 * PATIENCE).unwrap();
     // As if the shards had moved, and the pieces had yet to follow.
     cluster.kill_together(&[0, 1, 2, 3, 4, 5]).unwrap();
