@@ -421,4 +421,4 @@ It gave *all* the threads allowed, eight for cores and four for shards, or a *ch
 | The failed chaos run again, to tell the machine's load from the code | `efa6b5e8` | Changing | Devices agreed within 6.6 s, with no violation in 554,307 shows. That points to the load, but does not prove it. |
 | Chaos with `--spread`, three nodes, 240 s, seed 110812 | `72eef7fb` | All | Devices agreed within 6.7 s, with no violation in 307,126 shows. |
 | The usual faults, three nodes, seed 110813 | `72eef7fb` | Changing | 49 promises held, in 28,533 saved messages. P9, A3 and O3 were not exercised. |
-| All faults, three nodes, seed 110803 | `efa6b5e8` | Changing | 50 promises held, in 81,444 saved messages, and **O4 broke**: 78 of 369 sends failed in a rolling restart, on a very busy machine. The time-outs were those of one device, from before the restart until it learned, 22 s later, that it had been removed. The cause was not found. P9 was not exercised. |
+| All faults, three nodes, seed 110803 | `efa6b5e8` | Changing | 50 promises held, in 81,444 saved messages, and **O4 broke**: 78 of 369 sends failed in a rolling restart, on a very busy machine. All were one device's. The check had deleted its cache just before them, and 5.6 s later it paused that device's processes, apparently until their 10 s were over. Its next sends were saved. Why none was saved in those 5.6 s of rebuilding was not traced. P9 was not exercised. |
