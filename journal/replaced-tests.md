@@ -436,3 +436,10 @@ Cores change the order of a node's frames, and so every later draw of a seed. Fo
 ## The share of short reads
 
 `a_crowd_leaves_half_the_window_to_messages_and_a_flood_starves_no_class` demanded that short reads get a 32nd of a full window, [which starved senders](overload-after-a-lost-zone.md). It now demands exactly a quarter for them, and a 32nd for long ones.
+
+## A model review of four of these, by reading
+
+- `a_crowd_leaves_half_the_window_*` is as strict: its counts are still exact, and cover one more class.
+- `races.rs` now excuses only a refusal for the rate. By that one lull it is still looser than at first.
+- `limits.rs` allows one unconfirmed send, only behind a leader that is 250 ms late or more. Its bound on bytes is as strict.
+- `zones.rs` is stricter in that both connections must be outside the lost zone, and looser in that any instant of the 8 s will do.
