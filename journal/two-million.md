@@ -37,7 +37,7 @@ With 35 peers and shared machines it was about 6.5 ms, the tunnels took their sh
 to make the rest. A rehearsal at a tenth was cut short in its setup for the same reason, so the phases were rehearsed only at a hundredth, on one machine.
 
 ## The run
-[The figures](../docs/performance-cluster.md#a-million-accounts-at-the-peak) are from one run, and no second attempt was made. Setup of the active accounts took 508 s.
+[The figures](#a-million-accounts-at-the-peak) are from one run, and no second attempt was made. Setup of the active accounts took 508 s.
 Nothing was lost, and the healthy p99 was 1.08 s against a goal of 20 ms. [The same commit and rates](the-real-peak.md) gave 39 to 49 ms with 20,000 accounts, on 24 nodes that had more CPU each.
 So we can't separate the effect of the population from that of the machines. Three things were seen.
 
@@ -53,3 +53,46 @@ Pacing it by its own CPU time would bound that.
 **Some devices were stuck long after the zone returned.** Saving was back to its rate in two seconds. But the slowest messages of each second after the cut were all
 shown at about the same moment, 51 s after the cut and 13 s after the load ended. That fits TCP's doubling of its retransmission time, and it also fits an overloaded node that held back
 catching up until the load stopped. The record was not kept, so we can't tell which.
+
+## A million accounts at the peak
+
+This was one run of `two-million` on `c134594`, with 1.1 million accounts, which is as many as the machines could make
+in the time that we had them. **Every promise held, and all three goals for delivery time were missed by far.** [Two million came later](full-size.md).
+
+| Set-up | |
+|---|---|
+| Nodes | 36 in three zones, with 288 shards and `--memory-mib 4096`. They ran two to a machine, on 17 machines of 4 vCPUs and one of 8. |
+| Generators | 12 machines of 8 vCPUs. Their lag was 2.4 ms at p99. |
+| Accounts | 1,111,990 by the cluster's own count, with about 4.4 million devices and 10 million conversations |
+| Active accounts | 110,000, with 440,000 real devices, every one of them checked. They made all the traffic, and wrote only to each other. |
+| Other accounts | [Dormant](../docs/lab.md#dormant-accounts): a journal, and a key record in each conversation, but no messages. An earlier build made nearly all of them, and the nodes then restarted on that data. So here the active accounts' data was the newest. |
+| Online | 96,766 devices, each with a standby. The generators held up to 16,300 of their 20,000 open files. |
+| Load | 10,400 sends, 3,100 connects and 10 changes of devices or groups a second |
+
+| Phase | p50 | p99 | Goal |
+|---|---|---|---|
+| Healthy, 60 s | 100 ms | 1.08 s | 20 ms: **missed** |
+| One of the two busiest nodes is killed for 25 s | 156 ms | 2.3 s in the worst 10 s | 100 ms: **missed** |
+| One machine, and so two nodes, sends 150 ms late for 20 s | 209 ms | 2.2 s in the worst 10 s | 100 ms: **missed** |
+| A zone is cut off for 20 s | 457 ms | 40 s in the worst 10 s | 500 ms: **missed** |
+
+Each fault came 10 s later than the file says. The first two hardly stand out from the healthy phase, and the worst seconds of the kill's phase came before the kill.
+After the zone was cut off, some devices showed nothing until 31 s after it had returned, and we have not found out why.
+
+| Also | |
+|---|---|
+| Violations | None in 42 million shows. Every send was saved, and every operation was confirmed. |
+| Saved a second | Over 10,200 in each of those phases. Offers were refused only in the zone's phase, 6,651 of them. |
+| Dormant accounts that real devices recovered whole | All 192 that were tried after the run |
+| CPU of all nodes | 34 cores. With the tunnels, the storage machines were about 85% busy before any fault. |
+| Peak memory of a node | 1.8 GB |
+| Stored | 233 GB, or 70 KB for each account and replica |
+
+The machines were short of CPU, and two faults of the product made that worse.
+
+- **Demotions did not settle.** In the healthy minute, 29 of the 36 nodes were [demoted](../docs/slow-nodes.md) for pauses, 87 times in all. Their devices crowded onto the rest, so one node held a single
+  connection while another held 12,800. Before and after the phases, a node was at its limit of 17,391. Verdicts have been held for longer since `629d3ea`, and the run has not been repeated.
+- **Background work took about a quarter of the nodes' CPU.** It was compaction, and the scrub that follows every start.
+
+**By extrapolation**, two million accounts need about 420 GB, or 12 GB on each of 36 nodes, before any history. This run says nothing about their delivery times on
+machines with CPU to spare, or about 1.8 million devices online.
