@@ -89,8 +89,7 @@ and its effect is not shown. The nodes' CPU was 10 to 20% lower with light devic
 
 ## What is open
 
-- No run with faults at the full rates has reported. Both tries were ended by the benchmark's own limit, the second only 32 s into a drain that has about
-  50,000 devices to bring back. That run kept 22 of 32 cores busy on average, so it may well have been void.
-- Its setup spent 20 s on deriving keys, 15 s on the real users' conversations, and 32 s on reading. Its 5.7 GiB include an estimated 1,000 real users.
+- The first two tries at the full rates were ended by the benchmark's own limit. [Later runs](full-size.md#every-run) ended, but none on one machine was valid.
+- The second try's setup spent 20 s on deriving keys, 15 s on the real users' conversations, and 32 s on reading. Its 5.7 GiB include an estimated 1,000 real users.
 - Setup reads all that earlier runs wrote in a circle, so it slows as a population is reused.
 - Real devices fetch the facts of each new author in a group of over 32, which is nearly half of a short run's calls. Light devices in circles do not.
