@@ -8,8 +8,8 @@ And does a node's memory stay the same when its data grows tenfold?
 One machine can't say. Three replicas of that population take about 440 GB, where ours has 70 GB free, and making it there would take over two hours.
 Its 32 cores are also nearly full at the peak, with nothing left for a burst of 35,000 sends a second.
 
-[The manual](../docs/performance-cluster.md#two-million-accounts-at-the-peak) has the figures of run 6 below. We borrowed 24 machines of 6 vCPUs, the fewest in equal zones whose 24 GB of free disk
-held the data with room to spare. Ten of 8 vCPUs ran generators, and one the follower.
+[The manual](../docs/performance-cluster.md#two-million-accounts-at-the-peak) has the figures of run 6 below. We borrowed 24 machines of 6 vCPUs, each with 24 GB of free disk
+for its 18 GB of data. Ten of 8 vCPUs ran generators, and one the follower.
 
 ## Every run
 
@@ -22,14 +22,15 @@ Times are the p99 of the worst 10 s, but for the healthy phase, where it is that
 | 3 | Three small machines, at a tenth of the rates, to try the commands | 5,000 | | | | | Void; none |
 | 4 | The 24 nodes | 200,000 | 100 ms | | | | Valid, with a lag of 9.9 ms; none in 12 million. The backup of 14 GB was verified. |
 | 5 | The 24 nodes, `a57c616c` | 2 million | 3.5 s† | 7.4 s† | 312 ms | 3.6 s | Void; none in 96 million |
-| 6 | The same again | 2 million | 94 ms | 149 ms | 473 ms | 1.4 s | Void, for its burst and its storm; [12](#twelve-violations) in 96 million |
-WIDERUN
+| 6 | The same again | 2 million | 94 ms | 149 ms | 473 ms | 1.4 s | Void, for its burst and its storm; [12](#the-violations) in 96 million |
+| 7 | The same, with `awake = 600` and 20 generators | 2 million | 166 ms | 163 ms | | | Void, for its storm; [37](#the-violations) in 35 million; 277 offers refused in the storm |
 
 So no rehearsal on one machine was valid, and no run at full size was valid throughout.
 
 In run 5, one generator's host withheld half its time for 75 s. The follower was still taking its first copy until the healthy phase ended. Two shards were short of a replica throughout, so the cut
 stopped them, and no node was safe to restart. Its burst gave 1.5 s with a sound generator, and its storm took 5.3 s†. For run 6 we chose the six generators' machines that had been quietest.
 The node that was killed was fixed beforehand, and had been the busiest in run 5. It died 1.7 s later than the file says.
+In run 7's storm, nearly all of the devices that took over 30 s were of the two generators on a machine whose host withheld half its time. The nodes' lines were empty after about 20 s.
 
 ## The machines
 
@@ -44,7 +45,7 @@ The first copy took nine minutes, under load.
 
 ## What making the accounts showed
 
-It took 41 minutes at 750 to 1,050 accounts a second, with every core thread full. We had expected 30. A pause for the trouble below, and a mistake of ours in a node's settings, cost eight more.
+It took 42 minutes at 750 to 1,050 accounts a second, with every core thread full. We had expected 30. A pause for the trouble below, and a mistake of ours in a node's settings, cost eight more.
 Twenty nodes had a budget of 12 GiB for the last quarter, which made it no faster.
 
 - **A full node fell behind on 16 of its replicas for eight minutes, and was not demoted.** Its rounds took 15 ms, and each replica got about one cache miss served in each round.
@@ -77,7 +78,7 @@ The cost itself, several seeks of the tree for each conversation, is unchanged.
 
 **Memory rose by a step of 230 MiB between 5 and 6 GB of data,** on all four nodes that we watched. We have not found out why.
 
-## Twelve violations
+## The violations
 
 In run 6, three light devices of one account each logged four messages that the run had never sent. All came in the first answer of a visit. They stood just before the new messages of three conversations,
 two in the first and one in each of the others. Run 5 had sent exactly two, one and one there.
@@ -85,4 +86,6 @@ two in the first and one in each of the others. Run 5 had sent exactly two, one 
 A device asks for the entries after a time, unless its cursor names a place in that conversation. The time is a guess, taken from the newest head of the last answer. If an answer came in two parts, the guess can be too early,
 and the store sends entries again, which a device drops. A light device checks such repeats, but accepted an earlier run's messages only during setup. An account's devices all start from one state, so all three met it.
 
-That fits every detail of the record, but the record does not keep the ids of unknown messages, and we have not reproduced it on a cluster.
+Run 7 had 37 more, on 19 devices of six accounts, each in a catching up or in the drain. Within an account, the devices had them at the same places in their logs. We did not match those with earlier messages.
+
+That explanation fits the records, but they do not keep the ids of unknown messages, and we have not reproduced it.
