@@ -40,10 +40,7 @@ pub struct NotedHead {
 /// A word from one part of the device to another, delivered once the speaker has returned.
 pub(crate) enum Signal {
     /// Signed in as a member, with the account's facts fetched.
-    Online {
-        /// The sign-in was enough, so a question that went along with it still counts.
-        has_asked: bool,
-    },
+    Online,
     Offline,
     /// Conversations should catch up now.
     Refresh,
@@ -99,8 +96,6 @@ pub(crate) struct Ctx {
 pub(crate) struct Standing {
     pub(crate) me: Option<Me>,
     pub(crate) online: bool,
-    /// A sign-in is under way that will most likely bring the device online, so it asks what has moved already.
-    pub(crate) is_returning: bool,
     /// By the facts, this device is out.
     pub(crate) out: bool,
     /// Set while the cluster bars this device, because that one has asked for its removal.
@@ -170,12 +165,6 @@ impl Ctx {
         self.standing.online
     }
 
-    /// Has what has moved asked again, unless that is yet to be asked anyway.
-    pub(crate) fn refresh_chats(&mut self) {
-        let may_have_asked = self.online() || self.standing.is_returning;
-        self.signals.extend(may_have_asked.then_some(Signal::Refresh));
-    }
-
     /// Whether this device is out, and honest enough to act on it.
     pub(crate) fn removed(&self) -> bool {
         self.standing.out && !self.config.plays_thief()
@@ -198,7 +187,7 @@ impl Ctx {
 
     /// Makes a call for a conversation. Like every output, it leaves only after the commit.
     pub(crate) fn request(&mut self, tag: chat::Tag, request: Request) {
-        if self.online() || self.standing.is_returning && matches!(tag, chat::Tag::Moved { .. }) {
+        if self.online() {
             self.session.call(self.now_ms, Tag::Chat(tag), request);
         } else {
             self.session.refuse(Tag::Chat(tag));

@@ -352,7 +352,7 @@ impl Device {
                 account.on_name(cx, &name, &found);
                 chats.on_name(cx, &name, found);
             }
-            Signal::Online { has_asked } => chats.on_online(cx, has_asked),
+            Signal::Online => chats.on_online(cx),
             Signal::Offline => chats.on_offline(),
             Signal::Refresh => chats.refresh(cx),
             Signal::Journal(of) => chats.on_journal(cx, of),

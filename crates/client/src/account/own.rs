@@ -293,7 +293,6 @@ impl Own {
     pub(super) fn sign_out(&mut self, cx: &mut Ctx) {
         self.turn += 1;
         (self.role, self.asking, self.current, self.retry_ms) = (None, false, false, 0);
-        cx.standing.is_returning = false;
         if std::mem::take(&mut cx.standing.online) {
             cx.signals.push_back(Signal::Offline);
             cx.emit(Event::Offline);
@@ -365,9 +364,6 @@ impl Own {
         if self.role.is_some() {
             return self.ask_facts(cx, account);
         }
-        let is_welcome = cx.member().is_some() && !cx.standing.out && cx.shut_out().is_none();
-        cx.standing.is_returning = is_welcome && self.failures == 0 && self.recovery.is_none();
-        cx.refresh_chats();
         let keys = self.keys();
         let nodes_version = self.profile.nodes_version;
         self.ask(
@@ -416,7 +412,6 @@ impl Own {
             Err(lost) => self.fail(cx, lost.retry_ms()),
             Ok(_) => self.fail(cx, 0),
         }
-        cx.standing.is_returning = false;
     }
 
     /// The cluster has lost data. Facts are never forgotten here, so that an old store can't undo
@@ -703,7 +698,7 @@ impl Own {
         {
             cx.emit(Event::Online { node: node.to_owned() });
             cx.standing.online = true;
-            cx.signals.push_back(Signal::Online { has_asked: cx.standing.is_returning });
+            cx.signals.push_back(Signal::Online);
         }
     }
 

@@ -7,11 +7,12 @@ use super::flow::{
 };
 use super::own::Removals;
 use super::{ballots, blocks, describe, finishing, give_back, refetch, submit};
+use crate::ctx::Signal;
 use crate::{Error, Event, Reply, Status, Warning};
 
 pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     *env.at_deadline = Err(Error::NotCurrent);
-    env.cx.refresh_chats();
+    refresh_chats(env);
     env.cx.session.is_suspended = false;
     synced(|env| {
         give_back::after_resubmitting(env, |env| {
@@ -71,7 +72,7 @@ fn warn_of_lost_facts(env: &mut Env<'_>) {
 
 /// It does not wait for a long backlog, and then says that the device is not current.
 pub(super) fn status(env: &mut Env<'_>) -> Flow {
-    env.cx.refresh_chats();
+    refresh_chats(env);
     synced_if_possible(|_| {
         when_if_soon(|env| !env.own.is_current(env.cx) || has_caught_up(env), report_status)
     })
@@ -91,6 +92,10 @@ fn report_status(env: &mut Env<'_>) -> Flow {
         }
         done(Reply::Status(describe::status(env)?))
     })
+}
+
+fn refresh_chats(env: &mut Env<'_>) {
+    env.cx.signals.extend(env.cx.online().then_some(Signal::Refresh));
 }
 
 fn has_caught_up(env: &Env<'_>) -> bool {
@@ -123,7 +128,7 @@ fn finish_changes(env: &mut Env<'_>) -> Flow {
                 return done(verdict(env, true)?);
             }
             // What is held may have waited for just that removal.
-            env.cx.refresh_chats();
+            refresh_chats(env);
             when(has_caught_up, |env| {
                 check_admitted(env)?;
                 done(verdict(env, env.cx.chats_are_current)?)

@@ -177,13 +177,9 @@ impl Chats {
         self.scheduler.update(cx, chat, |cx, it, around| it.sender(around).settle_ended(cx, state));
     }
 
-    pub(crate) fn on_online(&mut self, cx: &mut Ctx, has_asked: bool) {
+    pub(crate) fn on_online(&mut self, cx: &mut Ctx) {
         self.online_ms = cx.now_ms;
-        if has_asked {
-            self.interrupt_conversations(cx)
-        } else {
-            self.refresh(cx)
-        }
+        self.refresh(cx);
         self.heads.note_era(cx, &mut self.scheduler);
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_online(cx));
     }
@@ -198,10 +194,6 @@ impl Chats {
     /// Begins a round of catching up.
     pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
         self.heads.on_interruption();
-        self.interrupt_conversations(cx);
-    }
-
-    fn interrupt_conversations(&mut self, cx: &mut Ctx) {
         self.own_chat.on_interruption();
         self.scheduler.shared.on_interruption();
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_interruption(cx));
@@ -270,10 +262,6 @@ impl Chats {
     }
 
     pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
-        if matches!(tag, Tag::Moved { .. }) && !cx.online() {
-            cx.standing.is_returning = false;
-            return self.heads.drop_answer();
-        }
         // A send may be waiting for a read, and would be denied like that read.
         if let Err(Lost::Failed(Failure::Denied(Denial::Limit(limit @ Limit::Suspended)))) = &answer
         {
@@ -352,8 +340,6 @@ impl Chats {
             if may_ask {
                 self.scheduler.start_reads(cx, last_lane, allows_long);
             }
-        } else if cx.standing.is_returning && self.heads.has_cursor() {
-            self.heads.ask(cx, &mut self.scheduler, &mut self.alarm);
         }
         if self.is_caught_up() {
             self.scheduler.shared.has_caught_up = true;

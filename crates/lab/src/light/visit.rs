@@ -124,10 +124,6 @@ impl<'a> Visit<'a> {
                     self.connection.sign_in(self.me.account, &self.me.devices[self.device.nth])
             {
                 self.call(Purpose::SignIn, request);
-                let is_first_try = !self.retries.contains_key(&Purpose::SignIn);
-                if is_first_try && !self.device.known.cursor.is_empty() {
-                    self.ask_what_moved();
-                }
             }
             if !self.connection.step(!self.device.outbox.is_empty()) {
                 return;
@@ -174,16 +170,12 @@ impl<'a> Visit<'a> {
         WantedBacklog::with_places(self.device.known.latest_ms, places)
     }
 
-    fn ask_what_moved(&mut self) {
+    fn fetch(&mut self) {
         if self.doubts_heads && self.may_call(Purpose::Moved) {
             self.doubts_heads = false;
             let (cursor, backlog) = (self.device.known.cursor.clone(), Some(self.wanted_backlog()));
             self.call(Purpose::Moved, Request::Moved { cursor, backlog });
         }
-    }
-
-    fn fetch(&mut self) {
-        self.ask_what_moved();
         for want in std::mem::take(&mut self.inbox.wants) {
             let (purpose, request) = match want {
                 Want::Facts(account) => {

@@ -11,7 +11,7 @@ use lanternpost_wire::Request;
 const TO_OPEN: usize = 2;
 
 #[test]
-fn a_short_backlog_is_shown_within_three_round_trips_of_dialling() {
+fn a_short_backlog_is_shown_within_four_round_trips_of_dialling() {
     let mut world = World::new(1, 3);
     let [ada, bob, cy] = ["ada", "bob", "cy"].map(|name| world.sign_up(name).0);
     let say = |world: &mut World, text| [bob, cy].map(|who| world.say(who, "@ada", text));
@@ -35,7 +35,7 @@ fn a_short_backlog_is_shown_within_three_round_trips_of_dialling() {
         }
     }
     println!("{round_trips} round trips");
-    assert!(round_trips <= 3, "{round_trips}");
+    assert!(round_trips <= 4, "{round_trips}");
 }
 
 #[test]

@@ -97,16 +97,6 @@ impl Heads {
         matches!(self.round, Round::Asked | Round::Outdated)
     }
 
-    /// Whether the next question only continues an earlier one.
-    pub fn has_cursor(&self) -> bool {
-        self.knows_boundary && !self.cursor.is_empty()
-    }
-
-    /// The answer has come before the account is current, and so perhaps before news of a restore.
-    pub fn drop_answer(&mut self) {
-        self.round = Round::Due;
-    }
-
     pub fn begin_round(&mut self) {
         self.retry = Retry::default();
         self.round = match self.round {
