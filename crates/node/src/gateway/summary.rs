@@ -60,11 +60,6 @@ impl Summary {
         self.ends.back().copied()
     }
 
-    /// Whether a period of the shard's history has ended with `end`.
-    pub fn has_period(&self, end: Commit) -> bool {
-        self.ends.binary_search(&end).is_ok()
-    }
-
     /// Whether `end` is in the shard's history, and nothing after it has concerned the account.
     pub fn is_quiet_since(&self, tag: Tag, end: Commit) -> bool {
         let Ok(at) = self.ends.binary_search(&end) else { return false };

@@ -38,10 +38,6 @@ pub struct ShardCursor {
     /// The shard's last entry at the time, for an account with too many conversations to look at each.
     #[cbor(n(1), with = "cbor::option")]
     scanned: Option<Commit>,
-    /// The gateway knows that the listed entry stands, so history need not be read for that.
-    #[serde(skip)]
-    #[cbor(n(2), default)]
-    pub stands: bool,
 }
 
 /// The last head that was listed.
@@ -134,7 +130,7 @@ impl Chats {
         let listing = Listing::load(account, kv);
         let (is_long, count) = (listing.is_long(), listing.count);
         let grown = cursor.scanned.and_then(|commit| self.growth.since(commit));
-        let mut unproved = cursor.listed.filter(|_| grown.is_none() && !cursor.stands);
+        let mut unproved = cursor.listed.filter(|_| grown.is_none());
         let (mut history, mut unread) = (None, Vec::new());
         let chats = match grown.filter(|grown| grown.len() < listing.count) {
             Some(grown) => Vec::from_iter(BTreeSet::from_iter(grown)),
@@ -182,7 +178,6 @@ impl Chats {
                 .map(|&(commit, Head { chat, seq, .. }, _)| Listed { chat, seq, commit })
                 .or(cursor.listed),
             scanned: self.growth.0.back().map(|(commit, _)| *commit).filter(|_| is_long && !more),
-            stands: false,
         };
         let [heads, muted] =
             [heads, muted].map(|all| all.iter().map(|(_, head, _)| *head).collect());

@@ -115,9 +115,8 @@ fn questions(
             continue;
         };
         // A period that is in the shard's history vouches for the cursor, as the shard itself would.
-        let period = period.filter(|end| cursor.is_within(*end) && summary.has_period(*end));
-        place.cursor.stands = period.is_some();
-        if period.is_some_and(|end| summary.is_quiet_since(Tag::of(account), end)) {
+        let is_quiet = |end| cursor.is_within(end) && summary.is_quiet_since(Tag::of(account), end);
+        if period.is_some_and(is_quiet) {
             place.period = summary.latest();
         } else {
             let index = Some(summary.index().unwrap_or(u64::MAX));
