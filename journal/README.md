@@ -26,6 +26,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Where history ends: the heads are taken twice](end-of-history.md)
 - [Catching up: the send goes first](catching-up.md)
 - [Backlogs from memory](backlogs-from-memory.md)
+- [Cheap returns](cheap-returns.md)
 - [Where a returning device learns what moved](what-moved.md)
 - [The peak with its real rate of connects](the-real-peak.md)
 - [Getting a saved entry to the devices that are online](delivery.md)

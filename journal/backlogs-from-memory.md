@@ -12,7 +12,7 @@ conversation of a returning device cost a look into the tree and a read of a fil
 | A cache of each conversation's last entries, filled as they are applied | It can favour conversations whose readers are away. | Each message pays for an insertion and an eviction. Undoing, repair and restores must each clear it. Not built. |
 | **Keep the latest flushes as they are** | They are already in memory, sorted and immutable, so keeping them costs nothing for each message. A copy or a restore opens a new `Kv`, which has none. | A read looks into up to 16 maps. Busy conversations push out quiet ones. |
 | That, and read short backlogs on the shard's own thread (`df00519f`) | It saves a hand-over between threads. | See below. |
-| An inbox for each account | One shard answers a return. | Not built yet. |
+| An inbox for each account | One shard answers a return. | [Tried later](cheap-returns.md). |
 
 Only leaders keep flushes, since only they are asked for backlogs. They share an eighth of the node's memory budget, up to `recent_history_bytes`.
 Only bytes of history are kept. Who may read them is decided from the shard's state on every call, so a removed device gains nothing.

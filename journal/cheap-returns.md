@@ -1,1 +1,52 @@
 # Cheap returns
+
+## The problem
+
+A connect with its backlog cost sixteen times its floor. The goal was 1,000 returns for each core-second, against 220.
+
+We profiled six nodes under `workloads/mix.toml`. The machine's load was 70 to 90 on 32 cores, so those runs are void and only shares mean anything.
+Looking keys up took about a fifth of the nodes' CPU, although every block was cached. Reading threads and waking them took 9 to 12%, and handshakes 11%.
+The rest is flat: sockets, waits and an allocator at 12% whose largest caller has 0.35%.
+
+## What was built
+
+| Change | Verdict |
+|---|---|
+| **Rows.** Each replica keeps the values that it has read lately, by key, in an eighth of the node's memory. | Kept. Look-ups fell to 6% of the profile. |
+| **Backlogs in place.** A backlog that is in memory is read on the shard's own thread. | Kept. Reading threads were scheduled 2,900 times a second in place of 6,700. Their share fell from 9.9% to 7.0%, but the shard's thread gained 2.4%, so no saving of CPU is shown. |
+| **Periods vouch for cursors** at the shards that are asked, as they did for those passed over. | Taken out. It spares a read that was 1% of the profile, but the simulator's three stories of the peak failed on a build that had it. The cause was not traced. |
+| An inbox for each account at its gateway (`f760dae8`) | Taken out. It was not timed. |
+| `Moved` sent together with the sign-in | Taken out. |
+| A first standby only after 2.5 to 5 s | Not kept. |
+
+A row can't admit a removed device. It lies under the store, and each write or undoing takes its key out, so it holds only what the replica holds.
+
+[The first try](backlogs-from-memory.md) at reading in place still went to the disk for the entry *before* a backlog, to learn that it was old. Memory now knows the date after which it has every record.
+
+The inbox keeps an account present after its devices have left, and keeps what is pushed for it. A cursor that rests on one of those entries is answered with no question to the shard.
+It holds each entry once for every gateway with a reader, where a shard holds it once. It also listed no muted conversation. An inbox on disk was not built: it would write each message again for about four accounts.
+
+**No change has a clean timing.** Each was put behind a switch, and played with full caches and with small ones, four clusters at a time on 32 cores.
+We had guessed 15 s for setup. It took 47 to 62 s, so our own time limit ended all 24 runs before they reported.
+On the busy machine the nodes took 4.06 cores before, 3.98 with rows, and 3.97 with backlogs in place too, in one void run each.
+So neither goal is shown, and the inbox went on an estimate: at best 4% saved, and a loss once it no longer fits.
+
+## What failed, and wrong guesses
+
+- **One exchange** showed a short backlog after three round trips in place of four. But a device that says "current" must hold all that was saved before it said "online".
+  Both answers can be on their way together, and a message that is saved meanwhile then comes behind them. Seed 86 of the lying store showed it. The remedy is to weaken that promise or to spend the round trip, so the change went.
+- **A later standby** leaves a young visit up to 1.3 s on a frozen node, in place of 0.3 s. It also failed the test that a device has a standby in another zone within 6 s.
+  The mix flatters it, since its visits last 9 s and the target's about ten minutes.
+- We expected a few large parts. After the look-ups, no part that belongs to a return alone is over 6%, but for the handshake.
+- The mix makes six calls for facts with each connect, since its devices have yet to meet most authors. That counts against returns here.
+
+## A plain send
+
+It cost 294 to 302 µs against 265 to 287 at `ed98e36`. In one profile of each, side by side on a busy machine, encoding and decoding had grown from 9% to 12%, which is the change to CBOR.
+That is about a third of the difference, and the rest did not stand out from the noise. Rows take look-ups from 4.1% to 1.1%, and the two profiles then had 6,231 and 5,974 samples.
+
+## A phone that has nothing to do
+
+A quiet `sync` asked for the account's changes, its removals and its proposals in turn. They now go together, and it takes four round trips in place of seven. If there is a change or a proposal, it asks again in the old order.
+An idle owner looks for its socket every 2 s in place of twice a second, so another process may wait that long if the socket has been cleaned away.
+That was not enough. An idle `watch` still woke 136 times in a minute, against a goal of 60, and we did not trace the rest.

@@ -137,7 +137,7 @@ At first, links that grew long while the nodes ran were taken for load. The meas
 A gateway believes a longer one only while few turns are open, since its own crowd could fill a narrow link and so earn more places. A demoted node does not count.
 
 ### A quiet `sync`
-It takes seven round trips. By the code, the last three are `News::tell` in the app, and none is needed for being current.
+It took seven round trips, and [now takes four](cheap-returns.md#a-phone-that-has-nothing-to-do). By the code, the last three are `News::tell` in the app, and none is needed for being current.
 
 | Call | Why it is made | How it could go |
 |---|---|---|
