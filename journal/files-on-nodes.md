@@ -67,6 +67,30 @@ Two rules were broken on purpose: the majority, and the wait before a former hom
 neither. The homes fetch small pieces within milliseconds, so the stories rarely meet that window. The stories now also count copies at each step, which still
 did not catch the first in 40 seeds.
 
+## Timings on an idle machine
+
+These are all the runs of `bba39e7b` behind [the manual's figures](../docs/file-storage.md#speed). Runs with and without photos took turns. None was void, and none had a violation.
+The photos came from `lanternpost-lab files --cluster FILE --senders 26 --rate 130 --count 110`, so they were added to the texts, and sent by other devices.
+
+| At a quarter of the peak | Without photos | With 130 a second |
+|---|---|---|
+| Texts: p50 until shown, ms | 6.9, 7.0, 6.6 | 7.9, 7.7, 7.4 |
+| p99, ms | 16.8, 14.9, 14.0 | 17.0, 15.9, 15.1 |
+| The nodes' CPU for each text, µs | 1,538, 1,516, 1,447 | 2,281, 2,227, 2,142 |
+| A photo: p50 until saved, ms | | 50, 47, 47 |
+| p50 until saved and fetched, ms | | 59, 55, 54 |
+| p99, ms | | 126, 103, 109 |
+
+| On three idle nodes | Each run |
+|---|---|
+| 200 KB saved and fetched: p50 of 100, ms | 14.6, 14.5, 13.5 |
+| p99, ms | 19.5, 18.1, 17.9 |
+| 100 MiB saved: median of three, ms | 482, 571, 523; the slowest of all 607 |
+| 100 MiB fetched: median of three, ms | 225, 207, 197; the slowest of all 226 |
+
+The photos raise the nodes' CPU by 47%, or 1.9 cores, which is about 14 ms for each. Under that load a photo takes four times as long as on idle nodes, mostly to be saved.
+Neither has been profiled. These runs did not measure the device's memory.
+
 ## What is left
 
 - Pieces of uploads that a restore or `trust-disk` ended are never deleted. One that arrives after its expiry stays until the next scrub, or for good in a bucket.

@@ -1,6 +1,7 @@
 # What each release's fixes cost
 
-Both comparisons use the method of [the manual](../docs/performance.md#against-030).
+Unless stated otherwise, the command is `lanternpost-lab versus steady flat-out --only lanternpost --secs 6`, with each commit's own lab.
+The commits took turns, three times each, on 32 otherwise idle vCPUs of a shared host.
 
 ## 0.3.0 against 0.2.0
 
@@ -17,7 +18,16 @@ A model's profile later traced the p99 to the spare log files, which each purge 
 
 ## 0.4.0 against 0.3.0
 
-The manual has the runs. A message costs the nodes about 6% more at a steady rate, and that has not been traced. [Tagging the messages between nodes](active-version.md#what-the-tags-cost) cost nothing that could be measured.
+| | 0.3.0 (`ed98e36`), each run | `b2a2949`, each run | Ratio of the medians |
+|---|---|---|---|
+| At 10,000/s: p50 until shown, ms | 6.9, 6.8, 6.9 | 6.9, 7.2, 7.3 | 1.04 |
+| p99 until shown, ms | 20.7, 24.4, 22.0 | 19.3, 30.2, 25.3 | 1.15 |
+| Server CPU a message, µs | 286, 284, 284 | 291, 305, 302 | 1.06 |
+| Flat out: thousands a second | 45.1, 50.3, 37.7 | 45.6, 40.9, 19.4 | 0.91 |
+| Messages a server core-second | 6,097, 6,403, 5,638 | 5,805, 5,514, 4,890 | 0.90 |
+
+In the third run of `b2a2949` the machine waited 255 CPU-seconds for its host, against at most 31 in any other.
+A message costs the nodes about 6% more at a steady rate, and that has not been traced. [Tagging the messages between nodes](active-version.md#what-the-tags-cost) cost nothing that could be measured.
 The untimed suspects are the separate hash of each payload, and the leader's check of an entry before it proposes it.
 
 At `c9cc6f85`, with paced zeros, `versus steady` ran for 15 s three times on each commit, in turn. It showed no clear gain in the tail, and a send was still dearer.
@@ -27,6 +37,32 @@ At `c9cc6f85`, with paced zeros, `versus steady` ran for 15 s three times on eac
 | Nodes' CPU for a message, µs | 283, 287, 265 | 295, 302, 294 |
 | p99, ms | 16.7, 23.4, 20.3 | 19.1, 16.3, 18.1 |
 | p99.9, ms | 29, 37, 31 | 59, 36, 37 |
+
+### With cheap returns and nodes of several cores
+
+These runs use the method of [the manual](../docs/performance.md#against-030), with the seed 51873302. None was void, and none had a violation or an unfinished send.
+
+| | `ed98e36`, each run | `bba39e7b`, each run |
+|---|---|---|
+| Quarter peak: the nodes' cores | 6.66, 6.61, 6.65 | 3.89, 4.15, 4.21 |
+| Their cores with connects alone, in the warm-up | 1.86, 1.66, 1.82 | 1.73, 1.91, 1.87 |
+| p99 until shown in the worst 10 s, ms | 23.1, 25.3, 32.0 | 25.5, 20.0, 19.4 |
+| A returning device catches up: p50, ms | 30.2, 30.0, 30.2 | 33.1, 34.3, 34.5 |
+| p99, ms | 56, 53, 54 | 66, 63, 64 |
+| A new device catches up: p50 of 35, ms | 126, 130, 128 | 189, 204, 205 |
+| The most memory in one node, MB | 715, 733, 721 | 849, 823, 835 |
+| Generator lag, p99, ms | 2.4, 2.3, 2.7 | 2.4, 2.7, 2.9 |
+| Steady sends: p50 until shown, ms | 6.7, 7.0, 6.9 | 5.5, 5.8, 5.7 |
+| p99, ms | 20.0, 21.0, 20.4 | 8.3, 9.0, 8.6 |
+| p99.9, ms | 31.6, 33.3, 33.9 | 10.1, 28.3, 10.0 |
+| Nodes' CPU for a message, µs | 280, 299, 290 | 310, 325, 327 |
+| The machine's wait for its host over both, CPU-seconds | 8, 7, 15 | 1, 38, 13 |
+
+The goal was a third of the CPU, and the result is 0.62. Connects with almost nothing to catch up on cost what they did, 1.8 to 1.9 cores, which is most of the 2.2 that the goal allows.
+All the gain is in what the sends and their catch-up add to that: 4.8 cores before, and 2.3 now. The ranges of the mix's p99 overlap, so it is no worse, but not clearly better.
+
+Catching up takes longer, a node holds 16% more memory, and a send with no connects costs 12% more. None of those has been traced.
+Our filter of the report dropped the whole phase's p50 and p99 by mistake, so only the worst 10 s are known. `versus flat-out` was not run.
 
 ## The time of CI
 
