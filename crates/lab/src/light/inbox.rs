@@ -187,9 +187,13 @@ impl<'a> Inbox<'a> {
         None
     }
 
-    /// A copy that is not shown must be right all the same.
+    /// A copy that is not shown must be right all the same. One of an earlier run's can only be signed.
     fn check_repeat(&self, device: &mut Device, copy: &Stored) {
-        if matches!(copy.entry.body, Body::Message { .. }) && !self.ledger.is_sound(copy) {
+        let is_right = || match self.ledger.stage.identify(copy.entry.id) {
+            Some(_) => self.ledger.is_sound(copy),
+            None => self.ledger.is_signed(&copy.entry),
+        };
+        if matches!(copy.entry.body, Body::Message { .. }) && !is_right() {
             self.show(device, &copy.entry, false);
         }
     }
