@@ -187,13 +187,9 @@ impl<'a> Inbox<'a> {
         None
     }
 
-    /// A copy that is not shown must be right all the same. One of an earlier run's can only be signed.
+    /// A copy that is not shown must be right all the same.
     fn check_repeat(&self, device: &mut Device, copy: &Stored) {
-        let is_right = || match self.ledger.stage.identify(copy.entry.id) {
-            Some(_) => self.ledger.is_sound(copy),
-            None => self.ledger.is_signed(&copy.entry),
-        };
-        if matches!(copy.entry.body, Body::Message { .. }) && !is_right() {
+        if matches!(copy.entry.body, Body::Message { .. }) && !self.ledger.is_sound(copy) {
             self.show(device, &copy.entry, false);
         }
     }

@@ -157,19 +157,3 @@ fn two_readers_with_different_logs_are_caught() {
     assert_eq!(violations_in_turn(&[forked, forked]), []);
     assert_eq!(violations_in_turn(&[sound, forked]), [Unreadable]);
 }
-
-#[test]
-fn a_repeat_of_an_earlier_runs_message_passes_if_it_is_signed() {
-    fn repeat(log: &mut Vec<Stored>) {
-        let (writer, like) = (Founder::write_journal("writer", 1).unwrap().0, log[1].clone());
-        let (id, body) = (lanternpost_wire::MessageId([7; 16]), like.entry.body.clone());
-        let entry = writer.sign(0, Tip::default(), like.entry.chat, id, body).0.entry;
-        log.insert(0, Stored { entry, ..like });
-    }
-    assert_eq!(violations(|_| {}, repeat), []);
-    let altered = |log: &mut Vec<Stored>| {
-        repeat(log);
-        Arc::make_mut(&mut log[0].entry).n += 1;
-    };
-    assert_eq!(violations(|_| {}, altered), [Unsent]);
-}
