@@ -123,7 +123,6 @@ pub(crate) struct Session<T> {
     spares: Vec<Link>,
     /// The active link's node has asked devices to leave.
     sent_away: bool,
-    has_signed_in: bool,
     /// When the active link was dialled, or was promoted if it had stood by.
     needed_ms: u64,
     /// Multiplies the waits before a link is doubted. It grows when doubts keep recurring.
@@ -164,7 +163,6 @@ impl<T> Session<T> {
             active: None,
             spares: Vec::new(),
             sent_away: false,
-            has_signed_in: false,
             needed_ms: 0,
             patience: 1,
             member: None,

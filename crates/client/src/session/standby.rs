@@ -7,8 +7,6 @@ use crate::{Failover, Output};
 
 /// The standby is dialled within this long of a sign-in, so that devices don't all dial at once.
 pub(super) const STANDBY_AFTER_MS: u64 = 1_000;
-/// The same for a device's first sign-in. Many visits end sooner, and a late answer has it dialled anyway.
-const FIRST_STANDBY_AFTER_MS: u64 = 5_000;
 /// A slow sign-in suggests a crowd, whose first connections matter more. So the standby waits this
 /// many times as long as the sign-in took, up to a limit.
 const SIGN_INS_TO_WAIT: u64 = 8;
@@ -64,9 +62,7 @@ impl<T> Session<T> {
         self.nodes.home = home.or(self.nodes.home);
         let took_ms = (now_ms - self.needed_ms).min(LONGEST_SIGN_IN_MS);
         let sign_in_ms = self.member.map_or(took_ms, |member| member.sign_in_ms);
-        let is_first = !std::mem::replace(&mut self.has_signed_in, true) && !self.is_homeward();
-        let after_ms = if is_first { FIRST_STANDBY_AFTER_MS } else { STANDBY_AFTER_MS };
-        let wait_ms = self.nodes.jitter(after_ms + SIGN_INS_TO_WAIT * sign_in_ms);
+        let wait_ms = self.nodes.jitter(STANDBY_AFTER_MS + SIGN_INS_TO_WAIT * sign_in_ms);
         self.member = Some(Member { standby_ms: now_ms + wait_ms, sign_in_ms, failed_standbys: 0 });
     }
 
@@ -83,7 +79,6 @@ impl<T> Session<T> {
     /// The device has yet to become a member. Someone waits for that, so it needs a standby too.
     pub(crate) fn awaits_approval(&mut self, now_ms: u64) {
         if self.member.is_none() {
-            self.has_signed_in = true;
             self.signed_in(now_ms, None);
         }
     }
