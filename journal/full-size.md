@@ -89,3 +89,5 @@ and the store sends entries again, which a device drops. A light device checks s
 Run 7 had 37 more, on 19 devices of six accounts, each in a catching up or in the drain. Within an account, the devices had them at the same places in their logs. We did not match those with earlier messages.
 
 That explanation fits the records, but they do not keep the ids of unknown messages, and we have not reproduced it.
+
+`5ad732cd` would let the lab pass such repeats. It is reverted, because it loosens a check and the cause has not been reproduced.

@@ -443,3 +443,7 @@ Cores change the order of a node's frames, and so every later draw of a seed. Fo
 - `races.rs` now excuses only a refusal for the rate. By that one lull it is still looser than at first.
 - `limits.rs` allows one unconfirmed send, only behind a leader that is 250 ms late or more. Its bound on bytes is as strict.
 - `zones.rs` is stricter in that both connections must be outside the lost zone, and looser in that any instant of the 8 s will do.
+
+## The row cache in the simulators
+
+The replica's simulator runs with no row cache, and the cluster's with 32 KiB, so that their reads still reach the disks. So the replica's own stories don't test that cache.
