@@ -447,3 +447,8 @@ Cores change the order of a node's frames, and so every later draw of a seed. Fo
 ## The row cache in the simulators
 
 The replica's simulator runs with no row cache, and the cluster's with 32 KiB, so that their reads still reach the disks. So the replica's own stories don't test that cache.
+
+## A reload during sign-up
+
+"a sign-up's shares are shown until they are saved" reloaded the page just as the page took its form off the history, and the reload then never happened.
+It now waits for that step first, and no assertion changed. With 14 to 16 copies side by side, 42 of 104 runs stuck before, and none of 42 afterwards. It has had no second reader.

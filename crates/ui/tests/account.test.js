@@ -26,6 +26,8 @@ test("a sign-up's shares are shown until they are saved, though the page missed 
   await page.route("**/api/run", async (route) => {
     if (!route.request().postDataJSON().signup) return route.fallback();
     await route.fetch();
+    // On joining, the page takes its form off the history, which would cancel a reload.
+    await page.waitForFunction(() => history.state === null);
     await page.reload();
   });
   await firstRun(page, "Create an account", { "Your name": "ann" });
