@@ -20,6 +20,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 ## Sending and reading
 - [An envelope that lets versions mix](envelope.md)
 - [What each release's fixes cost, and the time of CI](what-each-release-cost.md)
+- [Figures of earlier code](earlier-figures.md)
+- [The changes of 0.3.0 and 0.2.0](earlier-changes.md)
 - [When a send may be called refused](refused-means-never.md)
 - [Each sender's chain decides what is shown](chains-not-cursors.md)
 - [Hints that cover what was saved, not what was sent](order-across-conversations.md)
@@ -137,6 +139,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Checking the promises from outside](promise-checks.md)
 - [A model's test of backups, ballots and upgrades](backups-ballots-and-upgrades-tested.md)
 - [Are the replaced tests as strict?](replaced-tests.md)
+- [The promises and their tests](promises-and-their-tests.md)
 - [What the checkers excused](checker-exemptions.md)
 - [Model review of the protocol code](model-review-protocol.md)
 - [Model review: what the code assumes of its libraries](model-review-libraries.md)

@@ -7,7 +7,7 @@ and notes in the home of votes, withdrawals, requests and approvals. Twelve test
 [late signatures](bug-new-declined-proposal-lands.md), and [a thief who outruns its removal](bug-51-thief-holds-off-its-removal.md).
 
 ## The design
-[Rule S9](../docs/journal-format.md#ballots) has it. A device signs one numbered ballot, the store keeps its latest, and every device keeps them all with receipts. Eleven of the twelve tests now pass, two of them in [a new form](replaced-tests.md#ballots).
+[Rule S9](../crates/identity/README.md#ballots) has it. A device signs one numbered ballot, the store keeps its latest, and every device keeps them all with receipts. Eleven of the twelve tests now pass, two of them in [a new form](replaced-tests.md#ballots).
 
 | Choice | The other way | Why |
 |---|---|---|

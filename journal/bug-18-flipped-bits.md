@@ -18,7 +18,7 @@ with no damage at all. And the scrub's place was only in memory.
 ## The fix
 
 The first version of 0.3.0 had fixed all four. A backup and a copy read through a view that reports damage to its replica.
-A damaged run of history is [fetched from a fellow](../docs/replication.md#when-data-is-damaged), and the backup tries
+A damaged run of history is [fetched from a fellow](../crates/replica/README.md#when-data-is-damaged), and the backup tries
 again. A damaged tree is [salvaged](salvaging-the-tree.md). The scrub's place is in the log.
 
 Checking each form found one more: a command that needed a damaged run still cost the whole replica. It now

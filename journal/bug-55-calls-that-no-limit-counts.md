@@ -21,7 +21,7 @@ before it.
 | Costly calls | Each key has lanes at a node (`crates/node/src/calls/lanes.rs`). At once it runs 4 calls for its own secrets, proposals or facts, 4 `Removal`, 16 `Proof`, 64 `Open`, `Check` or `Fence`, and registrations until 1,000 accounts are under way. The rest wait, and go with their connection. | `one_connection_has_few_costly_calls_running`, `one_connection_has_few_fences_running`, `a_key_has_no_more_running_by_connecting_again` |
 | A sign-in that gives no rights | The calls behind it are charged to the guest's rate. | `the_calls_behind_a_sign_in_that_gives_no_rights_are_a_guests` |
 | A guest's facts | Those that the store holds are left out. The author of the first new one must be a holder, and pays as if it had signed in. | `an_accounts_changes_have_one_rate_however_many_guests_bring_them`, `a_guest_that_repeats_a_public_fact_gets_nothing_into_the_log` |
-| A wide journal | [Rule S2](../docs/journal-format.md#admission) bounds the changes that stand side by side, and those that one fact gathers. | `a_thief_that_widens_the_journal_as_far_as_it_may_blocks_no_removal_or_recovery`, `a_fact_cannot_gather_more_branches_than_the_journal_may_have` |
+| A wide journal | [Rule S2](../docs/accounts.md#admission) bounds the changes that stand side by side, and those that one fact gathers. | `a_thief_that_widens_the_journal_as_far_as_it_may_blocks_no_removal_or_recovery`, `a_fact_cannot_gather_more_branches_than_the_journal_may_have` |
 | Key requests | A device keeps none for a key that can't exist, and answers repeats ever more slowly. | `a_strangers_requests_for_keys_that_do_not_exist_are_not_kept`, `a_member_that_asks_for_a_key_without_pause_gets_few_answers` |
 | Handshakes | Those who claim to be peers or operators take turns, one at a time, in a line of their own. | `those_who_claim_to_be_peers_or_operators_take_turns_apart_from_devices` |
 

@@ -12,7 +12,7 @@ The receiver threw away what it had whenever a copy was broken off.
 ## The fix
 
 The first version of 0.3.0 had fixed it. The receiver keeps a partial copy through new senders and restarts, and
-[asks only for what it lacks](../docs/replication.md#copies). A copy that waits too long is still broken off, but the next
+[asks only for what it lacks](../crates/replica/README.md#copies). A copy that waits too long is still broken off, but the next
 builds on it.
 
 One form was left: a read that failed on the receiver, for any reason, counted as damage and threw the partial copy away.

@@ -53,5 +53,5 @@ The test is `a_message_that_was_passed_off_behind_a_placeholder_is_found_once_th
 ## What is left
 A message that 0.2.0 or 0.3.0 signed says nothing of the one before but its hash, and one that never opens says no more. Take two runs: that earlier message was sent just before the joining, or just after it and is withheld.
 The joiner gets the same in both, but for that hash. The hash is taken over the whole entry, so only the whole entry can tell the runs apart, and an honest store would have to hand it over in the first run. A joiner is
-[shown no earlier entry](../docs/protocol.md), and a key record among them would name past members. So this is closed only by giving that rule up, for every old group, which we did not build.
+[shown no earlier entry](../docs/conversations.md), and a key record among them would name past members. So this is closed only by giving that rule up, for every old group, which we did not build.
 The test is `limit_a_message_from_before_0_4_0_shows_a_joiner_that_another_was_withheld`. A store can also tell a rebuilt sender that its last message is lost, which looks like a rollback.

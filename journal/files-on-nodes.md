@@ -3,7 +3,7 @@
 ## The problem
 
 "Saved" has to cover a file, through everything that a message survives. At the target, files are 3 TB a day. A piece of 1 MiB
-must not stand ahead of a vote or a text on a link, a thread or a disk. [The manual](../docs/file-storage.md) has the result.
+must not stand ahead of a vote or a text on a link, a thread or a disk. [The manual](../docs/settings.md#files) has the result.
 
 The options below were weighed by argument, and only the chosen ones were built.
 
@@ -69,7 +69,7 @@ did not catch the first in 40 seeds.
 
 ## Timings on an idle machine
 
-These are all the runs of `bba39e7b` behind [the manual's figures](../docs/file-storage.md#speed). Runs with and without photos took turns. None was void, and none had a violation.
+These are all the runs of `bba39e7b` behind [the manual's figures](../docs/performance.md#files-and-wake-ups). Runs with and without photos took turns. None was void, and none had a violation.
 The photos came from `lanternpost-lab files --cluster FILE --senders 26 --rate 130 --count 110`, so they were added to the texts, and sent by other devices.
 
 | At a quarter of the peak | Without photos | With 130 a second |

@@ -55,7 +55,7 @@ The lower thresholds probably made that far more likely. Now every node that mos
 With nine simulated nodes that turn slow in turn, two minutes have 12 demotions where they had 78. On real processes, it had sound nodes demoted long after their trouble, and was [replaced](moving-leaders-gently.md).
 
 ## The sweep on separate machines
-One run of `669f6f8`, before the changes for loss and for starved nodes, on [the machines of the final runs](../docs/slow-nodes.md#what-it-costs-people). There were 10,400 sends and 300 connects
+One run of `669f6f8`, before the changes for loss and for starved nodes, on [the machines of the final runs](earlier-figures.md#what-it-costs-people). There were 10,400 sends and 300 connects
 a second, and each fault lasted 12 s and hit another node, so up to four were out at once. The p99 between faults was about 22. A star marks a fault during which that
 one virtual machine was starved; the figure in brackets is then the usual second's p99 outside that spell.
 
@@ -74,7 +74,7 @@ The simulator's sweep on `c134594` has 32 faults: disks up to 30 s, delays of 4 
 All are within twice its calm p99 of 13. The worst are short freezes, at 24, and the slowest message takes 1,439.
 
 ## The misses that remain
-[The manual](../docs/slow-nodes.md#what-it-costs-people) has the figures. A zone's are [explained apart](losing-a-zone.md#on-separate-machines).
+[The manual](earlier-figures.md#what-it-costs-people) has the figures. A zone's are [explained apart](losing-a-zone.md#on-separate-machines).
 
 - **The slowest message behind 25 Mbit/s, 3.0 s.** It was saved in 5 ms, and its reader waited. The verdict took 0.9 s, and the node's queue was seconds deep by then. We did not trace that reader.
   The attempts are the two above for devices with no standby. An earlier run of the same fault gave 1.1 s at its onset.

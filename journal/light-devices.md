@@ -8,7 +8,7 @@ the full rates were void, with lags of 65 to 282 ms. Dormant accounts filled the
 ## The design
 
 An account is light or real as a whole, and both kinds share conversations, the schedule, the record and the checker.
-[The lab's page](../docs/lab.md#light-devices) says what a light device does, and has the current figures.
+[The lab's page](../crates/lab/README.md#light-devices) says what a light device does, and has the current figures.
 
 | Choice | Instead of | Why |
 |---|---|---|

@@ -40,7 +40,7 @@ The calm p99 was 14 to 18 ms. In one further run, six of the 24 nodes were resta
 In the simulator (`crates/sim/tests/cluster/zones.rs`) every message is shown about 350 ms after the loss at most, also when a second node freezes 5 s later.
 
 ## On separate machines
-[The manual](../docs/slow-nodes.md#what-it-costs-people) has the final figures. The first run there, on `669f6f8` at 300 connects a second, lost one zone after another, 3 s apart.
+[The manual](earlier-figures.md#what-it-costs-people) has the final figures. The first run there, on `669f6f8` at 300 connects a second, lost one zone after another, 3 s apart.
 
 | The zone is | p99 of the worst 10 s | Slowest message |
 |---|---|---|

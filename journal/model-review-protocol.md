@@ -1,8 +1,8 @@
 # Model review of the protocol code
 
 A model that had written none of it read `crypto`, `identity`, `wire`, `store`, `node` and the client's
-`account/` and `chat/` against the promises, [the protocol](../docs/protocol.md),
-[the journal format](../docs/journal-format.md) and [the security page](../docs/security.md). It also read the
+`account/` and `chat/` against the promises, [the protocol](../docs/conversations.md),
+[the journal format](../docs/accounts.md) and [the security page](../docs/security.md). It also read the
 backup path and the app's folding of settings and shares. It did not read the client's sessions, history
 tables or storage, the word scanner, TLS, or encryption at rest. This is not an audit.
 

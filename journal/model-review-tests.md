@@ -64,13 +64,13 @@ tightened, and pass with no change to the product.
 | `a_forged_leaving_that_came_with_the_first_sight_is_of_no_use_later` | It ignored how its sync ended. | **Tightened.** The sync must end with `Held`. |
 | The withheld message in `receiving`, and the voucher in `collusion` | They read with `texts_while_holding`. | Stricter. The texts are the same, and the sync must end with `Held`. |
 | The tests in which the store lies | Pushes carry no running hash, and a false restore also fakes a fork. | As strict. Otherwise the hash would stop the lie before it met the guard that each test is about. |
-| `two_old_disks_wait_for_an_operator_and_then_recover_from_the_third` | It stops the load, and calls the operator. | It follows [the rule for old disks](../docs/operating.md). The two may hold commands that the third lacks. It also demands that no shard serves before then. |
+| `two_old_disks_wait_for_an_operator_and_then_recover_from_the_third` | It stops the load, and calls the operator. | It follows [the rule for old disks](../docs/deploying.md). The two may hold commands that the third lacks. It also demands that no shard serves before then. |
 | `two_stale_replicas_are_no_majority`, `trusting_an_old_disk_loses_commands` | The first needs no operator, and the second names the node that is gone. | Stricter, and the same. |
 | The two tests that the checker notices lost writes | They reboot, where they killed. | As strict. A machine that stays up now knows that its disk went back. |
 | The replica's chaos, and the simulator's `cluster` stories | They call the operator at the end. | Only where a disk forgot and machines may also have rebooted, as the manual says. Every saved command must still be there. Those stories no longer show that a cluster mends unaided; the others do. |
 | The simulator's last step | It uses the shares if a device is still barred. | It follows the wait of three days. It would hide a bar that should have ended, which the `thieves` stories and tests look for. |
 | The simulator's order across conversations | It now holds across a device's restarts. | Stricter. |
-| D3 in the identity reference | It allows a second kind of epoch. | It follows [the format](../docs/journal-format.md), and is still worked out from sets, apart from the product. The old rule still decides which epoch is published. |
+| D3 in the identity reference | It allows a second kind of epoch. | It follows [the format](../docs/accounts.md), and is still worked out from sets, apart from the product. The old rule still decides which epoch is published. |
 | `a_cut_that_a_node_made_up…`, `a_lost_removal_whose_author_is_gone…`, `a_member_cannot_stall…` | They wait three days, or set a policy of one signature. | As strict. Only the set-up changed, since a second lone removal now waits. |
 | `a_lost_recovery_stands…`, `a_lost_removal_that_no_member_holds_is_made_again` | The contact is down during the restore. | As strict, and the contact needs no rebuilding. One that is up gives the facts back, and a new test has that story and the check that it holds its send. |
 | `a_backup_is_one_cut…` | A second device signs the later removal. | As strict. It also demands that the removal waited. |

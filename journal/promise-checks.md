@@ -58,7 +58,7 @@ The judge dates from 0.2.0, so it does not judge the bar of a pending removal.
 
 - **a.** A `watch` that the check had paused died of SIGHUP just as the shell that started the run ended. Later runs were started with `setsid`, and it did not recur.
 - **b.** Four joinings fell within the seconds that `roll_back_all` discards. The judge excused the messages of those seconds, but expected devices
-  to repeat the joinings, as they do after a restore. After a rollback they don't, by [rule D7](../docs/protocol.md#giving-a-groups-facts-back), and no
+  to repeat the joinings, as they do after a restore. After a rollback they don't, by [rule D7](../docs/recovery.md#giving-a-groups-facts-back), and no
   promise says that they do. The judge now holds such a member to be in doubt until its next change. Removals, leavings and all that a restore loses are judged as before.
   With that change it caught the planted fault for each of the 52 promises, on the records of seeds 3102 and 5101.
 

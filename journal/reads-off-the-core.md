@@ -25,7 +25,7 @@ A replica that has missed lately makes a dry run of each new entry, and undoes i
 Old log for a follower that is behind is read by the same threads, which replaced a budget of bytes for each millisecond.
 
 ## Measured
-[The manual](../docs/performance-storage.md#state-larger-than-memory) has the final run. An earlier one restarted the same three nodes in each way in turn, at a third of a node's peak load, with 3.0 GB of state each.
+[The manual](earlier-figures.md#state-larger-than-memory) has the final run. An earlier one restarted the same three nodes in each way in turn, at a third of a node's peak load, with 3.0 GB of state each.
 It is void, since the restarts raised the generator's lag to 20 ms. "Blocking" is a switch that made a miss read the disk at once.
 
 | | Delivery p99 | Waits a second | File reads on the core thread, a second |

@@ -50,7 +50,7 @@ A node that was given up used to come back to other shards than those on its dis
 |---|---|---|
 | A rebuild at 500 MB/s | Sorted runs, written straight to the top tier: 113 MB/s against 76, at the default limit of 64 MiB/s a sender | Each part waited for its own write. [Later attempts](rebuild-speed.md) mended that. |
 | A further backup at 1.2 times the new bytes; each node reads its share of a restore | None at the time | [Increments](backup-increments.md) came later. |
-| Memory capped at a tenth of the data | Not run | Reads were counted as system calls instead, which no cache lowers. [Later runs](../docs/performance-storage.md) had the cap. |
+| Memory capped at a tenth of the data | Not run | Reads were counted as system calls instead, which no cache lowers. [Later runs](earlier-figures.md#performance-of-a-year-old-store) had the cap. |
 | Each byte written at most five times | 4.9 with one seed and 5.1 with another, at 50 million records | The log and four tiers make five, and keys and index come on top. |
 
 Also left as they were: a damaged table, which [is now salvaged](salvaging-the-tree.md). Erasing a replica frees its keys only as compaction reaches them. The choice of compactions is still

@@ -35,7 +35,7 @@ The last two columns also have a later change to how devices leave a silent node
 
 Both were kept. Going round is all that a disk needs, has no threshold, and acts at once. It does nothing for any other fault. Demotion covers those, but
 only if the devices leave too. A slow disk is still demoted, so that an operator hears of it, and so that the node doesn't lead when a follower fails.
-The figures from real processes are in [the manual](../docs/slow-nodes.md).
+The figures from real processes are in [the manual](../docs/monitoring.md#slow-nodes).
 
 ## Details that mattered
 - **Echo the slowest stamp.** The first version echoed the oldest and subtracted the time for which it was held. A stamp that came just before a freeze

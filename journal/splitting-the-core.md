@@ -24,7 +24,7 @@ The profile is flat: the largest parts are copying memory (6% of a node's CPU) a
 If so, work that moves to another core takes its misses along, and adds more when the core reads the results. Decoding, routing, pushing and the joins all stay serial.
 
 What would reach the goal is several cores that share nothing, each with its own shards, log and links. That is what several nodes on one machine are, and a cluster's capacity
-[grows with its nodes](../docs/performance-cluster.md#capacity). So a node is best given about four cores.
+[grows with its nodes](earlier-figures.md#capacity). So a node is best given about four cores.
 
 ## A node with no peers
 With `--nodes 1` there is no replication, and the sockets are the limit.

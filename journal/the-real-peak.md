@@ -46,7 +46,7 @@ TLS resumption spares the signature, a fourteenth of the handshake thread's time
 
 ## The result
 
-[The manual](../docs/performance-cluster.md#the-peak-with-all-its-connects) has every run. Against 0.2.0 on the same machines, delivery takes half as long, and a connect costs 3.1 ms where it cost 4.8.
+[The manual](earlier-figures.md#the-peak-with-all-its-connects) has every run. Against 0.2.0 on the same machines, delivery takes half as long, and a connect costs 3.1 ms where it cost 4.8.
 Every goal is missed. The profile behind these causes is from before most of the changes above, and none was taken of the final build.
 
 | Miss | Attempts | Cause |

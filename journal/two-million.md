@@ -65,7 +65,7 @@ in the time that we had them. **Every promise held, and all three goals for deli
 | Generators | 12 machines of 8 vCPUs. Their lag was 2.4 ms at p99. |
 | Accounts | 1,111,990 by the cluster's own count, with about 4.4 million devices and 10 million conversations |
 | Active accounts | 110,000, with 440,000 real devices, every one of them checked. They made all the traffic, and wrote only to each other. |
-| Other accounts | [Dormant](../docs/lab.md#dormant-accounts): a journal, and a key record in each conversation, but no messages. An earlier build made nearly all of them, and the nodes then restarted on that data. So here the active accounts' data was the newest. |
+| Other accounts | [Dormant](../crates/lab/README.md#dormant-accounts): a journal, and a key record in each conversation, but no messages. An earlier build made nearly all of them, and the nodes then restarted on that data. So here the active accounts' data was the newest. |
 | Online | 96,766 devices, each with a standby. The generators held up to 16,300 of their 20,000 open files. |
 | Load | 10,400 sends, 3,100 connects and 10 changes of devices or groups a second |
 
@@ -90,7 +90,7 @@ After the zone was cut off, some devices showed nothing until 31 s after it had 
 
 The machines were short of CPU, and two faults of the product made that worse.
 
-- **Demotions did not settle.** In the healthy minute, 29 of the 36 nodes were [demoted](../docs/slow-nodes.md) for pauses, 87 times in all. Their devices crowded onto the rest, so one node held a single
+- **Demotions did not settle.** In the healthy minute, 29 of the 36 nodes were [demoted](../docs/monitoring.md#slow-nodes) for pauses, 87 times in all. Their devices crowded onto the rest, so one node held a single
   connection while another held 12,800. Before and after the phases, a node was at its limit of 17,391. Verdicts have been held for longer since `629d3ea`, and the run has not been repeated.
 - **Background work took about a quarter of the nodes' CPU.** It was compaction, and the scrub that follows every start.
 

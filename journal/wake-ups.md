@@ -1,7 +1,7 @@
 # Waking a sleeping phone
 
 A phone's device stops two seconds after its app is hidden, so its owner heard of no message, and of no thief, until they opened it.
-[The manual](../docs/wake-ups.md) says what happens now.
+[The manual](../docs/phones.md#notifications) says what happens now.
 
 ## Who decides
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Finds a cluster's capacity for the peak's mix, or plays faults at a share of it.
 
-Each node has cores of its own. docs/performance-cluster.md has the goals and the method.
+Each node has cores of its own. docs/performance.md has the goals and the method.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""A quiet cluster that is founded, grown and shrunk as `docs/operating.md` says."""
+"""A quiet cluster that is founded, grown and shrunk as `docs/deploying.md` says."""
 
 import json
 import shutil

@@ -1,4 +1,4 @@
-//! The test vectors of `docs/protocol.md`. If they change, stored conversations become unreadable.
+//! The test vectors of `docs/conversations.md`. If they change, stored conversations become unreadable.
 
 use lanternpost_client::cipher::{self, Channel, Ratchet};
 use lanternpost_crypto::{Hash, KemSecret, Secret, Signature, SigningKey};

@@ -10,7 +10,7 @@
 //! | Change one's own account | [`Keyring::propose`], [`Keyring::author`] |
 //!
 //! Nothing here has I/O, a clock or its own randomness. Facts and checkpoints go to a [`Kv`] that
-//! the caller provides. Rule numbers such as J4 refer to `docs/journal-format.md`.
+//! the caller provides. Rule numbers such as J4 refer to `docs/accounts.md`.
 
 mod author;
 mod change;
