@@ -127,10 +127,25 @@ So no length is enough, and a longer one lets any member stall a node. The limit
 That mends a loss of up to 31 unseen changes, and the same story fails with 32. The limit of last facts rose from 256 to 1,024, which no test reaches. It can't go, since the list is copied into each group and a fact has 96 KiB.
 A closing for each group would have no such limit, but the store could then show a group the one that names nothing. Closings for ranges of groups would avoid that, and were not built.
 
+## A lost cut whose author is out
+
+Such a cut counts only if the rest of its author's chain leads to that one's own cut, and a restore loses that chain.
+
+| Option | Verdict |
+|---|---|
+| Members keep the chain's digests, and give them back. | Not built. That is 32 bytes for each later message of the author, at every member, and needs pages. |
+| The next cut's fact vouches for all the account's devices. | Not built. It would also cover what an older device forged in that fact's past. |
+| **Whoever removes the author first signs its cuts again.** | Chosen. No message changes. The store notes each cut that names a fact, and lists it as missing when its author's cut falls due. |
+
+Only cuts from the log are repeated. The first draft also took those that members had given back, so a removed device and a member could have had a forgery signed by an honest store.
+A store that lies gains nothing, since it could already list any cut as missing. By reading, that is a weakness of its own: a device that never saw the first cut signs whatever end the store then names.
+
+The story that had failed now passes with 2, 5 and 17 recoveries, also if the admin has left. A cut is repeated at most 16 times, or an account could have a number of free entries that grows with the square of its devices.
+
 ## What is left
 
 - **A device is removed after a restore, before its lost facts are back, by one that had not seen them.** Its cut can't name them, and they look like a thief's. If the store could have the cut widened later, one that lies could have any forgery named.
-- **A lost cut's author is out too, and no device of that account connects.** The cut that members give back then proves nothing, since the entries between it and its author's own cut are lost. Keeping those was not built.
+- **All 17 authors of a lost cut are out, and no device of that account connects.** The cut that members give back then proves nothing.
 - **A lost signer ends a line of 257 devices,** each approved by the one before.
 - **No device brings back any fact that a closing names in a group.** A restore can then void the earlier grants, and members are told.
 - **A store that lies at the time of a closing** can have a fact named that it shows only later. The admin signed that before the command ended, so the store could as well have shown it then.

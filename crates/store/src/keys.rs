@@ -125,6 +125,8 @@ pub(crate) enum Space {
     LastFact = 180,
     /// Group, device: a cut of it that the log has lost, and that has been given back.
     LostCut = 181,
+    /// By group, account and device: who last cut that device, and the fact that the cut names.
+    NamingCut = 183,
 }
 
 /// A key, or a prefix of keys.

@@ -444,8 +444,9 @@ fn a_member_gives_back_the_lost_cut_of_an_author_who_stays_away() {
     }
 }
 
-/// Ada recovers twice, so the author of the lost cut is out. The restore finds her last device up, or gone for good.
-fn return_after_two_recoveries(is_up: bool) {
+/// Ada recovers several times, so the first author of the lost cut is out. The restore finds her last
+/// device up, or gone for good.
+fn return_after_recoveries(count: usize, has_left: bool, is_up: bool) {
     let mut world = World::new(34, 3);
     let [(ada, shares), (eve, _), (bob, _)] = ["ada", "eve", "bob"].map(|it| world.sign_up(it));
     let backup = world.back_up();
@@ -453,25 +454,37 @@ fn return_after_two_recoveries(is_up: bool) {
     for change in [remove(chat, "bob"), add(chat, "eve"), appoint(chat, "eve")] {
         world.chat(ada, change);
     }
-    let [second, third] = [(); 2].map(|()| world.recover(&shares));
-    [third, eve].into_iter().for_each(|who| world.sync(who));
+    if has_left {
+        world.chat(ada, leave(chat));
+    }
+    let mut asleep = vec![ada];
+    asleep.extend((1..count).map(|_| world.recover(&shares)).chain([eve, bob]));
+    let last = world.recover(&shares);
+    [last, eve].into_iter().for_each(|who| world.sync(who));
     refuse_returns(&mut world);
-    restore(&mut world, &backup, &[ada, second, eve, bob]);
-    world.crash(third);
+    restore(&mut world, &backup, &asleep);
+    world.crash(last);
     world.filter(|_, _| Verdict::Pass);
-    [eve, bob].into_iter().chain(is_up.then_some(third)).for_each(|who| wake(&mut world, who));
+    [eve, bob].into_iter().chain(is_up.then_some(last)).for_each(|who| wake(&mut world, who));
     return_and_send(&mut world, [eve, bob], chat);
 }
 
 #[test]
 fn a_device_repeats_the_lost_cut_of_an_author_that_it_has_replaced() {
-    return_after_two_recoveries(true);
+    return_after_recoveries(2, false, true);
+}
+
+#[test]
+fn a_lost_cut_serves_although_its_author_is_out_and_its_account_is_away() {
+    for (count, has_left) in [(2, false), (2, true), (5, false), (17, true)] {
+        return_after_recoveries(count, has_left, false);
+    }
 }
 
 #[test]
 #[should_panic(expected = "a removed device changed this group")]
-fn known_issue_a_lost_cut_serves_although_its_author_is_out_and_its_account_is_away() {
-    return_after_two_recoveries(false);
+fn known_issue_a_lost_cut_serves_after_18_replacements() {
+    return_after_recoveries(18, true, false);
 }
 
 #[test]

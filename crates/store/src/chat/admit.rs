@@ -10,7 +10,7 @@ use lanternpost_wire::{
     Append, Body, Denial, Entry, KeyRecord, LogHash, Members, Origin, StaleReason, next,
 };
 
-use super::group::{NewFacts, Step, has_facts};
+use super::group::{NewFacts, Step, fact_to_repeat, has_facts};
 use super::standing::{held, seats};
 use super::state::{Access, Circle, KeyState, Log, Status, Writer};
 use crate::{Caller, closure, runs};
@@ -107,9 +107,13 @@ impl Scene<'_> {
             Body::Leave | Body::LeaveAt { .. } | Body::GivenBack { .. } => {
                 members = Some(self.admit_old_leaving(entry, &circle.members)?)
             }
-            Body::Cut { tip, last_fact, .. } => {
+            Body::Cut { device, tip, last_fact } => {
+                let named = Caller { account: entry.account, device: *device };
+                let is_repeat =
+                    last_fact.is_some() && fact_to_repeat(&entry.chat, &named, self.kv).is_some();
                 let due = self.target.is_some_and(|out| {
-                    (out.account, out.status, out.tip) == (entry.account, Status::Barred, *tip)
+                    (out.account, out.tip) == (entry.account, *tip)
+                        && (out.status == Status::Barred || is_repeat)
                 });
                 require(due && (tip.n > 0 || last_fact.is_some()), StaleReason::Cut)?;
             }

@@ -198,6 +198,7 @@ impl Chats {
         saved.bars = self.bars.among(&audience, index);
         if let Body::Cut { device, .. } = saved.entry.body {
             self.cut(&Caller { device, ..who }, &chat, seq, kv);
+            super::group::note_cut(&saved.entry, kv);
             if version > 1 && target.is_some_and(|writer| writer.named.is_some()) {
                 keep_answer(&chat, &who.account, kv);
             }

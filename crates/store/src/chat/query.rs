@@ -173,14 +173,21 @@ impl Chats {
 
     pub(crate) fn missing_cuts(&self, who: &Caller, kv: &Kv) -> Vec<MissingCut> {
         let uncut = Space::Uncut.of(who.account).page(kv, None, MAX_CUTS).into_iter();
-        let cuts = uncut.map(|(mut rest, _)| {
+        let cuts = uncut.flat_map(|(mut rest, _)| {
             let (device, chat) = (DeviceId(rest.take()), ChatId(rest.take()));
-            let tip = self.own_writer(&chat, &Caller { device, ..*who }, kv).tip;
+            let repeats = super::group::cuts_to_repeat(&chat, who, kv);
+            let mut due = Vec::from_iter(repeats.map(|(device, fact)| (device, Some(fact))));
+            // Its own cut comes last, since the others are due only until then.
+            if due.is_empty() {
+                due.push((device, super::group::last_fact(&who.account, &chat, &device, kv)));
+            }
             let own = self.own_writer(&chat, who, kv);
-            let last_fact = super::group::last_fact(&who.account, &chat, &device, kv);
-            MissingCut { chat, device, tip, own_tip: own.tip, attempt: own.attempt, last_fact }
+            due.into_iter().map(move |(device, last_fact)| {
+                let tip = self.own_writer(&chat, &Caller { device, ..*who }, kv).tip;
+                MissingCut { chat, device, tip, own_tip: own.tip, attempt: own.attempt, last_fact }
+            })
         });
-        cuts.collect()
+        cuts.take(MAX_CUTS).collect()
     }
 
     /// Says which of `checkpoints` the log has. To a stranger it has none.

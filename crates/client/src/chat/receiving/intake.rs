@@ -159,10 +159,12 @@ impl Receiver<'_> {
     }
 
     pub(super) fn note_cut(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) {
-        if self.chains.note_cut(cx, signed, chained)
-            && let Body::Cut { device, .. } = signed.stored.entry.body
-        {
+        let is_better = self.chains.note_cut(cx, signed, chained);
+        // A repeat says nothing new, but may be the only one that serves after a loss.
+        if is_better || chained {
             self.members.keep_cut(&mut cx.db, &signed.stored.entry);
+        }
+        if is_better && let Body::Cut { device, .. } = signed.stored.entry.body {
             self.retry_edits(cx, device);
             for lane in Lane::BOTH {
                 self.holds.wake(Waiter::Chain(ChainId { chat: self.chat, device, lane }));

@@ -6,6 +6,7 @@
 mod change;
 mod lost_cuts;
 mod marker;
+mod repeated_cuts;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ pub use change::NewFacts;
 pub(crate) use lost_cuts::keep_lost_cut;
 pub(super) use lost_cuts::lost_cut;
 pub(crate) use marker::{LostSigners, Occasion};
+pub(super) use repeated_cuts::{cuts_to_repeat, fact_to_repeat, note_cut};
 pub(super) use turns::take_turn;
 
 use super::record::Shelf;
