@@ -53,8 +53,23 @@ If a cut waited for its files, a removal would wait behind a video, and more tex
 without its file is still more than no message. So cuts don't wait, and the follower copies pieces beside them.
 
 That alone let a restore bring back a message without its file. So the sender waits instead: the follower tells each shard how far it has copied, and the call that ends an upload
-is answered once that covers the file. The gateway looks again at each cut, so a follower should add 200 to 400 ms to a file, which is reckoned and not measured. It gives up after 8 s of cuts, as a removal does.
+is answered once that covers the file. The gateway looks again at each cut, so a follower should add 200 to 400 ms to a file, which is reckoned and not measured.
 The simulator's follower does not tell the shards, so only a test on real processes covers this.
+
+At first the sender gave up after 8 s of cuts. So a follower with a slow link or a full disk went on taking messages whose files it lacked. There were three ways to close that.
+
+| Option | Verdict |
+|---|---|
+| A cut stops before a message whose pieces it lacks | Not built. A shard has one log, so a removal behind that message would wait for the video, or be lost with it. |
+| A restore leaves such a message out | Not built. Its sender's later messages are chained to it, so those would go too. |
+| **The sender waits for as long as cuts come** | Built. After 4 s the call is answered `BackupBehind`, and the device asks again, for its time limit or for 2 s a piece if that is longer. |
+
+A follower that has just started may have hours of files to copy, and no one could have sent a photo meanwhile. So it tells each shard when it has first reached the end of its file log, and until then the 8 s hold.
+It reports `ready` only after that. The cost is that a follower which runs but can't copy stops all files until it is mended or restarted.
+`a_file_is_not_sent_while_a_follower_makes_cuts_but_cannot_copy_it` shows it.
+
+A file that is sent while no follower is ready is in no backup for a while, under any design that lets it be sent. Its message then reaches the backup first, and `status` and `verify` say that files are behind.
+A shard keeps one position, so of two followers a file waits only for the quicker.
 
 A backup also passed over a piece that no node had, for good. It now notes such pieces apart, and asks again at each run, or every 10 s while it follows.
 

@@ -6,7 +6,11 @@ pub(crate) fn unavailable(why: Outage) -> Failure {
     let retry_ms = match why {
         Outage::NoMajority => 100,
         Outage::Overloaded | Outage::RateLimited | Outage::Limit(_) | Outage::InDoubt => 250,
-        Outage::DiskFull | Outage::TooManyConnections | Outage::Other | Outage::Bucket => 1000,
+        Outage::DiskFull
+        | Outage::TooManyConnections
+        | Outage::Other
+        | Outage::Bucket
+        | Outage::BackupBehind => 1000,
     };
     Failure::Unavailable { why, retry_ms }
 }

@@ -36,12 +36,15 @@ pub enum FileStage {
     /// A majority may not hold each piece yet.
     #[n(0)]
     Reserved,
-    /// It became whole at this Unix time, and a following backup is yet to copy it.
+    /// It became whole at this Unix time, and a backup that is still catching up is yet to copy it.
     #[n(1)]
     AwaitsBackup(#[n(0)] u64),
     /// It is whole, and has nothing to wait for.
     #[n(2)]
     Ready,
+    /// It is whole, and a backup that has caught up is yet to copy it.
+    #[n(3)]
+    NeedsBackup,
 }
 
 /// What has become of an upload.
@@ -113,13 +116,16 @@ pub enum FileCommand {
         #[n(1)]
         at_ms: u64,
     },
-    /// Says that a following backup has the pieces up to this `position` of the file log. Safe to repeat.
+    /// Says that a following backup has the pieces up to this `position` of the file log, and whether it
+    /// has reached that log's end since it started. Safe to repeat.
     #[n(5)]
     BackedUp {
         #[n(0)]
         shard: ShardId,
         #[n(1)]
         position: u64,
+        #[n(2)]
+        has_caught_up: bool,
     },
 }
 
@@ -142,6 +148,8 @@ pub struct Files {
     pub expiry_ms: Option<u64>,
     /// How far a following backup has copied the file log. `None` if none ever has.
     pub backed_up: Option<u64>,
+    /// Whether that backup has reached the log's end since it started.
+    pub has_backup_caught_up: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -184,7 +192,10 @@ impl File {
         let stage = match self.logged {
             None => FileStage::Reserved,
             Some(position) if files.backed_up.is_some_and(|copied| copied < position) => {
-                FileStage::AwaitsBackup(self.expiry_ms - UPLOAD_LIFE_MS)
+                match files.has_backup_caught_up {
+                    true => FileStage::NeedsBackup,
+                    false => FileStage::AwaitsBackup(self.expiry_ms - UPLOAD_LIFE_MS),
+                }
             }
             Some(_) => FileStage::Ready,
         };
@@ -267,7 +278,8 @@ impl Files {
                 self.complete(file, index, at_ms, kv);
             }
             FileCommand::Expire { at_ms, .. } => return Ok(self.expire(index, at_ms, kv)),
-            FileCommand::BackedUp { position, .. } => {
+            FileCommand::BackedUp { position, has_caught_up, .. } => {
+                self.has_backup_caught_up = has_caught_up;
                 self.backed_up = self.backed_up.max(Some(position.min(self.log_end)));
                 self.save(kv);
             }

@@ -74,6 +74,10 @@ pub enum Outage {
     #[error("the cluster's store of files is out of reach")]
     #[n(70)]
     Bucket,
+    /// A file is whole, but may be sent only once the following backup has it.
+    #[error("the cluster's backup has yet to copy the file; try again, or tell its operator")]
+    #[n(71)]
+    BackupBehind,
 }
 
 /// Why the store will not do what was asked.

@@ -77,6 +77,8 @@ struct Driver<'a> {
     /// Up to what Unix time earlier runs had copied the files, until this one has caught up.
     inherited_s: Option<u64>,
     lacks_files: bool,
+    /// When cuts last went on after a gap, in which files may have been sent without waiting.
+    resumed: Option<Instant>,
     inputs: Sender<Input>,
     /// A thread for each node.
     askers: BTreeMap<NodeId, Sender<Question>>,
@@ -152,6 +154,7 @@ impl Operator {
             awaits_files: None,
             inherited_s: (is_on_disks && has_files).then(|| writer.has_files_until_s()),
             lacks_files: false,
+            resumed: None,
             dir,
             tls: self.tls.clone(),
             follower,
@@ -169,7 +172,8 @@ impl Operator {
         let (mut has_cut, mut is_behind) = (false, false);
         let mut listed = self.roster()?;
         loop {
-            let is_late = driver.pieces.as_ref().and_then(PieceCopier::lag) >= Some(FILES_LATE);
+            let limit = driver.resumed.map_or(FILES_LATE, |at| at.elapsed().min(FILES_LATE));
+            let is_late = driver.pieces.as_ref().and_then(PieceCopier::lag) >= Some(limit);
             driver.lacks_files = goal == Goal::Follow && (is_late || driver.inherited_s.is_some());
             while let Some(action) = driver.follower.next_action(now_ms()) {
                 has_cut |= matches!(action, Action::Save { is_current: true, .. });
@@ -257,6 +261,9 @@ impl Driver<'_> {
                 self.writer.cover(self.coverage()?);
                 self.writer.save(catalog, is_current)?;
                 if is_current && self.follower.leaderless().is_empty() {
+                    if self.cut.elapsed() >= LATE {
+                        self.resumed = Some(Instant::now());
+                    }
                     (self.cut, self.last_error) = (Instant::now(), None);
                 }
                 if has_more {

@@ -42,8 +42,10 @@ struct State {
     due: BTreeMap<ShardId, Instant>,
     busy: BTreeMap<ShardId, Instant>,
     ends: BTreeMap<ShardId, ListEnd>,
-    /// The positions that the shards have been told.
-    told: BTreeMap<ShardId, u64>,
+    /// The shards whose logs this run has once copied to their ends.
+    caught_up: BTreeSet<ShardId>,
+    /// The positions that the shards have been told, and whether they were among those.
+    told: BTreeMap<ShardId, (u64, bool)>,
     /// The shards whose lost pieces are to be asked for, and when that was last decided.
     seeking: BTreeSet<ShardId>,
     sought: Option<Instant>,
@@ -193,6 +195,8 @@ impl Worker {
             self.tell(shard, end.position)?;
             let FileLog { events, until } = self.file_log(shard, end.position)?;
             if until <= end.position {
+                shared.state().caught_up.insert(shard);
+                self.tell(shard, end.position)?;
                 return self.copy_lost(shard, end);
             }
             let mut copied = Vec::new();
@@ -212,14 +216,17 @@ impl Worker {
         }
     }
 
-    /// A shard that refuses is told at the next look. Its files wait only so long.
+    /// A shard that refuses is told at the next look.
     fn tell(&mut self, shard: ShardId, position: u64) -> Result<()> {
-        if self.shared.follows && self.shared.state().told.get(&shard) != Some(&position) {
-            let order = Order::Inquire(vec![Inquiry::FilesBackedUp(shard, position)]);
+        let has_caught_up = self.shared.state().caught_up.contains(&shard);
+        let word = (position, has_caught_up);
+        if self.shared.follows && self.shared.state().told.get(&shard) != Some(&word) {
+            let order =
+                Order::Inquire(vec![Inquiry::FilesBackedUp(shard, position, has_caught_up)]);
             if let Reply::Outcomes(outcomes, ..) = self.line()?.ask(&order)?
                 && matches!(outcomes[..], [Ok(_)])
             {
-                self.shared.state().told.insert(shard, position);
+                self.shared.state().told.insert(shard, word);
             }
         }
         Ok(())

@@ -14,6 +14,8 @@ use crate::{CommandId, Ctx, Error, Input, Lost, Output, Reply};
 
 /// How long the connection stays open for the next file.
 const IDLE_MS: u64 = 10_000;
+/// For each piece, how long a file waits for the cluster's backup to copy it.
+const BACKUP_PIECE_MS: u64 = 2_000;
 const GONE: &str =
     "the cluster does not have this file, as after a restore from backup; ask for it again";
 
@@ -201,6 +203,9 @@ impl Open {
                 self.obstacle = Error::Unavailable(why.to_string());
                 if why == Outage::DiskFull {
                     return Some(Err(self.obstacle.clone()));
+                }
+                if let (Outage::BackupBehind, FileCall::Store { pieces, .. }) = (why, &self.call) {
+                    self.patience_ms = self.patience_ms.max(pieces.len() as u64 * BACKUP_PIECE_MS);
                 }
                 retry_ms.into()
             }

@@ -114,6 +114,33 @@ fn a_file_can_be_sent_only_once_a_follower_has_it_or_has_stopped() {
 }
 
 #[test]
+fn a_file_is_not_sent_while_a_follower_makes_cuts_but_cannot_copy_it() {
+    let mut cluster = Cluster::new(1);
+    let (mut uploader, dir) = (Uploader::sign_up(&cluster), cluster.backup_dir());
+    cluster.follow(PATIENCE).unwrap();
+    uploader.send(&cluster, 0).unwrap();
+    let (files, aside) = (dir.join("files"), dir.join("aside"));
+    fs::rename(&files, &aside).unwrap();
+    fs::write(&files, "not a folder").unwrap();
+    let pieces = [bytes::Bytes::from_static(b"a photo")];
+    let is_refused = |uploader: &Uploader| {
+        let outcome = uploader.store(&cluster, 0, &pieces);
+        matches!(outcome, Err(Failure::Unavailable { why: Outage::BackupBehind, .. }))
+    };
+    assert!(is_refused(&uploader));
+    wait_until("the file has waited for 8 s", || {
+        cluster.status().ok().and_then(|status| status.backup).is_some_and(|it| it.files_behind)
+    });
+    assert!(is_refused(&uploader));
+    uploader.say(&cluster, 0, None);
+
+    fs::remove_file(&files).unwrap();
+    fs::rename(&aside, &files).unwrap();
+    wait_until("the file may be sent", || uploader.store(&cluster, 0, &pieces).is_ok());
+    assert_eq!(pieces_in(&dir).len(), 3);
+}
+
+#[test]
 fn a_backup_asks_again_for_a_piece_that_no_node_had() {
     let cluster = Cluster::new(1);
     let (shell, mut uploader, dir) =

@@ -68,7 +68,7 @@ impl Uploader {
             result = self.runtime.block_on(attempt());
             match result {
                 Err(Failure::Unavailable { why, .. }) => {
-                    [Outage::DiskFull, Outage::Bucket].contains(&why)
+                    [Outage::DiskFull, Outage::Bucket, Outage::BackupBehind].contains(&why)
                 }
                 _ => result != Err(Failure::Unknown),
             }

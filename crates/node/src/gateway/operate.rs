@@ -34,7 +34,7 @@ pub enum Inquiry {
     /// The same, from any replica, which may be behind.
     AnyFileLog(ShardId, u64),
     /// Says that a following backup has copied a shard's files up to this position.
-    FilesBackedUp(ShardId, u64),
+    FilesBackedUp(ShardId, u64, bool),
 }
 
 impl Gateway {
@@ -52,8 +52,8 @@ impl Gateway {
             Inquiry::AnyFileLog(shard, after) => {
                 Step::Ask(Query::FileLog { shard, after }, super::router::Freshness::Any)
             }
-            Inquiry::FilesBackedUp(shard, position) => {
-                Step::Do(Command::File(FileCommand::BackedUp { shard, position }))
+            Inquiry::FilesBackedUp(shard, position, has_caught_up) => {
+                Step::Do(Command::File(FileCommand::BackedUp { shard, position, has_caught_up }))
             }
             Inquiry::Profile(account) => Step::current(Query::Profile { account }),
             Inquiry::Restrict(account, restriction, seen) => {

@@ -6,14 +6,17 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::{
     Asker, Command, FileCharge, FileCommand, FileStage, Outcome, Query, Upload,
 };
-use lanternpost_wire::{Answer, BackedUp, ChatId, Denial, Failure, FileId, Piece, Request};
+use lanternpost_wire::{Answer, BackedUp, ChatId, Denial, Failure, FileId, Outage, Piece, Request};
 
 use super::{Plan, Planned, Step, answer, unexpected};
 use crate::backup::{ROUND_MS, STOPPED_MS};
 use crate::gateway::router::Freshness;
+use crate::outage::unavailable;
 
 /// A piece takes whole blocks of a disk.
 const BLOCK_BYTES: u64 = 4096;
+/// How long one call waits for a backup. It is well within a device's default time limit.
+const BACKUP_WAIT_MS: u64 = 4_000;
 
 /// A member's call about a file of `chat`.
 #[derive(Clone, Copy)]
@@ -87,29 +90,37 @@ impl FileCall {
         run(Task::Check(shard, PieceName::all(shard, upload)), move |outcome| match &outcome {
             Outcome::Answer(Answer::MissingPieces(missing)) if missing.is_empty() => match stage {
                 FileStage::Reserved => change(FileCommand::Complete { chat, file, number, at_ms })
-                    .then(move |_| self.await_backup(file)),
-                _ => self.await_backup(file),
+                    .then(move |_| self.await_backup(file, 0)),
+                _ => self.await_backup(file, 0),
             },
             _ => answer(outcome),
         })
     }
 
     /// Lets a whole file be sent once a following backup has it, so that no cut has a message without
-    /// its file. Like a removal, it waits only until that backup counts as stopped.
-    fn await_backup(self, file: FileId) -> Planned {
+    /// its file. It waits for as long as that backup makes cuts, and its device has to ask again. But one
+    /// that has just started may have hours of files to copy, so that is waited for as a removal would.
+    fn await_backup(self, file: FileId, waited_ms: u64) -> Planned {
         let Self { account, asker, chat, at_ms, has_bucket, .. } = self;
         let ready = || Ok(Plan::Answer(Answer::MissingPieces(Vec::new())));
         let after_cut = move |backed_up| match backed_up {
-            BackedUp::Yes => Self { at_ms: at_ms + ROUND_MS, ..self }.await_backup(file),
+            BackedUp::Yes => self.await_backup(file, waited_ms + ROUND_MS),
             BackedUp::No | BackedUp::Unfollowed => ready(),
         };
-        Step::current(Query::OwnFile { account, asker, chat, file }).then(move |it| match it {
-            Outcome::File(_, FileStage::AwaitsBackup(since_ms))
-                if !has_bucket && at_ms.abs_diff(since_ms) < STOPPED_MS =>
-            {
-                Ok(Plan::AwaitBackup(vec![self.shard], Box::new(after_cut)))
+        Step::current(Query::OwnFile { account, asker, chat, file }).then(move |outcome| {
+            let Outcome::File(_, stage) = outcome else { return unexpected() };
+            let must_wait = match stage {
+                FileStage::NeedsBackup => true,
+                FileStage::AwaitsBackup(since_ms) => {
+                    since_ms.abs_diff(at_ms + waited_ms) < STOPPED_MS
+                }
+                FileStage::Reserved | FileStage::Ready => false,
+            };
+            match must_wait && !has_bucket {
+                false => ready(),
+                true if waited_ms >= BACKUP_WAIT_MS => Err(unavailable(Outage::BackupBehind)),
+                true => Ok(Plan::AwaitBackup(vec![self.shard], Box::new(after_cut))),
             }
-            _ => ready(),
         })
     }
 }
