@@ -29,6 +29,8 @@ pub struct Record {
     pub comparisons: Vec<Comparison>,
     /// Faults injected, or listed for injection from outside.
     pub faults: Vec<Fault>,
+    /// The product's id for each conversation, by which to look for it in the cluster.
+    pub chats: Vec<String>,
 }
 
 /// Facts about a whole run.
@@ -61,6 +63,9 @@ pub struct Run {
     /// The accounts that took no part.
     #[serde(default)]
     pub dormant: Census,
+    /// The first four bytes of this run's message ids, which its account names have too.
+    #[serde(default)]
+    pub nonce: u32,
 }
 
 /// How many dormant accounts there were, and how a sample of them was found after the drain.
@@ -183,9 +188,19 @@ pub struct Device {
     pub removal: Option<Span>,
     /// What it showed, in order: first its history, then new messages.
     pub shows: Vec<Show>,
+    /// By place in `shows`, all that the device had of each one that was not intact.
+    pub evidence: Vec<(usize, String)>,
 }
 
 impl Device {
+    /// Logs a show, with what `describe` says of it unless it is intact.
+    pub fn show(&mut self, show: Show, describe: impl FnOnce() -> String) {
+        if !show.intact {
+            self.evidence.push((self.shows.len(), describe()));
+        }
+        self.shows.push(show);
+    }
+
     /// Begins a stay.
     pub fn arrive(&mut self, arrival: Arrival, at_us: Micros) {
         self.stays.push(Stay { arrival, from_us: at_us, until_us: None, current_us: None });
@@ -247,6 +262,9 @@ pub struct Show {
     pub history: bool,
     /// Whether its bytes, sender and conversation were those that were sent.
     pub intact: bool,
+    /// Its place in its conversation's log, or 0 if that is not known.
+    #[serde(default)]
+    pub seq: u64,
     /// When.
     pub at_us: Micros,
 }
@@ -315,11 +333,17 @@ enum Line {
     Operation(Operation),
     Comparison(Comparison),
     Fault(Fault),
+    Chat {
+        chat: ChatNo,
+        id: String,
+    },
     Device {
         device: DeviceNo,
         user: User,
         stays: Vec<Stay>,
         removal: Option<Span>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        evidence: Vec<(usize, String)>,
     },
     Show {
         device: DeviceNo,
@@ -373,14 +397,16 @@ impl Record {
     /// Writes one JSON object a line. A device's `show` lines follow its `device` line.
     pub fn write_lines(&self, mut out: impl Write) -> Result<()> {
         let devices = self.devices.iter().flat_map(
-            |&Device { device, user, ref stays, removal, ref shows }| {
-                let head = Line::Device { device, user, stays: stays.clone(), removal };
+            |&Device { device, user, ref stays, removal, ref shows, ref evidence }| {
+                let (stays, evidence) = (stays.clone(), evidence.clone());
+                let head = Line::Device { device, user, stays, removal, evidence };
                 std::iter::once(head)
                     .chain(shows.iter().map(move |&show| Line::Show { device, show }))
             },
         );
         let lines = std::iter::once(Line::Run { version: VERSION, run: self.run.clone() })
             .chain(self.faults.iter().cloned().map(Line::Fault))
+            .chain((0..).zip(self.chats.iter().cloned()).map(|(chat, id)| Line::Chat { chat, id }))
             .chain(self.memberships.iter().copied().map(Line::Membership))
             .chain(self.operations.iter().copied().map(Line::Operation))
             .chain(self.comparisons.iter().cloned().map(Line::Comparison))
@@ -419,8 +445,10 @@ impl Record {
             Line::Operation(operation) => self.operations.push(operation),
             Line::Comparison(comparison) => self.comparisons.push(comparison),
             Line::Fault(fault) => self.faults.push(fault),
-            Line::Device { device, user, stays, removal } => {
-                self.devices.push(Device { device, user, stays, removal, shows: Vec::new() });
+            Line::Chat { id, .. } => self.chats.push(id),
+            Line::Device { device, user, stays, removal, evidence } => {
+                let shows = Vec::new();
+                self.devices.push(Device { device, user, stays, removal, shows, evidence });
             }
             Line::Show { device, show } => {
                 let current = self.devices.last_mut().filter(|current| current.device == device);

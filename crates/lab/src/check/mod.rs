@@ -17,6 +17,8 @@ use crate::{ChatNo, DeviceNo, Micros};
 
 /// How many cases of each kind of violation are described.
 const EXAMPLES: usize = 5;
+/// How much of its evidence an example quotes. The record has it all.
+const EVIDENCE_CHARS: usize = 600;
 
 /// A way to break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -148,9 +150,13 @@ impl Seen {
 fn check_shows(index: &Index, device: &Device, verdict: &mut Verdict) {
     let removed_us = device.removal.and_then(|removal| removal.confirmed_us);
     let mut seen = [Seen::default(), Seen::default()];
-    for show in &device.shows {
+    for (place, show) in device.shows.iter().enumerate() {
+        let shown = || match device.evidence.iter().find(|(of, _)| *of == place) {
+            Some((_, evidence)) => format!("{show:?} {evidence:.EVIDENCE_CHARS$}"),
+            None => format!("{show:?}"),
+        };
         let Some(position) = index.position(show.message) else {
-            verdict.note(Violation::Unsent, || format!("on device {}: {show:?}", device.device));
+            verdict.note(Violation::Unsent, || format!("on device {}: {}", device.device, shown()));
             continue;
         };
         let send = &index.sends[position];
@@ -174,7 +180,7 @@ fn check_shows(index: &Index, device: &Device, verdict: &mut Verdict) {
             seen[usize::from(show.history)].admit(position, send, show)
         };
         if let Some(violation) = violation {
-            verdict.note(violation, || format!("{} {show:?}", describe(device, send)));
+            verdict.note(violation, || format!("{} {}", describe(device, send), shown()));
         }
     }
 }

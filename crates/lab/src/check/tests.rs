@@ -28,6 +28,7 @@ fn send(message: MessageNo, device: DeviceNo, chat: ChatNo) -> Send {
 
 fn show(message: MessageNo) -> Show {
     Show {
+        seq: 0,
         message,
         offer: 0,
         history: false,
@@ -50,6 +51,7 @@ pub(crate) fn clean() -> Record {
         }],
         removal: None,
         shows: shown.iter().copied().map(show).collect(),
+        evidence: Vec::new(),
     };
     let join = |chat, user, span: Span| Membership {
         chat,

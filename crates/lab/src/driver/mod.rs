@@ -217,6 +217,9 @@ impl Crowd {
         record.run.clock_error_us = 2 * before.error_us.max(after.error_us);
         record.run.phase_ends_us.clone_from(&schedule.phase_ends_us);
         record.run.skipped = schedule.skipped;
+        if fleet.is_first() {
+            self.stage.add_ids(&mut record);
+        }
         let merged = fleet.gather(record).await?.into_iter().reduce(|mut all, record| {
             all.merge(record);
             all

@@ -85,11 +85,11 @@ impl Puppet {
                 Event::Chat(ChatEvent::Message(_) | ChatEvent::History(_))
                     if is_too_late.load(Ordering::Relaxed) => {}
                 Event::Chat(ChatEvent::Message(message)) => {
-                    log.lock().shows.push(stage.witness(&message, false));
+                    log.lock().show(stage.witness(&message, false), || describe(&message));
                 }
                 Event::Chat(ChatEvent::History(message)) => {
                     history_seqs.lock().push(message.seq);
-                    log.lock().shows.push(stage.witness(&message, true));
+                    log.lock().show(stage.witness(&message, true), || describe(&message));
                 }
                 Event::Chat(ChatEvent::Settled { id, status, .. }) => {
                     drop(jobs.send(Job::Settled(id, status)))
@@ -204,4 +204,9 @@ impl Puppet {
         self.progress.send_modify(|progress| progress.member = true);
         self.jobs.send(Job::Wake).ok();
     }
+}
+
+/// With its whole id, which `Debug` shortens.
+fn describe(message: &lanternpost_client::Message) -> String {
+    format!("{}: {message:?}", message.id)
 }

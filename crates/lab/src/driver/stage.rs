@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::clock::Clock;
-use crate::record::Show;
+use crate::record::{Record, Show};
 use crate::schedule::{Action, ChatKind, Operation, Schedule, Start};
 use crate::tally::Tally;
 use crate::{ChatNo, MessageNo, User};
@@ -72,6 +72,12 @@ impl Stage {
         self.chats.get().expect("conversations are made before any send")[chat as usize]
     }
 
+    /// Notes how the product names what a record knows by number.
+    pub(super) fn add_ids(&self, record: &mut Record) {
+        record.run.nonce = self.nonce;
+        record.chats = self.chats.get().into_iter().flatten().map(ChatId::to_string).collect();
+    }
+
     /// Where a message's sender addresses it.
     pub(super) fn address(&self, message: MessageNo) -> ChatRef {
         let planned = self.schedule.messages[message as usize];
@@ -118,7 +124,11 @@ impl Stage {
             let bytes = self.schedule.messages[message as usize].bytes;
             shown.content == Content::Bytes(plaintext(message, bytes))
         };
-        Show { history, ..self.compare(shown.id, shown.chat, shown.account, has_bytes) }
+        Show {
+            history,
+            seq: shown.seq,
+            ..self.compare(shown.id, shown.chat, shown.account, has_bytes)
+        }
     }
 
     /// Compares a new message's conversation and sender with the schedule. `has_bytes` judges the rest.
@@ -129,15 +139,15 @@ impl Stage {
         account: AccountId,
         has_bytes: impl FnOnce(MessageNo) -> bool,
     ) -> Show {
-        let (at_us, history) = (self.clock.now_us(), false);
+        let (at_us, history, seq) = (self.clock.now_us(), false, 0);
         let Some((message, offer)) = self.identify(id) else {
-            return Show { message: MessageNo::MAX, offer: 0, history, intact: false, at_us };
+            return Show { message: MessageNo::MAX, offer: 0, history, intact: false, seq, at_us };
         };
         let planned = self.schedule.messages[message as usize];
         let intact = chat == self.chat(planned.chat)
             && account == self.account(self.schedule.devices[planned.device as usize].user)
             && has_bytes(message);
-        Show { message, offer, history, intact, at_us }
+        Show { message, offer, history, intact, seq, at_us }
     }
 
     /// Counts a frame that comes during the phases. As a device's filter, it lets every frame pass.

@@ -105,6 +105,8 @@ pub(super) struct Ledger {
     placed: Vec<AtomicU64>,
     /// The fingerprints of the seals that have opened, each with its reader and key record.
     seals: Mutex<HashSet<LogHash>>,
+    /// By place, the fingerprints of the entries that setup found from earlier runs.
+    earlier: Mutex<HashMap<(ChatId, u64), LogHash>>,
 }
 
 fn fingerprint(entry: &Entry, hash: &Hash) -> u64 {
@@ -121,6 +123,7 @@ impl Ledger {
             signed: stage.schedule.messages.iter().map(|_| AtomicU64::default()).collect(),
             placed: stage.schedule.messages.iter().map(|_| AtomicU64::default()).collect(),
             seals: Mutex::default(),
+            earlier: Mutex::default(),
             stage,
             accounts,
         }
@@ -131,9 +134,24 @@ impl Ledger {
         self.stage.clock.now_us() < 0 && self.stage.identify(entry.id).is_none()
     }
 
+    /// Whether setup found this very entry, signed, at this place and time and after the same log.
+    pub fn is_as_found(&self, Stored { seq, at_ms, hash, entry, .. }: &Stored) -> bool {
+        let parts = [&entry.hash().0[..], &entry.signature.0, &at_ms.to_le_bytes(), &hash.0];
+        let print = LogHash::of(&Hash::of("lanternpost lab earlier entry", &parts));
+        let place = (entry.chat, *seq);
+        if let Some(&found) = self.earlier.lock().get(&place) {
+            return found == print;
+        }
+        self.is_old(entry)
+            && (entry.is_marker() || self.is_signed(entry))
+            && *self.earlier.lock().entry(place).or_insert(print) == print
+    }
+
     /// Whether a message is as its author signed it, and follows the same log for every reader.
-    pub fn is_sound(&self, Stored { entry, hash, .. }: &Stored) -> bool {
-        let Some((message, _)) = self.stage.identify(entry.id) else { return self.is_old(entry) };
+    pub fn is_sound(&self, stored @ Stored { entry, hash, .. }: &Stored) -> bool {
+        let Some((message, _)) = self.stage.identify(entry.id) else {
+            return self.is_as_found(stored);
+        };
         let hash = u64::from_le_bytes(hash.0);
         let first = self.placed[message as usize].compare_exchange(0, hash, Relaxed, Relaxed);
         self.is_signed(entry) && first.err().is_none_or(|first| first == hash)

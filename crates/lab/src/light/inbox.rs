@@ -12,6 +12,7 @@ use lanternpost_wire::{
 use super::commons::{Generation, Ledger};
 use super::device::Device;
 use crate::dormant::Founder;
+use crate::record::Show;
 use crate::{ChatNo, Micros, NEVER};
 
 /// The least that a push has to fill a gap before the device reads.
@@ -136,8 +137,8 @@ impl<'a> Inbox<'a> {
                     self.check_repeat(device, &copy);
                 }
             }
-            None if self.ledger.is_old(&stored.entry) => {}
-            None => self.show(device, &stored.entry, false),
+            None if self.ledger.is_as_found(&stored) => {}
+            None => self.show(device, &stored, Err("of no known conversation")),
         }
     }
 
@@ -190,7 +191,7 @@ impl<'a> Inbox<'a> {
     /// A copy that is not shown must be right all the same.
     fn check_repeat(&self, device: &mut Device, copy: &Stored) {
         if matches!(copy.entry.body, Body::Message { .. }) && !self.ledger.is_sound(copy) {
-            self.show(device, &copy.entry, false);
+            self.show(device, copy, Err("an unsound repeat"));
         }
     }
 
@@ -268,12 +269,22 @@ impl<'a> Inbox<'a> {
             && !self.ledger.is_old(entry)
             && entry.device != self.me.device(device.nth);
         if is_news || !(follows && is_sound) {
-            self.show(device, entry, follows && is_sound);
+            let verdict = match (follows, is_sound) {
+                (false, _) => Err("not the next in its log"),
+                (_, false) => Err("unsound"),
+                _ => Ok(()),
+            };
+            self.show(device, stored, verdict);
         }
     }
 
-    fn show(&self, device: &mut Device, entry: &Entry, is_sound: bool) {
-        let show = self.ledger.stage.compare(entry.id, entry.chat, entry.account, |_| is_sound);
-        device.log.shows.push(show);
+    fn show(&self, device: &mut Device, stored: &Stored, verdict: Result<(), &str>) {
+        let (Entry { id, chat, account, .. }, latest_ms) = (&*stored.entry, device.known.latest_ms);
+        let show = self.ledger.stage.compare(*id, *chat, *account, |_| verdict.is_ok());
+        device.log.show(Show { seq: stored.seq, ..show }, || {
+            let flaw = verdict.err().unwrap_or("not as in the schedule");
+            let whole = serde_json::json!(stored);
+            format!("{id} is {flaw}, with a cursor of {latest_ms} ms: {stored:?}; whole: {whole}")
+        });
     }
 }

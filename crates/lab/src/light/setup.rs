@@ -140,6 +140,7 @@ impl LightCrowd {
             for (nth, number, slot) in slots {
                 let mut device = Device::new(number, user, nth, first.known.clone());
                 device.log.shows.clone_from(&first.log.shows);
+                device.log.evidence.clone_from(&first.log.evidence);
                 let own = chains.extract_if(.., |((_, device), _)| *device == me.device(nth));
                 device.outbox.tips = own.map(|((chat, _), tip)| (chat, tip)).collect();
                 slot.put(device);

@@ -26,6 +26,11 @@ type Flaws = (fn(&mut Vec<Entry>), fn(&mut Vec<Stored>));
 
 /// The same for several readings of the log, each from its start and with flaws of its own.
 fn violations_in_turn(readings: &[Flaws]) -> Vec<Violation> {
+    check(&read(readings, None)).0.into_keys().collect()
+}
+
+/// With `in_setup`, an earlier run wrote the messages, and so many of the readings come before the phases.
+fn read(readings: &[Flaws], in_setup: Option<usize>) -> Record {
     let mut schedule = Schedule::default();
     let users = [(); 2].map(|()| schedule.add_user(&[Start::Online]).0);
     schedule.add_chat(ChatKind::Contacts, users.into());
@@ -35,7 +40,6 @@ fn violations_in_turn(readings: &[Flaws]) -> Vec<Violation> {
     let (stage, chat) = (Arc::new(Stage::new(schedule, 1)), ChatId::direct(&ids[0], &ids[1]));
     stage.accounts.set(ids.into()).unwrap();
     stage.chats.set(vec![chat]).unwrap();
-    stage.clock.start_at_age(0);
     let accounts = Accounts::new(HashMap::from_iter(ids.into_iter().zip(founders)));
     let ledger = Ledger::new(stage.clone(), Arc::new(accounts));
     let [writer, reader] = ids.map(|id| &ledger.accounts.light[&id]);
@@ -49,16 +53,21 @@ fn violations_in_turn(readings: &[Flaws]) -> Vec<Violation> {
     record.memberships.extend(stage.schedule.founders(0));
     for message in messages {
         let body = Body::Message { generation: 1, ciphertext: "as it was sent".into() };
-        let (append, end) = writer.sign(0, tip, chat, stage.message_id(message, 0), body);
+        let mut id = stage.message_id(message, 0);
+        id.0[0] ^= u8::from(in_setup.is_some());
+        let (append, end) = writer.sign(0, tip, chat, id, body);
         tip = end;
         ledger.vouch(message, &append.entry, &tip.hash);
         entries.push(Entry::clone(&append.entry));
-        record
-            .sends
-            .push(Send { saved_us: Some(9), ..stage.schedule.due(message, message.into()) });
+        let send = Send { saved_us: Some(9), ..stage.schedule.due(message, message.into()) };
+        record.sends.extend(in_setup.is_none().then_some(send));
     }
 
-    for (mistake, damage) in readings {
+    let mut known = super::inbox::Known::default();
+    for (nth, (mistake, damage)) in readings.iter().enumerate() {
+        if nth == in_setup.unwrap_or(0) {
+            stage.clock.start_at_age(0);
+        }
         let (mut entries, mut end) = (entries.clone(), Checkpoint::default());
         mistake(&mut entries);
         let store = |entry: Entry| {
@@ -73,13 +82,16 @@ fn violations_in_turn(readings: &[Flaws]) -> Vec<Violation> {
 
         let page = Page { after: 0, until: end.seq, head: end.seq, head_hash: end.hash, entries };
         let (mut device, mut inbox) =
-            (Device::new(1, 1, 0, Default::default()), Inbox::new(&ledger, reader));
+            (Device::new(1, 1, 0, known.clone()), Inbox::new(&ledger, reader));
         *device.known.facts(writer.account) = 1;
         inbox.take_page(&mut device, 0, page);
         inbox.advance(&mut device);
+        if in_setup.is_some() {
+            known = device.known;
+        }
         record.devices.push(device.log);
     }
-    check(&record).0.into_keys().collect()
+    record
 }
 
 #[test]
@@ -156,4 +168,38 @@ fn two_readers_with_different_logs_are_caught() {
     let forked: Flaws = (|log| log.insert(1, log[0].clone()), |_| {});
     assert_eq!(violations_in_turn(&[forked, forked]), []);
     assert_eq!(violations_in_turn(&[sound, forked]), [Unreadable]);
+}
+
+const SOUND: Flaws = (|_| {}, |_| {});
+
+fn violations_of_an_earlier_log(in_setup: Flaws, later: Flaws) -> Vec<Violation> {
+    check(&read(&[in_setup, later], Some(1))).0.into_keys().collect()
+}
+
+#[test]
+fn an_earlier_runs_message_may_come_again_only_as_setup_found_it() {
+    assert_eq!(violations_of_an_earlier_log(SOUND, SOUND), []);
+    let flaws: [Flaws; 6] = [
+        (|log| log[2].n += 1, |_| {}),
+        (|log| log.swap(1, 2), |_| {}),
+        (|log| log.push(log[2].clone()), |_| {}),
+        (|_| {}, |log| Arc::make_mut(&mut log[2].entry).signature.0[0] ^= 1),
+        (|_| {}, |log| log[2].at_ms += 1),
+        (|_| {}, |log| log[2].hash.0[0] ^= 1),
+    ];
+    for later in flaws {
+        assert_eq!(violations_of_an_earlier_log(SOUND, later), [Unsent]);
+    }
+    assert_eq!(violations_of_an_earlier_log((|log| drop(log.pop()), |_| {}), SOUND), [Unsent]);
+}
+
+#[test]
+fn setup_catches_an_altered_message_of_an_earlier_run_and_the_record_keeps_it() {
+    let mut lines = Vec::new();
+    let mut record = read(&[(|log| log[2].n = 4242, |_| {})], Some(1));
+    record.run.phase_ends_us.push(1);
+    record.write_lines(&mut lines).unwrap();
+    let verdict = check(&Record::read_lines(&lines[..]).unwrap());
+    assert_eq!(verdict.total(), 1);
+    assert!(verdict.to_string().contains("n: 4242"), "{verdict}");
 }

@@ -136,6 +136,7 @@ impl Peer {
         let intact =
             planned.is_some_and(|planned| shown.payload == plaintext(message, planned.bytes));
         self.shows[device as usize].lock().push(Show {
+            seq: 0,
             message,
             offer: 0,
             history: false,
@@ -211,6 +212,7 @@ impl Peer {
                 stays,
                 removal: None,
                 shows,
+                evidence: Vec::new(),
             });
         }
         self.listening.lock().abort_all();
