@@ -88,6 +88,17 @@ and the store sends entries again, which a device drops. A light device checks s
 
 Run 7 had 37 more, on 19 devices of six accounts, each in a catching up or in the drain. Within an account, the devices had them at the same places in their logs. We did not match those with earlier messages.
 
-That explanation fits the records, but they do not keep the ids of unknown messages, and we have not reproduced it.
+Those records did not keep unknown messages, so for a while that was only a guess. **We then reproduced it,** on six local nodes with 1,500 accounts:
 
-`5ad732cd` would let the lab pass such repeats. It is reverted, because it loosens a check and the cause has not been reproduced.
+| Run on one population | Violations in 38,000 shows |
+|---|---|
+| The first | 0 |
+| The second | 0 |
+| The third, with two nodes paused for 6 s during setup, so that answers came in parts | 106, all `unsent` |
+| Two more with that pause, after the fix | 0, 0 |
+
+All 106 were repeats of entries that the device had read already. **The lab was wrong, and the store was not:** a backlog may repeat entries, and real devices drop them.
+The 49 themselves can no longer be matched one by one.
+
+`5ad732cd` passed any signed repeat, so it would have missed one at the wrong place. It was reverted. Now setup checks the signature of each earlier message, which it never did, and notes
+its bytes, place, time and running hash. Every later copy must match. A record now keeps the whole entry of each show that was not intact, the place of every show, and the ids of the conversations.

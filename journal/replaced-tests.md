@@ -452,3 +452,8 @@ The replica's simulator runs with no row cache, and the cluster's with 32 KiB, s
 
 "a sign-up's shares are shown until they are saved" reloaded the page just as the page took its form off the history, and the reload then never happened.
 It now waits for that step first, and no assertion changed. With 14 to 16 copies side by side, 42 of 104 runs stuck before, and none of 42 afterwards. It has had no second reader.
+
+## An earlier run's messages
+
+A light device passed every message of an earlier run during setup, unchecked, and failed every repeat of one afterwards. [That was wrong](full-size.md#the-violations), since the store may repeat entries.
+Now each must be signed, and a repeat must equal what setup found at that place.
