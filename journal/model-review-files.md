@@ -13,6 +13,12 @@ A model that had written none of the code for files read it, and then used it on
 | `verify` called a backup whole that had no `files/`, and a restore would have said nothing. | The manifest knew nothing of files. | It records how far each list reaches, and since when files have waited. | The same, and the next |
 | A backup passed over a lost piece in silence, and never took it once its sender had given it back. It also called 86 MiB "1 MiB". | It kept no note of the piece, and counted no pieces. | It notes, counts and asks again. | `a_backup_says_which_files_it_lacks_…` |
 | `status` showed nothing after a reader had been told that a file was lost. | Only a repair or a scrub counted losses. | The reader's node tells the homes. | `a_loss_that_a_reader_meets_…` |
+| `status` told of lost pieces, and exited 0. | Its exit went by replicas alone. | It exits 4. | `status_fails_while_a_piece_is_lost_…` |
+| A file whose object a bucket had damaged was sent again, was called saved, and could not be fetched. | The bucket was asked only whether the object existed. | A file that is already whole is read back. An object that exists and can't be read counts as missing. | `sending_a_file_again_mends_…` |
+| `send --stdin --file /dev/stdin` sent an empty file. | The caption had drained the pipe. | It is refused, under any name for that pipe. | `a_pipe_is_the_file_or_the_caption_…` |
+
+Reading back every new object too would double a bucket's traffic, and could find only what was damaged during its upload.
+A loss that no one can mend would fail `status` for ever, and so hide the next fault. That is why `status` also takes `--give-up-files`.
 
 A node that is down looks like one whose disk is gone, and the second must stay removable. So `--give-up-files` is the operator's word, as `trust-disk` is.
 
@@ -35,7 +41,4 @@ The check now costs each home one more reading of the file, usually from memory.
 
 ## What is left
 
-- A bucket is only asked whether an object exists, since reading each one back would double its traffic. So sending a file again does not mend a damaged object.
 - A node reports its first file only after a sweep. A backup that begins before that counts as behind with its files, and not as unfinished. A new test met this in 11 of about 27 runs, and now waits for the report.
-- `cluster status` reports lost pieces, but still exits 0.
-- `send --stdin --file /dev/stdin` takes the input as the caption, and sends an empty file.

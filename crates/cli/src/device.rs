@@ -27,6 +27,11 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
         *shares = input::shares(wanted, !options.json)?;
     }
     if let Command::Send(send @ Send { stdin: true, .. }) = &mut command {
+        if send.file.as_deref().is_some_and(input::would_drain) {
+            bail!(
+                "standard input can't be both the text and the file; give the text as an argument"
+            );
+        }
         send.text = Some(input::text()?);
     }
     let joins = !command.needs_account();

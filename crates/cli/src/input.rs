@@ -2,12 +2,14 @@
 
 use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::os::fd::AsFd;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_app::{Input, SharesWanted};
 use lanternpost_crypto::{RecoverySecret, SHARE_WORDS, ShareError};
 use lanternpost_wire::limits::{MAX_TEXT_BYTES, PIPELINE_WINDOW};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FileType, fstat, stat};
 use tokio::sync::mpsc;
 
 use crate::output::note;
@@ -38,6 +40,13 @@ pub(crate) fn lines() -> mpsc::Receiver<Input> {
 /// All of standard input as one text, without its last line break.
 pub(crate) fn text() -> Result<String> {
     whole_text(BufReader::new(Patient(io::stdin())))
+}
+
+/// Whether reading standard input would leave nothing to read at `path`.
+pub(crate) fn would_drain(path: &Path) -> bool {
+    let (Ok(stdin), Ok(named)) = (fstat(io::stdin()), stat(path)) else { return false };
+    (stdin.st_dev, stdin.st_ino) == (named.st_dev, named.st_ino)
+        && !FileType::from_raw_mode(named.st_mode).is_file()
 }
 
 fn whole_text(from: impl BufRead) -> Result<String> {

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_store::FileStage;
 use lanternpost_wire::{Answer, Denial, Failure, Outage};
 
 use crate::{Bucket, Call, FileService, PieceName, Reply};
@@ -25,7 +26,7 @@ pub enum Task {
     /// Answered `Piece`.
     Get(PieceName),
     /// Answered `MissingPieces`, with those of a file's pieces that no majority has.
-    Check(ShardId, Vec<PieceName>),
+    Check(ShardId, Vec<PieceName>, FileStage),
 }
 
 fn unavailable(why: Outage) -> Failure {
@@ -53,10 +54,12 @@ impl FileService {
                 Ok(Answer::Done)
             }
             (Task::Put(name, bytes), None) => self.put(name, bytes).await,
-            (Task::Check(_, names), Some(bucket)) => {
-                self.in_time(check_bucket(&**bucket, names)).await.map_err(bucket_failed)
+            (Task::Check(_, names, stage), Some(bucket)) => {
+                let ask = |name| self.in_time(is_in_bucket(&**bucket, name, stage));
+                let held = stream::iter(names).map(ask).buffered(BUCKET_QUESTIONS);
+                held.try_collect::<Vec<_>>().await.map(missing).map_err(bucket_failed)
             }
-            (Task::Check(shard, names), None) => self.check(shard, names).await,
+            (Task::Check(shard, names, _), None) => self.check(shard, names).await,
             (Task::Get(name), _) => self.get(name).await.map(Answer::Piece),
         }
     }
@@ -164,7 +167,10 @@ impl FileService {
     }
 }
 
-async fn check_bucket(bucket: &dyn Bucket, names: Vec<PieceName>) -> io::Result<Answer> {
-    let held = stream::iter(names).map(|name| bucket.has(name)).buffered(BUCKET_QUESTIONS);
-    Ok(missing(held.try_collect::<Vec<_>>().await?))
+/// A new upload's objects have just been acknowledged. A whole file is sent again to mend it, so
+/// its objects are read back.
+async fn is_in_bucket(bucket: &dyn Bucket, name: PieceName, stage: FileStage) -> io::Result<bool> {
+    // A store that finds damage for itself fails the read.
+    let is_sound = async { matches!(bucket.get(name).await, Ok(Some(bytes)) if name.fits(&bytes)) };
+    Ok(bucket.has(name).await? && (stage == FileStage::Reserved || is_sound.await))
 }

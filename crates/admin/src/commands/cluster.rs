@@ -62,8 +62,14 @@ enum Command {
     Front(super::front::Address),
     #[command(flatten)]
     People(super::accounts::Command),
-    /// Show every node and the health of the shards. Exits 4 unless all shards have all their replicas
-    Status,
+    /// Show every node and the health of the shards. Exits 4 unless all shards have all their replicas and files
+    Status {
+        // It keeps a loss that no one can mend from hiding later faults. It is off so that a loss is
+        // noticed. Turn it on once the files can't be sent again. See journal/model-review-files.md.
+        /// Exit 0 although pieces of files are lost
+        #[arg(long)]
+        give_up_files: bool,
+    },
     /// Wait until every shard is in place, with all its replicas
     Wait(Patience),
     /// Once every node and the backup run a new release, begin to use what it adds. No node can go back afterwards
@@ -180,11 +186,12 @@ impl ClusterArgs {
             }
             Command::Front(address) => address.run(&open()?, json)?,
             Command::People(command) => command.run(&open()?, json)?,
-            Command::Status => {
+            Command::Status { give_up_files } => {
                 let status = open()?.status()?;
                 say(json, serde_json::to_value(&status)?, &status)?;
-                let is_well =
-                    status.is_healthy() && !status.backup.is_some_and(|it| it.has_failed());
+                let is_well = status.is_healthy()
+                    && !status.backup.is_some_and(|it| it.has_failed())
+                    && (*give_up_files || !status.has_lost_files());
                 return Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() });
             }
             Command::Wait(patience) => {

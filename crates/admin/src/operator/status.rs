@@ -313,6 +313,11 @@ impl ClusterStatus {
             && self.map_trouble().or_else(|| self.map_shortage()).is_none()
     }
 
+    /// Whether a node has found that no one has some piece of a file.
+    pub fn has_lost_files(&self) -> bool {
+        self.nodes.iter().filter_map(NodeStatus::files).any(|files| files.lost > 0)
+    }
+
     /// Names the nodes that answer the operator, and that `node` doesn't hear.
     fn missing_links(&self, node: &NodeStatus) -> Option<String> {
         let missed = self.nodes.iter().filter(|it| it.report.is_some() && node.misses(it));

@@ -138,6 +138,20 @@ fn what_cannot_be_sent_or_written_is_refused_with_no_cluster() -> Result<()> {
 }
 
 #[test]
+fn a_pipe_is_the_file_or_the_caption_and_never_both() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let link = path(&alice, "link");
+    std::os::unix::fs::symlink("/dev/fd/0", &link)?;
+    for name in ["/dev/stdin", &link] {
+        let both = alice.run_with(&["send", "@bob", "--stdin", "--file", name], "")?;
+        assert!(both.code == 1 && both.stderr.contains("both the text and the file"), "{both:?}");
+        let sent = alice.run_with(&["send", "@bob", "--file", name], "contents")?.done()?;
+        assert_eq!(download(&bob, "@alice", sent.field("id")?)?, b"contents");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_download_that_was_killed_goes_on_from_its_sound_pieces() -> Result<()> {
     let World { mut stage, alice, bob, .. } = world()?;
     let (contents, to) = (noise(9 * MIB), path(&bob, "wanted"));

@@ -9,7 +9,7 @@ use lanternpost_wire::{Failure, Outage};
 use tempfile::TempDir;
 
 use crate::commands::free_addr;
-use crate::files::pieces_in;
+use crate::files::{flip_a_bit, pieces_in};
 use crate::uploader::Uploader;
 use crate::world::{Cluster, PATIENCE, wait_until};
 
@@ -147,6 +147,20 @@ fn an_abandoned_upload_is_deleted_from_garage() {
     wait_until("Garage has counted the pieces", || holds("4"));
     cluster.jump_clock(0, 2 * lanternpost_wire::limits::UPLOAD_LIFE_MS as i64).unwrap();
     wait_until("the unsent ones are gone", || holds("2"));
+    uploader.check(&cluster, 0).unwrap();
+}
+
+#[test]
+#[ignore = "it needs the program `garage`, which .ci/run installs"]
+fn sending_a_file_again_mends_an_object_that_garage_has_damaged() {
+    let (garage, mut cluster) = (Garage::new(), Cluster::new(1));
+    restart_with(&mut cluster, &[0], &garage.s3);
+    let mut uploader = Uploader::sign_up(&cluster);
+    uploader.send(&cluster, 0).unwrap();
+    let blocks = walkdir::WalkDir::new(garage.dir.path().join("data")).min_depth(3);
+    blocks.into_iter().for_each(|block| drop(flip_a_bit(block.unwrap().path())));
+    uploader.check(&cluster, 0).unwrap_err();
+    uploader.store(&cluster, 0, &uploader.saved[0].1).unwrap();
     uploader.check(&cluster, 0).unwrap();
 }
 

@@ -16,7 +16,7 @@ pub fn pieces_in(dir: &Path) -> Vec<PathBuf> {
     all.map(walkdir::DirEntry::into_path).collect()
 }
 
-fn flip_a_bit(path: &Path) -> Vec<u8> {
+pub fn flip_a_bit(path: &Path) -> Vec<u8> {
     let sound = fs::read(path).unwrap();
     fs::write(path, [&[sound[0] ^ 1], &sound[1..]].concat()).unwrap();
     sound
@@ -70,6 +70,27 @@ fn a_node_that_is_down_with_the_only_copy_of_a_file_is_removed_only_if_that_is_g
     let operator = cluster.dir().join("operator");
     Shell::new()
         .run(&format!("cluster --operator {} remove n1 n2 n3 --give-up-files", operator.display()));
+}
+
+#[test]
+fn status_fails_while_a_piece_is_lost_unless_that_is_given_up() {
+    let mut cluster = Cluster::new(3);
+    let (shell, mut uploader) = (Shell::new(), Uploader::sign_up(&cluster));
+    let status = format!("cluster --operator {} status", cluster.dir().join("operator").display());
+    uploader.send(&cluster, 0).unwrap();
+    cluster.wait_settled(PATIENCE).unwrap();
+    // A node that runs may still be writing a sound copy.
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    cluster.nodes().iter().flat_map(|it| pieces_in(&it.data)).for_each(|it| drop(flip_a_bit(&it)));
+    (0..3).for_each(|node| cluster.restart(node).unwrap());
+    wait_until("the loss is all that is wrong", || {
+        let output = shell.output(&format!("{status} --give-up-files"));
+        let said = String::from_utf8_lossy(&output.stdout);
+        output.status.success() && said.matches("no node has 2 pieces").count() == 3
+    });
+    assert_eq!(shell.output(&status).status.code(), Some(4));
+    uploader.store(&cluster, 0, &uploader.saved[0].1).unwrap();
+    wait_until("the loss is over", || shell.output(&status).status.success());
 }
 
 #[test]

@@ -87,7 +87,8 @@ impl FileCall {
     /// A whole file is checked too, so that its sender can give back what has been lost.
     fn resume(self, file: FileId, upload: &Upload, stage: FileStage) -> Planned {
         let (Self { chat, shard, at_ms, .. }, number) = (self, upload.number);
-        run(Task::Check(shard, PieceName::all(shard, upload)), move |outcome| match &outcome {
+        run(Task::Check(shard, PieceName::all(shard, upload), stage), move |outcome| match &outcome
+        {
             Outcome::Answer(Answer::MissingPieces(missing)) if missing.is_empty() => match stage {
                 FileStage::Reserved => change(FileCommand::Complete { chat, file, number, at_ms })
                     .then(move |_| self.await_backup(file, 0)),
