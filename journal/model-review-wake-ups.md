@@ -7,7 +7,7 @@ A model that had written none of [this feature](wake-ups.md) read it, and ran it
 | Fault | How it showed | Fix |
 |---|---|---|
 | A phone that a thief removed got no alert. | With two devices, only the thief was alerted. After a recovery with stolen shares, no one was. | [One last alert](#the-last-alert). |
-| `wakeups open` cancelled the next wake-up. | A second message came during the gap, the first wake-up was opened, and none followed. The command connected, and nodes take a device that has called to have its messages. | It no longer connects, unless another process uses the home. |
+| `wakeups open` cancelled the next wake-up. | A second message came during the gap, the first wake-up was opened, and none followed. The command connected, and nodes take a device that has called to have its messages. | [Visits in the background](#visits-in-the-background). |
 | A stalled push service held up the others. | By reading. All services shared 4,096 places, each held for up to 10 s, so 410 wake-ups a second to one filled them. | One service gets 2,048 of 8,192. |
 | An endpoint that ended in a zero-width space was taken. | `wakeups on` said done. A service would answer 404, which silently ends the subscription. | It is refused, with the cause. |
 
@@ -18,6 +18,19 @@ An owner whose phone sleeps has no such way, and only three days to vote. The al
 
 The subscription stays, marked as out, until the push service has taken that alert. It is woken for nothing else, and later removals do not renew it.
 A restore from before the service took it repeats the alert. An account keeps at most 24 such subscriptions.
+
+## Visits in the background
+
+The first fix kept `wakeups open` from connecting. That left every other command that shows no messages, such as `send`, and a phone that signs in and sleeps again before it has caught up.
+
+| Option | Why not, or why |
+|---|---|
+| Count only `Moved` as having received | Every device asks that when it connects, whatever its program shows, and the answer may never arrive. |
+| Acknowledge each message | It costs a call for each message and reader. |
+| Say for each connection whether messages are shown | Chosen. It costs a device that has subscribed one call a visit, which its gateway answers alone. |
+
+Such a device signs in as one in the background, which the wake-ups' logic never hears of, and calls `Foreground` once it has caught up. The command line does that only while some process on the home
+runs `sync`, `watch` or `ui`. If the call is lost, the device is woken once too often. `wakeups open` is no special case any more.
 
 ## What held
 
@@ -32,6 +45,6 @@ so its balancer closed the other half only after them. The cluster thus saw the 
 
 ## What is left
 
-- Any call counts as having received earlier messages. So a command that connects and shows no messages ends the wake-ups that are owed. Closing that needs an acknowledgement from the device.
+- A device says that it shows messages once it has stored them, which is a moment before it prints them. A running `ui` counts as showing them even with no tab open.
 - By reading, a thief's mutes stay at the cluster until it is removed and a device that has subscribed or muted something next syncs. Alerts still come.
 - Four services that stall together still fill a node's queue.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use lanternpost_app::{
     App, Command, Credentials, DeviceCommand, Error, Line, Link, Out, Outcome, Protection, Send,
-    SharesCommand, WakeupsCommand,
+    SharesCommand,
 };
 use lanternpost_ui::Server;
 use lanternpost_wire::JoinLink;
@@ -35,9 +35,8 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
         send.text = Some(input::text()?);
     }
     let joins = !command.needs_account();
-    // The cluster takes a device that connects to have its messages, and drops the wake-ups that it owes.
-    let online = !matches!(command, Command::Wakeups(WakeupsCommand::Open { .. }));
-    let outcome = with_app(options, online, |runtime, app| {
+    let shows_messages = matches!(command, Command::Sync(_) | Command::Watch(_));
+    let outcome = with_app(options, shows_messages, |runtime, app| {
         if !options.json && !confirmed(runtime, app, &command)? {
             bail!("nothing was removed");
         }
@@ -153,14 +152,14 @@ pub(crate) fn protect(options: &Options, protection: Protection) -> Result<Outco
 /// The device and its followers are served by worker threads, so this one may block on a terminal.
 fn with_app(
     options: &Options,
-    online: bool,
+    shows_messages: bool,
     work: impl FnOnce(&Runtime, &App) -> Result<Outcome>,
 ) -> Result<Outcome> {
     suspend::defer()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
     let (home, keys) = (options.home()?, credentials(options)?);
-    let app = runtime.block_on(App::open_with(&home, keys, options.timeout, online))?;
+    let app = runtime.block_on(App::open_with(&home, keys, options.timeout, shows_messages))?;
     let app = if options.no_sync { app.without_sync() } else { app };
     suspend::step_aside_first(runtime.handle().clone(), app.clone());
     let outcome = work(&runtime, &app);

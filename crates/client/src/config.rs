@@ -20,6 +20,11 @@ pub struct Config {
     // journal/end-of-history.md for what counts as history.
     /// Whether messages that load as history are reported as events too.
     pub report_history: bool,
+    // It keeps the wake-ups that a visit would cancel, which has no figure. It is off because most
+    // programs handle each message that comes. Turn it on in one that does not. See
+    // journal/model-review-wake-ups.md.
+    /// Whether new messages are shown to no one, so that the cluster is still to wake the device.
+    pub background: bool,
     /// How the device learns that its node has fallen silent.
     pub failover: Failover,
     /// What the closing of an account must be signed with. A [`Client`](crate::Client) takes it from

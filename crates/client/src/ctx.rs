@@ -11,6 +11,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::confirm::Confirmations;
 use crate::contacts::{Contacts, Lookup};
+use crate::foreground::Foreground;
 use crate::runs::Runs;
 use crate::session::Session;
 use crate::signers::Signers;
@@ -23,6 +24,7 @@ pub(crate) enum Tag {
     Contact(Lookup),
     Chat(chat::Tag),
     Run,
+    Foreground,
 }
 
 /// Where a conversation stood when this device was linked.
@@ -78,6 +80,7 @@ pub(crate) struct Ctx {
     pub(crate) session: Session<Tag>,
     pub(crate) contacts: Contacts,
     pub(crate) runs: Runs,
+    pub(crate) foreground: Foreground,
     pub(crate) signers: Signers,
     pub(crate) signals: VecDeque<Signal>,
     pub(crate) open_commands: BTreeSet<CommandId>,
@@ -132,6 +135,7 @@ impl Ctx {
             db,
             contacts: Contacts::default(),
             runs: Runs::default(),
+            foreground: Foreground::default(),
             signers: Signers::default(),
             signals: VecDeque::new(),
             open_commands: BTreeSet::new(),

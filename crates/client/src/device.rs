@@ -209,6 +209,12 @@ impl Device {
         if online { self.advance(now_ms) } else { self.network_changed(now_ms) }
     }
 
+    /// Sets [`Config::background`].
+    pub fn set_background(&mut self, now_ms: u64, background: bool) {
+        self.cx.config.background = background;
+        self.advance(now_ms);
+    }
+
     /// Takes the device offline for good, and notes that it knows all that it has sent. Then
     /// [`poll`](Self::poll) it until it is empty. After any other end, its next start sends nothing
     /// until it has heard from the shard of every conversation.
@@ -234,6 +240,7 @@ impl Device {
             self.chats.next_wake_ms(),
             self.files.as_ref().and_then(|files| files.next_wake_ms()),
             self.cx.runs.next_wake_ms(self.cx.now_ms),
+            self.cx.foreground.next_wake_ms(self.cx.now_ms),
             self.announcer.next_wake_ms(),
             self.paused_until_ms,
         ];
@@ -334,6 +341,8 @@ impl Device {
             Happening::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),
             Happening::Answer(Tag::Account(tag), answer) => account.on_answer(cx, tag, answer),
             Happening::Answer(Tag::Run, answer) => cx.on_run_answer(answer),
+            Happening::Answer(Tag::Foreground, Ok(_)) => {}
+            Happening::Answer(Tag::Foreground, Err(_)) => cx.foreground.on_failure(cx.now_ms),
             Happening::Answer(Tag::Contact(lookup), answer) => cx.on_lookup(lookup, answer),
             Happening::Notice(Notice::Entry(stored)) if cx.member().is_some() => {
                 chats.on_push(cx, stored)
@@ -385,6 +394,12 @@ impl Device {
                     renewed: chats.has_renewed(),
                 },
             );
+            if cx.online()
+                && let Some(call) =
+                    cx.foreground.step(cx.now_ms, cx.config.background, chats.is_caught_up())
+            {
+                cx.session.call(cx.now_ms, Tag::Foreground, call);
+            }
             cx.send_lookups();
             cx.session.hurried = !cx.open_commands.is_empty();
             cx.session.wanted =

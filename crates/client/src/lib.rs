@@ -16,6 +16,7 @@ mod ctx;
 mod device;
 mod error;
 mod files;
+mod foreground;
 mod freshness;
 mod migrate;
 mod pool;

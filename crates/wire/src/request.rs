@@ -344,6 +344,10 @@ pub enum Request {
         #[n(2)]
         index: u32,
     },
+    /// Says whether the device shows the messages that it gets on this connection, and so needs no
+    /// wake-up for them. Answered `Done`.
+    #[n(123)]
+    Foreground(#[n(0)] bool),
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),
@@ -374,6 +378,10 @@ pub struct SignIn {
     /// The version of the node list that the device holds, or 0.
     #[n(3)]
     pub nodes_version: u64,
+    /// `Some(true)` if the device is to be woken as if it were away, until [`Request::Foreground`].
+    #[n(4)]
+    #[serde(skip)]
+    pub background: Option<bool>,
 }
 
 /// Ties a sign-in to one connection: TLS keying material exported under [`BINDING_LABEL`], with no
@@ -387,7 +395,7 @@ impl SignIn {
     /// Signs in to `account` on the connection with this binding.
     pub fn new(account: AccountId, key: &SigningKey, binding: &Binding) -> Self {
         let signature = key.sign(SIGN_IN_CONTEXT, &[&binding[..], &account.0].concat());
-        Self { account, key: key.public(), signature, nodes_version: 0 }
+        Self { account, key: key.public(), signature, nodes_version: 0, background: None }
     }
 
     /// Whether this was signed for the connection with this binding.

@@ -17,6 +17,7 @@ mod shared;
 mod spool;
 mod thumbnail;
 mod trying;
+mod viewers;
 
 use std::path::Path;
 use std::time::Duration;
@@ -32,12 +33,13 @@ impl App {
         Self::open_with(home, keys, timeout, true).await
     }
 
-    /// As [`open`](Self::open). Unless `online`, the device connects only if another process uses it too.
+    /// As [`open`](Self::open). Unless some process on the home `shows_messages`, the cluster goes on
+    /// waking the device.
     pub async fn open_with(
         home: &Path,
         keys: Credentials,
         timeout: Duration,
-        online: bool,
+        shows_messages: bool,
     ) -> Result<Self, Error> {
         // A home that another process has open is joined without being unlocked.
         keys.check_needed(home)?;
@@ -46,7 +48,7 @@ impl App {
             let unlocking = tokio::task::spawn_blocking(move || keys.unlock(&folder));
             unlocking.await.unwrap_or(Err(Error::Closed))
         };
-        Ok(Self::new(Shared::open(home, unlock, timeout, online).await?, Folder::at(home)))
+        Ok(Self::new(Shared::open(home, unlock, timeout, shows_messages).await?, Folder::at(home)))
     }
 }
 

@@ -20,6 +20,7 @@ use super::call::Call;
 use super::protocol::{self, Hello, Repeat, Request, Response, VERSION};
 use super::rendezvous::Rendezvous;
 use super::shared::{Link, Pause};
+use super::viewers::Viewers;
 use crate::device::start_client;
 use crate::pulse::Pulse;
 
@@ -40,6 +41,7 @@ const MAX_IN_FLIGHT: usize = 4096;
 pub(super) struct Owner {
     home: PathBuf,
     client: Client,
+    viewers: Viewers,
     key: Secret,
     listener: Option<UnixListener>,
     rendezvous: Rendezvous,
@@ -60,13 +62,15 @@ impl Owner {
         key: &Secret,
         mut rendezvous: Rendezvous,
         pulse: &watch::Sender<Pulse>,
-        online: bool,
+        shows_messages: bool,
     ) -> Result<Self, Error> {
         // With a full disk there may be no socket. Then others wait until there is.
         let listener = rendezvous.listen(home).ok();
-        let options = Options { online, ..Options::home(home, key.clone()) };
+        let mut options = Options::home(home, key.clone());
+        options.config.background = !shows_messages;
         let client = start_client(options, pulse.clone())?;
-        Ok(Self { home: home.to_owned(), client, key: key.clone(), listener, rendezvous })
+        let viewers = Viewers::new(client.clone(), shows_messages);
+        Ok(Self { home: home.to_owned(), client, viewers, key: key.clone(), listener, rendezvous })
     }
 
     /// Runs the device until it is to close, or until the pause that is returned.
@@ -83,27 +87,28 @@ impl Owner {
         self.hand_in(None, link, &mut followers, &exit).await;
         let pause = loop {
             tokio::select! {
-                call = link.next() => {
-                    let Some(call) = call else { break None };
-                    id += 1;
-                    let deadline = call.deadline.into_std().into();
-                    let request = Request { id, deadline, command: call.command.clone() };
-                    replies.push(answer(&self.client, request, exit.clone()));
-                    own.insert(id, call);
-                }
-                Some(response) = replies.next() => pass_on(response, &mut own),
-                Some(pause) = pauses.recv() => break Some(pause),
-                Some(stream) = accept(self.listener.as_ref()) => {
-                    self.hand_in(Some(stream), link, &mut followers, &exit).await;
-                }
-                Some(_) = followers.join_next() => {}
-                _ = socket_check.tick() => {
-                    self.hand_in(None, link, &mut followers, &exit).await;
-                    if !self.rendezvous.can_be_found(&self.home) {
-                        self.listener = self.rendezvous.listen(&self.home).ok();
-                    }
-                }
-            }
+                            call = link.next() => {
+                                let Some(call) = call else { break None };
+                                id += 1;
+                                let deadline = call.deadline.into_std().into();
+                                let command = call.command.clone();
+            let request = Request { id, deadline, command, shows_messages: false };
+                                replies.push(answer(&self.client, request, exit.clone()));
+                                own.insert(id, call);
+                            }
+                            Some(response) = replies.next() => pass_on(response, &mut own),
+                            Some(pause) = pauses.recv() => break Some(pause),
+                            Some(stream) = accept(self.listener.as_ref()) => {
+                                self.hand_in(Some(stream), link, &mut followers, &exit).await;
+                            }
+                            Some(_) = followers.join_next() => {}
+                            _ = socket_check.tick() => {
+                                self.hand_in(None, link, &mut followers, &exit).await;
+                                if !self.rendezvous.can_be_found(&self.home) {
+                                    self.listener = self.rendezvous.listen(&self.home).ok();
+                                }
+                            }
+                        }
         };
         drop(self.listener);
         exit.leaving.cancel();
@@ -143,10 +148,9 @@ impl Owner {
         exit: &Exit,
     ) {
         let mut greet = |stream, turn: &CancellationToken| {
-            self.client.set_online(true);
-            let (client, key, pulse) =
-                (self.client.clone(), self.key.clone(), link.pulse.subscribe());
-            followers.spawn(serve(stream, client, key, pulse, turn.clone(), exit.clone()));
+            let (viewers, key, pulse) =
+                (self.viewers.clone(), self.key.clone(), link.pulse.subscribe());
+            followers.spawn(serve(stream, viewers, key, pulse, turn.clone(), exit.clone()));
         };
         let mut turn = CancellationToken::new();
         if let Some(stream) = joined {
@@ -185,7 +189,7 @@ async fn accept(listener: Option<&UnixListener>) -> Option<UnixStream> {
 
 async fn serve(
     stream: UnixStream,
-    client: Client,
+    viewers: Viewers,
     key: Secret,
     mut pulse: watch::Receiver<Pulse>,
     turn: CancellationToken,
@@ -197,24 +201,27 @@ async fn serve(
     turn.cancelled().await;
     pulse.mark_changed();
     let old_warning = pulse.borrow().warning.clone();
-    let (mut replies, mut last) = (FuturesUnordered::new(), 0);
+    let (mut replies, mut last, mut viewer) = (FuturesUnordered::new(), 0, None);
     while !(leaving.is_cancelled() && replies.is_empty()) {
         let open = !leaving.is_cancelled();
         let response = tokio::select! {
-            request = reader.read::<Request>(), if open && replies.len() < MAX_IN_FLIGHT => {
-                let Some(request) = request else { return Ok(()) };
-                last = request.id;
-                replies.push(answer(&client, request, exit.clone()));
-                None
-            }
-            Some(response) = replies.next() => response,
-            Ok(()) = pulse.changed() => {
-                let mut now = pulse.borrow_and_update().clone();
-                now.warning = now.warning.filter(|warning| Some(warning) != old_warning.as_ref());
-                Some(Response::Pulse(now))
-            }
-            () = leaving.cancelled(), if open => None,
-        };
+                    request = reader.read::<Request>(), if open && replies.len() < MAX_IN_FLIGHT => {
+                        let Some(request) = request else { return Ok(()) };
+                        last = request.id;
+                        if request.shows_messages {
+        viewer.get_or_insert_with(|| viewers.join());
+        }
+        replies.push(answer(&viewers.client, request, exit.clone()));
+                        None
+                    }
+                    Some(response) = replies.next() => response,
+                    Ok(()) = pulse.changed() => {
+                        let mut now = pulse.borrow_and_update().clone();
+                        now.warning = now.warning.filter(|warning| Some(warning) != old_warning.as_ref());
+                        Some(Response::Pulse(now))
+                    }
+                    () = leaving.cancelled(), if open => None,
+                };
         if let Some(response) = response {
             writer.write(response).await?;
         }
@@ -308,7 +315,8 @@ mod tests {
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (pulse, orphans) = (watch::channel(Pulse::fresh()).0, Default::default());
         let mut link = Link { calls, orphans, pulse, closing: closing.clone(), overdue };
-        let owner = Owner { home: home.to_owned(), client, key, listener, rendezvous };
+        let viewers = Viewers::new(client.clone(), true);
+        let owner = Owner { home: home.to_owned(), client, viewers, key, listener, rendezvous };
         let joining = async {
             let (mut reader, _writer) = protocol::split(rendezvous::connect(home).await.unwrap());
             let hello = timeout(Duration::from_secs(60), reader.read::<Hello>()).await;

@@ -32,6 +32,8 @@ pub(super) struct Request {
     pub id: u64,
     pub deadline: Moment,
     pub command: Command,
+    /// Whether it comes from a follower that shows new messages.
+    pub shows_messages: bool,
 }
 
 /// An instant that means the same in every process, however long a request has lain unread. A stall

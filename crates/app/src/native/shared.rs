@@ -61,14 +61,14 @@ impl Shared {
         home: &Path,
         unlock: impl AsyncFnOnce() -> Result<Secret, Error>,
         timeout: Duration,
-        online: bool,
+        shows_messages: bool,
     ) -> Result<Device, Error> {
         let (beat, pulse) = watch::channel(Pulse::fresh());
         let (role, key) = match join(home, Instant::now() + timeout).await? {
             Some((follower, key)) => (Role::Follower(follower), key),
             None => {
                 let key = unlock().await?;
-                (attach(home, &key, &beat, timeout, online).await?, key)
+                (attach(home, &key, &beat, timeout, shows_messages).await?, key)
             }
         };
         let (calls, queue) = mpsc::unbounded_channel();
@@ -81,7 +81,7 @@ impl Shared {
             overdue: overdue.clone(),
         };
         let (pauses, asked) = mpsc::unbounded_channel();
-        tokio::spawn(link.run(role, asked, (home.to_owned(), key), timeout, online));
+        tokio::spawn(link.run(role, asked, (home.to_owned(), key), timeout, shows_messages));
         Ok(Device::new(Self { calls, pauses, closing, overdue }, pulse, timeout))
     }
 }
@@ -130,7 +130,7 @@ impl Link {
         mut pauses: mpsc::UnboundedReceiver<Pause>,
         (home, key): (PathBuf, Secret),
         timeout: Duration,
-        online: bool,
+        shows_messages: bool,
     ) {
         loop {
             match role {
@@ -139,7 +139,7 @@ impl Link {
                     None => return,
                 },
                 Role::Follower(follower) => {
-                    let mut following = pin!(follower.run(&mut self));
+                    let mut following = pin!(follower.run(&mut self, shows_messages));
                     loop {
                         tokio::select! {
                             () = &mut following => break,
@@ -151,7 +151,7 @@ impl Link {
             self.pulse.send_modify(Pulse::renew);
             role = loop {
                 let pulse = self.pulse.clone();
-                match self.wait_for(attach(&home, &key, &pulse, timeout, online)).await {
+                match self.wait_for(attach(&home, &key, &pulse, timeout, shows_messages)).await {
                     None => return,
                     Some(Ok(role)) => break role,
                     Some(Err(error)) => {
@@ -231,14 +231,14 @@ async fn attach(
     key: &Secret,
     pulse: &watch::Sender<Pulse>,
     timeout: Duration,
-    online: bool,
+    shows_messages: bool,
 ) -> Result<Role, Error> {
     // An owner that is leaving holds the home and no longer listens. That wait is not the caller's.
     let (mut deadline, left_by) = (Instant::now() + timeout, Instant::now() + FAREWELL);
     while Instant::now() < deadline {
         if let Some(rendezvous) = Rendezvous::claim(home)? {
             super::key::settle(home)?;
-            match Owner::start(home, key, rendezvous, pulse, online) {
+            match Owner::start(home, key, rendezvous, pulse, shows_messages) {
                 // A killed owner's two locks are not released in one instant.
                 Err(Error::HomeInUse(_)) => {}
                 started => return started.map(Role::Owner),

@@ -119,3 +119,14 @@ fn opening_a_wakeup_does_not_cancel_one_that_is_owed() -> Result<()> {
     assert_eq!(opening.join().unwrap()?.done()?.last()?["title"], "@bob");
     again.map(drop)
 }
+
+#[test]
+fn a_command_that_shows_no_messages_cancels_no_wakeup() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, _, bob) = service.friends(503)?;
+    bob.send("@alice", "lunch?")?;
+    service.next()?;
+    phone.run(&["wakeups", "on", &format!("http://{}/201", service.addr)])?.done()?;
+    while service.next()?.0 != "/201" {}
+    Ok(())
+}

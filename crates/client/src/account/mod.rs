@@ -442,7 +442,10 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
             people::tell(Request::SetStance { account, stance, turn })
         }
         Command::PushKey => people::push_key(),
-        Command::Subscribe(new) => people::tell(Request::Subscribe(new)),
+        Command::Subscribe(new) => {
+            env.cx.db.put(crate::storage::Table::Subscribed.key(), &());
+            people::tell(Request::Subscribe(new))
+        }
         Command::SetMuted { chats, turn } => people::tell(Request::SetMuted { chats, turn }),
         Command::StanceTurn => people::stance_turn(),
         Command::CountRemoved => done(Reply::Count(env.journal()?.out_devices().len() as u64)),

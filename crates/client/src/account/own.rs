@@ -366,10 +366,12 @@ impl Own {
         }
         let keys = self.keys();
         let nodes_version = self.profile.nodes_version;
+        let background = cx.foreground.sign_in(&cx.db, cx.config.background);
         self.ask(
             cx,
             Request::SignIn(SignIn {
                 nodes_version,
+                background,
                 ..SignIn::new(account, keys.signing(), &binding)
             }),
         );

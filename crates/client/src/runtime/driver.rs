@@ -43,6 +43,7 @@ pub(super) enum TimeLimit {
 pub(super) enum Control {
     Command(Box<Command>, TimeLimit, Answer<Reply>),
     Online(bool),
+    Background(bool),
     #[cfg(feature = "testing")]
     Shape(Shaping),
     #[cfg(feature = "testing")]
@@ -225,6 +226,7 @@ impl Driver {
                 self.device.command(now_ms, id, *command, timeout_ms);
             }
             Control::Online(online) => self.device.set_online(now_ms, online),
+            Control::Background(background) => self.device.set_background(now_ms, background),
             #[cfg(feature = "testing")]
             Control::Shape(shaping) => self.shaper.shaping = shaping,
             #[cfg(feature = "testing")]

@@ -307,6 +307,11 @@ impl Client {
         self.control(Control::Online(online));
     }
 
+    /// Sets [`Config::background`](crate::Config::background).
+    pub fn set_background(&self, background: bool) {
+        self.control(Control::Background(background));
+    }
+
     /// Stops the device and waits until its storage is released. Open commands end as
     /// [`Error::Closed`].
     pub async fn close(&self) {

@@ -108,6 +108,8 @@ pub(crate) enum Table {
     GivenUp = 171,
     /// One row or none: the facts whose secrets the cluster lacked when they were fetched.
     BareFacts = 172,
+    /// One row or none: the device has at some time subscribed to wake-ups.
+    Subscribed = 177,
 }
 
 impl Table {
@@ -127,6 +129,7 @@ impl Table {
                 | Self::Unanswered
                 | Self::Ballots
                 | Self::GivenUp
+                | Self::Subscribed
         );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }

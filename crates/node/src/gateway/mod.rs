@@ -178,7 +178,7 @@ impl Gateway {
         if let Some(user) = self.sessions.user(conn) {
             self.lanes.forget(conn, user);
         }
-        self.tell_of_leaving(cx, conn);
+        self.set_foreground(cx, conn, false);
         self.sessions.set_user(conn, None, cx.links);
         self.doubted.remove(&conn);
         self.withheld.forget(conn);

@@ -60,6 +60,8 @@ pub(crate) struct User {
     /// Whether it has been told to wait for its turn to catch up. That turn brings all that is saved
     /// meanwhile, for less than pushes would cost.
     pub is_in_line: bool,
+    /// Whether the device shows what it gets here, so that it is not woken.
+    pub is_foreground: bool,
     /// The node that it was last told leads its account's shard.
     pub home: Option<NodeId>,
 }

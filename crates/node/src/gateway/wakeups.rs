@@ -1,4 +1,5 @@
 //! Tells the leaders of accounts' shards which devices are connected, so that those are not woken.
+//! Only a connection in the foreground counts, which is one whose messages are shown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,19 +39,18 @@ impl Gateway {
         }
     }
 
-    /// To be called once a connection has a user.
-    pub(crate) fn tell_of_arrival(&mut self, cx: &mut Context, who: Caller) {
-        self.watchers.tell(cx, who, |shard| Word::Connected(shard, vec![who.device]));
-    }
-
-    /// To be called before a connection loses its user.
-    pub(crate) fn tell_of_leaving(&mut self, cx: &mut Context, conn: ConnId) {
-        if let Some(session) = self.sessions.by_conn.get(&conn)
-            && let Some(user) = &session.user
-            && self.sessions.of(&user.account).all(|it| it.0 == conn || it.1.key != user.key)
-        {
-            let who = Caller { account: user.account, device: DeviceId(user.key.0) };
-            let silent_ms = cx.now_ms.saturating_sub(session.last_call_ms);
+    /// A connection must leave the foreground before it loses its user.
+    pub(crate) fn set_foreground(&mut self, cx: &mut Context, conn: ConnId, is_on: bool) {
+        let Some(session) = self.sessions.by_conn.get_mut(&conn) else { return };
+        let Some(user) = session.user.as_mut().filter(|it| it.is_foreground != is_on) else {
+            return;
+        };
+        user.is_foreground = is_on;
+        let (who, key) = (Caller { account: user.account, device: DeviceId(user.key.0) }, user.key);
+        let silent_ms = cx.now_ms.saturating_sub(session.last_call_ms);
+        if is_on {
+            self.watchers.tell(cx, who, |shard| Word::Connected(shard, vec![who.device]));
+        } else if !self.sessions.of(&who.account).any(|(_, it)| it.key == key && it.is_foreground) {
             self.watchers.tell(cx, who, |_| Word::Left(who, silent_ms));
         }
     }
@@ -61,7 +61,8 @@ impl Gateway {
         };
         let new = &std::mem::take(&mut self.watchers.new) & &self.watchers.all;
         let mut devices = BTreeMap::from_iter(new.iter().map(|it| (it.0, Vec::new())));
-        for user in self.sessions.by_conn.values().filter_map(|it| it.user.as_ref()) {
+        let users = self.sessions.by_conn.values().filter_map(|it| it.user.as_ref());
+        for user in users.filter(|it| it.is_foreground) {
             if let Some(list) = devices.get_mut(&user.account.shard(shards)) {
                 list.push(DeviceId(user.key.0));
             }

@@ -168,6 +168,11 @@ impl World {
         self.with_device(who, |device, now_ms| device.set_online(now_ms, online));
     }
 
+    /// Sets whether a device shows no messages.
+    pub fn set_background(&mut self, who: Who, background: bool) {
+        self.with_device(who, |device, now_ms| device.set_background(now_ms, background));
+    }
+
     /// Starts a command, and lets no time pass.
     pub fn start(&mut self, who: Who, command: Command) -> Ticket {
         let (ticket, timeout_ms) = (Ticket(self.next_number()), self.timeout_ms);

@@ -270,3 +270,47 @@ fn an_endpoint_outside_the_list_is_refused() {
     let Err(error) = world.call(phone, Command::Subscribe(Some(new))) else { panic!() };
     assert!(error.to_string().contains("wakeups.hosts"), "{error}");
 }
+
+#[test]
+fn a_visit_that_shows_nothing_cancels_no_wakeup() {
+    let (mut world, phone, bob) = friends(11);
+    sleep(&mut world, phone);
+    world.say(bob, "@ada", "begins a gap");
+    assert_eq!(woken(&mut world, phone, 1_000).len(), 1);
+    world.say(bob, "@ada", "waits for its end");
+    world.set_background(phone, true);
+    world.set_online(phone, true);
+    world.say(phone, "@bob", "sent blindly");
+    assert_eq!(woken(&mut world, phone, 6_000).len(), 1);
+
+    world.say(bob, "@ada", "is shown in time");
+    world.set_background(phone, false);
+    assert_eq!(woken(&mut world, phone, 30_000), []);
+    world.set_background(phone, true);
+    assert_eq!(woken(&mut world, phone, 30_000), []);
+    world.say(bob, "@ada", "is pushed, and shown to no one");
+    assert_eq!(woken(&mut world, phone, 1_000).len(), 1);
+}
+
+#[test]
+fn a_visit_that_ends_before_the_message_has_come_cancels_no_wakeup() {
+    let mut ends = [0; 2];
+    for visit_ms in (0..60).chain([1_000]) {
+        let (mut world, phone, bob) = friends(12);
+        sleep(&mut world, phone);
+        world.say(bob, "@ada", "begins a gap");
+        assert_eq!(woken(&mut world, phone, 1_000).len(), 1);
+        world.say(bob, "@ada", "waits");
+        world.run_for(500);
+        world.set_online(phone, true);
+        world.run_for(visit_ms);
+        world.set_online(phone, false);
+        let read = ChatCommand::History { chat: "@bob".parse().unwrap(), after: 0, limit: 9 };
+        let ChatReply::Messages(all) = world.chat(phone, read) else { panic!() };
+        let has_come = all.iter().any(|it| it.content.text() == Some("waits"));
+        let is_woken = !woken(&mut world, phone, 10_000).is_empty();
+        assert!(has_come || is_woken, "after {visit_ms} ms");
+        ends[usize::from(is_woken)] += 1;
+    }
+    assert!(ends[0] > 0 && ends[1] > 0, "{ends:?}");
+}

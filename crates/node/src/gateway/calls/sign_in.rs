@@ -32,7 +32,7 @@ fn session(result: StepResult) -> Result<store::Session, Failure> {
 
 impl Gateway {
     pub(super) fn sign_in(&mut self, cx: &mut Context, caller: Caller, proof: SignIn, shards: u16) {
-        let SignIn { account, key, nodes_version, .. } = proof;
+        let SignIn { account, key, nodes_version, background, .. } = proof;
         let user = User {
             account,
             key,
@@ -47,15 +47,16 @@ impl Gateway {
             checking_epoch: false,
             expects_pushes: false,
             is_in_line: false,
+            is_foreground: false,
             home: None,
         };
         self.sessions.by_conn.entry(caller.conn).and_modify(|session| session.watches = None);
         self.advise(cx, caller.conn);
         self.withheld.forget(caller.conn);
-        self.tell_of_leaving(cx, caller.conn);
+        self.set_foreground(cx, caller.conn, false);
         // Presence goes first, so that a removal after the answer is pushed here.
         self.sessions.set_user(caller.conn, Some(user), cx.links);
-        self.tell_of_arrival(cx, store::Caller { account, device: DeviceId(key.0) });
+        self.set_foreground(cx, caller.conn, background != Some(true));
         let query = Query::SignIn { account, key };
         let waiter = Waiter::SignIn { caller, nodes_version };
         // A barrier takes fewer packets than a round, unless the round is going anyway.
@@ -88,7 +89,7 @@ impl Gateway {
                 self.resume_as_checked(cx, conn, current);
             }
             Err(failure) => {
-                self.tell_of_leaving(cx, conn);
+                self.set_foreground(cx, conn, false);
                 self.sessions.set_user(conn, None, cx.links);
                 self.answer(cx, caller, Err(failure.clone()));
                 if !matches!(failure, Failure::Denied(_)) {

@@ -89,7 +89,7 @@ impl Gateway {
 
     fn work_for(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         caller: Caller,
         request: Request,
         hash: Hash,
@@ -106,6 +106,10 @@ impl Gateway {
         let done = Start::Plan(Ok(Plan::Answer(Answer::Done)));
         Ok(match request {
             Request::Ping => done,
+            Request::Foreground(is_on) => {
+                self.set_foreground(cx, caller.conn, is_on);
+                done
+            }
             Request::Unknown(request) => {
                 let answer = lanternpost_wire::next::answer(&request).ok_or(Denial::Unsupported)?;
                 match (self.member(caller), answer) {

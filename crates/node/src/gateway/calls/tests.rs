@@ -91,6 +91,7 @@ fn connect(
         checking_epoch: false,
         expects_pushes: true,
         is_in_line: false,
+        is_foreground: false,
         home: None,
     };
     gateway.connected(cx, conn);
