@@ -129,7 +129,7 @@ pub enum Command {
         /// @name, or a group's name or id
         chat: String,
     },
-    /// Stop notifications from a conversation, on all your devices
+    /// Stop notifications from a conversation, except for mentions of you, on all your devices
     Mute {
         /// @name, or a group's name or id
         chat: String,
@@ -149,7 +149,7 @@ pub enum Command {
         /// @name, or a group's name or id
         chat: String,
     },
-    /// Put a conversation away until its next message, or for good if it is muted
+    /// Put a conversation away until its next message, or until you are mentioned if it is muted
     Archive {
         /// @name, or a group's name or id
         chat: String,

@@ -17,11 +17,17 @@ use crate::{App, Flags, Line, Out, Outcome, Progress, invalid};
 const TOLD: &[u8] = b"mutes told";
 
 impl Flags {
-    /// A new message brings a conversation out of the archive, unless it is muted.
-    pub(crate) fn of(chat: ChatId, last_at_ms: u64, settings: &Settings) -> Self {
+    /// A new message brings a conversation out of the archive. If it is muted, only an unread mention does.
+    pub(crate) fn of(
+        chat: ChatId,
+        last_at_ms: u64,
+        mentioned_ms: u64,
+        settings: &Settings,
+    ) -> Self {
         let since_ms = |flag| settings.flagged_ms(flag, chat);
         let [muted, pinned] = [Flag::Muted, Flag::Pinned].map(|it| since_ms(it).is_some());
-        let archived = since_ms(Flag::Archived).is_some_and(|ms| muted || last_at_ms <= ms);
+        let news_ms = if muted { mentioned_ms } else { last_at_ms };
+        let archived = since_ms(Flag::Archived).is_some_and(|ms| news_ms <= ms);
         Self { muted, pinned, archived }
     }
 }

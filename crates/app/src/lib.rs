@@ -100,7 +100,7 @@ pub use crate::protection::{Protection, passphrase_key};
 pub use crate::sending::Input;
 use crate::short_id::by_part;
 pub use crate::unsent::Queued;
-pub use crate::wakeups::Notification;
+pub use crate::wakeups::{Mentioned, Notification};
 
 /// An open home. Clones share it.
 #[derive(Clone)]

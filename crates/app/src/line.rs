@@ -388,6 +388,8 @@ pub struct Shown {
     pub at_ms: u64,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub edited: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub mentions_me: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reply_to: Option<Quote>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -481,6 +483,9 @@ pub struct Chat {
     pub request: bool,
     pub unread: usize,
     pub first_unread: Option<u64>,
+    /// The latest unread message that mentions this account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mention: Option<Quote>,
     pub last: Option<Quote>,
     pub last_at_ms: u64,
     #[serde(flatten)]

@@ -9,9 +9,9 @@ use lanternpost_identity::AccountId;
 use lanternpost_platform::{Instant, sleep, timeout};
 
 use crate::device::{Device, ask_chat};
-use crate::index::{Index, ReadMarks, Seen, Walk};
+use crate::index::{Index, Seen, Walk};
 use crate::names::{Circle, Welcome};
-use crate::unread::unread;
+use crate::unread::{Unread, unread};
 use crate::{App, Chat, Event, Flags, History, Line, Out, Outcome};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
@@ -218,7 +218,7 @@ impl App {
         let start = seqs.start;
         // The page, which does not sync here, says for itself what it has shown.
         if let Some(last) = print(&mut index, chat, seqs, most, out).await?.filter(|_| self.syncs)
-            && let (_, Some(first)) = unread(&index, chat, &self.read_marks(&info).await?).await?
+            && let Some(first) = unread(&index, chat, &self.read_marks(&info).await?).await?.first
         {
             let from = if start <= first { 0 } else { start };
             self.note_printed(chat, (from, Seen::of(&received, last))).await.ok();
@@ -276,8 +276,10 @@ impl App {
             let request = welcome <= Welcome::Request && !info.has_quit;
             let own = !info.group && info.members.len() == 1;
             let marks = settings.read_marks(&info).and(unsaved.get(&info.chat));
-            let mut chat = summarise(index, me, info, &marks, request).await?;
-            chat.flags = Flags::of(chat.chat, chat.last_at_ms, settings);
+            let unread = unread(index, info.chat, &marks).await?;
+            let mentioned_ms = unread.mention.as_ref().map_or(0, |(at_ms, _)| *at_ms);
+            let mut chat = summarise(index, me, info, unread, request).await?;
+            chat.flags = Flags::of(chat.chat, chat.last_at_ms, mentioned_ms, settings);
             if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
                 chats.push(chat);
             }
@@ -293,7 +295,7 @@ async fn summarise(
     index: &Index,
     me: AccountId,
     info: ChatInfo,
-    marks: &ReadMarks,
+    Unread { count, first, mention }: Unread,
     request: bool,
 ) -> Result<Chat, Error> {
     let ChatInfo { chat, mut title, group, mut members, left, last_at_ms, .. } = info;
@@ -303,7 +305,6 @@ async fn summarise(
             title = format!("@{}", member.name);
         }
     }
-    let ((unread, first_unread), last) = (unread(index, chat, marks).await?, None);
     let mut summary = Chat {
         chat,
         title,
@@ -311,9 +312,10 @@ async fn summarise(
         members,
         left,
         request,
-        unread,
-        first_unread,
-        last,
+        unread: count,
+        first_unread: first,
+        mention: mention.map(|(_, quote)| quote),
+        last: None,
         last_at_ms,
         flags: Flags::default(),
     };

@@ -685,7 +685,7 @@ impl<'a> Reader<'a> {
         if message.content == Content::Unreadable {
             // If its key has been repaired since, the text comes at a later position.
             shown.body = Body::Event(Placeholder::Unreadable);
-            (shown.reply_to, shown.file) = (None, None);
+            (shown.reply_to, shown.file, shown.mentions_me) = (None, None, false);
         }
         (shown.position, shown.title) = (position, Some(self.title(chat).await?));
         Ok(Some(shown.into()))

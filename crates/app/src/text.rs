@@ -293,6 +293,7 @@ impl Display for Shown {
         title.iter().try_for_each(|title| write!(f, " in {}", Quoted(title)))?;
         self.reply_to.iter().try_for_each(|quote| write!(f, " (re {})", Short(quote.id)))?;
         f.write_str(if self.edited { " (edited)" } else { "" })?;
+        f.write_str(if self.mentions_me { " (mentions you)" } else { "" })?;
         match &self.body {
             Body::Text(text) => Says(&self.file, text).fmt(f),
             Body::Event(placeholder) => write!(f, " {placeholder}"),
@@ -326,6 +327,7 @@ impl Display for Chat {
         f.write_str(if self.flags.pinned { "  pinned" } else { "" })?;
         f.write_str(if self.flags.muted { "  muted" } else { "" })?;
         f.write_str(if self.flags.archived { "  archived" } else { "" })?;
+        f.write_str(if self.mention.is_some() { "  mentions you" } else { "" })?;
         match self.unread {
             0 => Ok(()),
             crate::unread::MAX_UNREAD => write!(f, "  {}+ unread", self.unread - 1),
@@ -469,6 +471,7 @@ mod tests {
             seq: 1,
             at_ms: 0,
             edited,
+            mentions_me: false,
             reply_to,
             reactions,
             position,
@@ -489,6 +492,7 @@ mod tests {
             request,
             unread,
             first_unread,
+            mention: None,
             last,
             last_at_ms,
         };

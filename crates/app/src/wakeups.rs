@@ -41,31 +41,63 @@ pub struct Notification {
     pub chat: Option<ChatId>,
     /// Whether it is about the account's devices.
     pub alert: bool,
+    /// Whom the message mentions, if that is why it has come through a mute.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mentions: Option<Mentioned>,
+}
+
+/// Whom a message in a muted group mentions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mentioned {
+    /// This account.
+    Me,
+    /// Only others, so the user is not to be disturbed.
+    Others,
+    /// The device can't tell without connecting.
+    Unknown,
 }
 
 impl Notification {
     /// For the plaintext of a push message. It names no conversation that `keys` lack.
     pub fn of(plaintext: &[u8], keys: &PreviewKeys) -> Self {
-        let plain = |body: &str, alert| Self {
-            title: "Lanternpost".into(),
-            body: body.into(),
-            chat: None,
-            alert,
+        let (chat, entry, is_muted, is_late) = match Wakeup::parse(plaintext) {
+            Some(Wakeup::Messages { chat, entry }) => (chat, entry, false, false),
+            Some(Wakeup::Mention { chat, entry, is_late }) => (chat, entry, true, is_late),
+            Some(Wakeup::Alert) => {
+                return Self { body: ALERT.into(), alert: true, ..Self::plain(None) };
+            }
+            None => return Self { body: "Something new has come.".into(), ..Self::plain(None) },
         };
-        let (chat, entry) = match Wakeup::parse(plaintext) {
-            Some(Wakeup::Messages { chat, entry }) => (chat, entry),
-            Some(Wakeup::Alert) => return plain(ALERT, true),
-            None => return plain("Something new has come.", false),
-        };
-        let unread = plain("New message", false);
-        let Some(Preview { title, is_group, message }) = keys.open(chat, entry.as_deref()) else {
-            return unread;
-        };
-        let body = message.and_then(|(from, content)| {
+        let preview = keys.open(chat, entry.as_deref());
+        let plain = Self::plain(is_muted.then_some(match &preview {
+            Some(Preview { mentions_me: true, .. }) => Mentioned::Me,
+            Some(Preview { message: Some(_), .. }) => Mentioned::Others,
+            _ => Mentioned::Unknown,
+        }));
+        let preview = preview.filter(|_| plain.mentions != Some(Mentioned::Others));
+        let Some(Preview { title, is_group, message, .. }) = preview else { return plain };
+        let body = message.filter(|_| !is_late).and_then(|(from, content)| {
             let text = String::from_iter(content.text()?.chars().take(BODY_CHARS));
             Some(if is_group { format!("{from}: {text}") } else { text })
         });
-        Self { title, body: body.unwrap_or(unread.body), chat: Some(chat), alert: false }
+        Self { title, body: body.unwrap_or(plain.body), chat: Some(chat), ..plain }
+    }
+
+    /// The same, with no names and no text.
+    #[must_use]
+    pub fn without_preview(self) -> Self {
+        if self.chat.is_some() { Self::plain(self.mentions) } else { self }
+    }
+
+    fn plain(mentions: Option<Mentioned>) -> Self {
+        let body = match mentions {
+            None => "New message",
+            Some(Mentioned::Me) => "You were mentioned",
+            Some(Mentioned::Others) => "New messages in a muted group",
+            Some(Mentioned::Unknown) => "You may have been mentioned",
+        };
+        Self { title: "Lanternpost".into(), body: body.into(), chat: None, alert: false, mentions }
     }
 }
 
@@ -80,13 +112,23 @@ impl PushKeys {
 impl App {
     /// The keys for [`Notification::of`]. Requests have none, so that a stranger can't put words on the screen.
     pub async fn preview_keys(&self) -> Result<PreviewKeys, Error> {
+        self.keys_for_wakeups(MAX_PREVIEWED_CHATS).await
+    }
+
+    /// Only those of the [preview keys](Self::preview_keys) that tell whom a muted group mentions.
+    pub async fn mention_keys(&self) -> Result<PreviewKeys, Error> {
+        self.keys_for_wakeups(0).await
+    }
+
+    async fn keys_for_wakeups(&self, most_unmuted: usize) -> Result<PreviewKeys, Error> {
         let (settings, infos) = (self.settings().await?, self.chat_infos().await?);
         let circle = Circle::new(self.me().await?.account, &settings, &infos);
         let welcome =
             infos.iter().filter(|it| !it.left && circle.welcome_by_host(it) > Welcome::Request);
-        let heard =
-            welcome.map(|it| it.chat).filter(|it| settings.flagged_ms(Flag::Muted, *it).is_none());
-        let chats = heard.take(MAX_PREVIEWED_CHATS).collect();
+        let (muted, heard): (Vec<_>, Vec<_>) =
+            welcome.partition(|it| settings.flagged_ms(Flag::Muted, it.chat).is_some());
+        let muted = muted.into_iter().filter(|it| it.group).take(MAX_PREVIEWED_CHATS);
+        let chats = heard.into_iter().take(most_unmuted).chain(muted).map(|it| it.chat).collect();
         ask_chat!(self.device, ChatCommand::PreviewKeys(chats) => PreviewKeys).await
     }
 

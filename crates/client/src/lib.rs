@@ -18,6 +18,7 @@ mod error;
 mod files;
 mod foreground;
 mod freshness;
+mod mention;
 mod migrate;
 mod pool;
 mod receipts;
@@ -41,6 +42,7 @@ pub use files::*;
 pub use lanternpost_crypto::Secret;
 pub use lanternpost_identity::{AccountId, DeviceId, ProposalId};
 pub use lanternpost_wire::{ClusterFile, Subscription, Wakeup};
+pub use mention::mentions;
 pub use pool::JournalPool;
 pub use runtime::{ByteStream, Client, Opening, Options, Pending, StorageOptions, Transport};
 #[cfg(feature = "testing")]

@@ -2,6 +2,7 @@
 
 import { Failed } from "./api.js";
 import { button, dialog, fill, form, h } from "./dom.js";
+import { nameOffers } from "./mentions.js";
 import { canWriteIn } from "./model.js";
 import { isTouch } from "./touch.js";
 import { drafts, keepDraft, NO_DRAFT, sendDraft, takeBack } from "./unsent.js";
@@ -46,7 +47,8 @@ export function composer(name, onSend, textOf) {
   const context = h("div", "context");
   const send = h("button", "primary", "Send");
   const clear = button("Discard the draft", () => change(NO_DRAFT));
-  const node = h("form", "composer", context, box, send, clear);
+  const offers = nameOffers(name, box);
+  const node = h("form", "composer", offers.node, context, box, send, clear);
   const draft = () => drafts.get(name) ?? NO_DRAFT;
 
   let drawn = "";
@@ -120,6 +122,7 @@ export function composer(name, onSend, textOf) {
     if (box.readOnly || box.value.trim() === "") return;
     const { edit } = draft();
     sendDraft(name);
+    offers.close();
     box.focus();
     if (!edit) onSend();
   };

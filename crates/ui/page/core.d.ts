@@ -21,6 +21,7 @@ export class Device {
      * What `notification` needs for previews, encrypted. Nothing if the caller `has_last` and that still holds.
      */
     preview_keys(has_last: boolean): Promise<Uint8Array | undefined>;
+    mention_keys(has_last: boolean): Promise<Uint8Array | undefined>;
     /**
      * Drops the connections, and dials at once.
      */

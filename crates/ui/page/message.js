@@ -4,6 +4,7 @@ import { save, sendReaction } from "./api.js";
 import { ask, button, dialog, h, shortcut, spoken, toast } from "./dom.js";
 import { fileNode } from "./file.js";
 import { forward } from "./forward.js";
+import { withMentions } from "./mentions.js";
 import { model } from "./model.js";
 import { isSameEmoji, linked } from "./text.js";
 import { clock, day } from "./time.js";
@@ -177,15 +178,17 @@ export function messageNode(row, actions) {
   const quoted = quote && quoteNode(quote);
   if (quoted && quote.from) quoted.onclick = () => actions.jump(quote.seq);
   const saved = mine && h("span", { title: "Saved", ariaLabel: "Saved", role: "img" }, " ✓");
+  const words = linked(text ?? "").flatMap((part) => withMentions(part, message.chat));
   const bubble = h(
     "div",
-    "bubble",
+    message.mentions_me ? "bubble mentions-me" : "bubble",
     opens && !mine ? h("b", "from", from) : spoken(mine ? "You" : from),
+    message.mentions_me && spoken("mentions you"),
     quoted,
     fileNode(message),
     event
       ? h("i", "text muted", PLACEHOLDERS[event])
-      : h("span", { className: "text", dir: "auto" }, ...linked(text ?? "")),
+      : h("span", { className: "text", dir: "auto" }, ...words),
     h("small", "meta", message.edited && "edited ", h("time", "", time), saved),
     h("div", "actions", ...offered.map(([label, , act]) => button(label, act, "quiet"))),
   );

@@ -28,6 +28,7 @@ export const wakeupsState = h("p", "muted", OFF);
 /** @param {boolean} isPressed */
 async function tellOfSwitch(isPressed) {
   hasTold = true;
+  await keepPreviewKeys().catch(console.warn);
   let state = "You are notified even while the app is closed.";
   await navigator.locks
     .request("wakeups", () => setWakeups(isOn()))
@@ -68,7 +69,21 @@ const wantsPreviews = () => localStorage.getItem(PREVIEWS) === model.me.device;
 /** A browser writes a service worker's notifications into its profile, where no page can erase them. */
 const showsPreviews = () => !inBrowser || (wantsPreviews() && browser().isUnprotected());
 
-const keepPreviewKeys = () => browser().ask({ kind: "previews", isOn: showsPreviews() });
+/** @returns {import("./tabs.js").KeysFor} */
+function keysFor() {
+  if (showsPreviews()) return "previews";
+  const hasMuted = model.chats.some((chat) => chat.muted && chat.group);
+  return isOn() && hasMuted && browser().isUnprotected() ? "mentions" : "";
+}
+
+/** What this tab last had keys kept for. */
+let keptFor = "";
+
+function keepPreviewKeys() {
+  const purpose = keysFor();
+  keptFor = purpose;
+  return browser().ask({ kind: "previews", purpose });
+}
 
 /** Any change of a chat may have changed its key. */
 const renewPreviewKeys = coalesce(async () => {
@@ -143,9 +158,11 @@ function show(title, body, tag, link) {
  * @param {Chat[]} before
  */
 export function notify(before) {
+  /** @type {(chat: Chat) => Chat} Of a muted chat, only a mention counts. */
+  const heard = (chat) => (chat.muted ? { ...chat, last: chat.mention ?? null } : chat);
   const earlier = new Map(before.map((chat) => [chat.chat, chat]));
-  const unread = model.chats.filter((chat) => chat.unread > 0 && !chat.request && !chat.muted);
-  if (inBrowser && showsPreviews()) renewPreviewKeys();
+  const unread = model.chats.filter((chat) => chat.unread > 0 && !chat.request).map(heard);
+  if (inBrowser && (keysFor() || keptFor)) renewPreviewKeys();
   for (const [chat, { close, of }] of shown) {
     const last = unread.find((it) => it.chat === chat)?.last;
     if (last?.id === of.id && last.excerpt === of.excerpt) continue;

@@ -23,7 +23,7 @@ import { when } from "./time.js";
 import { drafts, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Chat} Chat */
-/** @typedef {{href: string, title: string, group: boolean, line: string, time: string, badge: string, open: boolean, flag: string}} Entry */
+/** @typedef {{href: string, title: string, group: boolean, line: string, time: string, badge: string, open: boolean, flag: string, mentioned: boolean}} Entry */
 
 const RESULTS = 50;
 const FLAGS = {
@@ -35,10 +35,17 @@ const FLAGS = {
 };
 
 /** @param {Entry} entry */
-function entryNode({ href, title, group, line, time, badge, open, flag }) {
+function entryNode({ href, title, group, line, time, badge, open, flag, mentioned }) {
   const top = h("span", "line", h("bdi", "title", title), time && h("time", "", time));
   const preview = h("span", "preview", flag && h("b", "danger", `${flag}: `), h("bdi", "", line));
-  const bottom = h("span", "line", preview, badge && h("span", "badge", badge, spoken(" unread")));
+  const sign = { className: "badge mentioned", role: "img", ariaLabel: "You are mentioned" };
+  const bottom = h(
+    "span",
+    "line",
+    preview,
+    mentioned && badge && h("span", sign, "@"),
+    badge && h("span", "badge", badge, spoken(" unread")),
+  );
   const props = { href, className: "entry", ariaCurrent: open ? "page" : null };
   const node = h("a", props, avatar(title, group), h("span", "lines", top, bottom));
   node.dataset.key = href;
@@ -74,6 +81,7 @@ function chatEntry({
   last_at_ms = 0,
   muted,
   pinned,
+  mention,
 }) {
   const name = group ? chat : title;
   const href = linkTo(chat || name);
@@ -84,7 +92,8 @@ function chatEntry({
   const open = model.open === name;
   const marks = [pinned && "pinned", muted && "muted", last_at_ms > 0 && when(last_at_ms)];
   const time = marks.filter(Boolean).join(" · ");
-  const entry = { href, title, group, line, time, badge, open, flag: "" };
+  const mentioned = Boolean(mention) && !request;
+  const entry = { href, title, group, line, time, badge, open, flag: "", mentioned };
   return { ...entry, ...unfinished(name, open) };
 }
 
@@ -181,7 +190,8 @@ export function sidebar() {
         (words ? "Nothing found." : "No chats yet."),
     );
     const unread = model.chats.reduce(
-      (sum, chat) => sum + (chat.request || chat.muted ? 0 : chat.unread),
+      (sum, chat) =>
+        sum + (chat.request ? 0 : chat.muted ? Number(Boolean(chat.mention)) : chat.unread),
       0,
     );
     document.title = unread ? `(${unread}) Lanternpost` : "Lanternpost";

@@ -39,7 +39,7 @@ scope.addEventListener("message", (event) => {
 
 /**
  * @param {PushEvent} event
- * @returns {Promise<{title: string, body: string, chat?: string, alert?: boolean}>}
+ * @returns {Promise<{title: string, body: string, chat?: string, alert?: boolean, mentions?: string}>}
  */
 async function notificationOf({ data }) {
   const path = "/core.wasm.gz";
@@ -55,8 +55,19 @@ scope.addEventListener("push", (event) => {
     const made = await notificationOf(event).catch(() => undefined);
     const { title = "Lanternpost", body = "Something new has come.", chat, alert } = made ?? {};
     const data = alert ? "#/devices" : `#/${chat ? `chat/${chat}` : ""}`;
-    const [tag, icon] = [`${alert ? "alert" : "wakeup"} ${data}`, "/icon-192.png"];
-    const options = { body, tag, icon, data, renotify: true, requireInteraction: alert };
+    const whom = made?.mentions;
+    const tag = [alert ? "alert" : "wakeup", data, whom].filter(Boolean).join(" ");
+    // From a muted group, a mention of others makes no sound, and those in doubt make only one.
+    const [silent, renotify] = [whom === "others" || null, !whom || whom === "me"];
+    const options = {
+      body,
+      tag,
+      icon: "/icon-192.png",
+      data,
+      silent,
+      renotify,
+      requireInteraction: alert,
+    };
     await navigator.locks.request("notifications", () =>
       scope.registration.showNotification(title, options),
     );

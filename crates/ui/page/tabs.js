@@ -1,5 +1,6 @@
 // The device in this browser. One tab at a time runs its worker, and every tab sends that its commands.
 
+/** @typedef {"previews" | "mentions" | ""} KeysFor What the service worker is left keys for. */
 /**
  * @typedef {object} State What a worker tells all tabs.
  * @property {string} worker
@@ -10,7 +11,7 @@
  * @typedef {{kind: "run", command: string, asText: boolean}
  *   | {kind: "file", order: string, bytes: Uint8Array}
  *   | {kind: "leave", commands: string}
- *   | {kind: "previews", isOn: boolean}
+ *   | {kind: "previews", purpose: KeysFor}
  *   | {kind: "unlock", passphrase: string}
  *   | {kind: "protect", passphrase?: string}
  *   | {kind: "erase"} | {kind: "cancel"} | {kind: "reconnect"}} Order

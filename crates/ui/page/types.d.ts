@@ -47,6 +47,7 @@ export interface Message {
   event?: "deleted" | "unreadable" | "share";
   file?: ShownFile;
   edited?: boolean;
+  mentions_me?: boolean;
   excerpt?: string;
   reply_to?: Quote;
   reactions?: { from: string; emoji: string }[];
@@ -61,6 +62,8 @@ export interface Chat {
   request: boolean;
   unread: number;
   first_unread: number | null;
+  /** The latest unread message that mentions the user. */
+  mention?: Quote;
   last: Quote | null;
   last_at_ms: number;
   muted?: boolean;

@@ -50,18 +50,20 @@ async function finish(work) {
   postMessage(state);
 }
 
-/** Whether the file has the device's latest preview keys, once the work on it has ended. */
-let previews = Promise.resolve(false);
+/** What the file has the device's latest keys for, once the work on it has ended. */
+let previews = Promise.resolve("");
 
-/** @param {boolean} isOn */
-function keepPreviewKeys(isOn) {
-  const keep = async (/** @type {boolean} */ hasLast) => {
-    const sealed = isOn && state.phase === "open" && (await device?.preview_keys(hasLast));
+/** @param {import("./tabs.js").KeysFor} purpose */
+function keepPreviewKeys(purpose) {
+  const keep = async (/** @type {string} */ last) => {
+    const keys = purpose === "previews" ? "preview_keys" : "mention_keys";
+    // Previews must end even if no new keys can be had.
+    if (!purpose || (last === "previews" && purpose !== last)) await erasePreviewKeys();
+    const sealed = purpose && state.phase === "open" && (await device?.[keys](last === purpose));
     if (sealed) await writePreviewKeys(sealed);
-    if (!isOn) await erasePreviewKeys();
-    return isOn;
+    return purpose;
   };
-  previews = previews.then(keep, () => keep(false));
+  previews = previews.then(keep, () => keep(""));
   return previews;
 }
 
@@ -97,7 +99,7 @@ function serve({ tab, id, isRepeat, order }) {
   if (order.kind === "cancel") forget();
   else if (order.kind === "reconnect") device?.reconnect();
   else if (order.kind === "leave") device?.leave(order.commands);
-  else if (order.kind === "previews") answer(() => keepPreviewKeys(order.isOn));
+  else if (order.kind === "previews") answer(() => keepPreviewKeys(order.purpose));
   else if (order.kind === "run") {
     const started = device?.run(order.command, order.asText, isRepeat, (text, isLast) => {
       replies.postMessage({ id, text, isLast });
@@ -118,14 +120,14 @@ function serve({ tab, id, isRepeat, order }) {
   } else if (order.kind === "protect") {
     const protect = async () =>
       announce({ key: await store?.protect(state.key, order.passphrase) });
-    finish(() => answer(() => keepPreviewKeys(false).then(protect)));
+    finish(() => answer(() => keepPreviewKeys("").then(protect)));
   } else {
     const erase = async () =>
       store
         ?.erase()
         .then(removeAllPieces)
         .then(() => announce({ phase: "erased" }));
-    finish(() => answer(() => keepPreviewKeys(false).then(erase)));
+    finish(() => answer(() => keepPreviewKeys("").then(erase)));
   }
 }
 

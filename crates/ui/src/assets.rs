@@ -37,6 +37,7 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "lock.js",
     "main.js",
     "manifest.json",
+    "mentions.js",
     "message.js",
     "model.js",
     "module.js",

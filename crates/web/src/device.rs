@@ -15,6 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use wasm_bindgen::prelude::*;
 
 use crate::spool::PrivateFiles;
+use crate::wakeup::{ONLY_MENTIONS, PREVIEWS, seal};
 
 /// How long a device that is to stop waits for the changes that are under way.
 const GRACE: Duration = Duration::from_secs(5);
@@ -119,11 +120,24 @@ impl Device {
 
     /// What `notification` needs for previews, encrypted. Nothing if the caller `has_last` and that still holds.
     pub async fn preview_keys(&self, has_last: bool) -> Result<Option<Vec<u8>>, JsError> {
-        let keys = self.app.preview_keys().await?;
+        self.seal_if_new(self.app.preview_keys().await?, PREVIEWS, has_last).await
+    }
+
+    /// As `preview_keys`, for a user who wants no previews. They only tell whom a muted group mentions.
+    pub async fn mention_keys(&self, has_last: bool) -> Result<Option<Vec<u8>>, JsError> {
+        self.seal_if_new(self.app.mention_keys().await?, ONLY_MENTIONS, has_last).await
+    }
+
+    async fn seal_if_new(
+        &self,
+        keys: PreviewKeys,
+        purpose: &[u8],
+        has_last: bool,
+    ) -> Result<Option<Vec<u8>>, JsError> {
         if self.last_preview_keys.replace(keys.clone()) == keys && has_last {
             return Ok(None);
         }
-        crate::wakeup::seal(&keys).await
+        seal(&keys, purpose).await
     }
 
     /// Drops the connections, and dials at once.

@@ -469,7 +469,8 @@ pub struct Append {
     /// Beside a message, the number of the run that chose its hints. `None` is not checked.
     #[n(5)]
     pub run: Option<u64>,
-    /// `Some(true)` beside a message that is to wake no one, such as a reaction.
+    /// `Some(true)` beside a message that is to wake no one, such as a reaction. `Some(false)` beside
+    /// one that mentions someone, which goes to sleeping devices even if they have muted the group.
     #[n(8)]
     #[serde(skip)]
     pub is_quiet: Option<bool>,

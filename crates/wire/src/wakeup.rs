@@ -54,6 +54,19 @@ pub enum Wakeup {
     /// A device of the account has been removed or barred, or its recovery shares have been replaced.
     #[n(1)]
     Alert,
+    /// A message in a muted group mentions someone. Only a device can tell whom.
+    #[n(2)]
+    Mention {
+        /// The group.
+        #[n(0)]
+        chat: ChatId,
+        /// Its encoded [`Entry`](crate::Entry), unless it is long or this stands for several.
+        #[cbor(n(1), with = "cbor::bytes")]
+        entry: Option<Bytes>,
+        /// Whether it has waited, and so may have been edited or deleted.
+        #[n(2)]
+        is_late: bool,
+    },
 }
 
 impl Wakeup {

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternpost_client::{ChatCommand, ChatId, Content, Error, Message, MessageId};
+use lanternpost_client::{ChatCommand, ChatId, Content, Error, Message, MessageId, mentions};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::ERA_SHIFT;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,7 @@ const MAX_PAGES_AT_ONCE: usize = 32;
 pub(crate) struct Index {
     device: Device,
     me: AccountId,
+    own_name: Arc<str>,
     row: Row,
     head: Arc<Head>,
     settings: Arc<Settings>,
@@ -94,7 +95,8 @@ impl App {
         index.refresh().await?;
         let index = shared.insert(index).clone();
         drop(shared);
-        Ok(Index { settings: self.settings().await?, ..index })
+        let own_name = self.me().await?.name.as_str().into();
+        Ok(Index { settings: self.settings().await?, own_name, ..index })
     }
 
     /// The settings that the device has stored so far.
@@ -131,10 +133,11 @@ impl Index {
                 table::clear(&device, prefix).await?;
             }
         }
-        let (settings, blocks, unsaved, recent) = Default::default();
+        let (own_name, settings, blocks, unsaved, recent) = Default::default();
         Ok(Self {
             device,
             me,
+            own_name,
             row,
             head: Arc::new(head),
             settings,
@@ -188,6 +191,10 @@ impl Index {
 
     pub(crate) fn is_own(&self, post: View<'_>) -> bool {
         post.author().account == self.me
+    }
+
+    pub(crate) fn mentions_me(&self, post: View<'_>) -> bool {
+        !self.is_own(post) && post.text().is_ok_and(|text| mentions(text, &self.own_name))
     }
 
     pub(crate) fn shares(&self) -> &Shares {
@@ -258,6 +265,7 @@ impl Index {
         let called = |who, name: &str| (!self.blocks(&who)).then(|| self.name_of(who, name));
         let mut shown = post.show(chat, called);
         shown.from = self.name_of(post.author().account, &shown.from);
+        shown.mentions_me = self.mentions_me(post);
         if let Some(quote) = &mut shown.reply_to {
             let to = Target { seq: quote.seq, id: quote.id };
             let to = self.locate(chat, post.at().seq, to).await?;

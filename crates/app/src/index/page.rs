@@ -242,6 +242,7 @@ impl<'a> View<'a> {
             seq: at.seq,
             at_ms: self.post.at_ms,
             edited: text.is_ok() && self.own_mark(MarkKind::Edit).is_some(),
+            mentions_me: false,
             reply_to: reply_to.map(Quote::from),
             reactions: reactions.collect(),
             position: None,

@@ -201,5 +201,9 @@ async fn a_read_mark_leaves_out_only_the_messages_that_wait_and_an_old_answer_st
     let count =
         async |seen| crate::unread::unread(&index, chat, &ReadMarks::default().and(seen)).await;
     let seen = Seen::of(&Received { up_to: u64::MAX, held: vec![(held, 6)] }, 9);
-    assert_eq!([count(None).await, count(Some(&seen)).await], [Ok((6, Some(3))), Ok((1, Some(7)))]);
+    let counts = [count(None).await, count(Some(&seen)).await];
+    assert_eq!(
+        counts.map(|it| it.map(|it| (it.count, it.first))),
+        [Ok((6, Some(3))), Ok((1, Some(7)))]
+    );
 }

@@ -130,3 +130,32 @@ fn a_command_that_shows_no_messages_cancels_no_wakeup() -> Result<()> {
     while service.next()?.0 != "/201" {}
     Ok(())
 }
+
+#[test]
+fn a_mention_gets_through_a_mute_and_out_of_the_archive_until_it_is_read() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, _, bob) = service.friends(201)?;
+    service.stage.sign_up("carol", "carol")?;
+    phone.run(&["group", "create", "hikers", "@bob", "@carol"])?.done()?;
+    for command in ["mute", "archive"] {
+        phone.run(&[command, "hikers"])?.done()?;
+    }
+    bob.run(&["accept", "hikers"])?.done()?;
+    let hikers = || {
+        let chats = phone.run(&["chats"])?.done()?.lines;
+        let it = chats.iter().find(|it| it["title"] == "hikers").context("no group")?;
+        anyhow::Ok((it["archived"] == true, it["mention"]["excerpt"].clone()))
+    };
+    bob.send("hikers", "boots, @carol?")?;
+    assert_eq!(service.notification(&phone)?["mentions"], "others");
+    assert_eq!(hikers()?, (true, Value::Null));
+    bob.send("hikers", "map, @Alice?")?;
+    assert_eq!(service.notification(&phone)?["mentions"], "me");
+    assert_eq!(hikers()?, (false, "map, @Alice?".into()));
+    let history = phone.run(&["history", "hikers"])?.done()?.lines;
+    let texts = history.iter().filter(|it| it["text"].is_string());
+    assert_eq!(Vec::from_iter(texts.map(|it| it["mentions_me"] == true)), [false, true]);
+    phone.run(&["read", "hikers"])?.done()?;
+    assert_eq!(hikers()?, (true, Value::Null));
+    Ok(())
+}

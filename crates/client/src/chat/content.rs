@@ -30,6 +30,11 @@ pub(crate) fn is_quiet(envelope: &[u8]) -> bool {
         || envelope.starts_with(&DISCLOSURE)
 }
 
+/// Whether a message's text has anyone's `@name`.
+pub(crate) fn has_mention(envelope: &[u8]) -> bool {
+    Content::decode(envelope).text().is_some_and(crate::mention::mentions_anyone)
+}
+
 /// An edit or a deletion from the command line or the page.
 pub(crate) struct Amendment {
     /// The store's place of the message that it changes.

@@ -1,7 +1,8 @@
 //! Which devices are woken, when, and with what.
 
 use lanternpost_client::{
-    ChatCommand, ChatId, ChatReply, Command, Content, MessageId, Stance, Subscription, Wakeup,
+    ChatCommand, ChatId, ChatReply, Command, Content, MessageId, PreviewKeys, Stance, Subscription,
+    Wakeup,
 };
 use lanternpost_node::WakeupFate;
 use lanternpost_sim::{Setup, Who, World};
@@ -313,4 +314,64 @@ fn a_visit_that_ends_before_the_message_has_come_cancels_no_wakeup() {
         ends[usize::from(is_woken)] += 1;
     }
     assert!(ends[0] > 0 && ends[1] > 0, "{ends:?}");
+}
+
+/// Ada's phone sleeps, with a group of three, a group of two and her chat with bob all muted.
+fn muted_club(seed: u64) -> (World, Who, Who, PreviewKeys) {
+    let (mut world, phone, bob) = friends(seed);
+    world.sign_up("cy");
+    let club = world.create_group(phone, "club", &["bob", "cy"]);
+    let chats =
+        vec![club, world.create_group(phone, "pair", &["bob"]), direct(&mut world, phone, bob)];
+    world.create_group(phone, "loud", &["bob"]);
+    world.call(phone, Command::SetMuted { chats, turn: u64::MAX }).expect("the cluster takes it");
+    world.sync(bob);
+    sleep(&mut world, phone);
+    let ChatReply::PreviewKeys(keys) = world.chat(phone, ChatCommand::PreviewKeys(vec![club]))
+    else {
+        panic!()
+    };
+    (world, phone, bob, keys)
+}
+
+/// For each wake-up, whether it mentions the keys' account, if that can be told.
+fn mentioned(all: Vec<Wakeup>, keys: &PreviewKeys) -> Vec<Option<bool>> {
+    let judge = |wakeup| match wakeup {
+        Wakeup::Mention { chat, entry, .. } => Some(keys.open(chat, Some(&entry?))?.mentions_me),
+        other => panic!("{other:?}"),
+    };
+    all.into_iter().map(judge).collect()
+}
+
+#[test]
+fn each_mention_gets_through_a_mute_and_takes_the_place_of_no_other_message() {
+    let (mut world, phone, bob, keys) = muted_club(13);
+    for text in ["plain", "@ada, look", "and @cy", "cy@mail.example"] {
+        world.say(bob, "club", text);
+    }
+    assert_eq!(mentioned(woken(&mut world, phone, 1_000), &keys), [Some(true), Some(false)]);
+    world.say(bob, "loud", "comes at once");
+    assert!(matches!(woken(&mut world, phone, 1_000)[..], [Wakeup::Messages { .. }]));
+    world.say(bob, "loud", "waits");
+    world.say(bob, "club", "@ada does not");
+    assert_eq!(mentioned(woken(&mut world, phone, 1_000), &keys), [Some(true)]);
+    assert!(matches!(woken(&mut world, phone, 600_000)[..], [Wakeup::Messages { .. }]));
+}
+
+#[test]
+fn nodes_are_not_told_of_a_mention_that_only_one_account_can_read() {
+    let (mut world, phone, bob, _) = muted_club(14);
+    ["pair", "@ada"].into_iter().for_each(|chat| _ = world.say(bob, chat, "@ada"));
+    assert_eq!(woken(&mut world, phone, 10_000), []);
+}
+
+#[test]
+fn a_flood_of_mentions_is_paced_and_what_is_dropped_leaves_a_doubt() {
+    let (mut world, phone, bob, keys) = muted_club(15);
+    for n in 0..40 {
+        world.say(bob, "club", if n % 20 == 19 { "@ada" } else { "@cy" });
+    }
+    assert_eq!(mentioned(woken(&mut world, phone, 60_000), &keys), [Some(false); 8]);
+    let rest = mentioned(woken(&mut world, phone, 1_200_000), &keys);
+    assert_eq!((rest.len(), rest[0], rest[7]), (8, None, Some(true)));
 }

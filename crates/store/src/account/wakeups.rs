@@ -56,6 +56,9 @@ pub struct Cause {
     /// Whether the author founded the conversation, and no one has answered.
     #[n(2)]
     pub is_unanswered: bool,
+    /// Its `seq`, if its author says that it mentions someone.
+    #[n(3)]
+    pub mention: Option<u64>,
 }
 
 /// Asks whom to wake.
@@ -87,6 +90,9 @@ pub struct WakeupList {
     /// The place in the question of the last message that deserves a wake-up.
     #[n(3)]
     pub latest: Option<usize>,
+    /// The places of those that would deserve one but for a mute, and that mention someone.
+    #[n(4)]
+    pub mentions: Vec<usize>,
 }
 
 fn load(account: &AccountId, kv: &Kv) -> Vec<Subscriber> {
@@ -183,19 +189,20 @@ fn list(account: AccountId, causes: &[Cause], kv: &Kv) -> WakeupList {
         return WakeupList { account, ..WakeupList::default() };
     }
     let (_, muted): (u64, Vec<ChatId>) = Space::Muted.of(account).get(kv).unwrap_or_default();
-    let deserves = |cause: &Cause| {
-        !muted.contains(&cause.chat)
-            && match strangers::stance(&account, &cause.author, kv) {
-                Stance::Known => true,
-                Stance::Stranger => !cause.is_unanswered,
-                Stance::Blocked => false,
-            }
+    let deserves = |cause: &Cause| match strangers::stance(&account, &cause.author, kv) {
+        Stance::Known => true,
+        Stance::Stranger => !cause.is_unanswered,
+        Stance::Blocked => false,
     };
     let is_suspended = Quota::load(&account, kv).is_suspended;
-    let latest = causes.iter().rposition(deserves).filter(|_| !is_suspended);
+    let causes = if is_suspended { &[] } else { causes };
+    let latest = causes.iter().rposition(|it| !muted.contains(&it.chat) && deserves(it));
+    let gets_through =
+        |it: &Cause| it.mention.is_some() && muted.contains(&it.chat) && deserves(it);
+    let mentions = (0..causes.len()).filter(|at| gets_through(&causes[*at])).collect();
     let dispute = Dispute::load(&account, kv);
     let barred =
         subscribers.iter().filter(|it| it.is_out || dispute.barred_by(it.device).is_some());
     let barred = barred.map(|it| it.device).collect();
-    WakeupList { account, subscribers, barred, latest }
+    WakeupList { account, subscribers, barred, latest, mentions }
 }

@@ -194,7 +194,9 @@ impl Chats {
         }
         let wakes = matches!(saved.entry.body, Body::Message { .. }) && is_quiet != Some(true);
         let is_unanswered = wakes && is_screened && self.is_unanswered(&saved.entry, kv);
-        let cause = wakes.then_some(crate::Cause { chat, author: who.account, is_unanswered });
+        let mention = (is_quiet == Some(false)).then_some(seq);
+        let cause =
+            wakes.then_some(crate::Cause { chat, author: who.account, is_unanswered, mention });
         saved.bars = self.bars.among(&audience, index);
         if let Body::Cut { device, .. } = saved.entry.body {
             self.cut(&Caller { device, ..who }, &chat, seq, kv);

@@ -22,6 +22,7 @@ const MAX_AUTHORS: usize = 500;
 struct Table {
     chats: BTreeMap<ChatId, Chat>,
     authors: BTreeMap<AccountId, Author>,
+    own_name: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,10 +53,12 @@ pub struct Preview {
     pub is_group: bool,
     /// The author's name and what it wrote, if these keys open that.
     pub message: Option<(String, Content)>,
+    /// Whether that mentions this account.
+    pub mentions_me: bool,
 }
 
 pub fn preview_keys(cx: &mut Ctx, scheduler: &mut Scheduler, chats: &[ChatId]) -> PreviewKeys {
-    let mut table = Table::default();
+    let mut table = Table { own_name: cx.me().name.clone(), ..Table::default() };
     for &chat in chats {
         let Some(info) = info(cx, scheduler, chat, None) else { continue };
         let generation = scheduler.get(&cx.db, chat).members.roster.generation;
@@ -101,6 +104,8 @@ impl PreviewKeys {
         let mut table: Table = postcard::from_bytes(&self.0).ok()?;
         let message = entry.and_then(|entry| table.read(chat, entry));
         let Chat { title, is_group, .. } = table.chats.remove(&chat)?;
-        Some(Preview { title, is_group, message })
+        let text = message.as_ref().and_then(|(_, content)| content.text());
+        let mentions_me = text.is_some_and(|it| crate::mentions(it, &table.own_name));
+        Some(Preview { title, is_group, message, mentions_me })
     }
 }

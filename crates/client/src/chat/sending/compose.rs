@@ -19,7 +19,7 @@ use crate::chat::chains::proof::ProofStep;
 use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
 use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
-use crate::chat::content::is_quiet;
+use crate::chat::content::{has_mention, is_quiet};
 use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
 use crate::chat::log::Lane;
@@ -161,13 +161,24 @@ impl Sender<'_> {
         let tip = entry.sign(&cx.me().signing);
         let read_to = matches!(entry.body, Body::Group { .. }).then(|| self.log.control_reach());
         let task = &self.outbox.jobs[index].task;
-        let is_quiet =
-            matches!(task, Task::Message { envelope, .. } if is_quiet(envelope)).then_some(true);
+        let is_quiet = self.quietness(task);
         let (attempt, entry, file) = (0, Arc::new(entry), task.file());
         let append =
             Append { attempt, entry, seals, hints, key_record, run, is_quiet, read_to, file };
         let coverage = self.shared.last_sent.coverage(&cx.db, &self.members.roster);
         Ok(Draft { append, facts: group_facts, tip, generation, coverage })
+    }
+
+    /// See [`Append::is_quiet`]. With only one reader, to say that there is a mention would say of whom.
+    fn quietness(&self, task: &Task) -> Option<bool> {
+        let (Task::Message { envelope, .. }, roster) = (task, &self.members.roster) else {
+            return None;
+        };
+        if is_quiet(envelope) {
+            return Some(true);
+        }
+        let has_readers = || roster.members().is_some_and(|it| it.list.len() > 2);
+        (roster.is_group() && has_mention(envelope) && has_readers()).then_some(false)
     }
 
     /// What a group's message under `generation` says of the one before it. That may be too early,

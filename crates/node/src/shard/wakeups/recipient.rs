@@ -2,6 +2,9 @@
 //!
 //! The first goes at once, and the gap then doubles until the device connects. Messages are judged
 //! only when a wake-up is due, so a mute, a block or a removal holds for those that were waiting too.
+//!
+//! A mention in a muted group is mostly of someone else, so it can't stand for another message. Each
+//! has a wake-up of its own, at a pace that leaves the gap alone.
 
 use bytes::Bytes;
 use lanternpost_identity::DeviceId;
@@ -21,12 +24,17 @@ const DEAD_CONNECTION_MS: u64 = 300_000;
 /// This many messages are judged even if no wake-up is due, which leaves one of them.
 const MANY: usize = 16;
 const MOST: usize = 256;
+/// A device is woken for this many mentions in a row, and as many more can wait.
+const MENTIONS: usize = 8;
+const MENTION_GAP_MS: u64 = 2 * 60_000;
 
 struct Message {
     number: u64,
     at_ms: u64,
     cause: Cause,
     entry: Option<Bytes>,
+    /// Known once it has been judged.
+    is_muted: Option<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -51,6 +59,12 @@ struct Sleeper {
     device: DeviceId,
     /// The number of the last message that it has been woken for.
     covered: u64,
+    /// The same among mentions in muted groups.
+    covered_mention: u64,
+    /// When it may be woken for a whole row of those again.
+    rested_ms: u64,
+    /// It has left, and has until then to connect again.
+    return_ms: u64,
     /// It has had the messages up to this time on a connection.
     alive_ms: u64,
     backoff: Backoff,
@@ -60,7 +74,21 @@ struct Sleeper {
 
 impl Sleeper {
     fn lacks(&self, message: &Message) -> bool {
-        message.number > self.covered && message.at_ms > self.alive_ms
+        let covered =
+            if message.is_muted == Some(true) { self.covered_mention } else { self.covered };
+        message.number > covered && message.at_ms > self.alive_ms
+    }
+
+    fn next_mention_ms(&self) -> u64 {
+        self.rested_ms.saturating_sub((MENTIONS as u64 - 1) * MENTION_GAP_MS).max(self.return_ms)
+    }
+
+    fn due_ms(&self, message: &Message) -> u64 {
+        match (message.is_muted, message.cause.mention) {
+            (Some(true), _) => self.next_mention_ms(),
+            (None, Some(_)) => self.next_mention_ms().min(self.backoff.next_ms),
+            _ => self.backoff.next_ms,
+        }
     }
 }
 
@@ -88,12 +116,22 @@ impl Recipient {
         if self.is_known && self.asked.is_none() && self.sleepers.is_empty() {
             return;
         }
+        // A new leader is told the last messages again, without their entries.
+        if cause.mention.is_some() && self.messages.iter().any(|it| it.cause == *cause) {
+            return;
+        }
         let unasked = self.asked.unwrap_or(0)..;
         self.messages.extract_if(unasked, |it| it.cause == *cause).for_each(drop);
         if self.messages.len() < MOST {
             self.last_number += 1;
             let (number, at_ms) = (self.last_number, now_ms.saturating_sub(*age_ms));
-            self.messages.push(Message { number, at_ms, cause: *cause, entry: entry.clone() });
+            self.messages.push(Message {
+                number,
+                at_ms,
+                cause: *cause,
+                entry: entry.clone(),
+                is_muted: None,
+            });
         }
     }
 
@@ -114,11 +152,14 @@ impl Recipient {
         if let Some(sleeper) = self.sleepers.iter_mut().find(|it| it.device == *device) {
             sleeper.alive_ms = sleeper.alive_ms.max(alive_ms);
             sleeper.backoff = Backoff { next_ms: now_ms + RETURN_MS, gap_ms: 0 };
+            (sleeper.return_ms, sleeper.rested_ms) = (now_ms + RETURN_MS, 0);
         }
     }
 
     pub fn failed(&mut self, device: &DeviceId) {
-        self.sleepers.iter_mut().filter(|it| it.device == *device).for_each(|it| it.covered = 0);
+        for sleeper in self.sleepers.iter_mut().filter(|it| it.device == *device) {
+            (sleeper.covered, sleeper.covered_mention) = (0, 0);
+        }
     }
 
     pub fn ask(&mut self) -> Vec<Cause> {
@@ -138,7 +179,14 @@ impl Recipient {
         now_ms: u64,
     ) -> Vec<WakeupJob> {
         let asked = ..self.asked.take().unwrap_or(0);
-        let latest = self.messages.drain(asked).nth(list.latest.unwrap_or(usize::MAX));
+        let (mut latest, mut mentions) = (None, Vec::new());
+        for (at, message) in self.messages.drain(asked).enumerate() {
+            if list.latest == Some(at) {
+                latest = Some(Message { is_muted: Some(false), ..message });
+            } else if list.mentions.contains(&at) {
+                mentions.push(Message { is_muted: Some(true), ..message });
+            }
+        }
         let (before, mut jobs) = (std::mem::take(&mut self.sleepers), Vec::new());
         self.sleepers.reserve_exact(list.subscribers.len());
         for &Subscriber { device, ref subscription, alert, .. } in &list.subscribers {
@@ -155,7 +203,7 @@ impl Recipient {
                 send(Wakeup::Alert, alert);
             }
             if list.barred.contains(&device) {
-                sleeper.covered = self.last_number;
+                (sleeper.covered, sleeper.covered_mention) = (self.last_number, self.last_number);
             } else if let Some(message) = latest.as_ref().filter(|it| sleeper.lacks(it))
                 && !connected.contains(&device)
                 && sleeper.backoff.take(now_ms)
@@ -164,9 +212,23 @@ impl Recipient {
                 let entry = message.entry.clone().filter(|_| now_ms < message.at_ms + FRESH_MS);
                 send(Wakeup::Messages { chat: message.cause.chat, entry }, None);
             }
+            for message in mentions.iter().filter(|_| !connected.contains(&device)) {
+                if sleeper.lacks(message) && sleeper.next_mention_ms() <= now_ms {
+                    sleeper.covered_mention = message.number;
+                    sleeper.rested_ms = sleeper.rested_ms.max(now_ms) + MENTION_GAP_MS;
+                    let (chat, entry) = (message.cause.chat, message.entry.clone());
+                    let is_late = now_ms >= message.at_ms + FRESH_MS;
+                    send(Wakeup::Mention { chat, entry, is_late }, None);
+                }
+            }
             self.sleepers.push(sleeper);
         }
-        self.messages.splice(..0, latest);
+        if mentions.drain(..mentions.len().saturating_sub(MENTIONS)).count() > 0 {
+            // It now stands for those before it too.
+            mentions[0].entry = None;
+        }
+        self.messages.extend(latest.into_iter().chain(mentions));
+        self.messages.sort_unstable_by_key(|it| it.number);
         self.messages.shrink_to_fit();
         jobs
     }
@@ -177,19 +239,22 @@ impl Recipient {
         now_ms: u64,
         is_connected: impl Fn(&DeviceId) -> bool,
     ) -> (Option<u64>, Option<u64>) {
-        let lacks = |it: &Sleeper| self.messages.iter().any(|message| it.lacks(message));
-        let owed = self.sleepers.iter().filter(|it| lacks(it) && !is_connected(&it.device));
-        let alerts = self.sleepers.iter().filter_map(|it| Some(it.alert?.1));
+        let owed = self.sleepers.iter().filter_map(|it| {
+            let lacked = self.messages.iter().filter(|message| it.lacks(message));
+            lacked.map(|message| it.due_ms(message)).min().filter(|_| !is_connected(&it.device))
+        });
+        let alerts = self.sleepers.iter().filter_map(|it| Some(it.alert?.1.next_ms));
         let due_ms = match () {
             () if self.asked.is_some() => None,
             () if !self.is_known || self.messages.len() >= MANY => Some(now_ms),
-            () => owed.map(|it| it.backoff).chain(alerts).map(|it| it.next_ms.max(now_ms)).min(),
+            () => owed.chain(alerts).map(|ms| ms.max(now_ms)).min(),
         };
         // One that is overdue keeps its place in line.
         let due_ms =
             due_ms.map(|ms| self.due_ms.filter(|it| *it < ms && ms == now_ms).unwrap_or(ms));
         if self.asked.is_none() && due_ms.is_none_or(|ms| ms >= now_ms + FRESH_MS) {
-            self.messages.iter_mut().for_each(|it| it.entry = None);
+            let plain = self.messages.iter_mut().filter(|it| it.cause.mention.is_none());
+            plain.for_each(|it| it.entry = None);
         }
         self.used_ms = now_ms;
         (std::mem::replace(&mut self.due_ms, due_ms), due_ms)

@@ -1,0 +1,56 @@
+//! Mentions. One is just `@name` in a text, so any program can write it, and it needs no format.
+
+use lanternpost_identity::is_valid_name;
+
+/// Whether `text` mentions the account with this name. An e-mail address or a link mentions no one.
+pub fn mentions(text: &str, name: &str) -> bool {
+    words(text).any(|word| {
+        let parts = word.split_at_checked(name.len());
+        parts.is_some_and(|(it, rest)| it.eq_ignore_ascii_case(name) && bare(rest).is_empty())
+    })
+}
+
+pub(crate) fn mentions_anyone(text: &str) -> bool {
+    words(text).any(|word| is_valid_name(&bare(word).to_ascii_lowercase()))
+}
+
+/// Without the marks that a name may have, but that more often follow one.
+fn bare(word: &str) -> &str {
+    word.trim_end_matches(['.', '-'])
+}
+
+/// What follows each `@` that begins a word. Scripts without spaces may stand right beside it.
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    let is_in_name = |it: char| it.is_ascii_alphanumeric() || "._-".contains(it);
+    let is_accented = |it: char| ('\u{c0}'..'\u{370}').contains(&it);
+    let joins =
+        move |it: char| it.is_ascii_alphanumeric() || "_/=@".contains(it) || is_accented(it);
+    text.match_indices('@').chain(text.match_indices('＠')).filter_map(move |(at, sign)| {
+        let rest = &text[at + sign.len()..];
+        let (word, after) = rest.split_at(rest.find(|it| !is_in_name(it)).unwrap_or(rest.len()));
+        (!text[..at].ends_with(joins) && !after.starts_with(is_accented)).then_some(word)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_counts_as_people_type_it_and_not_inside_an_address() {
+        for text in
+            ["@jos", "hi @Jos.", "(@jos)", "@jos's", "@al,@jos: hi", "ねえ＠josさん", "so...@jos--"]
+        {
+            assert!(mentions(text, "jos") && mentions_anyone(text), "{text}");
+        }
+        for text in
+            ["jos", "@", "@ jos", "me@jos", "https://a.example/@jos", "@josé", "@jos\u{301}"]
+        {
+            assert!(!mentions(text, "jos") && !mentions_anyone(text), "{text}");
+        }
+        for text in ["@jo", "@josh", "@jos.h", "@jos_"] {
+            assert!(!mentions(text, "jos") && mentions_anyone(text), "{text}");
+        }
+        assert!(mentions("ask @jr..", "jr."));
+    }
+}

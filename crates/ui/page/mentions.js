@@ -1,0 +1,85 @@
+// Mentions: offering members' names after `@`, and marking them in a message.
+
+import { fill, h } from "./dom.js";
+import { chatNamed, model } from "./model.js";
+
+const MOST_OFFERED = 6;
+const MENTION = /(?<![\w/=@\u00c0-\u02ff])([@＠][\w.-]*\w(?![\w\u00c0-\u02ff]))/;
+const BEGUN = /(?<![\w/=@\u00c0-\u02ff])[@＠]([\p{L}\p{M}\p{N}_.-]*)$/u;
+
+/**
+ * Marks the names of a group's members. Whether a message mentions the user is for the device to say.
+ * @param {Node | string} part
+ * @param {string} chat
+ * @returns {(Node | string)[]}
+ */
+export function withMentions(part, chat) {
+  if (typeof part !== "string") return [part];
+  return part.split(MENTION).map((text, at) => {
+    const name = text.slice(1).toLowerCase();
+    const isMember = at % 2 === 1 && chatNamed(chat)?.members.some((it) => it.name === name);
+    return isMember ? h("bdi", "mention", text) : text;
+  });
+}
+
+/**
+ * The list that offers names while one is being typed.
+ * @param {string} chat
+ * @param {HTMLTextAreaElement} box
+ */
+export function nameOffers(chat, box) {
+  const list = h("div", { id: "offers", role: "listbox", ariaLabel: "Members", hidden: true });
+  /** @type {string[]} */
+  let names = [];
+  let [chosen, start, isComplete] = [0, 0, false];
+
+  /** @param {string} name */
+  const take = (name) => {
+    const rest = /^[\w]* ?/.exec(box.value.slice(box.selectionEnd))?.[0] ?? "";
+    box.setRangeText(`@${name} `, start, box.selectionEnd + rest.length, "end");
+    box.dispatchEvent(new Event("input"));
+  };
+  /** @param {string[]} offered */
+  const draw = (offered, at = 0) => {
+    [names, chosen] = [offered, at];
+    const options = names.map((name, at) => {
+      const props = { id: `offer-${at}`, role: "option", ariaSelected: String(at === chosen) };
+      return h("div", { ...props, onclick: () => take(name) }, `@${name}`);
+    });
+    fill(list, ...options);
+    list.hidden = names.length === 0;
+    if (list.hidden) box.removeAttribute("aria-activedescendant");
+    else box.setAttribute("aria-activedescendant", `offer-${chosen}`);
+    options[chosen]?.scrollIntoView({ block: "nearest" });
+  };
+  const offer = () => {
+    const begun = BEGUN.exec(box.value.slice(0, box.selectionEnd));
+    const group = chatNamed(chat);
+    if (!begun || !group?.group || box.readOnly) return draw([]);
+    const typed = (begun[1] ?? "").normalize("NFKC").toLowerCase();
+    const others = group.members.map((it) => it.name).filter((it) => it && it !== model.me.name);
+    const fits = others.filter((name) => name.startsWith(typed));
+    [start, isComplete] = [begun.index, fits.length === 1 && fits[0] === begun[1]];
+    draw(fits.sort().slice(0, MOST_OFFERED));
+  };
+
+  box.setAttribute("aria-controls", list.id);
+  box.addEventListener("input", offer);
+  box.addEventListener("click", offer);
+  box.addEventListener("blur", () => draw([]));
+  box.addEventListener("keydown", (event) => {
+    const { key, isComposing, altKey, shiftKey } = event;
+    const [name, step] = [names[chosen], { ArrowDown: 1, ArrowUp: names.length - 1 }[key]];
+    if (!name || isComposing || altKey) return;
+    if (/^(Arrow[LR]|Home|End)/.test(key) || (key === "Enter" && isComplete)) return draw([]);
+    if (step !== undefined) draw(names, (chosen + step) % names.length);
+    else if ((key === "Enter" || key === "Tab") && !shiftKey) take(name);
+    else if (key === "Escape") draw([]);
+    else return;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  });
+  // The keyboard would close if the box lost the focus.
+  list.onmousedown = (event) => event.preventDefault();
+  return { node: list, close: () => draw([]) };
+}
