@@ -47,6 +47,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Keeping the page to its own user](page-access.md)
 - [A device in a browser](device-in-a-browser.md)
 - [Waking a sleeping phone](wake-ups.md)
+- [Mentions](mentions.md)
 - [Each conversation owns its state, and a scheduler gives turns](one-conversation.md)
 - [Where an unsent message waits](unsent-messages.md)
 - [What a group's name means](what-a-name-means.md)

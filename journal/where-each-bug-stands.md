@@ -303,3 +303,4 @@ These are told in the files of the designs that mended them. Those with a file o
 | [A browser kept notifications' names and text](model-review-phones.md#notifications-that-outlast-the-device). [A refused sign-up changed a device's front](model-review-phones.md#a-refused-sign-up-changed-the-way-in) | fixed |  |
 | [A returning device sealed a new key to a stale epoch](bug-new-new-key-sealed-to-a-stale-epoch.md) | fixed |  |
 | [Compaction starved a copy, which filled its sender's disk](full-size.md#what-making-the-accounts-showed) | partly fixed | A slow copy still pins the whole tree, and compares again under a new leader: *not reached*. |
+| [A visit that showed no messages cancelled a wake-up](model-review-wake-ups.md#visits-in-the-background) | fixed |  |
