@@ -9,9 +9,9 @@ use futures_util::future::BoxFuture;
 use lanternpost_client::{Client, Command, MessageId, Options, Reply};
 use tokio::sync::watch;
 
-use crate::device::{Answer, Device, Handle, Pulse, start_client};
-use crate::home::{Guard, Home};
-use crate::shown::{Cursor, Edition, Noted};
+use crate::cursor::{Cursor, Edition, Noted};
+use crate::device::{Answer, Device, Guard, Handle, Pulse, start_client};
+use crate::home::Home;
 use crate::{App, Error, Protection, Spool};
 
 impl App {

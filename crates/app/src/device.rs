@@ -24,7 +24,7 @@ pub(crate) trait Handle: Send + Sync {
 
     /// Leaves the device to other processes, until the result is dropped.
     #[cfg(not(target_family = "wasm"))]
-    fn pause(&self) -> BoxFuture<'static, Option<crate::home::Guard>> {
+    fn pause(&self) -> BoxFuture<'static, Option<Guard>> {
         Box::pin(async { None })
     }
 
@@ -110,7 +110,7 @@ impl Device {
 
     /// See [`Handle::pause`].
     #[cfg(not(target_family = "wasm"))]
-    pub(crate) async fn pause(&self) -> Option<crate::home::Guard> {
+    pub(crate) async fn pause(&self) -> Option<Guard> {
         self.handle.pause().await
     }
 
@@ -142,3 +142,6 @@ macro_rules! ask_chat {
 }
 
 pub(crate) use {ask, ask_chat};
+
+/// Holds a lock or a mark until it is dropped.
+pub(crate) type Guard = Box<dyn Send + Sync>;

@@ -5,11 +5,9 @@ use std::sync::Arc;
 
 use lanternpost_client::MessageId;
 
-use crate::shown::Cursor;
+use crate::cursor::Cursor;
+use crate::device::Guard;
 use crate::{Error, Protection, Spool};
-
-/// Holds a lock or a mark until it is dropped.
-pub(crate) type Guard = Box<dyn Send + Sync>;
 
 pub(crate) trait Home: Send + Sync {
     fn protection(&self) -> Result<Protection, Error>;

@@ -25,6 +25,7 @@
 mod account;
 mod alone;
 mod command;
+mod cursor;
 mod device;
 mod drafts;
 mod entrusting;
@@ -51,6 +52,7 @@ mod pending;
 mod people;
 mod protection;
 mod pulse;
+mod queued;
 mod reading;
 mod recovery;
 mod removal;
@@ -59,6 +61,7 @@ mod search;
 mod sending;
 mod short_id;
 mod shown;
+mod spool;
 mod stances;
 mod storing;
 mod stream;
@@ -97,9 +100,9 @@ pub use crate::note::{Target, text_of};
 pub use crate::out::{Lines, Out};
 pub use crate::page::ending;
 pub use crate::protection::{Protection, passphrase_key};
+pub use crate::queued::Queued;
 pub use crate::sending::Input;
 use crate::short_id::by_part;
-pub use crate::unsent::Queued;
 pub use crate::wakeups::{Mentioned, Notification};
 
 /// An open home. Clones share it.

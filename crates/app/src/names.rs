@@ -12,7 +12,6 @@ use lanternpost_platform::{Instant, sleep};
 use crate::device::ask_chat;
 use crate::held::despite_held;
 use crate::index::{Row, Settings, Walk};
-use crate::titles::unread_namesakes;
 use crate::unicode::fold;
 use crate::{App, Standing};
 
@@ -328,6 +327,13 @@ fn pick(
             ids()
         ))),
     }
+}
+
+pub(crate) fn unread_namesakes(title: &str, chats: Vec<ChatId>) -> Error {
+    let ids = Vec::from_iter(chats.iter().map(ChatId::to_string)).join(", ");
+    Error::Unavailable(format!(
+        "several groups are named {title:?}, and this device has not read them all yet; try again, or use one of their ids: {ids}"
+    ))
 }
 
 #[cfg(test)]

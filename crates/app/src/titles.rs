@@ -6,7 +6,7 @@ use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, GroupEvent};
 
 use crate::App;
 use crate::device::ask_chat;
-use crate::names::{Circle, Welcome};
+use crate::names::{Circle, Welcome, unread_namesakes};
 use crate::note::{Setting, Title};
 use crate::unicode::fold;
 
@@ -86,11 +86,4 @@ impl App {
         }
         Err(unread_namesakes(title, Vec::from_iter(told)))
     }
-}
-
-pub(crate) fn unread_namesakes(title: &str, chats: Vec<ChatId>) -> Error {
-    let ids = Vec::from_iter(chats.iter().map(ChatId::to_string)).join(", ");
-    Error::Unavailable(format!(
-        "several groups are named {title:?}, and this device has not read them all yet; try again, or use one of their ids: {ids}"
-    ))
 }

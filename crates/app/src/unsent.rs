@@ -11,73 +11,21 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use lanternpost_client::{Attachment, ChatRef, Content, Error, MessageId};
 use lanternpost_platform::{sleep, timeout};
-use serde::{Deserialize, Serialize};
 
-use crate::files::{WaitingFile, uploaded};
+use crate::files::uploaded;
 use crate::index::Row;
 use crate::migrate;
 use crate::note::{MarkKind, Note};
+use crate::queued::{Item, Queued, ROW, Tries};
 use crate::sending::RETRY_PAUSE;
 use crate::{
-    App, Event, Line, Out, Outcome, SendStatus, Sent, ShownFile, Target, Unsent, UnsentStatus,
-    invalid,
+    App, Event, Line, Out, Outcome, SendStatus, Sent, ShownFile, Unsent, UnsentStatus, invalid,
 };
 
-pub(crate) const ROW: &[u8] = b"vault/unsent2";
 const LOCK_FILE: &str = "unsent.lock";
 const MAX_UNSENT: usize = 1000;
 /// A device that is not current may still be able to send, so it tries this often.
 const OFFLINE_RETRY: Duration = Duration::from_secs(10);
-
-/// A message that the user has sent from the page.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Queued {
-    pub(crate) id: MessageId,
-    pub(crate) chat: String,
-    pub(crate) text: String,
-    pub(crate) reply_to: Option<Target>,
-    /// The message whose text it replaces.
-    pub(crate) edit: Option<Target>,
-    pub(crate) file: Option<WaitingFile>,
-}
-
-impl Queued {
-    /// Messages in one lane keep their order. A chat's files have their own, so that no text waits for one.
-    fn lane(&self) -> (String, bool) {
-        (self.chat.clone(), self.file.is_some())
-    }
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Item {
-    pub(crate) message: Queued,
-    pub(crate) tries: Tries,
-}
-
-/// What the tries of a message have come to.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Tries {
-    /// Why the last try failed.
-    reason: Option<String>,
-    /// A try is under way, or was when its process died.
-    flying: bool,
-    /// Some try may have saved it.
-    in_doubt: bool,
-    /// It is not tried again.
-    stopped: bool,
-}
-
-impl Tries {
-    /// Notes a try that has not saved it.
-    fn note(&mut self, sent: &Sent) {
-        let is_final = !sent.is_worth_repeating();
-        // The conversation knows of every earlier try, and refuses only if none can have saved it.
-        let is_settled = is_final && sent.chat.is_some();
-        self.in_doubt = sent.status == SendStatus::Unconfirmed || self.in_doubt && !is_settled;
-        (self.flying, self.stopped) = (false, is_final && !self.in_doubt);
-        self.reason.clone_from(&sent.reason);
-    }
-}
 
 impl App {
     /// Takes a message. A text comes in place of its chat's draft.

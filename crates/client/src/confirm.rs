@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use crate::ctx::Signal;
+use crate::signal::Signal;
 use crate::{ChangeStatus, ChatCommand, ChatReply, Command, CommandId, Error, Reply};
 
 /// The result of a change, with what the backup made of it.

@@ -1,22 +1,26 @@
 //! What the parts of a device share: time, randomness, storage, the connection and the journals.
 
+mod contacts;
+mod runs;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 
 use lanternpost_crypto::SigningKey;
 use lanternpost_identity::{AccountId, DeviceId, Keyring};
-use lanternpost_wire::{ChatId, ChatState, MissingCut, Request};
+use lanternpost_wire::{ChatId, Request};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use runs::Runs;
 
 use crate::confirm::Confirmations;
 use crate::contacts::{Contacts, Lookup};
 use crate::foreground::Foreground;
-use crate::runs::Runs;
 use crate::session::Session;
+use crate::signal::Signal;
 use crate::signers::Signers;
 use crate::storage::Db;
-use crate::{Command, CommandId, Config, Error, Event, Output, Reply, Storage, account, chat};
+use crate::{CommandId, Config, Error, Event, Output, Reply, Storage, account, chat};
 
 /// Which part of the device made a call, and why.
 pub(crate) enum Tag {
@@ -25,42 +29,6 @@ pub(crate) enum Tag {
     Chat(chat::Tag),
     Run,
     Foreground,
-}
-
-/// Where a conversation stood when this device was linked.
-#[derive(Clone, Copy)]
-pub struct NotedHead {
-    pub chat: ChatId,
-    pub seq: u64,
-    pub hash: Option<lanternpost_wire::LogHash>,
-    /// A time of the store's that is no earlier than that entry, or zero in a note of version 0.2.0.
-    pub by_ms: u64,
-    /// Whether it is among those that get rungs, and the note may lack some.
-    pub lacks_rungs: bool,
-}
-
-/// A word from one part of the device to another, delivered once the speaker has returned.
-pub(crate) enum Signal {
-    /// Signed in as a member, with the account's facts fetched.
-    Online,
-    Offline,
-    /// Conversations should catch up now.
-    Refresh,
-    /// This account's facts or keys grew, or a fetch of them ended.
-    Journal(AccountId),
-    /// A name was looked up.
-    Name(String, Result<AccountId, Error>),
-    /// A removal waits for these cuts.
-    Cuts(Vec<MissingCut>),
-    /// Every shard knows of new shares, and the keys that the old ones open are to be replaced.
-    SharesReplaced,
-    /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.
-    Boundary(Option<Vec<NotedHead>>),
-    /// This device is out, and the store has said how its chain ends in this conversation.
-    LastEntries(ChatId, Box<ChatState>),
-    WantOwnFacts,
-    /// A command, with its deadline, that had to wait until the device had joined.
-    Resume(CommandId, u64, Box<Command>),
 }
 
 /// This device, once it has joined an account.

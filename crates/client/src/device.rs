@@ -6,14 +6,16 @@ use std::collections::{BTreeMap, VecDeque};
 use lanternpost_crypto::Secret;
 #[cfg(feature = "testing")]
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Journal, Keyring};
-use lanternpost_wire::{Binding, Call, ClusterFile, FromNode, NodeAddress, Notice, Retired};
+use lanternpost_wire::{ClusterFile, FromNode, Notice, Retired};
 
 use crate::account::{Account, ChatsState};
 use crate::chat::{self, Chats};
-use crate::ctx::{Ctx, Signal, Tag};
+use crate::ctx::{Ctx, Tag};
 use crate::files::FileLink;
 use crate::freshness::{Announcer, Freshness};
+use crate::io::{Input, Output};
 use crate::session::Happening;
+use crate::signal::Signal;
 use crate::{
     ChatReply, Command, CommandId, Config, Error, Event, Reply, SendStatus, Sent, Storage, Warning,
     app_table,
@@ -23,51 +25,6 @@ use crate::{
 const DISK_RETRY_MS: u64 = 1_000;
 /// Queues that have grown past this are given back once empty.
 const KEPT_QUEUE_SLOTS: usize = 16;
-
-/// Names one connection. The device never reuses one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
-
-/// What the network tells a device.
-#[derive(Clone, Debug)]
-#[allow(clippy::large_enum_variant, reason = "nearly every input is a frame")]
-pub enum Input {
-    /// A dial succeeded, and the connection has this binding.
-    Connected(LinkId, Binding),
-    /// A frame arrived.
-    Frame(LinkId, FromNode),
-    /// A dial failed, or a connection ended.
-    Closed(LinkId),
-    /// Something answered a dial that is not yet complete, or part of a long frame arrived.
-    Progress(LinkId),
-}
-
-/// What a device asks of its surroundings.
-#[derive(Debug)]
-pub enum Output {
-    /// Connect to a node, and report with [`Input::Connected`] or [`Input::Closed`].
-    Dial {
-        /// The new connection.
-        link: LinkId,
-        /// Where to.
-        node: NodeAddress,
-        /// Whether the device has a working connection, so that a full node need not make room.
-        is_standby: bool,
-    },
-    /// Send a frame.
-    Send {
-        /// The connection.
-        link: LinkId,
-        /// The frame.
-        frame: Call,
-    },
-    /// Close a connection or give up its dial. No report is needed.
-    Close(LinkId),
-    /// A command has ended.
-    Reply(CommandId, Result<Reply, Error>),
-    /// Something happened.
-    Event(Event),
-}
 
 /// Everything secret on a device, for tests that play a thief.
 #[cfg(feature = "testing")]
@@ -105,17 +62,6 @@ pub struct Device {
     wanted: bool,
     paused_until_ms: Option<u64>,
     announcer: Announcer,
-}
-
-impl Input {
-    /// The connection that this is about.
-    pub fn link(&self) -> LinkId {
-        let (Self::Connected(link, _)
-        | Self::Frame(link, _)
-        | Self::Closed(link)
-        | Self::Progress(link)) = self;
-        *link
-    }
 }
 
 impl Device {

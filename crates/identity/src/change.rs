@@ -4,10 +4,9 @@ use lanternpost_cbor as cbor;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_MEMBERS;
 use crate::{AccountId, DeviceId, Enrolment, Invalid};
 
-/// A device can be added only while the account has fewer members than this.
-pub const MAX_MEMBERS: usize = 12;
 /// The longest account name.
 pub const MAX_NAME_BYTES: usize = 64;
 

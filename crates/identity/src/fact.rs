@@ -9,24 +9,12 @@ use minicbor::{Decode, Decoder, Encode, Encoder};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::{ByteBuf, Bytes};
 
+use crate::ids::{AccountId, FactId};
 use crate::{Attestation, Change, DeviceId, HolderKeys, Invalid, ProposalId, proposal};
 
 /// The version of the facts that this build writes and understands.
 pub const FACT_VERSION: u8 = 1;
 const AUTHORSHIP: &str = "lanternpost fact author";
-
-lanternpost_crypto::id_type! {
-    /// The hash of an account's first fact. It never changes, and is the account's safety number.
-    pub struct AccountId([u8; 32]);
-}
-
-lanternpost_crypto::id_type! {
-    /// The hash of all of a fact but its author's signature.
-    pub struct FactId([u8; 32]);
-}
-
-/// Every fact opens an epoch, which has that fact's id.
-pub type EpochId = FactId;
 
 /// The start of a fact, which is the same in every version. So a device can tell that a fact it
 /// can't read really came from one of the account's holders.

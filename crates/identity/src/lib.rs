@@ -17,27 +17,31 @@ mod change;
 mod error;
 mod fact;
 mod holder;
+mod ids;
 mod journal;
 mod keyring;
 mod kv;
-mod migrate;
+mod limits;
 mod proposal;
 pub mod sabotage;
 mod secrets;
 
 pub use author::create_account;
-pub use change::{Change, MAX_MEMBERS, MAX_NAME_BYTES, Policy, is_valid_name};
+pub use change::{Change, MAX_NAME_BYTES, Policy, is_valid_name};
 pub use error::{Corrupt, Invalid, Refusal};
-pub use fact::{AccountId, EpochId, FACT_VERSION, Fact, FactId};
+pub use fact::{FACT_VERSION, Fact};
 pub use holder::{DeviceId, Enrolment, HolderKeys};
+pub use ids::{AccountId, EpochId, FactId};
 pub use journal::{
     Admitted, Audience, Candidate, DeviceInfo, DeviceState, Holders, Inserted, Journal, MAX_HEADS,
     MAX_TIPS, Referee,
 };
 pub use keyring::{Keyring, epoch_kem};
 pub use kv::{Kv, MemoryKv};
+pub use limits::MAX_MEMBERS;
+pub use limits::MAX_NOTE_BYTES;
 pub use proposal::{Attestation, Proposal, ProposalId};
-pub use secrets::{FactSecrets, FullFact, Link, MAX_LINKS, MAX_NOTE_BYTES, OwnSecrets};
+pub use secrets::{FactSecrets, FullFact, Link, MAX_LINKS, OwnSecrets};
 
 /// The canonical encoding of `value`.
 fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -5,10 +5,9 @@ use lanternpost_crypto::{Hash, Seal};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_NOTE_BYTES;
 use crate::{DeviceId, EpochId, Fact};
 
-/// The longest encrypted note.
-pub const MAX_NOTE_BYTES: usize = 256 * 1024;
 /// The most links in one fact. One or two is usual.
 pub const MAX_LINKS: usize = 4096;
 

@@ -11,6 +11,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use walkdir::WalkDir;
 
+/// Where files' pieces are, in a data folder or a backup.
+pub const PIECES: &str = "files";
+
 /// Leaves out the byte order mark that some editors add.
 pub fn read_text(path: &Path) -> Result<String> {
     let text =
@@ -108,7 +111,7 @@ pub fn bytes_under(dir: &Path) -> u64 {
     WalkDir::new(dir)
         .into_iter()
         // There can be millions of pieces.
-        .filter_entry(|entry| entry.depth() != 1 || entry.file_name() != crate::pieces::FOLDER)
+        .filter_entry(|entry| entry.depth() != 1 || entry.file_name() != PIECES)
         .flatten()
         .flat_map(|entry| entry.metadata())
         .map(|file| file.blocks() * 512)

@@ -10,10 +10,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Key, Space};
-use crate::{Claim, Command};
 
-/// The most closures in one command.
-const BATCH: usize = 32;
 /// A closing goes into each of its account's groups, so it names earlier facts only up to this many in all.
 const WITH_EARLIER_FACTS: usize = 256;
 
@@ -41,17 +38,6 @@ pub struct Closure {
 }
 
 impl Closure {
-    /// What makes `all` hold in a cluster, even one that has lost the accounts. Each is safe to repeat.
-    pub fn commands(all: &[Self], shards: u16, era: u64) -> impl Iterator<Item = Command> {
-        let names = all.iter().map(|it| Command::Reclaim {
-            claim: Claim::Name(it.name.clone()),
-            account: it.account,
-        });
-        let tell = move |some: &[Self], shard| Command::Close { shard, closures: some.into(), era };
-        let batches = all.chunks(BATCH);
-        batches.flat_map(move |some| (0..shards).map(move |shard| tell(some, shard))).chain(names)
-    }
-
     /// Those of an account's `facts` that its closing names. The last ones stand for their past, but
     /// a restore loses one for good if no device has seen it, so earlier ones fill the room that is left.
     pub fn choose(facts: impl Iterator<Item = AgedFact>) -> Vec<AgedFact> {

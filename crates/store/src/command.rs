@@ -8,17 +8,16 @@ use lanternpost_cbor as cbor;
 use lanternpost_crypto::{Hash, PublicKey};
 use lanternpost_identity::{AccountId, DeviceId, Fact, FactSecrets, Proposal, ProposalId};
 use lanternpost_replica::ShardId;
-use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{
-    Append, Cast, ChatId, Denial, HeldBallot, OfferId, Run, Taken, Version, Vote, encode_as, next,
+    Append, Cast, ChatId, HeldBallot, Limit, OfferId, Run, Taken, Version, Vote, encode_as, next,
 };
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::migrate::v3_commands;
+use crate::caller::{Caller, Origin, Times};
 use crate::{
-    AccountLimits, Bar, Claim, Closure, Consent, GroupRequest, HeldStanding, NewFacts, Placed,
-    Restriction, Standing, Usage,
+    AccountLimits, Bar, Claim, Closure, GroupRequest, HeldStanding, Placed, Restriction, Standing,
+    Usage,
 };
 
 /// A change to one shard. Unless stated, it is answered `Answer::Done`.
@@ -453,58 +452,6 @@ pub enum Command {
     },
 }
 
-/// A signed-in member device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Caller {
-    /// Its account.
-    #[n(0)]
-    pub account: AccountId,
-    /// The device.
-    #[n(1)]
-    pub device: DeviceId,
-}
-
-/// The gateway's reading of the cluster's running time. A shard has no clock of its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Times {
-    /// The present.
-    #[n(0)]
-    pub now_ms: u64,
-    /// Where the count began at the last restore from a backup, or 0. No two restores share one.
-    #[n(1)]
-    pub restored_ms: u64,
-}
-
-/// Where facts come from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub enum Origin {
-    /// Nothing shows that the cluster has held them before.
-    #[n(0)]
-    New,
-    /// The gateway has checked a receipt for each.
-    #[n(1)]
-    Lost,
-    /// As `Lost`, and they come from this device of the account.
-    #[n(2)]
-    Vouched(#[n(0)] DeviceId),
-    /// This holder says that the cluster has held them, and has no receipts.
-    #[n(3)]
-    Claimed(#[n(0)] DeviceId),
-}
-
-impl Origin {
-    pub(crate) fn has_receipts(self) -> bool {
-        matches!(self, Self::Lost | Self::Vouched(_))
-    }
-}
-
-impl Times {
-    /// Whether devices still have time to give back what the last restore lost.
-    pub fn is_soon_after_restore(self) -> bool {
-        self.restored_ms != 0 && self.now_ms < self.restored_ms + REMOVAL_WAIT_MS
-    }
-}
-
 impl Command {
     /// The account to which an encoded command adds facts that the cluster has never held, and when.
     pub fn new_change(bytes: &Bytes) -> Option<(AccountId, Times)> {
@@ -532,22 +479,6 @@ impl Command {
     /// The version of an encoded command.
     pub(crate) fn version(bytes: &[u8]) -> Version {
         Decoder::new(bytes).u16().unwrap_or(0)
-    }
-
-    /// The command's version, and the command.
-    pub(crate) fn decode(bytes: &[u8]) -> Result<(Version, Self), Denial> {
-        let mut from = Decoder::new(bytes);
-        let decoded = from.u16().and_then(|version| {
-            let rest = &bytes[from.position()..];
-            let command = match version {
-                ..=v3_commands::VERSION => {
-                    v3_commands::decode(version, rest).map_err(cbor::Error::message)?
-                }
-                _ => cbor::from_slice(rest)?,
-            };
-            Ok((version, command))
-        });
-        decoded.map_err(|error| Denial::Malformed(error.to_string()))
     }
 }
 
@@ -597,5 +528,47 @@ impl Placed for Command {
             | Self::Reconcile { account, .. }
             | Self::Confirmed { account, .. } => account.shard(shards),
         }
+    }
+}
+
+/// What an account says of one conversation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub enum Consent {
+    /// It wants the conversation.
+    #[n(0)]
+    Accept,
+    /// It has taken this stance. A block mutes a group only if the blocked account founded it and
+    /// added this one, and no one has answered.
+    #[n(1)]
+    Stance(#[n(0)] Taken),
+}
+
+/// The facts of a change to a group, whose signatures the gateway has checked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct NewFacts {
+    /// Each builds on the one before.
+    #[cbor(n(0), with = "cbor::bytes")]
+    pub facts: Vec<Bytes>,
+    /// The cluster's era. A fact that named a later one would win over all that are yet to come.
+    #[n(1)]
+    pub era: u64,
+    /// A limit that the author has reached. It may still leave, and remove members.
+    #[cbor(n(2), with = "cbor::option")]
+    pub limit: Option<Limit>,
+}
+
+/// The most closures in one command.
+const BATCH: usize = 32;
+
+impl Closure {
+    /// What makes `all` hold in a cluster, even one that has lost the accounts. Each is safe to repeat.
+    pub fn commands(all: &[Self], shards: u16, era: u64) -> impl Iterator<Item = Command> {
+        let names = all.iter().map(|it| Command::Reclaim {
+            claim: Claim::Name(it.name.clone()),
+            account: it.account,
+        });
+        let tell = move |some: &[Self], shard| Command::Close { shard, closures: some.into(), era };
+        let batches = all.chunks(BATCH);
+        batches.flat_map(move |some| (0..shards).map(move |shard| tell(some, shard))).chain(names)
     }
 }

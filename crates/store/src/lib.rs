@@ -7,10 +7,14 @@
 
 mod account;
 mod cache;
+mod caller;
 mod chat;
 mod closure;
 mod command;
+mod cursor;
 mod debt;
+mod decode;
+mod device_set;
 mod directory;
 mod file_quota;
 mod files;
@@ -28,19 +32,23 @@ mod runs;
 mod served;
 mod shard;
 mod strangers;
+mod uploads;
+mod wakeups;
 
-pub use account::wakeups::{Cause, Subscriber, WakeupChange, WakeupList, WakeupQuery};
+pub use account::wakeups::WakeupQuery;
+pub use caller::{Caller, Origin, Times};
 pub use chat::{Asker, Bar, Commit, ShardCursor};
 pub use chat::{Consent, NewFacts, Offered};
 pub use closure::Closure;
-pub use command::{Caller, Command, Origin, Times};
+pub use command::Command;
+pub use device_set::AccountChange;
+pub use device_set::Standing;
 pub use file_quota::{FileCharge, FileQuota};
-pub use files::{FileCommand, FileEvent, FileLog, FileStage, Files, Upload};
+pub use files::Files;
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use outcome::{
-    AccountChange, Applied, Change, Outcome, Progress, ReadJob, Reply, SavedEntry, Session,
-    Standing, Telling, Work,
+    Applied, Change, Outcome, Progress, ReadJob, Reply, SavedEntry, Session, Telling, Work,
 };
 pub use placement::{Claim, Placed};
 pub use query::Query;
@@ -49,3 +57,5 @@ pub use reconcile::{HeldStanding, Leap};
 pub use served::Watch;
 pub use shard::{Config, Shard};
 pub use strangers::{GroupRequest, Verdict};
+pub use uploads::{FileCommand, FileEvent, FileLog, FileStage, Upload};
+pub use wakeups::{Cause, Subscriber, WakeupChange, WakeupList};

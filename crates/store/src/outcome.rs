@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use std::sync::Arc;
 
 use lanternpost_crypto::{Hash, PublicKey, Seal};
-use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_replica::{HistoryError, ShardId};
 use lanternpost_wire::{
     Answer, ChatId, Denial, EncodedFacts, Entry, Head, Hint, LogHash, MissingCut, Role, Run,
@@ -14,6 +14,7 @@ use lanternpost_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::device_set::{AccountChange, Standing};
 use crate::{Bar, Closure, Command, HeldStanding, Leap, Quota, ShardCursor, Verdict};
 
 /// A shard's answer to a gateway.
@@ -208,27 +209,6 @@ pub struct Progress {
     pub shards: Vec<ShardId>,
 }
 
-/// What conversations need to know of an account (S3).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Standing {
-    /// As [`Session::index`]. Only a higher one applies.
-    #[n(0)]
-    pub index: u64,
-    /// The published epoch.
-    #[n(1)]
-    pub epoch: EpochId,
-    /// The members at that index.
-    #[n(2)]
-    pub devices: Vec<DeviceId>,
-}
-
-impl Standing {
-    /// Whether a device that was a member at index `voucher` is known to be out.
-    pub fn bars(&self, device: &DeviceId, voucher: u64) -> bool {
-        voucher <= self.index && !self.devices.contains(device)
-    }
-}
-
 /// Standings that one shard owes another.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Telling {
@@ -359,24 +339,4 @@ impl SavedEntry {
             seal: seal.map(|(_, seal)| seal.clone()),
         }
     }
-}
-
-/// A change to an account's facts or proposals.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct AccountChange {
-    /// The account.
-    #[n(0)]
-    pub account: AccountId,
-    /// The shard's index at its last fact or change of bars, not counting one that this vote makes.
-    #[n(1)]
-    pub index: u64,
-    /// How many facts it has now.
-    #[n(2)]
-    pub facts: u64,
-    /// Devices and recovery keys that have just gone out.
-    #[n(3)]
-    pub out: Vec<PublicKey>,
-    /// Devices that have just been barred, each with the device that did it, or whose bar has ended.
-    #[n(4)]
-    pub bars: Vec<(DeviceId, Option<DeviceId>)>,
 }

@@ -9,11 +9,11 @@ use futures_util::FutureExt;
 use lanternpost_client::{Attachment, ChatCommand, ChatId, Content, Error, Transfers, Upload};
 
 pub use self::exchange::FileOrder;
-pub use self::waiting::{Spool, Spooling};
-pub(crate) use self::waiting::{WaitingFile, uploaded};
+pub(crate) use self::waiting::uploaded;
 use crate::device::ask_chat;
 use crate::names::Purpose;
 use crate::sending::{Destination, next_id};
+pub use crate::spool::{Spool, Spooling};
 use crate::{App, Event, MessageRef, Out, Outcome, Send, SendStatus, Sent, Target, invalid};
 
 impl App {

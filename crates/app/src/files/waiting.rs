@@ -7,15 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
-use lanternpost_client::{Attachment, Error, FileInfo, MessageId, Secret, StoredFile, Upload};
+use lanternpost_client::{Attachment, Error, MessageId, Secret, StoredFile, Upload};
 use lanternpost_crypto::{FileKey, Hash};
 use lanternpost_platform::{unblock, unix_time};
 use lanternpost_wire::Piece;
-use serde::{Deserialize, Serialize};
 
 use crate::index::Row;
+use crate::queued::WaitingFile;
 use crate::{App, Queued, invalid};
 
 const ROW: &[u8] = b"vault/files1";
@@ -23,29 +22,6 @@ const ROW: &[u8] = b"vault/files1";
 pub(super) const THUMBNAIL: u32 = u32::MAX;
 /// How long a key is kept for a message that is not queued. The page may yet queue it, or do so again.
 const UNQUEUED_LIFE_MS: u64 = 24 * 60 * 60 * 1000;
-
-/// Work on a [`Spool`] that is under way.
-pub type Spooling<T> = BoxFuture<'static, Result<T, Error>>;
-
-/// Where the encrypted pieces of waiting files lie.
-pub trait Spool: Send + Sync {
-    /// Ends once the piece would outlast a crash.
-    fn write(&self, id: MessageId, index: u32, piece: Vec<u8>) -> Spooling<()>;
-
-    /// Gives what was written, or nothing if that is gone.
-    fn read(&self, id: MessageId, index: u32) -> Spooling<Vec<u8>>;
-
-    /// Removes a message's pieces, if it has any.
-    fn remove(&self, id: MessageId) -> Spooling<()>;
-}
-
-/// A file whose pieces the page has given to the device.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct WaitingFile {
-    pub(crate) info: FileInfo,
-    pub(crate) bytes: u64,
-    hashes: Vec<Hash>,
-}
 
 /// Each file's key, and when that was drawn.
 type Keys = BTreeMap<MessageId, (FileKey, u64)>;

@@ -6,7 +6,7 @@ use lanternpost_client::{Error, MessageId};
 use crate::Target;
 use crate::device::Device;
 use crate::index::Row;
-use crate::unsent::{Item, Queued, ROW, Tries};
+use crate::queued::{Item, Queued, ROW, Tries};
 
 const OLD_ROW: &[u8] = b"vault/unsent1";
 

@@ -9,7 +9,7 @@ use std::sync::{Mutex, OnceLock};
 use lanternpost_crypto::Hash;
 use lanternpost_wire::to_bytes;
 
-use crate::shown::{Cursor, Edition, Noted};
+use crate::cursor::{Cursor, Edition, Noted};
 use crate::{Error, disk_error};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";

@@ -11,8 +11,9 @@ use lanternpost_client::MessageId;
 use super::cursor::CursorFile;
 use super::spool::SpoolFolder;
 use super::trying::Trying;
-use crate::home::{Guard, Home};
-use crate::shown::Cursor;
+use crate::cursor::Cursor;
+use crate::device::Guard;
+use crate::home::Home;
 use crate::{Error, Protection, Spool, disk_error};
 
 pub(crate) struct Folder(PathBuf);

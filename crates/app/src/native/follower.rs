@@ -9,9 +9,9 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::call::Call;
+use super::link::{Link, overdue_check};
 use super::protocol::{self, Hello, Reader, Repeat, Request, Response, VERSION, Writer};
 use super::rendezvous;
-use super::shared::{Link, overdue_check};
 
 pub(super) struct Follower {
     reader: Reader,

@@ -8,6 +8,7 @@ mod files;
 mod folder;
 mod follower;
 mod key;
+mod link;
 mod overdue;
 mod owner;
 mod protocol;

@@ -17,9 +17,9 @@ use tokio::time::{interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::call::Call;
+use super::link::{Link, Pause};
 use super::protocol::{self, Hello, Repeat, Request, Response, VERSION};
 use super::rendezvous::Rendezvous;
-use super::shared::{Link, Pause};
 use super::viewers::Viewers;
 use crate::device::start_client;
 use crate::pulse::Pulse;

@@ -14,16 +14,16 @@ use futures_util::future::BoxFuture;
 use lanternpost_client::{Command, Error, MessageId};
 use lanternpost_crypto::Secret;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::call::{Call, OVERDUE_CHECK, give_up};
+use super::call::{Call, give_up};
 use super::follower::Follower;
+use super::link::{Link, Pause, overdue_check};
 use super::overdue::Overdue;
 use super::owner::{FAREWELL, Owner};
 use super::rendezvous::{self, Rendezvous};
-use crate::device::{Answer, Device, Handle};
-use crate::home::Guard;
+use crate::device::{Answer, Device, Guard, Handle};
 use crate::pulse::Pulse;
 
 const ATTACH_RETRY: Duration = Duration::from_millis(3);
@@ -36,22 +36,9 @@ pub(super) struct Shared {
     overdue: Overdue,
 }
 
-/// A request to leave the device to other processes. It lasts until what is sent back is dropped.
-pub(super) type Pause = oneshot::Sender<oneshot::Sender<()>>;
-
 enum Role {
     Owner(Owner),
     Follower(Follower),
-}
-
-/// The task behind a [`Shared`].
-pub(super) struct Link {
-    pub calls: mpsc::UnboundedReceiver<Call>,
-    /// Calls that wait for an owner, oldest first.
-    pub orphans: VecDeque<Call>,
-    pub pulse: watch::Sender<Pulse>,
-    pub closing: CancellationToken,
-    pub overdue: Overdue,
 }
 
 impl Shared {
@@ -185,19 +172,6 @@ impl Link {
             }
         }
     }
-
-    /// Ends calls that have waited too long for a stalled owner.
-    pub(super) fn give_up(&self, calls: Vec<Call>) {
-        give_up(calls, &Error::HomeInUse("this device".into()), &self.overdue);
-    }
-
-    /// The next call to submit, or `None` once the device is to close.
-    pub(super) async fn next(&mut self) -> Option<Call> {
-        if let Some(call) = self.orphans.pop_front() {
-            return Some(call);
-        }
-        self.closing.run_until_cancelled(self.calls.recv()).await?
-    }
 }
 
 /// Ends when the pause does.
@@ -205,12 +179,6 @@ async fn grant(pause: Pause) {
     let (held, over) = oneshot::channel();
     pause.send(held).ok();
     over.await.ok();
-}
-
-pub(super) fn overdue_check() -> Interval {
-    let mut check = interval(OVERDUE_CHECK);
-    check.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    check
 }
 
 async fn join(home: &Path, deadline: Instant) -> Result<Option<(Follower, Secret)>, Error> {

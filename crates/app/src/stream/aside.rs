@@ -10,8 +10,9 @@ use std::collections::btree_map::Entry;
 use lanternpost_client::{AccountId, ChatId, Error, Message};
 
 use super::{BATCH, Reader};
+use crate::cursor::Edition;
 use crate::index::{Index, Row, Walk};
-use crate::shown::{Edition, Shown};
+use crate::shown::Shown;
 
 const KEY: &[u8] = b"aside2";
 

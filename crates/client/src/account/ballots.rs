@@ -1,16 +1,21 @@
 //! Casts this device's ballots, keeps its account's, and gives back those that the cluster loses (S9).
 
-use lanternpost_crypto::Hash;
+use std::collections::BTreeSet;
+
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::MAX_BALLOTS;
 use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, Pending, Request};
 
 use super::flow::{Env, Flow, call, done, sleep, synced_facts, try_call, unexpected};
 use super::give_back::after_resubmitting;
-use super::{given_up, unanswered, v3_votes};
+use super::given_up::next_lost;
+use super::held_ballots::{load, own, save};
+use super::own::Own;
+use super::unanswered::Unanswered;
+use super::v3_votes::{Notes, are_kept, keys};
+use super::{given_up, held_ballots, unanswered, v3_votes};
 use crate::storage::Table;
-use crate::{Ctx, Error, Reply};
+use crate::{Ctx, Error, Event, Reply, Warning};
 
 /// How often a ballot may be overtaken by another of this device's before it is given up.
 const MAX_ATTEMPTS: u32 = 16;
@@ -26,7 +31,7 @@ pub(super) fn fetch(then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 's
     let then: Then<Pending> = Box::new(then);
     let ask =
         |_: &mut Env<'_>| call(Request::Pending, |env, answer| heed(env, take(answer)?, then));
-    sleep(0, |env| given_up::after_returning(env, ask))
+    sleep(0, |env| after_returning(env, ask))
 }
 
 /// The rest of [`fetch`], once the cluster has answered.
@@ -76,35 +81,9 @@ pub(super) fn cast(
     attempt(env, pending, Box::new(edit), Box::new(then), 1)
 }
 
-/// This device's latest ballot, which is blank if it has cast none.
-pub(super) fn own(cx: &Ctx) -> Ballot {
-    let blank = || Ballot { account: cx.me().account, device: cx.me().device, ..Ballot::default() };
-    all(cx).of(cx.me().device).cloned().unwrap_or_else(blank)
-}
-
-/// The latest ballots that this device has seen.
-pub(super) fn all(cx: &Ctx) -> Ballots {
-    load(cx)[..].into()
-}
-
-/// Whether a cluster with this digest has a ballot to give or to take.
-pub(super) fn differ(cx: &Ctx, digest: Option<Hash>) -> bool {
-    all(cx).digest() != digest || v3_votes::are_kept(cx) || unanswered::are_kept(cx)
-}
-
 fn take(answer: Answer) -> Result<Pending, Error> {
     let Answer::Pending(pending) = answer else { return Err(unexpected()) };
     Ok(pending)
-}
-
-fn load(cx: &Ctx) -> Vec<HeldBallot> {
-    cx.db.get::<Tagged<_>>(&Table::Ballots.key()).unwrap_or_default().0
-}
-
-fn save(cx: &mut Ctx, held: Vec<HeldBallot>) {
-    if held != load(cx) {
-        cx.db.put(Table::Ballots.key(), &Tagged(held));
-    }
 }
 
 /// Returns the ballots that are later here than in `pending`.
@@ -162,7 +141,7 @@ fn renew(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
         && !pending.in_doubt.contains(&ballot.device)
     {
         unanswered::forget(env.cx);
-        v3_votes::forget(env, &pending);
+        forget_old_votes(env, &pending);
         return then(env, pending);
     }
     let edit = move |_: &Env<'_>, ballot: &mut Ballot| {
@@ -173,7 +152,7 @@ fn renew(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
     cast(env, &pending, edit, |env, renewed| {
         unanswered::forget(env.cx);
         let pending = renewed.map_err(|denial| env.denied(denial))?;
-        v3_votes::forget(env, &pending);
+        forget_old_votes(env, &pending);
         then(env, pending)
     })
 }
@@ -211,4 +190,52 @@ fn attempt(
             false => Err(Error::refused("another copy of this home keeps voting; stop that one")),
         })
     })
+}
+
+pub(super) fn after_returning(
+    env: &mut Env<'_>,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let Some(word) = next_lost(env.cx) else { return then(env) };
+    try_call(Request::GiveUpLink(word.clone()), move |env, _| {
+        given_up::keep(env.cx, &[word]);
+        after_returning(env, then)
+    })
+}
+
+pub(super) fn has_voted(env: &Env<'_>, pending: &Pending, devices: &[DeviceId]) -> bool {
+    let me = env.cx.me().device;
+    pending.removals.iter().any(|it| devices.contains(&it.device) && it.signed_by.contains(&me))
+}
+
+/// Deletes the notes, and warns of lost votes. With no receipt, those can't come back as they were.
+pub(super) fn forget_old_votes(env: &mut Env<'_>, pending: &Pending) {
+    if !are_kept(env.cx) {
+        return;
+    }
+    let [votes, ..] = keys();
+    for (device, (era, _)) in env.cx.db.get::<Notes<bool>>(&votes).unwrap_or_default() {
+        if era != env.cx.standing.cluster_era
+            && env.journal().is_ok_and(|journal| journal.is_member(device))
+            && !has_voted(env, pending, &[device])
+        {
+            let why = format!(
+                "a restore lost this device's pending removal of {device:.8}, which may read and send again; repeat the removal"
+            );
+            env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
+        }
+    }
+    keys().into_iter().for_each(|key| env.cx.db.delete(key));
+}
+
+/// Keeps `devices` until the cluster next lists this device's votes, and has it asked for that.
+pub(super) fn note_unanswered(cx: &mut Ctx, own: &mut Own, devices: &BTreeSet<DeviceId>) {
+    let Some(me) = cx.standing.me.as_ref().map(|me| me.device) else { return };
+    let (mut all, era, ballot) =
+        (unanswered::load(cx), cx.standing.cluster_era, held_ballots::own(cx).number);
+    all.retain(|it| !devices.contains(&it.device));
+    let others = devices.iter().filter(|device| **device != me);
+    all.extend(others.map(|&device| Unanswered { device, era, ballot }));
+    cx.db.put(Table::Unanswered.key(), &all);
+    (own.reviews_ballots, own.due.proposals) = (true, true);
 }

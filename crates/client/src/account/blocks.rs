@@ -4,7 +4,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::{Acquaintance, Answer, Request, Stance, Taken};
 
 use super::flow::{Env, Flow, try_call};
-use crate::ctx::Signal;
+use crate::signal::Signal;
 use crate::storage::Table;
 use crate::{Error, Event, Warning};
 

@@ -14,7 +14,7 @@ use super::code::{Ends, LinkCode, Note};
 use super::flow::{
     Env, Flow, call, call_each, done, sleep, synced, synced_facts, try_call, unexpected, when,
 };
-use super::submit::{Verdict, confirm_removals, submit};
+use super::submit::{Verdict, changed, conclude, submit};
 use super::{ballots, describe, link_note, pending};
 use crate::storage::Table;
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
@@ -440,17 +440,4 @@ fn author_now(
             (Verdict::Denied(denial), _) => Err(env.denied(denial)),
         }
     })
-}
-
-/// Answers for a change that is in the journal.
-pub(super) fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
-    if !removes {
-        return changed(ChangeStatus::Done);
-    }
-    *env.at_deadline = Ok(Reply::Change(ChangeStatus::Removing));
-    confirm_removals(|_, status| changed(status))
-}
-
-pub(super) fn changed(status: ChangeStatus) -> Flow {
-    done(Reply::Change(status))
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::payload;
 use crate::chat::rungs::are_few;
-use crate::ctx::NotedHead;
+use crate::signal::NotedHead;
 use crate::{Error, Quorum};
 
 const MAX_LABEL_BYTES: usize = 256;

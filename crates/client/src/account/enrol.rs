@@ -8,8 +8,8 @@ use rand::RngExt;
 
 use super::code::{LinkCode, Note, Offer, checked_label};
 use super::flow::{Env, Flow, call, done, sleep, try_call, unexpected, when};
+use super::losses::whole_key;
 use super::profile::Stage;
-use super::submit::whole_key;
 use super::{declined, give_back, given_up};
 use crate::contacts::canonical_name;
 use crate::storage::{Key, Table};
@@ -264,7 +264,7 @@ fn draw_first_fact(
 fn hand_out_shares(env: &mut Env<'_>, quorum: Quorum) -> Flow {
     super::shares::check_not_out(env)?;
     let mut shares: Vec<String> = env.cx.db.get(&Table::Unshown.key()).ok_or(Error::HasAccount)?;
-    if Some(super::recover::recovery_keys(&shares)?.id()) != env.journal()?.recovery_key() {
+    if Some(super::shares::recovery_keys(&shares)?.id()) != env.journal()?.recovery_key() {
         return Err(Error::HasAccount);
     }
     // An earlier attempt may have asked for another quorum than the one that the user will rely on.

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use lanternpost_identity::{Change, DeviceId, Invalid, MAX_MEMBERS, Proposal};
+use lanternpost_identity::{Change, Invalid, Proposal};
 use lanternpost_wire::{Act, Ballot, Pending};
 
-use super::ballots;
 use super::change::{all_waiting, is_declining, make};
 use super::code::Note;
 use super::flow::{Env, Flow, after, synced, when_if_soon};
+use super::held_ballots::crowded_out;
+use super::{ballots, held_ballots};
 use crate::{Ctx, Error, Event, Warning};
 
 /// A device that waits asks again this often, since its own clock may stop or jump.
@@ -22,17 +23,6 @@ pub(super) fn finish_all(
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
     finish_untried(env, Vec::new(), Box::new(then))
-}
-
-/// The devices that this one has approved, and for which the account has no place left.
-pub(super) fn crowded_out(cx: &Ctx) -> Vec<DeviceId> {
-    let journal = cx.member().and_then(|me| cx.journal(&me.account));
-    let Some(journal) = journal.filter(|it| it.members().len() >= MAX_MEMBERS) else {
-        return Vec::new();
-    };
-    let (all, mut approvals) = (ballots::all(cx), ballots::own(cx).approvals);
-    approvals.retain(|it| !all.0.iter().any(|other| other.ballot.declines.contains(&it.round)));
-    approvals.iter().filter_map(|it| it.adds).filter(|it| journal.device(*it).is_none()).collect()
 }
 
 fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow {
@@ -98,8 +88,8 @@ fn can_sign_alone(env: &Env<'_>, link: &Proposal) -> bool {
 /// Whether this device approved `link` after its last decline. A restore since may have lost a
 /// decline that only a device which is away holds.
 fn stands(cx: &Ctx, link: &Proposal) -> bool {
-    let open_round = ballots::all(cx).open_round(link.id(), &link.change);
-    let approval = ballots::own(cx).approval(link.id()).copied();
+    let open_round = held_ballots::all(cx).open_round(link.id(), &link.change);
+    let approval = held_ballots::own(cx).approval(link.id()).copied();
     approval.is_some_and(|it| it.round.number >= open_round && it.era == cx.standing.cluster_era)
         && !is_declining(cx, link.id())
 }

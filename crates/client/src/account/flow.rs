@@ -10,10 +10,10 @@ use std::collections::BTreeSet;
 use lanternpost_identity::{AccountId, Change, DeviceId, Journal};
 use lanternpost_wire::{Act, Answer, Denial, Failure, Request};
 
-use super::own::Own;
+use super::own::{Own, Purpose};
 use super::{ChatsState, Tag};
 use crate::ctx::{self, backoff_ms};
-use crate::{CommandId, Ctx, Error, Lost, Reply};
+use crate::{Ctx, Error, Lost, Reply};
 
 /// How long a flow that can do without a sync waits for a cluster that looks unreachable.
 const GIVE_UP_MS: u64 = 1_500;
@@ -46,32 +46,6 @@ pub(super) struct Env<'a> {
     pub(super) chats: ChatsState,
     /// What to answer if the deadline passes before the next step.
     pub(super) at_deadline: &'a mut Result<Reply, Error>,
-}
-
-/// Why a flow runs. Background work of one kind runs once at a time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
-    Command(CommandId),
-    /// A command during which the device may sign in with the recovery key.
-    Recovery(CommandId),
-    Settle,
-    FinishRemoval,
-    Proposals,
-    /// A removal or a link that this device has signed may have waited long enough.
-    FinishWaiting,
-    Resubmit,
-    /// This device is out, and holds a replacement of the shares that the cluster has lost.
-    ReturnShares,
-    /// This device is out, and has unconfirmed sends.
-    SettleSends,
-    /// This device is out, and may have an open vote.
-    KeepVote,
-    /// The cluster has lost the facts that made this device a member.
-    Rejoin,
-    /// Secrets that the cluster lacked may be back.
-    Refetch,
-    /// The device waits to be approved.
-    KeepOffer,
 }
 
 pub(super) struct Running {

@@ -1,15 +1,14 @@
 //! Giving a restored cluster the facts that it has lost (S8).
 
-use lanternpost_identity::{AccountId, Fact, FactId, FactSecrets, FullFact, Journal};
+use lanternpost_identity::{Fact, FactId, FactSecrets, FullFact};
 use lanternpost_wire::limits::{MAX_SECRETS_ASKED, MAX_SUBMITTED_FACTS};
 use lanternpost_wire::{Answer, Denial, Facts, LostFact, Request, SignUp};
 
 use super::acting::View;
 use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected, when};
-use super::submit::whole_key;
-use super::upkeep::RESUBMIT_PAUSE_MS;
+use super::losses::{first_fact, lost_replacement, must_refill, whole_key};
 use crate::storage::Table;
-use crate::{Ctx, Error, Event, Reply, Warning};
+use crate::{Error, Event, Reply, Warning};
 
 /// How many of the latest facts are offered again even though the cluster seems to have them.
 const NEWER_FACTS: usize = 64;
@@ -50,25 +49,6 @@ pub(super) fn resubmit_latest(
     resubmit_each(env, latest.chain(first_fact(env.cx, journal)).collect(), then)
 }
 
-/// The sign-up of version 0.2.0 kept none of the seals, so a home that ran nothing else has none to give.
-fn first_fact(cx: &Ctx, journal: &Journal) -> Option<FullFact> {
-    let id = journal.ids().next()?;
-    cx.db.get(&whole_key(id)).or_else(|| {
-        let fact = journal.fact(&cx.db, id).filter(|_| journal.len() == 1)?;
-        Some(FullFact { fact, secrets: FactSecrets::default() })
-    })
-}
-
-/// Whether the account has returned with no seal for its shares. A rotation gives them one.
-pub(super) fn is_unsealed(cx: &Ctx, journal: &Journal) -> bool {
-    journal.len() == 1 && first_fact(cx, journal).is_some_and(|it| it.secrets.are_missing())
-}
-
-/// Version 0.2.0 gave no receipts, and version 0.3.0 fetched only that of the first fact again.
-pub(super) fn lacks_receipts(cx: &Ctx, account: AccountId) -> bool {
-    cx.journal(&account).is_some_and(|it| it.ids().take(2).any(|fact| !cx.has_receipt(fact)))
-}
-
 /// Spends `invitation` on this home's account, if that is lost and can't return by itself.
 /// `then` learns whether it was, once the device has synced.
 pub(super) fn with_invitation(
@@ -103,10 +83,6 @@ fn held(env: &Env<'_>, id: FactId) -> Option<FullFact> {
     env.cx.db.get(&whole_key(id)).or_else(|| env.cx.bare_fact(env.own.profile.account()?, id))
 }
 
-pub(super) fn must_refill(cx: &Ctx) -> bool {
-    cx.db.get(&Table::Refill.key()) == Some(true)
-}
-
 /// Supplies the secrets of facts that others gave back without them. The last look must begin when
 /// the cluster has every fact, since a contact may yet be the one to bring any that it lacks.
 fn refill(env: &mut Env<'_>, then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
@@ -134,7 +110,7 @@ fn refill_each(env: &mut Env<'_>, mut facts: Vec<FactId>, then: Then) -> Flow {
         // A long answer is cut short.
         let last = stored.last().and_then(|(last, _)| asked.iter().position(|id| id == last));
         facts.drain(..last.map_or(asked.len(), |at| at + 1));
-        stored.retain(|(_, own)| super::refetch::is_bare(own));
+        stored.retain(|(_, own)| super::losses::is_bare(own));
         let due = stored.iter().filter_map(|(id, _)| env.cx.db.get(&whole_key(*id))).collect();
         resubmit_each(env, due, |env| refill_each(env, facts, then))
     })
@@ -153,14 +129,6 @@ pub(super) fn after_resubmitting(
         return then(env);
     }
     resubmit(env, |_| take_stock(then))
-}
-
-/// The replacement of the shares that is in force, if the cluster may lack it or its secrets.
-pub(super) fn lost_replacement(cx: &Ctx, journal: &Journal) -> Option<FactId> {
-    let replacement = journal.recovery_grant().filter(|grant| grant.0 != journal.account().0)?;
-    let is_lost =
-        journal.len() as u64 > cx.fact_cursor(journal.account()) && !cx.is_seen_in_era(replacement);
-    (is_lost || must_refill(cx)).then_some(replacement)
 }
 
 /// All that a device gives back once it is out. Retired shares, which the restore revived, may have
@@ -304,3 +272,5 @@ fn resubmit_merged(
         resubmit_each(env, due, then)
     })
 }
+
+pub(super) const RESUBMIT_PAUSE_MS: u64 = 2_000;

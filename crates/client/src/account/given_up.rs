@@ -2,9 +2,8 @@
 //!
 //! The home that gave a link up has its word, and so has every device that saw the proposal end.
 
-use lanternpost_wire::{GiveUpLink, Request};
+use lanternpost_wire::GiveUpLink;
 
-use super::flow::{Env, Flow, try_call};
 use crate::Ctx;
 use crate::storage::Table;
 
@@ -31,15 +30,4 @@ pub(super) fn keep(cx: &mut Ctx, words: &[GiveUpLink]) {
 /// One that the cluster may have lost.
 pub(super) fn next_lost(cx: &Ctx) -> Option<GiveUpLink> {
     load(cx).into_iter().find(|(_, era)| *era != cx.era()).map(|(word, _)| word)
-}
-
-pub(super) fn after_returning(
-    env: &mut Env<'_>,
-    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
-) -> Flow {
-    let Some(word) = next_lost(env.cx) else { return then(env) };
-    try_call(Request::GiveUpLink(word.clone()), move |env, _| {
-        keep(env.cx, &[word]);
-        after_returning(env, then)
-    })
 }

@@ -3,15 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_identity::{Change, FactId, Keyring, MAX_NOTE_BYTES};
-use lanternpost_wire::{Answer, ChatId, Checkpoint, Failure, Head, LogHash, Request};
+use lanternpost_identity::{Change, MAX_NOTE_BYTES};
+use lanternpost_wire::{Answer, ChatId, Failure, Head, LogHash, Request};
 
 use super::code::{Ends, Note};
 use super::flow::{Env, Flow, call, call_each, sleep, unexpected};
 use super::submit::{Verdict, submit};
 use crate::chat::rungs;
-use crate::ctx::NotedHead;
-use crate::storage::Db;
 use crate::{Error, Lost};
 
 /// How many answers in a row may lack a shard before a link is given up, if its time has not run out.
@@ -35,17 +33,6 @@ pub(super) fn write(label: String, then: impl FnOnce(Note, Ends) -> Flow + Send 
         let count = rungs::share(&heads);
         find_rungs((heads, count), 0, (note, ends), Box::new(then))
     })
-}
-
-/// The heads that `link` has noted for this device. Their rungs go into the cache.
-pub(super) fn read(db: &mut Db, keyring: &Keyring, link: FactId) -> Option<Vec<NotedHead>> {
-    let (heads, noted) = Note::decode_heads(link, |fact| keyring.note(db, fact))?;
-    for &NotedHead { chat, seq, hash, .. } in &heads {
-        if let Some((hash, noted)) = hash.zip(noted.get(&chat)) {
-            rungs::keep(db, chat, Checkpoint { seq, hash }, noted.clone());
-        }
-    }
-    Some(heads)
 }
 
 /// Where conversations stand. It is asked twice over, for the reason that `chat::boundary` gives.
@@ -169,6 +156,8 @@ fn out_of_reach() -> Error {
 
 #[cfg(test)]
 mod tests {
+    use lanternpost_identity::FactId;
+    use lanternpost_wire::Checkpoint;
     use lanternpost_wire::Rung;
 
     use super::*;

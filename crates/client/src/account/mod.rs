@@ -14,7 +14,10 @@ mod flow;
 mod forget;
 mod give_back;
 mod given_up;
+mod held_ballots;
 mod link_note;
+mod losses;
+mod noted_heads;
 mod own;
 mod payload;
 mod pending;
@@ -24,6 +27,7 @@ mod recover;
 mod refetch;
 mod reopen;
 mod shares;
+mod status;
 mod submit;
 mod syncing;
 mod unanswered;
@@ -36,10 +40,10 @@ use std::mem;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{Answer, ClusterFile, Denial, Failure, Notice, Request};
 
-use self::flow::{Env, Flow, Purpose, Running, Wake, done, synced_if_possible};
-use self::own::Own;
+use self::flow::{Env, Flow, Running, Wake, done, synced_if_possible};
+use self::own::{Own, Purpose};
 use self::profile::Stage;
-use crate::ctx::Signal;
+use crate::signal::Signal;
 use crate::storage::Table;
 use crate::{Command, CommandId, Ctx, Error, Event, Lost, Membership, Reply, Warning};
 
@@ -209,7 +213,7 @@ impl Account {
                     self.want_facts();
                 }
                 self.own.due.proposals = true;
-                self.own.due.refetch = !refetch::lacking(cx).is_empty();
+                self.own.due.refetch = !losses::lacking(cx).is_empty();
             }
             Notice::Nodes { version, nodes } => self.own.profile.learn_nodes(cx, version, nodes),
             Notice::Out | Notice::GoAway => self.want_facts(),
@@ -377,7 +381,7 @@ impl Account {
         match flow.purpose {
             Purpose::Command(command) => {
                 if matches!(result, Err(Error::Unconfirmed)) && !flow.removes.is_empty() {
-                    unanswered::note(cx, &mut self.own, &flow.removes);
+                    ballots::note_unanswered(cx, &mut self.own, &flow.removes);
                 }
                 cx.reply(command, result);
             }
@@ -394,7 +398,7 @@ impl Account {
 
 /// The first step of a command.
 fn begin(env: &mut Env<'_>, command: Command) -> Flow {
-    let status = |env: &mut Env<'_>| done(Reply::Status(describe::status(env)?));
+    let status = |env: &mut Env<'_>| done(Reply::Status(status::status(env)?));
     match command {
         Command::SignUp(request) => enrol::sign_up(env, request),
         Command::Link { name, label } => enrol::link(env, &name, &label),
@@ -431,7 +435,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         }
         Command::Approve { code } => change::approve(&code),
         Command::ConfirmGroup(chat) => backup::confirm_chat(env, chat),
-        Command::ConfirmRemovals => change::conclude(env, true),
+        Command::ConfirmRemovals => submit::conclude(env, true),
         Command::Rotate => change::rotate(),
         Command::SetPolicy { grant, revoke } => change::set_policy(grant, revoke),
         Command::InstallShares { old, new } => shares::install(&old, &new),

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use lanternpost_crypto::Hash;
 use lanternpost_identity::{
     AccountId, DeviceId, DeviceState, EpochId, Fact, FullFact, HolderKeys, Journal, Keyring,
     OwnSecrets, ProposalId,
@@ -17,12 +18,13 @@ use serde::{Deserialize, Serialize};
 
 use super::acting::{Acting, View};
 use super::code::LinkCode;
-use super::flow::Purpose;
+use super::held_ballots::all;
+use super::losses::whole_key;
 use super::profile::{Profile, Stage};
-use super::submit::whole_key;
-use super::{Tag, describe, refetch};
-use crate::ctx::NotedHead;
-use crate::ctx::{self, Me, Signal, backoff_ms};
+use super::{Tag, describe, losses, unanswered, v3_votes};
+use crate::CommandId;
+use crate::ctx::{self, Me, backoff_ms};
+use crate::signal::{NotedHead, Signal};
 use crate::storage::Table;
 use crate::{Ctx, Error, Event, Lost, Membership, Signer, Warning};
 
@@ -171,7 +173,7 @@ impl Own {
         if own.take_seat(cx).is_some() && progress.is_none() {
             own.bound_history(cx, None);
         }
-        let has_voted = cx.member().is_some() && !super::ballots::own(cx).against.is_empty();
+        let has_voted = cx.member().is_some() && !super::held_ballots::own(cx).against.is_empty();
         own.due.vote_ms = has_voted.then_some(0);
         Ok(own)
     }
@@ -473,11 +475,11 @@ impl Own {
         });
         self.welcomed = welcome.facts;
         let may_wait = welcome.proposals > 0 || is_stale;
-        self.reviews_ballots = may_wait || super::ballots::differ(cx, welcome.ballots);
+        self.reviews_ballots = may_wait || differ(cx, welcome.ballots);
         self.due.proposals |= self.reviews_ballots || !self.announced.is_empty();
         self.due.vote_ms = self.due.vote_ms.and(Some(0));
         self.waiting = may_wait;
-        self.due.refetch = !refetch::lacking(cx).is_empty();
+        self.due.refetch = !losses::lacking(cx).is_empty();
         self.note_unfetched(welcome.facts.saturating_sub(cx.fact_cursor(account)));
         Self::take_role(cx, welcome.role);
         self.profile.learn_nodes(cx, welcome.nodes_version, *welcome.nodes);
@@ -509,7 +511,7 @@ impl Own {
         if welcome.role == Role::Member {
             cx.session.signed_in(cx.now_ms, welcome.home);
         }
-        if welcome.role == Role::Member && super::give_back::lacks_receipts(cx, account) {
+        if welcome.role == Role::Member && super::losses::lacks_receipts(cx, account) {
             cx.rewind_facts(account);
         }
         self.vouched = welcome.current;
@@ -580,7 +582,7 @@ impl Own {
     ) {
         let (keyring, mut asked) = (self.keyring(account), self.lacking(cx));
         // A fact may have come back without its secrets, which its author won't ask for again.
-        for (id, own) in secrets.iter_mut().filter(|(_, own)| refetch::is_bare(own)) {
+        for (id, own) in secrets.iter_mut().filter(|(_, own)| losses::is_bare(own)) {
             if let Some(full) = cx.db.get::<FullFact>(&whole_key(*id)) {
                 *own = full.secrets.for_holder(keyring.id());
             }
@@ -620,7 +622,7 @@ impl Own {
         secrets: Vec<(EpochId, OwnSecrets)>,
     ) {
         if self.recovery.is_none() {
-            refetch::note(cx, &secrets);
+            losses::note(cx, &secrets);
         }
         let Some(journal) = cx.contacts.journal(&account) else { return };
         let keyring = self.keyring(account);
@@ -654,12 +656,12 @@ impl Own {
         self.due.settle |= self.vouched
             && member
             && self.recovery.is_none()
-            && (keyring.must_rotate(&cx.db, journal) || super::give_back::is_unsealed(cx, journal));
+            && (keyring.must_rotate(&cx.db, journal) || super::losses::is_unsealed(cx, journal));
         self.due.resubmit |= self.vouched
             && member
-            && (self.holds_lost_facts(cx) || super::give_back::must_refill(cx))
+            && (self.holds_lost_facts(cx) || super::losses::must_refill(cx))
             && !journal.needs_upgrade();
-        self.due.resubmit |= out && super::give_back::lost_replacement(cx, journal).is_some();
+        self.due.resubmit |= out && super::losses::lost_replacement(cx, journal).is_some();
         self.vouched &= self.role != Some(Role::Out) || journal.is_out(keyring.id());
         let mut was_out = cx.standing.out;
         if let Stage::Joining { code, .. } = &self.profile.stage
@@ -668,7 +670,7 @@ impl Own {
         {
             let grant = journal.device(device).filter(|_| code.is_some());
             let link = grant.map(|grant| grant.added_in);
-            let heads = link.and_then(|link| super::link_note::read(&mut cx.db, &keyring, link));
+            let heads = link.and_then(|link| super::noted_heads::read(&mut cx.db, &keyring, link));
             self.join(cx, account, heads);
             was_out = false;
         }
@@ -681,7 +683,7 @@ impl Own {
         if cx.member().is_none() {
             return;
         }
-        self.waiting |= !super::finishing::crowded_out(cx).is_empty();
+        self.waiting |= !super::held_ballots::crowded_out(cx).is_empty();
         cx.standing.out = out;
         cx.standing.barred_by.take_if(|_| out);
         cx.standing.unvouched = !self.vouched;
@@ -720,4 +722,35 @@ impl Own {
             cx.session.reject_node(cx.now_ms);
         }
     }
+}
+
+/// Why a flow runs. Background work of one kind runs once at a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Command(CommandId),
+    /// A command during which the device may sign in with the recovery key.
+    Recovery(CommandId),
+    Settle,
+    FinishRemoval,
+    Proposals,
+    /// A removal or a link that this device has signed may have waited long enough.
+    FinishWaiting,
+    Resubmit,
+    /// This device is out, and holds a replacement of the shares that the cluster has lost.
+    ReturnShares,
+    /// This device is out, and has unconfirmed sends.
+    SettleSends,
+    /// This device is out, and may have an open vote.
+    KeepVote,
+    /// The cluster has lost the facts that made this device a member.
+    Rejoin,
+    /// Secrets that the cluster lacked may be back.
+    Refetch,
+    /// The device waits to be approved.
+    KeepOffer,
+}
+
+/// Whether a cluster with this digest has a ballot to give or to take.
+pub(super) fn differ(cx: &Ctx, digest: Option<Hash>) -> bool {
+    all(cx).digest() != digest || v3_votes::are_kept(cx) || unanswered::are_kept(cx)
 }

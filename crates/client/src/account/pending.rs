@@ -9,11 +9,10 @@ use lanternpost_identity::{AccountId, Change, DeviceId, MAX_MEMBERS, ProposalId}
 use lanternpost_wire::{Ballot, Denial, Pending, PendingRemoval};
 
 use super::backup::report_pending;
-use super::ballots::{self, fetch};
-use super::change::{changed, conclude};
+use super::ballots::{self, fetch, has_voted};
 use super::flow::{Env, Flow, sleep, when};
 use super::give_back::resubmit_latest;
-use super::submit::{FIRST_POLL_MS, LAST_POLL_MS};
+use super::submit::{FIRST_POLL_MS, LAST_POLL_MS, changed, conclude};
 use crate::{ChangeInfo, ChangeStatus, Error, ProposalInfo};
 
 /// The id of the proposal to remove just `devices`, which are ascending.
@@ -168,11 +167,6 @@ pub(super) fn vote(
             then(env, pending)
         })
     })
-}
-
-pub(super) fn has_voted(env: &Env<'_>, pending: &Pending, devices: &[DeviceId]) -> bool {
-    let me = env.cx.me().device;
-    pending.removals.iter().any(|it| devices.contains(&it.device) && it.signed_by.contains(&me))
 }
 
 pub(super) fn check_own_vote(

@@ -2,27 +2,22 @@
 //!
 //! The key lives only in these flows' memory, and is gone when they end.
 
-use lanternpost_crypto::RecoverySecret;
-use lanternpost_identity::{Change, FullFact, HolderKeys, Keyring};
+use lanternpost_identity::{Change, HolderKeys, Keyring};
 use lanternpost_wire::{Answer, Denial, Request};
 
-use super::acting::{self, Acting, View};
+use super::acting::{self, Acting};
 use super::code::{Note, checked_label};
 use super::enrol::{after_link, after_sign_up};
 use super::finishing;
 use super::flow::{Env, Flow, done, sleep, synced, try_call, unexpected, when, with_facts_of};
 use super::give_back::resubmit;
+use super::shares::{author, check_holder, recovery_keys};
 use super::submit::{Verdict, confirm_removals, submit};
 use crate::{ChangeStatus, Error, Recovered, Reply};
 
 /// A removal is never refused and ends the thief's writing, so two or three facts are enough. This
 /// only bounds a cluster that misbehaves.
 const MAX_FACTS: u32 = 8;
-
-pub(super) fn recovery_keys(shares: &[String]) -> Result<HolderKeys, Error> {
-    let secret = RecoverySecret::from_shares(&shares.join("\n")).map_err(Error::invalid)?;
-    Ok(HolderKeys::recovery(&secret))
-}
 
 pub(super) fn recover(env: &mut Env<'_>, shares: &[String], label: &str) -> Flow {
     let (keys, label) = (recovery_keys(shares)?, checked_label(label)?);
@@ -163,34 +158,4 @@ fn finish(env: &mut Env<'_>, keyring: &Keyring) -> Flow {
             })
         },
     )
-}
-
-pub(super) fn check_holder(env: &Env<'_>, keyring: &Keyring) -> Result<(), Error> {
-    match env.journal()? {
-        journal if journal.needs_upgrade() => Err(Error::Upgrade),
-        journal if journal.recovery_key() == Some(keyring.id()) => Ok(()),
-        journal if journal.is_out(keyring.id()) => {
-            Err(Error::refused("these shares have been replaced; use the newer ones"))
-        }
-        _ => Err(Error::refused(
-            "these shares are not this account's; check which account they were made for",
-        )),
-    }
-}
-
-pub(super) fn author(
-    env: &mut Env<'_>,
-    keyring: &Keyring,
-    change: Change,
-    note: &[u8],
-) -> Result<FullFact, Error> {
-    let cx = &mut *env.cx;
-    let journal = cx.contacts.journal(&keyring.account()).ok_or(Error::NotCurrent)?;
-    Ok(keyring.author_alone(
-        &View::new(&mut cx.db, &mut env.own.recovery),
-        journal,
-        change,
-        note,
-        &mut cx.rng,
-    )?)
 }

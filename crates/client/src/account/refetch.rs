@@ -1,36 +1,12 @@
 //! Asks again for the secrets of facts that had come back without them (S8).
 
-use std::collections::BTreeSet;
-
-use lanternpost_identity::{FactId, FactSecrets, OwnSecrets};
+use lanternpost_identity::FactId;
 use lanternpost_wire::limits::MAX_SECRETS_ASKED;
 use lanternpost_wire::{Answer, Request};
 
 use super::flow::{Env, Flow, try_call};
-use crate::Ctx;
-use crate::ctx::Signal;
-use crate::storage::Table;
-
-pub(super) fn is_bare(secrets: &OwnSecrets) -> bool {
-    secrets.seals_hash == FactSecrets::default().seals_hash()
-}
-
-/// The facts whose secrets this device was not given.
-pub(super) fn lacking(cx: &Ctx) -> BTreeSet<FactId> {
-    cx.db.get(&Table::BareFacts.key()).unwrap_or_default()
-}
-
-/// Notes which of `secrets` are still to come.
-pub(super) fn note(cx: &mut Ctx, secrets: &[(FactId, OwnSecrets)]) {
-    let before = lacking(cx);
-    let mut after = before.clone();
-    for (id, own) in secrets {
-        _ = if is_bare(own) { after.insert(*id) } else { after.remove(id) };
-    }
-    if after != before {
-        cx.db.put(Table::BareFacts.key(), &after);
-    }
-}
+use super::losses::{is_bare, lacking};
+use crate::signal::Signal;
 
 type Then = Box<dyn FnOnce(&mut Env<'_>) -> Flow + Send>;
 

@@ -9,7 +9,7 @@ use lanternpost_wire::{Answer, Denial, Request};
 
 use super::flow::{Env, Flow, synced, try_call, unexpected, when};
 use crate::Error;
-use crate::ctx::Signal;
+use crate::signal::Signal;
 
 type Then = Box<dyn FnOnce(&mut Env<'_>) -> Flow + Send>;
 

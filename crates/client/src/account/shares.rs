@@ -1,16 +1,16 @@
 //! Handing the account over to a new recovery key (K6), and shares that are still to be shown.
 
 use lanternpost_crypto::RecoverySecret;
-use lanternpost_identity::{Change, HolderKeys, Keyring};
+use lanternpost_identity::{Change, FullFact, HolderKeys, Keyring};
 use lanternpost_wire::Denial;
 
+use super::acting::View;
 use super::change::MAX_REMAKES;
 use super::code::{Details, Note};
 use super::flow::{Env, Flow, done, synced, when};
-use super::recover::{author, check_holder, recovery_keys};
 use super::reopen;
 use super::submit::{Verdict, confirm_removals, submit};
-use crate::ctx::Signal;
+use crate::signal::Signal;
 use crate::storage::Table;
 use crate::{Error, Quorum, Reply, SharesInfo};
 
@@ -143,4 +143,39 @@ fn noted(env: &Env<'_>) -> Result<Details, Error> {
     let grant = env.journal()?.recovery_grant();
     let note = grant.and_then(|grant| env.cx.keyring().note(&env.cx.db, grant));
     Ok(Note::decode_with_details(note).1)
+}
+
+pub(super) fn recovery_keys(shares: &[String]) -> Result<HolderKeys, Error> {
+    let secret = RecoverySecret::from_shares(&shares.join("\n")).map_err(Error::invalid)?;
+    Ok(HolderKeys::recovery(&secret))
+}
+
+pub(super) fn check_holder(env: &Env<'_>, keyring: &Keyring) -> Result<(), Error> {
+    match env.journal()? {
+        journal if journal.needs_upgrade() => Err(Error::Upgrade),
+        journal if journal.recovery_key() == Some(keyring.id()) => Ok(()),
+        journal if journal.is_out(keyring.id()) => {
+            Err(Error::refused("these shares have been replaced; use the newer ones"))
+        }
+        _ => Err(Error::refused(
+            "these shares are not this account's; check which account they were made for",
+        )),
+    }
+}
+
+pub(super) fn author(
+    env: &mut Env<'_>,
+    keyring: &Keyring,
+    change: Change,
+    note: &[u8],
+) -> Result<FullFact, Error> {
+    let cx = &mut *env.cx;
+    let journal = cx.contacts.journal(&keyring.account()).ok_or(Error::NotCurrent)?;
+    Ok(keyring.author_alone(
+        &View::new(&mut cx.db, &mut env.own.recovery),
+        journal,
+        change,
+        note,
+        &mut cx.rng,
+    )?)
 }

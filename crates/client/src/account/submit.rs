@@ -4,12 +4,12 @@ use lanternpost_identity::{Change, FullFact, Invalid, Keyring};
 use lanternpost_wire::{Answer, Denial, Pending, Request};
 
 use super::acting::View;
-use super::flow::{Env, Flow, call, sleep, synced, try_call, unexpected};
+use super::flow::{Env, Flow, call, done, sleep, synced, try_call, unexpected};
 use super::give_back::after_resubmitting;
+use super::losses::whole_key;
 use super::own::Removals;
-use crate::ctx::Signal;
-use crate::storage::{Key, Table};
-use crate::{ChangeStatus, Error};
+use crate::signal::Signal;
+use crate::{ChangeStatus, Error, Reply};
 
 /// How often a submission may lose a race with other facts before it is given up.
 const MAX_ATTEMPTS: u32 = 16;
@@ -34,11 +34,6 @@ impl From<Invalid> for Error {
             _ => Self::refused(invalid),
         }
     }
-}
-
-/// Where a fact is kept whole, if this device wrote it or was given all its seals.
-pub(super) fn whole_key(fact: lanternpost_identity::FactId) -> Key {
-    Table::WholeFacts.key().bytes(&fact.0)
 }
 
 /// Submits `full`. `then` gets the verdict once the device has synced past it. If the deadline
@@ -139,4 +134,17 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
         }
         sleep(pause_ms, move |env| poll_removal(env, (pause_ms * 3 / 2).min(LAST_POLL_MS), then))
     })
+}
+
+/// Answers for a change that is in the journal.
+pub(super) fn conclude(env: &mut Env<'_>, removes: bool) -> Flow {
+    if !removes {
+        return changed(ChangeStatus::Done);
+    }
+    *env.at_deadline = Ok(Reply::Change(ChangeStatus::Removing));
+    confirm_removals(|_, status| changed(status))
+}
+
+pub(super) fn changed(status: ChangeStatus) -> Flow {
+    done(Reply::Change(status))
 }

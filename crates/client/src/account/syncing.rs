@@ -6,8 +6,8 @@ use super::flow::{
     Env, Flow, after, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon,
 };
 use super::own::Removals;
-use super::{ballots, blocks, describe, finishing, give_back, refetch, submit};
-use crate::ctx::Signal;
+use super::{ballots, blocks, finishing, give_back, held_ballots, refetch, submit};
+use crate::signal::Signal;
 use crate::{Error, Event, Reply, Status, Warning};
 
 pub(super) fn sync(env: &mut Env<'_>) -> Flow {
@@ -41,7 +41,7 @@ fn review_ballots(env: &mut Env<'_>, then: fn(&mut Env<'_>) -> Flow) -> Flow {
 
 /// A device that is out may have a vote or a decline to give back. Only its sign-in tells it of a restore.
 pub(super) fn sync_when_out(env: &mut Env<'_>) -> Flow {
-    let ballot = ballots::own(env.cx);
+    let ballot = held_ballots::own(env.cx);
     if ballot.against.is_empty() && ballot.spares.is_empty() {
         return settle_and_end();
     }
@@ -80,7 +80,7 @@ pub(super) fn status(env: &mut Env<'_>) -> Flow {
 
 /// A device that is current says that no removal is open only if the cluster has said so.
 fn report_status(env: &mut Env<'_>) -> Flow {
-    let status = describe::status(env)?;
+    let status = super::status::status(env)?;
     if env.own.removals != Removals::Unknown || !env.own.is_current(env.cx) {
         return done(Reply::Status(status));
     }
@@ -90,7 +90,7 @@ fn report_status(env: &mut Env<'_>) -> Flow {
         if matches!(answer, Ok(Answer::Removal(removal)) if !removal.is_confirmed()) {
             env.own.removals = Removals::Unconfirmed;
         }
-        done(Reply::Status(describe::status(env)?))
+        done(Reply::Status(super::status::status(env)?))
     })
 }
 

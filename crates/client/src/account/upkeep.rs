@@ -5,10 +5,11 @@ use rand::RngExt;
 
 use super::change::list_waiting;
 use super::flow::{Env, Flow, done, sleep, synced, try_call};
+use super::give_back::RESUBMIT_PAUSE_MS;
 use super::own::Removals;
 use super::submit::{Verdict, confirm_removals, submit};
-use super::{describe, finishing, give_back};
-use crate::ctx::Signal;
+use super::{describe, finishing, held_ballots, losses};
+use crate::signal::Signal;
 use crate::{Error, Event, Reply, Signer, Warning};
 
 /// Devices that all see the same crossed changes wait up to this long, so that one usually
@@ -16,7 +17,6 @@ use crate::{Error, Event, Reply, Signer, Warning};
 const SETTLE_SPREAD_MS: u64 = 150;
 /// How long the device that made a removal has to finish it before the others help.
 const HELP_AFTER_MS: u64 = 1_000;
-pub(super) const RESUBMIT_PAUSE_MS: u64 = 2_000;
 
 /// K2: rotates if the account is unsettled, if an epoch in use does not open, or to mend links.
 pub(super) fn settle(env: &mut Env<'_>) -> Flow {
@@ -25,7 +25,7 @@ pub(super) fn settle(env: &mut Env<'_>) -> Flow {
             let cx = &mut *env.cx;
             let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
             let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
-            if !me.keyring.must_rotate(&cx.db, journal) && !give_back::is_unsealed(cx, journal) {
+            if !me.keyring.must_rotate(&cx.db, journal) && !losses::is_unsealed(cx, journal) {
                 return done(Reply::Done);
             }
             let full = me.keyring.rotate(&cx.db, journal, &mut cx.rng)?;
@@ -65,7 +65,7 @@ pub(super) fn announce_proposals(_: &mut Env<'_>) -> Flow {
         let before = std::mem::take(&mut env.own.announced);
         env.own.announced = waiting.iter().map(|info| info.proposal).collect();
         env.own.waiting = waiting.iter().any(|info| info.signed_by.contains(&me))
-            || !finishing::crowded_out(env.cx).is_empty();
+            || !held_ballots::crowded_out(env.cx).is_empty();
         env.own.due.waiting_ms = env.own.waiting.then_some(0);
         let ended = before.iter().filter(|id| !env.own.announced.contains(id));
         ended.for_each(|id| env.cx.emit(Event::ProposalEnded(*id)));

@@ -70,7 +70,7 @@ use self::sync::moved::Heads;
 use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
-use crate::ctx::NotedHead;
+use crate::signal::NotedHead;
 use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
 
 /// How long after connecting no long read starts, for the sake of a send that was waiting.

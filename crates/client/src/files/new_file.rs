@@ -97,7 +97,7 @@ impl NewFile {
             piece.truncate(span.len());
             let read = file.read_exact_at(&mut piece, span.start as u64);
             if file.metadata().map_err(&failed)?.len() != bytes {
-                return Err(super::transfers::changed());
+                return Err(changed());
             }
             read.map_err(&failed).map(|()| piece)
         });
@@ -129,7 +129,11 @@ mod tests {
         assert_eq!((file.read)(0..9), Ok(vec![0; 9]));
         for bytes in [3 << 20, 5] {
             on_disk.as_file().set_len(bytes).unwrap();
-            assert_eq!((file.read)(0..9), Err(crate::files::transfers::changed()));
+            assert_eq!((file.read)(0..9), Err(changed()));
         }
     }
+}
+
+pub(super) fn changed() -> Error {
+    Error::invalid("the file changed while it was being sent; send it again, or send a copy")
 }

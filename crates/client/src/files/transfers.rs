@@ -11,6 +11,7 @@ use lanternpost_crypto::{FileKey, Hash};
 use lanternpost_platform::unblock;
 use lanternpost_wire::{ChatId, FileId, Piece};
 
+use super::new_file::changed;
 use super::{Attachment, FileCall, NewFile, StoredFile};
 use crate::{ChatCommand, ChatRef, ChatReply, Client, Command, Error, Reply, Sent};
 
@@ -217,10 +218,6 @@ async fn hash_pieces(
         .buffered(WINDOW)
         .try_collect()
         .await
-}
-
-pub(super) fn changed() -> Error {
-    Error::invalid("the file changed while it was being sent; send it again, or send a copy")
 }
 
 fn odd_answer() -> Error {

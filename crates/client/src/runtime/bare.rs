@@ -16,7 +16,8 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, Sleep};
 
 use super::link;
-use super::shaper::{Filter, Shaper, Shaping};
+use super::shaper::{Filter, Shaper};
+use super::shaping::Shaping;
 use super::traffic::Traffic;
 use crate::session::{Happening, Lost, Session};
 use crate::{Content, Error, Input, LinkId, Options, Output};

@@ -10,6 +10,8 @@ mod options;
 mod probe;
 #[cfg_attr(not(feature = "testing"), path = "unshaped.rs")]
 mod shaper;
+#[cfg(feature = "testing")]
+mod shaping;
 mod traffic;
 mod transport;
 
@@ -18,5 +20,7 @@ pub use options::{Options, StorageOptions};
 #[cfg(feature = "testing")]
 pub use probe::Probe;
 #[cfg(feature = "testing")]
-pub use shaper::{Filter, Shaping};
+pub use shaper::Filter;
+#[cfg(feature = "testing")]
+pub use shaping::Shaping;
 pub use transport::{ByteStream, Opening, Transport};

@@ -9,23 +9,11 @@ use lanternpost_wire::{Answer, FromNode, Notice, Request};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use super::shaping::Shaping;
 use super::traffic::Traffic;
 use crate::{Input, Options};
 
 const DUPLICATE_AFTER: Duration = Duration::from_millis(100);
-
-/// Network faults. The default is none.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Shaping {
-    /// One-way delay on everything sent and received.
-    pub delay: Duration,
-    /// The chance that a frame of messages or facts is passed on again 100 ms later.
-    pub duplicate_share: f64,
-    /// The chance that such a frame is held while later ones pass it.
-    pub reorder_share: f64,
-    /// How long it is held.
-    pub reorder: Duration,
-}
 
 /// Sees each frame from a node before the device does. It may edit the frame, and returns whether
 /// to pass it on.

@@ -9,7 +9,6 @@ use super::judge::capped;
 use super::view::Role;
 use super::{Journal, Summary};
 use crate::kv::Table;
-use crate::migrate::v1_admission::Plain;
 use crate::sabotage::{Rule, broken};
 use crate::{
     Change, DeviceId, EpochId, Fact, FactId, FactSecrets, FullFact, Invalid, Kv, OwnSecrets,
@@ -353,5 +352,14 @@ impl Journal {
             }
         }
         self.summary = summary.clone();
+    }
+}
+
+/// S1 and S2 as version 0.2.0 had them, under which a command that is still in a log was applied.
+pub(crate) struct Plain;
+
+impl Referee for Plain {
+    fn bounds_tips(&self) -> bool {
+        false
     }
 }

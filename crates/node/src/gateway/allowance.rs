@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use lanternpost_crypto::PublicKey;
-use lanternpost_identity::{AccountId, Fact, FactSecrets};
-use lanternpost_wire::{Act, Request};
+use lanternpost_identity::AccountId;
 
+use super::gate::{Change, OWN_SLACK_MS};
 use crate::gateway::{rate::Bucket, sessions::Session};
 
 /// Replaying this many facts takes as long as checking one signature.
@@ -18,41 +18,6 @@ const MOST_REPLAYS: u64 = 4;
 const OWN_SHARE: u32 = 8;
 /// How far ahead of its rate an account may get. Others wait behind all of that at once.
 const ACCOUNT_SLACK_MS: u64 = 100;
-/// The same for a key or a connection: enough for a change and its second attempt.
-pub(crate) const OWN_SLACK_MS: u64 = 1_500;
-
-/// A call that changes an account.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Change {
-    pub signatures: u64,
-    pub facts: u64,
-}
-
-impl Change {
-    pub fn of(request: &Request) -> Option<Self> {
-        let (signatures, facts) = match request {
-            Request::Submit(facts) | Request::Resubmit(facts) => {
-                return Some(Self::of_batch(facts));
-            }
-            Request::Cast(cast) => match &cast.act {
-                Act::Sign(proposal) => (1 + proposal.signers().count(), 1),
-                _ => (1, 1),
-            },
-            Request::GiveBack(lost) => (lost.fact.signers().count(), 1),
-            Request::GiveBackTogether(all) => {
-                (all.iter().map(|lost| lost.fact.signers().count()).sum(), all.len() as u64)
-            }
-            Request::ReturnBallots(ballots) => (ballots.len(), 1),
-            _ => return None,
-        };
-        Some(Self { signatures: signatures.max(1) as u64, facts })
-    }
-
-    pub fn of_batch(facts: &[(Fact, FactSecrets)]) -> Self {
-        let signatures: usize = facts.iter().map(|(fact, _)| fact.signers().count()).sum();
-        Self { signatures: signatures.max(1) as u64, facts: facts.len() as u64 }
-    }
-}
 
 /// A holder, and the length of its account's journal.
 #[derive(Clone, Copy, Debug)]

@@ -6,16 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Signature, Verifier};
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_identity::{Fact, MAX_MEMBERS};
+use lanternpost_identity::{Fact, FactSecrets, MAX_MEMBERS};
 use lanternpost_wire::{
     Act, Append, Binding, Body, Call, Denial, ENTRY_CONTEXT, ENTRY_VERSION, Entry, Origin, Request,
     VERSION, Version, decode, limits::*, next,
 };
 
-use crate::gateway::{
-    allowance::{Change, OWN_SLACK_MS},
-    rate::Bucket,
-};
+use crate::gateway::rate::Bucket;
 
 /// One connection's checks.
 #[derive(Debug)]
@@ -393,6 +390,42 @@ impl IdWindow {
             self.seen[word] |= mask;
         }
         new
+    }
+}
+
+/// The same for a key or a connection: enough for a change and its second attempt.
+pub(crate) const OWN_SLACK_MS: u64 = 1_500;
+
+/// A call that changes an account.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Change {
+    pub signatures: u64,
+    pub facts: u64,
+}
+
+impl Change {
+    pub fn of(request: &Request) -> Option<Self> {
+        let (signatures, facts) = match request {
+            Request::Submit(facts) | Request::Resubmit(facts) => {
+                return Some(Self::of_batch(facts));
+            }
+            Request::Cast(cast) => match &cast.act {
+                Act::Sign(proposal) => (1 + proposal.signers().count(), 1),
+                _ => (1, 1),
+            },
+            Request::GiveBack(lost) => (lost.fact.signers().count(), 1),
+            Request::GiveBackTogether(all) => {
+                (all.iter().map(|lost| lost.fact.signers().count()).sum(), all.len() as u64)
+            }
+            Request::ReturnBallots(ballots) => (ballots.len(), 1),
+            _ => return None,
+        };
+        Some(Self { signatures: signatures.max(1) as u64, facts })
+    }
+
+    pub fn of_batch(facts: &[(Fact, FactSecrets)]) -> Self {
+        let signatures: usize = facts.iter().map(|(fact, _)| fact.signers().count()).sum();
+        Self { signatures: signatures.max(1) as u64, facts: facts.len() as u64 }
     }
 }
 

@@ -9,15 +9,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use lanternpost_replica::{Confirmed, Liveness, ShardId, Terms};
-use lanternpost_store::{Placed, Query};
 use lanternpost_wire::NodeId;
 
-use crate::{
-    gateway::{plan::Step, rate::Bucket, router::Freshness},
-    links::Links,
-    message::{Haste, PeerMessage},
-    view::ClusterView,
-};
+use crate::gateway::rate::Bucket;
+use crate::links::Links;
+use crate::message::{Haste, PeerMessage};
+use crate::view::ClusterView;
 
 /// How far ahead of its rate of questions a burst may run, and how long the gateway then counts as busy.
 const BURST_MS: u64 = 2_000;
@@ -32,7 +29,7 @@ const PATIENCE_MS: u64 = 400;
 #[derive(Clone)]
 pub(crate) struct Leaders {
     by_shard: Arc<[Option<Confirmed>]>,
-    haste: Haste,
+    pub(super) haste: Haste,
 }
 
 impl Leaders {
@@ -42,19 +39,6 @@ impl Leaders {
 
     pub fn shards(&self) -> ShardId {
         self.by_shard.len() as ShardId
-    }
-
-    /// Asks a replica that has come as far as `index`, with no more haste than the round had.
-    pub fn ask_from(&self, index: u64, query: Query) -> Step {
-        Step::Ask(query, Freshness::AtLeast(index, self.haste))
-    }
-
-    /// Asks for a current answer, if the round has confirmed the shard's leader, or else as `otherwise`.
-    pub fn ask(&self, query: Query, otherwise: Freshness) -> Step {
-        match self.at(query.shard(self.shards())) {
-            Some(confirmed) => self.ask_from(confirmed.index, query),
-            None => Step::Ask(query, otherwise),
-        }
     }
 }
 

@@ -5,15 +5,14 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
-use lanternpost_store::Asker;
+use lanternpost_store::{Asker, Quota};
 use lanternpost_wire::{NodeId, Role, account_prefix};
 
-use crate::{
-    ConnId,
-    gateway::{Checked, calls::Known, rate::Bucket},
-    links::Links,
-    message::PeerMessage,
-};
+use crate::ConnId;
+use crate::gateway::Checked;
+use crate::gateway::rate::Bucket;
+use crate::links::Links;
+use crate::message::PeerMessage;
 
 /// One connection.
 #[derive(Debug, Default)]
@@ -159,4 +158,12 @@ impl Sessions {
             links.send(links.me, PeerMessage::Presence { prefix: account_prefix(account), online });
         }
     }
+}
+
+/// A gateway's copy of a quota, with all that the gateway has charged since.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Known {
+    pub(super) quota: Quota,
+    /// When the account's shard last vouched for it, unless it is known to be out of date.
+    pub(super) fresh_at_ms: Option<u64>,
 }

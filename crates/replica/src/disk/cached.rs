@@ -18,7 +18,6 @@ use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{Cache, DescriptorTable, SeqNo, TreeId, UserKey};
 
 use super::Miss;
-use super::tree::Keys;
 
 /// Far more descriptors than a tree has tables, since one that was evicted would be opened for real.
 const DESCRIPTORS: usize = 1 << 40;
@@ -138,6 +137,8 @@ impl CachedTables {
 fn from_key<'a>(run: &'a [Arc<CachedTable>], key: &[u8]) -> &'a [Arc<CachedTable>] {
     &run[run.partition_point(|it| **it.table.metadata.key_range.max() < *key)..]
 }
+
+pub(super) type Keys = (Bound<Vec<u8>>, Bound<Vec<u8>>);
 
 #[cfg(test)]
 mod tests {

@@ -7,8 +7,9 @@ use std::ops::{Bound, RangeBounds};
 
 use serde::{Deserialize, Serialize};
 
+use super::cached::Keys;
 use super::index::{GAP, KEY, key};
-use super::tree::{Change, Keys, Version};
+use super::tree::{Change, Version};
 use super::{DiskError, Pairs, Slot};
 use crate::stored;
 

@@ -2,8 +2,9 @@
 
 use std::ops::Bound;
 
+use super::cached::Keys;
 use super::segments::Run;
-use super::tree::{Change, Keys};
+use super::tree::Change;
 use super::{DiskError, Slot};
 
 // A key in the tree is its slot, one of these, and then its own bytes.

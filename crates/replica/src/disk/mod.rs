@@ -13,6 +13,7 @@ mod log_file;
 mod manifest;
 mod memory;
 mod paced;
+mod pins;
 mod recent;
 mod regroup;
 mod salvage;

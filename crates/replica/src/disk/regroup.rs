@@ -4,9 +4,7 @@
 //! the tree. A crash at any moment thus leaves every record named once, in a file that has it. Files
 //! are deleted later, once no snapshot can name them.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::fs;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use super::flushed::{END, Flushed};
@@ -23,56 +21,10 @@ const STEP_TIME: Duration = Duration::from_secs(1);
 /// And at this many times the size of the lowest tier.
 const STEP_GENERATIONS: u64 = 16;
 
-/// Keeps files for the snapshots that name them.
-#[derive(Default)]
-pub(super) struct Pins(Mutex<BTreeMap<Slot, SlotPins>>);
-
-#[derive(Default)]
-struct SlotPins {
-    current: Arc<()>,
-    /// Generations that have gone, in order, each with the pin of the last snapshots to name it.
-    gone: VecDeque<(u64, Arc<()>)>,
-    /// Whether what a crash may have left has been looked for.
-    is_swept: bool,
-}
-
 struct Budget {
     bytes: u64,
     runs: usize,
     until: Instant,
-}
-
-impl Pins {
-    /// It must be taken before the version of the tree that it is for.
-    pub(super) fn pin(&self, slot: Slot) -> Arc<()> {
-        self.lock().entry(slot).or_default().current.clone()
-    }
-
-    pub(super) fn forget(&self, slot: Slot) {
-        self.lock().remove(&slot);
-    }
-
-    /// The tree's published version no longer names `generation`.
-    fn retire(&self, slot: Slot, generation: u64) {
-        let mut slots = self.lock();
-        let pins = slots.entry(slot).or_default();
-        pins.gone.push_back((generation, std::mem::take(&mut pins.current)));
-    }
-
-    /// If there may be files to delete: the generations that must stay all the same.
-    fn release(&self, slot: Slot) -> Option<Vec<u64>> {
-        let mut slots = self.lock();
-        let pins = slots.entry(slot).or_default();
-        let mut has_news = !std::mem::replace(&mut pins.is_swept, true);
-        while pins.gone.pop_front_if(|(_, pin)| Arc::strong_count(pin) == 1).is_some() {
-            has_news = true;
-        }
-        has_news.then(|| pins.gone.iter().map(|(generation, _)| *generation).collect())
-    }
-
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<Slot, SlotPins>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
 }
 
 impl Budget {

@@ -8,14 +8,15 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
+use super::cached::Keys;
 use super::flushed::Flushed;
 use super::gap::Gap;
 use super::index::{GAP, Index, KEY, LAYOUT, PREFIX_BYTES, SPARE_CHECKPOINT, key};
 use super::layout::{Generation, Layout};
+use super::pins::Pins;
 use super::recent::RecentRuns;
-use super::regroup::Pins;
 use super::segments::{self, Appended, Batch, Segments};
-use super::tree::{Change, Changes, Keys, Tree, Version};
+use super::tree::{Change, Changes, Tree, Version};
 use super::{
     DiskError, Miss, Pairs, Regrouped, Slot, Snapshot, StateStore, StateWrite, Steps, Tiers,
     checkpoint, read_twice, sync_folder,

@@ -22,7 +22,7 @@ use lsm_tree::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::cached::{CachedTables, Opener};
+use super::cached::{CachedTables, Keys, Opener};
 use super::paced::TablePacer;
 use super::turn::Turn;
 use super::{DiskError, Pairs, read_twice, strays};
@@ -37,7 +37,6 @@ const MOST_FRESH_TABLES: usize = 64;
 /// How much of the newest tables is checked at a start.
 const VERIFY_BYTES: u64 = 64 << 20;
 
-pub(super) type Keys = (Bound<Vec<u8>>, Bound<Vec<u8>>);
 pub(super) type Changes = Vec<(Vec<u8>, Change)>;
 type Range = Box<dyn DoubleEndedIterator<Item = Result<(Bytes, Bytes), DiskError>> + Send>;
 

@@ -10,9 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::bucket::S3Bucket;
 pub use self::bucket::S3Settings;
 pub use self::folder::PieceFolder;
-
-/// The folder of pieces in a node's data, and in a backup.
-pub const FOLDER: &str = "files";
+pub use crate::files::PIECES as FOLDER;
 
 /// A node's settings under `[files]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Shared;
-use super::orders::visit;
+use super::input::visit;
 use crate::control::{MAX_LINE_BYTES, Reply};
 
 /// What an operator's connection is to be sent after the reply.

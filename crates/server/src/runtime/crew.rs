@@ -11,11 +11,8 @@ use std::time::Duration;
 use mio::Poll;
 
 use super::Shared;
-use super::devices::{Input, Sockets};
+use super::devices::{HUB, Input, Sockets};
 use super::mailbox::Mailbox;
-
-/// The number of the hub's thread. The others follow it.
-pub(super) const HUB: usize = 0;
 
 pub(super) struct Crew {
     desks: Vec<Desk>,

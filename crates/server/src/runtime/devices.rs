@@ -17,7 +17,6 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::Shared;
 use super::bad_link::BadLink;
-use super::crew::HUB;
 use super::pings::Pings;
 use super::seats::Seat;
 use super::stream::{Scratch, Stream};
@@ -574,3 +573,6 @@ impl Sockets {
         slots.into_iter().for_each(|slot| self.remove(slot));
     }
 }
+
+/// The number of the hub's thread. The others follow it.
+pub(super) const HUB: usize = 0;

@@ -6,16 +6,16 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use lanternpost_node::{Node, Output, ReadDone};
-use lanternpost_replica::{Admin, AdminError, Done, NodeId, Token};
+use lanternpost_node::{Node, Output};
+use lanternpost_replica::{AdminError, Token};
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
 
 use super::Shared;
 use super::bad_link::BadLink;
-use super::crew::HUB;
+use super::devices::HUB;
 use super::front::Dialler;
-use super::link::Link;
+use super::input::Input;
 use super::links::Links;
 use super::pace::Pace;
 use super::shard_threads::ShardThreads;
@@ -34,17 +34,6 @@ const LINGER: Duration = Duration::from_millis(100);
 const GLANCE: Duration = Duration::from_millis(200);
 /// Peers would take the node for alive, and some of its devices' calls and of its errands would wait for ever.
 const LONGEST_STUCK_MS: u64 = 15_000;
-
-pub(super) enum Input {
-    Link(NodeId, Box<Link>),
-    DialEnded(NodeId),
-    JobDone(Done),
-    ReadDone(ReadDone),
-    Visit(Box<dyn FnOnce(&mut Node) + Send>),
-    Change(Admin, oneshot::Sender<Result<(), AdminError>>),
-    Faults,
-    Stop,
-}
 
 pub(super) struct Driver {
     shared: Arc<Shared>,

@@ -35,6 +35,7 @@ use super::sources::{Share, Sources};
 use super::standing::{Own, Verdict};
 use super::stream::Stream;
 use super::{Input, Shared, health, http, listen, orders, pace};
+use super::{input, monitoring};
 use crate::pki::{
     CONTROL_PROTOCOL, Credentials, FILES_PROTOCOL, Holder, PEER_PROTOCOL, node_behind,
 };
@@ -133,7 +134,7 @@ pub(super) fn start(
         tokio::spawn(accept(listener, gates.clone(), serve.clone()));
     })?;
     if let Some(addr) = shared.settings.http {
-        tokio::spawn(http::serve_plain(shared.clone(), listen::bind(addr)?, patience));
+        tokio::spawn(monitoring::serve_plain(shared.clone(), listen::bind(addr)?, patience));
     }
     Ok(Dialler {
         shared: shared.clone(),
@@ -209,7 +210,7 @@ async fn greet(
 async fn list_nodes(shared: &Shared, tls: &mut TlsStream<TcpStream>) -> Result<()> {
     let request = http::read_request(tls).await?;
     ensure!(request.path == NODE_LIST_PATH, "a front asks for something unknown");
-    let list = orders::visit(shared, |node| node.node_list()).await?;
+    let list = input::visit(shared, |node| node.node_list()).await?;
     let response = match list.addresses.is_empty() {
         true => (http::UNAVAILABLE, "this node has not joined".into()),
         false => (http::OK, serde_json::to_string(&list)?),

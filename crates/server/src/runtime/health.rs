@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lanternpost_node::Node;
-use lanternpost_replica::{ShardStatus, Status};
+use lanternpost_replica::{NodeState, ShardStatus, Status};
 
 use super::http::{OK, Response, UNAVAILABLE};
-use super::{Shared, orders};
+use super::input::visit;
+use super::{Shared, input, stranded};
+use crate::control::Report;
 
 /// A core thread that takes longer than this to answer is stuck.
 const CORE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -17,7 +19,7 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
     let check = path.strip_prefix("/health/").unwrap_or_default();
     let objections = async {
         Ok(match check {
-            "alive" => Some(Vec::from_iter(orders::visit(shared, stuck_core).await?)),
+            "alive" => Some(Vec::from_iter(input::visit(shared, stuck_core).await?)),
             "ready" => Some(against_devices(shared).await?),
             "safe-to-stop" => {
                 Some(Vec::from_iter(against_stopping(&status(shared).await?).map(String::from)))
@@ -46,8 +48,8 @@ pub(super) fn stuck_core(node: &mut Node) -> Option<String> {
 }
 
 async fn status(shared: &Shared) -> Result<Status> {
-    orders::probe_disk(shared).await?;
-    let mut status = orders::visit(shared, |node| node.host().status()).await?;
+    probe_disk(shared).await?;
+    let mut status = input::visit(shared, |node| node.host().status()).await?;
     status.any_degraded |= !shared.files.wait().service.settled_status().await.short.is_empty();
     Ok(status)
 }
@@ -56,7 +58,7 @@ async fn status(shared: &Shared) -> Result<Status> {
 /// Later moves don't count: they can involve every node at once.
 async fn against_devices(shared: &Shared) -> Result<Vec<String>> {
     let status = status(shared).await?;
-    let mut reasons = orders::unready(shared).await?;
+    let mut reasons = unready(shared).await?;
     if reasons.is_empty() && !status.catching_up && status.leaderless == 0 {
         shared.has_caught_up.store(true, Relaxed);
     }
@@ -84,4 +86,95 @@ pub fn against_stopping(status: &Status) -> Option<&'static str> {
         }
         () => None,
     }
+}
+
+const FOLLOWERS_WORD_LASTS: Duration = Duration::from_secs(8);
+
+/// Returns once the disk has taken a write, or is known not to.
+pub(super) async fn probe_disk(shared: &Shared) -> Result<()> {
+    let probe = visit(shared, |node| node.host_mut().probe_disk()).await?;
+    wait_until(shared, move |node| node.host().has_probed(probe)).await
+}
+
+pub(super) async fn wait_until(
+    shared: &Shared,
+    is_done: impl Fn(&mut Node) -> bool + Copy + Send + 'static,
+) -> Result<()> {
+    let mut pause = Duration::from_millis(1);
+    while !visit(shared, is_done).await? {
+        tokio::time::sleep(pause).await;
+        pause = (2 * pause).min(Duration::from_millis(50));
+    }
+    Ok(())
+}
+
+pub(super) async fn report(shared: &Shared) -> Result<Report> {
+    // Before the probe, so that a write ends between this and the answer.
+    let acting_on_trust = visit(shared, |node| node.is_acting_on_trust()).await?;
+    probe_disk(shared).await?;
+    let (status, map, stats) =
+        visit(shared, |node| (node.host().status(), node.host().map().cloned(), node.stats()))
+            .await?;
+    let data = shared.settings.data.clone();
+    let measure = move || {
+        (
+            crate::measure(std::process::id()).unwrap_or_default(),
+            crate::files::bytes_under(&data),
+            rustix::fs::statvfs(&data),
+        )
+    };
+    let (usage, stored_bytes, disk) = tokio::task::spawn_blocking(measure).await?;
+    let lacked_files = *shared.backup_lacked_files.lock().await;
+    Ok(Report {
+        release: env!("CARGO_PKG_VERSION").into(),
+        uptime_s: shared.started.elapsed().as_secs(),
+        unready: unready(shared).await?,
+        stopping: shared.stopping.load(Relaxed),
+        acting_on_trust,
+        connections: stats.connections,
+        memory_bytes: usage.memory_bytes,
+        peak_memory_bytes: usage.peak_memory_bytes,
+        cpu_s: usage.cpu.as_secs_f64(),
+        stored_bytes,
+        disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+        backup: visit(shared, |node| node.backup_lag()).await?,
+        backup_version: visit(shared, |node| node.backup_version()).await?,
+        files: shared.files.wait().service.settled_status().await,
+        backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),
+        account_file_bytes: shared.settings.files.account_bytes,
+        status,
+        cluster: visit(shared, |node| node.host().cluster_id()).await?,
+        era: visit(shared, |node| node.host().era()).await?,
+        founding_disk: visit(shared, |node| node.host().founding_disk()).await?,
+        map,
+    })
+}
+
+/// Why devices should go elsewhere.
+///
+/// A few shards without a leader are no reason: every node sees the same, and a load balancer
+/// would take them all away.
+pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
+    let me = shared.settings.node.id;
+    let reason = visit(shared, move |node| {
+        let Some(map) = node.host().map() else {
+            let why = stranded::reason(node).map(|why| format!(": {why}"));
+            return Some(format!("it has not joined a cluster yet{}", why.unwrap_or_default()));
+        };
+        let shards = map.placement.len();
+        let leaderless =
+            (0..shards).filter(|&shard| node.host().leader(shard as u16).is_none()).count();
+        match map.nodes.get(&me).map(|member| member.state) {
+            None | Some(NodeState::Reserved) => Some("it has not joined the cluster yet".into()),
+            Some(NodeState::Removed) => Some("it has been removed from the cluster".into()),
+            _ if node.host().is_disk_hung() => {
+                Some("a write to its disk is overdue; check the disk".into())
+            }
+            _ => (2 * leaderless >= shards)
+                .then(|| format!("{leaderless} of {shards} shards have no majority in reach")),
+        }
+    });
+    let stuck = visit(shared, super::health::stuck_core).await?;
+    let stopping = shared.stopping.load(Relaxed).then(|| "it is stopping".into());
+    Ok(stopping.into_iter().chain(reason.await?).chain(stuck).collect())
 }

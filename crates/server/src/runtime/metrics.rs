@@ -13,7 +13,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
-use super::{Shared, orders};
+use super::{Shared, health, input};
 
 /// The upper bounds of a histogram's buckets.
 const BOUNDS_S: [f64; 10] = [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.01, 0.025, 0.1, 0.25, 1.0];
@@ -48,8 +48,8 @@ impl Timings {
 }
 
 pub(super) async fn render(shared: &Shared) -> Result<String> {
-    let report = orders::report(shared).await?;
-    let stats = orders::visit(shared, |node| node.stats()).await?;
+    let report = health::report(shared).await?;
+    let stats = input::visit(shared, |node| node.stats()).await?;
     let (status, counters) = (&report.status, &shared.counters);
     let with_role = |role| status.shards.iter().filter(move |shard| shard.role == role);
     let peers = |liveness| status.peers.iter().filter(|peer| peer.1 == liveness).count() as u64;

@@ -14,7 +14,7 @@ use lanternpost_replica::NodeId;
 use lanternpost_wire::{Certified, era_rank};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Shared, orders};
+use super::{Shared, input};
 use crate::files;
 use crate::pki::Credentials;
 
@@ -142,7 +142,7 @@ pub(super) struct Own {
 
 impl Own {
     pub async fn of(shared: &Shared) -> Result<Self> {
-        let own = orders::visit(shared, |node| Self::by_map(node)).await?;
+        let own = input::visit(shared, |node| Self::by_map(node)).await?;
         Ok(Self { era: own.era.or(shared.standing.era), ..own })
     }
 
@@ -199,7 +199,7 @@ impl Verdict {
             let is_second = cluster.is_some_and(|it| node.host().is_second_founding(caller.id, it));
             (node.retired(), is_second)
         };
-        let (retired, is_second) = orders::visit(shared, look).await?;
+        let (retired, is_second) = input::visit(shared, look).await?;
         let era = retired.as_ref().map(|retired| retired.era).or(shared.standing.era);
         Ok(match retired {
             Some(retired) if retired.contains(caller) => Self::Removed,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lanternpost_node::Node;
 use lanternpost_replica::Liveness;
 
-use super::{Shared, orders};
+use super::{Shared, input};
 
 /// Longer than a first dial takes. Each later pause is twice the one before.
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
@@ -38,7 +38,7 @@ pub(super) async fn watch(shared: Arc<Shared>) {
     loop {
         tokio::time::sleep(pause).await;
         let look = |node: &mut Node| node.host().map().is_none().then(|| reason(node));
-        let Ok(Some(reason)) = orders::visit(&shared, look).await else { return };
+        let Ok(Some(reason)) = input::visit(&shared, look).await else { return };
         if let Some(reason) = reason {
             tracing::warn!("this node has not joined a cluster: {reason}");
             pause = LONGEST_PAUSE.min(pause * 2);

@@ -10,7 +10,7 @@ use lanternpost_wire::Wakeup;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 
-use super::driver::Input;
+use super::input::Input;
 use super::{Shared, process};
 
 /// Further ones fail at once, and the node tries them again later.

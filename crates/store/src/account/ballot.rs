@@ -6,15 +6,11 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::MAX_BALLOTS;
 use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, SignedBallot};
 
-use super::dispute::Dispute;
+use super::dispute::{Dispute, load_ballots};
 use super::proposals::Proposals;
 use super::{Account, Accounts, require_holder};
 use crate::keys::Space;
 use crate::{Caller, Change, Times};
-
-pub(super) fn load(account: &AccountId, kv: &Kv) -> Ballots {
-    Space::Ballots.of(account).get::<Tagged<_>>(kv).unwrap_or_default().0
-}
 
 /// All that ballots change. Nothing is stored before it is closed, so a denial changes nothing.
 struct Poll {
@@ -65,7 +61,7 @@ impl Accounts {
         }
         poll.dispute.take_back(&all_votes, &holders, times.now_ms);
         // A later round may have come back too, but what is listed has the earlier one's signatures.
-        poll.proposals.drop_declined(&load(&who.account, kv), &poll.ballots);
+        poll.proposals.drop_declined(&load_ballots(&who.account, kv), &poll.ballots);
         self.close(&who.account, poll, (times, index), kv)
     }
 
@@ -76,7 +72,7 @@ impl Accounts {
         when: (Times, u64),
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
-        let is_news = ballots != load(id, kv);
+        let is_news = ballots != load_ballots(id, kv);
         if is_news {
             let mut account = Account::load(id, kv)?;
             proposals.drop_declined(&ballots, &ballots);
@@ -94,7 +90,11 @@ impl Poll {
         if !dispute.has_voter(asker) {
             require_holder(journal, &asker.key())?;
         }
-        Ok(Self { ballots: load(&account, kv), dispute, proposals: Proposals::load(&account, kv) })
+        Ok(Self {
+            ballots: load_ballots(&account, kv),
+            dispute,
+            proposals: Proposals::load(&account, kv),
+        })
     }
 
     fn count(

@@ -10,12 +10,13 @@ use std::collections::BTreeSet;
 
 use lanternpost_identity::{AccountId, DeviceId, Holders, Journal};
 use lanternpost_replica::Kv;
+use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Pending, PendingRemoval};
+use lanternpost_wire::{Ballots, Pending, PendingRemoval};
 use serde::{Deserialize, Serialize};
 
 use self::doubts::Vote;
-use super::{Bars, Terms, ballot};
+use super::{Bars, Terms};
 use crate::keys::Space;
 use crate::served::Served;
 use crate::{Leap, Times};
@@ -307,7 +308,7 @@ impl Dispute {
     }
 
     pub fn describe(&self, now_ms: u64, journal: &Journal, kv: &Kv) -> Pending {
-        let (ballots, holders) = (ballot::load(&journal.account(), kv), journal.holders_today());
+        let (ballots, holders) = (load_ballots(&journal.account(), kv), journal.holders_today());
         let is_told = |bar: Bar| bar.is_told && !Leap::load(kv).is_in_doubt;
         let removals = self.removals.iter().map(|removal| PendingRemoval {
             device: removal.device,
@@ -350,4 +351,8 @@ impl Dispute {
     fn bars(&mut self) -> impl Iterator<Item = &mut Bar> {
         self.removals.iter_mut().filter_map(|removal| removal.bar.as_mut())
     }
+}
+
+pub(super) fn load_ballots(account: &AccountId, kv: &Kv) -> Ballots {
+    Space::Ballots.of(account).get::<Tagged<_>>(kv).unwrap_or_default().0
 }

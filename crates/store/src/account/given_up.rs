@@ -2,40 +2,19 @@
 
 use lanternpost_identity::{AccountId, Change as Asked};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Answer, Ballots, Denial, GiveUpLink};
+use lanternpost_wire::{Ballots, Denial, GiveUpLink};
 
-use super::Accounts;
-use super::proposals::Proposals;
-use crate::Change;
 use crate::keys::Space;
 
 /// Anyone can draw a key and give it up. A note has only to outlast the calls that are on their way.
 const MOST: usize = 32;
 
-impl Accounts {
-    /// Either the device has been added, and the answer names its account, or it never will be.
-    pub(crate) fn give_up_link(
-        &mut self,
-        word: GiveUpLink,
-        kv: &mut Kv,
-    ) -> Result<(Answer, Option<Change>), Denial> {
-        let (id, device) = (word.account, word.device);
-        let (mut account, journal) = self.load(&id, kv)?;
-        if journal.device(device).is_some() {
-            return Ok((Answer::Account(id), None));
-        }
-        let mut words = load(&id, kv);
-        words.retain(|it| it.device != device);
-        words.push(word);
-        Space::GivenUp.of(id).put(kv, &&words[words.len().saturating_sub(MOST)..]);
-        let mut proposals = Proposals::load(&id, kv);
-        if !proposals.drop_links(device) {
-            return Ok((Answer::Done, None));
-        }
-        account.proposals = proposals.save(&id, kv);
-        account.save(&id, kv);
-        Ok((Answer::Done, Some(account.change(journal, Vec::new(), Vec::new()))))
-    }
+pub(super) fn keep(link: GiveUpLink, kv: &mut Kv) {
+    let account = link.account;
+    let mut links = load(&account, kv);
+    links.retain(|it| it.device != link.device);
+    links.push(link);
+    Space::GivenUp.of(account).put(kv, &&links[links.len().saturating_sub(MOST)..]);
 }
 
 /// Refuses a change that would add such a key.

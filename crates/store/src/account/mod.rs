@@ -333,7 +333,7 @@ impl Accounts {
 /// Whether `batch` has a removal that its author has declined since. A fact that someone else has
 /// declined is refused, and so is one that adds a key which has given its link up.
 fn is_taken_back(batch: &[FullFact], journal: &Journal, kv: &Kv) -> Result<bool, Denial> {
-    let ballots = ballot::load(&journal.account(), kv);
+    let ballots = dispute::load_ballots(&journal.account(), kv);
     for fact in batch.iter().map(|full| &full.fact).filter(|it| !journal.contains(it.id())) {
         let Some(change) = fact.change() else { continue };
         given_up::check(&journal.account(), change, kv)?;

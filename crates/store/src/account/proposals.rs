@@ -5,11 +5,11 @@ use lanternpost_identity::{
 };
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::MAX_PROPOSALS;
-use lanternpost_wire::{Ballot, Ballots, Denial, Round};
+use lanternpost_wire::{Answer, Ballot, Ballots, Denial, GiveUpLink, Round};
 use serde::{Deserialize, Serialize};
 
-use super::given_up;
 use super::journals::Reading;
+use super::{Accounts, given_up};
 use crate::keys::{Space, encode};
 
 /// How many facts may have come between a device's look at a proposal and its declining that.
@@ -170,4 +170,27 @@ pub(super) fn check_not_made(id: ProposalId, journal: &Journal, kv: &Kv) -> Resu
 
 fn declined() -> Denial {
     Denial::Fact("that proposal has been declined".into())
+}
+
+impl Accounts {
+    /// Either the device has been added, and the answer names its account, or it never will be.
+    pub(crate) fn give_up_link(
+        &mut self,
+        word: GiveUpLink,
+        kv: &mut Kv,
+    ) -> Result<(Answer, Option<crate::Change>), Denial> {
+        let (id, device) = (word.account, word.device);
+        let (mut account, journal) = self.load(&id, kv)?;
+        if journal.device(device).is_some() {
+            return Ok((Answer::Account(id), None));
+        }
+        given_up::keep(word, kv);
+        let mut proposals = Proposals::load(&id, kv);
+        if !proposals.drop_links(device) {
+            return Ok((Answer::Done, None));
+        }
+        account.proposals = proposals.save(&id, kv);
+        account.save(&id, kv);
+        Ok((Answer::Done, Some(account.change(journal, Vec::new(), Vec::new()))))
+    }
 }

@@ -9,7 +9,7 @@ use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 
 use super::journals::Reading;
 use super::proposals::Proposals;
-use super::{Account, Accounts, Dispute, ballot, require_holder};
+use super::{Account, Accounts, Dispute, dispute, require_holder};
 use crate::keys::{Space, encode};
 use crate::{Caller, Leap, Progress, Quota, Session, Times, runs};
 
@@ -38,7 +38,7 @@ impl Accounts {
         let root = journal.root();
         let run = runs::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);
         let quota = Quota::load(id, kv).into();
-        let ballots = ballot::load(id, kv).digest();
+        let ballots = dispute::load_ballots(id, kv).digest();
         Ok(Session {
             ballots,
             quota,

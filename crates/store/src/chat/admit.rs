@@ -2,63 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_crypto::Seal;
+use lanternpost_crypto::{Hash, Seal};
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_replica::Kv;
 use lanternpost_wire::{
     Append, Body, Denial, Entry, KeyRecord, LogHash, Members, Origin, StaleReason, next,
 };
 
-use super::group::{NewFacts, Step, fact_to_repeat, has_facts};
+use super::group::admission::{Effect, Objection, Scene, require};
+use super::group::{NewFacts, fact_to_repeat, has_facts};
 use super::standing::{held, seats};
-use super::state::{Access, Circle, KeyState, Log, Status, Writer};
+use super::state::{Access, KeyState, Status};
 use crate::{Caller, closure, runs};
-
-/// The conversation as an entry finds it.
-pub(super) struct Scene<'a> {
-    /// All zeros before the first entry.
-    pub log: &'a Log,
-    pub circle: Option<&'a Circle>,
-    pub writer: &'a Writer,
-    /// The chain that a cut names.
-    pub target: Option<&'a Writer>,
-    /// The facts that come with the entry.
-    pub new: &'a NewFacts,
-    pub kv: &'a Kv,
-}
-
-/// What an entry changes besides its log.
-#[derive(Default)]
-pub(super) struct Effect {
-    /// The members after it, unless it can't change them.
-    pub members: Option<Members>,
-    /// If it names a group's facts.
-    pub step: Option<Box<Step>>,
-}
-
-pub(super) enum Objection {
-    Denied(Denial),
-    Stale(StaleReason),
-    /// A message that is under the latest key, which no longer fits the members.
-    NeedsKey,
-}
-
-impl From<Denial> for Objection {
-    fn from(denial: Denial) -> Self {
-        Self::Denied(denial)
-    }
-}
-
-impl From<StaleReason> for Objection {
-    fn from(reason: StaleReason) -> Self {
-        Self::Stale(reason)
-    }
-}
-
-pub(super) fn require(holds: bool, otherwise: impl Into<Objection>) -> Result<(), Objection> {
-    if holds { Ok(()) } else { Err(otherwise.into()) }
-}
 
 impl Scene<'_> {
     /// If the entry is admitted, its seals are left in the order of their seats.
@@ -179,4 +134,20 @@ fn sort_seals(
         seals.push(given.remove_entry(&account).ok_or(Denial::BadRoster)?);
     }
     if seals.len() == count { Ok(()) } else { Err(Denial::BadRoster) }
+}
+
+/// An entry that has been committed to the shard's log.
+pub(crate) struct Proposed {
+    pub append: Append,
+    pub new: NewFacts,
+    pub hash: Hash,
+    pub voucher: u64,
+    pub at_ms: u64,
+    pub index: u64,
+    /// How many eras have followed the first.
+    pub restores: u64,
+    /// The command's version.
+    pub version: lanternpost_wire::Version,
+    /// Its size.
+    pub bytes: u64,
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
@@ -11,18 +10,20 @@ use lanternpost_wire::{
 };
 
 use super::Chats;
-use super::admit::{Effect, Objection, Scene};
+use super::admit::Proposed;
 use super::authors::Authors;
-use super::group::{NewFacts, take_turn};
-use super::moved::Commit;
+use super::group::admission::{Effect, Objection, Scene};
+use super::group::take_turn;
 use super::reader::Reader;
 use super::record;
-use super::requests::{Screen, keep_answer};
+use super::requests::keep_answer;
+use super::screen::Screen;
 use super::standing::{enrol, newcomer, seats, writer_key};
 use super::state::{
     Access, Circle, KeyState, Log, Status, StoredCircle, Writer, fingerprint, sorted,
 };
 use super::{migrate, pace};
+use crate::cursor::Commit;
 use crate::files::File;
 use crate::keys::Space;
 use crate::{Asker, Caller, Change, SavedEntry};
@@ -36,22 +37,6 @@ const KEY_RETRY_MS: u32 = 50;
 /// Each recent id with an entry's fingerprint costs every replica a read of history. By chance,
 /// more than this many come once in 10^17 entries.
 const MAX_LIKE_IDS: usize = 5;
-
-/// An entry that has been committed to the shard's log.
-pub(crate) struct Proposed {
-    pub append: Append,
-    pub new: NewFacts,
-    pub hash: Hash,
-    pub voucher: u64,
-    pub at_ms: u64,
-    pub index: u64,
-    /// How many eras have followed the first.
-    pub restores: u64,
-    /// The command's version.
-    pub version: lanternpost_wire::Version,
-    /// Its size.
-    pub bytes: u64,
-}
 
 impl Chats {
     pub(crate) fn append(

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use quick_cache::unsync::Cache;
 
-use super::record::{Author, Shelf};
+use super::shelf::{Author, Shelf};
 
 /// An author, its place, and the cache's own bookkeeping.
 const ENTRY_BYTES: usize = 160;

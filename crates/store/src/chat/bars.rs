@@ -9,26 +9,9 @@ use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
 use lanternpost_wire::Denial;
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 
+use crate::device_set::Bar;
 use crate::keys::{Space, decode};
-
-/// A device that its account's shard had barred at `index`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Bar {
-    /// Its account.
-    #[n(0)]
-    pub account: AccountId,
-    /// The device.
-    #[n(1)]
-    pub device: DeviceId,
-    /// The device that barred it.
-    #[n(2)]
-    pub by: DeviceId,
-    /// As [`Standing::index`](crate::Standing::index).
-    #[n(3)]
-    pub index: u64,
-}
 
 /// The session for which a gateway asks. The default is none, which no bar covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -4,8 +4,8 @@
 use lanternpost_replica::Kv;
 use lanternpost_wire::{Body, Denial, ERA_SHIFT, Entry, Members, StaleReason};
 
-use super::admit::{Objection, Scene, require};
 use super::bars::Bars;
+use super::group::admission::{Objection, Scene, require};
 use super::group::has_facts;
 use super::standing::held;
 use super::state::{Access, Log};

@@ -16,6 +16,8 @@ mod reader;
 mod record;
 mod redact;
 mod requests;
+mod screen;
+mod shelf;
 mod standing;
 mod state;
 mod succession;
@@ -23,16 +25,17 @@ mod window;
 
 use lanternpost_replica::Kv;
 
-pub(crate) use append::Proposed;
+pub use crate::command::Consent;
+pub use crate::cursor::{Commit, ShardCursor};
+pub use crate::device_set::Bar;
+pub(crate) use admit::Proposed;
 use authors::Authors;
+pub use bars::Asker;
 use bars::Bars;
-pub use bars::{Asker, Bar};
 pub use group::NewFacts;
 pub(crate) use group::{LostSigners, Occasion, keep_lost_cut, lacking, last_facts};
 use moved::Growth;
-pub use moved::{Commit, ShardCursor};
 pub use redact::Offered;
-pub use requests::Consent;
 pub(crate) use standing::{check_reader, published};
 use state::{Circle, Log, Writer};
 

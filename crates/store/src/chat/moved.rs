@@ -6,17 +6,15 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use lanternpost_cbor as cbor;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::PAGE_BYTES;
 use lanternpost_wire::{ChatId, EncodedBacklog, Head, LogHash, WantedBacklog};
-use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 
 use super::Chats;
 use super::reader::Reader;
 use super::state::{Access, Listing};
+use crate::cursor::{Commit, Listed, ShardCursor};
 use crate::keys::Space;
 use crate::{Outcome, ReadJob, Work};
 
@@ -29,51 +27,6 @@ const REPEATED_MUTED: usize = 3;
 const BACKLOG_CHATS: usize = 64;
 /// How many of the latest entries [`Growth`] remembers.
 const GROWTH_ENTRIES: usize = 2048;
-
-/// How far one account's conversations at one shard have been listed. The default is not at all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct ShardCursor {
-    #[cbor(n(0), with = "cbor::option")]
-    listed: Option<Listed>,
-    /// The shard's last entry at the time, for an account with too many conversations to look at each.
-    #[cbor(n(1), with = "cbor::option")]
-    scanned: Option<Commit>,
-}
-
-/// The last head that was listed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-struct Listed {
-    #[n(0)]
-    chat: ChatId,
-    #[n(1)]
-    seq: u64,
-    #[n(2)]
-    commit: Commit,
-}
-
-/// An entry, as no other history of the shard has it.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Serialize,
-    Deserialize,
-    Encode,
-    Decode,
-)]
-pub struct Commit {
-    /// The shard's index.
-    #[n(0)]
-    pub index: u64,
-    /// Its conversation's running hash.
-    #[n(1)]
-    pub hash: LogHash,
-}
 
 /// The shard's latest entries. They only save work, and all but the last are lost at a restart.
 pub(super) struct Growth(VecDeque<(Commit, ChatId)>);
@@ -237,17 +190,5 @@ impl Lack {
         let after_ms = place.is_none().then_some(wanted.after_ms);
         let places = first..=*readable.end();
         (!places.is_empty() && Some(head.at_ms) > after_ms).then_some(Self { places, after_ms })
-    }
-}
-
-impl ShardCursor {
-    /// Whether any conversation has been listed.
-    pub fn has_listed(&self) -> bool {
-        self.listed.is_some()
-    }
-
-    /// Whether it rests on nothing later than `commit`, so that it stands if that does.
-    pub fn is_within(&self, commit: Commit) -> bool {
-        self.listed.is_none_or(|listed| listed.commit.index <= commit.index)
     }
 }

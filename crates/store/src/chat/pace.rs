@@ -6,7 +6,6 @@
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::{Body, Entry, Members, StaleReason};
-use serde::{Deserialize, Serialize};
 
 use super::state::{Access, KeyState};
 
@@ -18,16 +17,6 @@ const INTERVAL_MS: u64 = 2_000;
 pub(super) const PRIORITY_MS: u64 = 2_000;
 /// How soon they ask again. Its record ends their wait sooner.
 pub(super) const PRIORITY_RETRY_MS: u32 = 200;
-
-/// One account's key records in one conversation. The times are those of the commands, so every
-/// replica judges alike.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Pace {
-    /// When its allowance will be whole again.
-    rested_ms: u64,
-    /// When its change of members was last overtaken, or 0 once that is saved.
-    overtaken_ms: u64,
-}
 
 /// Takes the verdict on `entry`, and objects if it is a key record that must wait.
 pub(super) fn check<T>(

@@ -179,7 +179,7 @@ impl Chats {
             let mut due = Vec::from_iter(repeats.map(|(device, fact)| (device, Some(fact))));
             // Its own cut comes last, since the others are due only until then.
             if due.is_empty() {
-                due.push((device, super::group::last_fact(&who.account, &chat, &device, kv)));
+                due.push((device, super::standing::last_fact(&who.account, &chat, &device, kv)));
             }
             let own = self.own_writer(&chat, who, kv);
             due.into_iter().map(move |(device, last_fact)| {

@@ -15,7 +15,8 @@ use lanternpost_wire::{
 };
 
 use super::authors::Authors;
-use super::record::{Author, Authorship, Control, Message, Record, Shelf, seal_position};
+use super::record::{Authorship, Control, Message, Record, seal_position};
+use super::shelf::{Author, Shelf};
 use super::succession::Succession;
 use crate::keys::decode;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternpost_crypto::{Hash, Signature};
-use lanternpost_identity::{AccountId, DeviceId, EpochId};
+use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
 use lanternpost_wire::migrate::v1_entries;
@@ -12,6 +12,7 @@ use lanternpost_wire::{Body, Entry, Hint, LogHash, MessageId};
 use serde::{Deserialize, Serialize};
 
 use super::authors::Authors;
+use super::shelf::{Author, Shelf};
 use super::state::Writer;
 use crate::SavedEntry;
 use crate::keys::encode;
@@ -20,32 +21,6 @@ use crate::migrate::v1_rows::{Fields, Row, is_default};
 /// Room in the log of seals for each entry.
 const SEALS_PER_ENTRY: u64 = 1024;
 const _: () = assert!(MAX_GROUP_ACCOUNTS as u64 <= SEALS_PER_ENTRY);
-
-/// Numbers a conversation's four history logs. It is the shard's index at the first entry.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Shelf(pub u64);
-
-impl Shelf {
-    /// A [`Record`] at every place.
-    pub fn entries(self) -> u64 {
-        self.0 << 2
-    }
-
-    /// A [`Control`] at the place of each entry that is not a message.
-    pub fn controls(self) -> u64 {
-        self.0 << 2 | 1
-    }
-
-    /// Each seal apart, so that a reader fetches only its own.
-    pub fn seals(self) -> u64 {
-        self.0 << 2 | 2
-    }
-
-    /// A group's facts.
-    pub fn facts(self) -> u64 {
-        self.0 << 2 | 3
-    }
-}
 
 /// Where `account`'s seal would be beside the entry at `seq`.
 pub(super) fn seal_position(seq: u64, body: &Body, account: &AccountId) -> Option<u64> {
@@ -128,13 +103,6 @@ pub(super) enum Authorship {
     Named(Author),
     /// As named by the message this many places back.
     As(u64),
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Author {
-    pub account: AccountId,
-    pub device: DeviceId,
-    pub epoch: EpochId,
 }
 
 #[derive(Serialize)]

@@ -1,11 +1,11 @@
 //! How an account's changes reach its conversations here (S3): keys go stale, devices are barred.
 
+use lanternpost_group::FactId;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
 use lanternpost_wire::{Answer, ChatId, Denial, Member, Members, Origin, Seat};
 
 use super::Chats;
-use super::group::last_fact;
 use super::state::{Access, KeyState, Listing, Status, Writer};
 use crate::cache::{Cache, Slot};
 use crate::keys::{Key, Space, decode};
@@ -197,4 +197,19 @@ fn epochs(
 
 pub(super) fn held(account: &AccountId, kv: &Kv) -> Option<Standing> {
     Space::Standing.of(account).get(kv)
+}
+
+/// The last fact that a device has signed as an admin of `chat`, which its cut is to name.
+pub(super) fn last_fact(
+    account: &AccountId,
+    chat: &ChatId,
+    device: &DeviceId,
+    kv: &Kv,
+) -> Option<FactId> {
+    let latest: Vec<FactId> = last_fact_key(account, chat, device).get(kv)?;
+    latest.first().copied()
+}
+
+pub(super) fn last_fact_key(account: &AccountId, chat: &ChatId, device: &DeviceId) -> Key {
+    Space::LastFact.of(account).and(chat).and(device)
 }

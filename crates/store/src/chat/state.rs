@@ -11,9 +11,8 @@ use lanternpost_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::pace::Pace;
-use super::record::Shelf;
-use super::requests::{Screen, Wishes};
+use super::screen::{Screen, Wishes};
+use super::shelf::Shelf;
 use super::window::Window;
 use crate::cache::Cached;
 use crate::keys::{Key, Space};
@@ -407,4 +406,14 @@ impl Listing {
         }
         Space::Access.of(account).all(kv).map(|(mut rest, _)| ChatId(rest.take())).collect()
     }
+}
+
+/// One account's key records in one conversation. The times are those of the commands, so every
+/// replica judges alike.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pace {
+    /// When its allowance will be whole again.
+    pub(super) rested_ms: u64,
+    /// When its change of members was last overtaken, or 0 once that is saved.
+    pub(super) overtaken_ms: u64,
 }

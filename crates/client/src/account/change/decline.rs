@@ -4,9 +4,10 @@ use lanternpost_identity::{Change, Fact, ProposalId};
 use lanternpost_wire::{Ballot, Pending, Round};
 use serde::{Deserialize, Serialize};
 
-use super::{all_waiting, changed, not_waiting};
+use super::{all_waiting, not_waiting};
 use crate::account::flow::{Env, Flow, synced_facts};
-use crate::account::{ballots, declined, pending};
+use crate::account::submit::changed;
+use crate::account::{ballots, declined, held_ballots, pending};
 use crate::storage::{Key, Table};
 use crate::{ChangeStatus, Ctx, Error};
 
@@ -73,7 +74,7 @@ fn cast(env: &mut Env<'_>, pending: &Pending, id: ProposalId, declining: Declini
     let Declining { change, is_vote, .. } = declining;
     let spared = if is_vote { change.removed().to_vec() } else { Vec::new() };
     env.own.spared.extend(&spared);
-    let seen = ballots::all(env.cx);
+    let seen = held_ballots::all(env.cx);
     let number = seen.signed_round(id).max(seen.open_round(id, &change).saturating_sub(1));
     let edit = move |_: &Env<'_>, ballot: &mut Ballot| match is_vote {
         true => Ok(ballot.spare(&spared)),
@@ -85,7 +86,7 @@ fn cast(env: &mut Env<'_>, pending: &Pending, id: ProposalId, declining: Declini
     };
     ballots::cast(env, pending, edit, move |env, cast| {
         let pending = cast.map_err(|denial| env.denied(denial))?;
-        if is_vote && pending::has_voted(env, &pending, change.removed()) {
+        if is_vote && ballots::has_voted(env, &pending, change.removed()) {
             return Err(Error::refused("enough devices have signed this removal, so it is final"));
         }
         match change.device() {

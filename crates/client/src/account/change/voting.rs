@@ -6,7 +6,7 @@ use lanternpost_wire::{Act, Ballot, Denial, Pending};
 use super::{check_targets, complete, decline};
 use crate::Error;
 use crate::account::flow::{Env, Flow, sleep, synced_facts, when, when_if_soon, with_facts_of};
-use crate::account::{ballots, pending};
+use crate::account::{ballots, held_ballots, pending};
 
 /// As [`synced_facts`]. A thief can write facts faster than this device fetches them, so if many are
 /// still to come after a while, it first bars `devices`, which takes none.
@@ -53,7 +53,7 @@ pub(super) fn cast_approval(
     then: impl FnOnce(&mut Env<'_>, Result<Pending, Denial>) -> Flow + Send + 'static,
 ) -> Flow {
     ballots::fetch(move |env, pending| {
-        let (id, seen) = (proposal.id(), ballots::all(env.cx));
+        let (id, seen) = (proposal.id(), held_ballots::all(env.cx));
         let round = seen.signed_round(id).max(seen.open_round(id, &proposal.change));
         let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
             let journal = env.journal()?;
@@ -76,7 +76,7 @@ pub(super) fn put_on_ballot(
     declines: usize,
 ) -> Flow {
     let targets = proposal.change.removed().to_vec();
-    let was_spared = ballots::own(env.cx).spares.iter().any(|it| targets.contains(it));
+    let was_spared = held_ballots::own(env.cx).spares.iter().any(|it| targets.contains(it));
     let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
         if env.own.spared[declines..].iter().any(|it| targets.contains(it)) {
             return Err(Error::refused("another command has declined this removal meanwhile"));

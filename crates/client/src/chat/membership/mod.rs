@@ -9,6 +9,7 @@
 mod admit;
 mod credentials;
 mod events;
+mod evidence;
 mod exchange;
 mod held;
 mod migrate;
@@ -27,13 +28,13 @@ use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{ChatId, Members};
 
+pub use self::evidence::Evidence;
 use self::exchange::Exchange;
 use self::held::HeldFacts;
 pub use self::migrate::Repeat;
 use self::migrate::{Repeating, Succession};
 pub use self::ratify::Warrant;
 use self::roster::Roster;
-pub use self::verify::Evidence;
 use self::view::{GroupView, Listing};
 use crate::Ctx;
 use crate::chat::chains::Chains;

@@ -4,8 +4,8 @@
 //! members that precedes it. The earlier ones come with the backfill, and have a roster of their own.
 
 use super::MemberState;
+use super::evidence::{Candidate, Evidence};
 use super::roster::Roster;
-use super::verify::{Candidate, Evidence};
 use crate::Ctx;
 use crate::chat::log::{Lane, Log};
 use crate::chat::wait::Wait;

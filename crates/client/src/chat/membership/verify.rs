@@ -3,35 +3,19 @@
 //! This runs apart from the senders' chains, so that a gap in the chain of a record's author holds
 //! back no one else.
 
-use lanternpost_group::State;
-use lanternpost_wire::{Body, KeyRecord, Members, Origin, Seat};
+use lanternpost_wire::{Body, Members, Origin, Seat};
 
 use super::MemberState;
+use super::evidence::{Candidate, Evidence};
 use super::migrate::ratify;
 use crate::Ctx;
 use crate::chat::chains::Chains;
 use crate::chat::common::facts::{self, AuthorStatus, Safety};
-use crate::chat::keys::Keys;
 use crate::chat::keys::generation::Generation;
-use crate::chat::log::Log;
 use crate::chat::wait::Wait;
 
 /// The facts of a conversation this small are fetched at once, so that no message waits for them.
 const PREFETCH_ACCOUNTS: usize = 32;
-
-/// The other parts of a conversation that its records are judged by.
-pub struct Evidence<'a> {
-    pub log: &'a Log,
-    pub keys: &'a mut Keys,
-    pub chains: &'a mut Chains,
-}
-
-/// A key record whose turn it is, and what is kept of it.
-#[derive(Clone, Copy)]
-pub(super) struct Candidate<'a> {
-    pub row: &'a Generation,
-    pub record: &'a KeyRecord,
-}
 
 impl MemberState {
     /// Verifies as many of the records at hand as it can, and says what stops it.
@@ -193,15 +177,6 @@ impl MemberState {
             self.learn_title(cx, evidence.keys, record.generation);
         }
         Ok(())
-    }
-}
-
-impl Candidate<'_> {
-    fn fits(self, state: &State) -> bool {
-        let Self { row, record } = self;
-        record.heads == state.heads()
-            && Some(record.origin) == state.origin()
-            && state.may_seal(&row.author.account, &record.roster)
     }
 }
 

@@ -1,59 +1,14 @@
 //! Turning a user's wish into signed facts, and the entry that brings them into the log (S5).
 
-use lanternpost_group::{Change, Draft, Fact, Signer, State, Title};
-use lanternpost_identity::AccountId;
+use lanternpost_group::{Change, Draft, Fact, Signer, State};
 use lanternpost_wire::{Body, Denial};
 
 use super::Sender;
 use super::compose::{Parts, Question, Stop};
-use super::job::{Job, Outcome, Task};
+use super::job::{Job, Outcome, Task, Wish};
 use crate::Ctx;
 use crate::chat::membership::Repeat;
 use crate::chat::wait::Waiter;
-
-/// What a user wants done to a group.
-#[derive(Clone, PartialEq, Eq)]
-pub enum Wish {
-    Create {
-        nonce: [u8; 16],
-        title: Title,
-        others: Vec<AccountId>,
-    },
-    Add(Vec<AccountId>),
-    Remove(Vec<AccountId>),
-    Leave,
-    Appoint(Vec<AccountId>),
-    Demote(Vec<AccountId>),
-    HandOver(AccountId),
-    Rename(Title),
-    /// What the store has lost, and can't be given back.
-    Repeat(Change),
-}
-
-impl Wish {
-    /// A change is signed even if it changes nothing, since it then overrides one that the store has lost.
-    fn changes(&self, me: AccountId) -> Vec<Change> {
-        match self.clone() {
-            Self::Create { title, others, .. } => {
-                vec![Change::Rename(title.commitment()), Change::Add(others)]
-            }
-            Self::Add(mut accounts) => {
-                accounts.retain(|account| *account != me);
-                vec![Change::Add(accounts)]
-            }
-            Self::Remove(accounts) => vec![Change::Remove(accounts)],
-            Self::Repeat(change) => vec![change],
-            Self::Leave => vec![Change::Leave],
-            Self::Appoint(accounts) => accounts.into_iter().map(Change::Appoint).collect(),
-            Self::Demote(mut accounts) => {
-                accounts.sort_by_key(|account| *account == me);
-                accounts.into_iter().map(Change::Demote).collect()
-            }
-            Self::HandOver(heir) => vec![Change::Appoint(heir), Change::Demote(me)],
-            Self::Rename(title) => vec![Change::Rename(title.commitment())],
-        }
-    }
-}
 
 impl Sender<'_> {
     /// The entry for the job at `index`. Adds the `facts` that go with it.

@@ -7,12 +7,11 @@ use lanternpost_crypto::{Seal, Secret, Signature};
 use lanternpost_group::Signer;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, Tip,
+    Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, Seat, Tip,
 };
 
 use super::Sender;
 use super::job::{Draft, Task};
-use super::key_record::is_unknown;
 use super::outbox::{Namesake, RekeyTurn};
 use crate::chat::calls::{self, Purpose};
 use crate::chat::chains::proof::ProofStep;
@@ -508,4 +507,10 @@ pub fn refusal(denial: &Denial) -> Error {
         Denial::Limit(limit) => Error::Restricted(*limit),
         _ => Error::refused(denial),
     }
+}
+
+/// Whether a seat's epoch may follow a removal that this device has not heard of. The store could then
+/// have its key handed on to an older epoch, which looks safe here (D3).
+pub(super) fn is_unknown(cx: &mut Ctx, seat: &Seat) -> bool {
+    matches!(facts::safety(cx, seat.account, seat.epoch), Safety::NoFacts | Safety::Unknown)
 }

@@ -1,11 +1,10 @@
 //! One entry that a device wants saved, and every copy of it that it has signed.
 
 use bytes::Bytes;
-use lanternpost_group::{Fact, FactId};
+use lanternpost_group::{Change, Fact, FactId, Title};
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Append, FileId, MessageId, SignedLeaving, Tip};
 
-use super::Wish;
 use crate::chat::content::{DISCLOSURE, NAMESAKE};
 use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::TextDigest;
@@ -182,5 +181,49 @@ impl Job {
     /// How it ends if it is given up now (D6).
     pub fn given_up(&self, why: impl FnOnce() -> Error) -> Outcome {
         if self.is_in_doubt() { Outcome::Unconfirmed } else { Outcome::Refused(why()) }
+    }
+}
+
+/// What a user wants done to a group.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Wish {
+    Create {
+        nonce: [u8; 16],
+        title: Title,
+        others: Vec<AccountId>,
+    },
+    Add(Vec<AccountId>),
+    Remove(Vec<AccountId>),
+    Leave,
+    Appoint(Vec<AccountId>),
+    Demote(Vec<AccountId>),
+    HandOver(AccountId),
+    Rename(Title),
+    /// What the store has lost, and can't be given back.
+    Repeat(Change),
+}
+
+impl Wish {
+    /// A change is signed even if it changes nothing, since it then overrides one that the store has lost.
+    pub(super) fn changes(&self, me: AccountId) -> Vec<Change> {
+        match self.clone() {
+            Self::Create { title, others, .. } => {
+                vec![Change::Rename(title.commitment()), Change::Add(others)]
+            }
+            Self::Add(mut accounts) => {
+                accounts.retain(|account| *account != me);
+                vec![Change::Add(accounts)]
+            }
+            Self::Remove(accounts) => vec![Change::Remove(accounts)],
+            Self::Repeat(change) => vec![change],
+            Self::Leave => vec![Change::Leave],
+            Self::Appoint(accounts) => accounts.into_iter().map(Change::Appoint).collect(),
+            Self::Demote(mut accounts) => {
+                accounts.sort_by_key(|account| *account == me);
+                accounts.into_iter().map(Change::Demote).collect()
+            }
+            Self::HandOver(heir) => vec![Change::Appoint(heir), Change::Demote(me)],
+            Self::Rename(title) => vec![Change::Rename(title.commitment())],
+        }
     }
 }

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::Sender;
-use super::compose::{Parts, Question, Stop, bid};
+use super::compose::{Parts, Question, Stop, bid, is_unknown};
 use super::job::Task;
 use super::outbox::RekeyTurn;
 use crate::chat::chains::proof::THE_CUT;
@@ -271,12 +271,6 @@ impl Sender<'_> {
 pub(super) fn names(cx: &mut Ctx, accounts: &[AccountId]) -> String {
     let named = |&account| Named { account, name: facts::name_or_fetch(cx, account) }.to_string();
     accounts.iter().take(MAX_NAMES).map(named).collect::<Vec<_>>().join(", ")
-}
-
-/// Whether a seat's epoch may follow a removal that this device has not heard of. The store could then
-/// have its key handed on to an older epoch, which looks safe here (D3).
-pub(super) fn is_unknown(cx: &mut Ctx, seat: &Seat) -> bool {
-    matches!(facts::safety(cx, seat.account, seat.epoch), Safety::NoFacts | Safety::Unknown)
 }
 
 /// Seals `key` to every reader. A large group's seals are shared among a few threads, whose

@@ -17,7 +17,7 @@ pub mod settle;
 use lanternpost_wire::{ChatId, Limit};
 
 pub use self::answer::SavedJob;
-pub use self::change::Wish;
+pub use self::job::Wish;
 use self::outbox::Outbox;
 use self::own_ids::IdSearch;
 use self::settle::Unsettled;

@@ -17,7 +17,7 @@ use crate::chat::calls::{self, Purpose};
 use crate::chat::common::watchers::Topic;
 use crate::chat::rungs;
 use crate::chat::schedule::Scheduler;
-use crate::ctx::NotedHead;
+use crate::signal::NotedHead;
 
 /// How long the first heads wait for a shard that is out of reach. After that, the others go ahead,
 /// and all the history on that shard is overlap.

@@ -17,7 +17,7 @@ use crate::chat::conversation::Baseline;
 use crate::chat::log::{Lane, Log};
 
 use crate::chat::schedule::Scheduler;
-use crate::ctx::NotedHead;
+use crate::signal::NotedHead;
 use crate::storage::Db;
 use crate::{Ctx, Event, Lost, Warning};
 

@@ -14,6 +14,7 @@ use lanternpost_store::{AccountLimits, Command, Outcome, Placed, Quota, Usage};
 use lanternpost_wire::{Answer, Body, Denial, Failure, Limit, Outage, Request, Role};
 
 use super::{Caller, Waiter};
+use crate::gateway::sessions::Known;
 use crate::{
     ConnId,
     gateway::{
@@ -36,14 +37,6 @@ const REFRESH_MS: u64 = 50;
 const LONGEST_WAIT_MS: u64 = 2_000;
 /// Room for a rotation or a merge in an account of twelve devices, which a removal may need.
 const SMALL_CHANGE_BYTES: u64 = 32 << 10;
-
-/// A gateway's copy of a quota, with all that the gateway has charged since.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Known {
-    quota: Quota,
-    /// When the account's shard last vouched for it, unless it is known to be out of date.
-    fresh_at_ms: Option<u64>,
-}
 
 /// What a call will be charged if it takes effect.
 #[derive(Clone, Copy, Debug)]

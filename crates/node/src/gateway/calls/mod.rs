@@ -20,7 +20,7 @@ use lanternpost_wire::{
     Answer, Checkpoint, Denial, Failure, FromNode, Outage, Request, Role, encode,
     limits::MAX_CALLS_IN_FLIGHT,
 };
-pub(crate) use meter::{Known, Meter};
+pub(crate) use meter::Meter;
 pub(crate) use returns::Returns;
 pub(crate) use withhold::Withheld;
 

@@ -6,17 +6,13 @@ use lanternpost_store::{self as store, Claim, Command, Consent, NewFacts, Origin
 use lanternpost_wire::{Answer, Body, Denial, Failure, Outage, Read, Request, Role};
 
 use super::{Caller, Owner, Waiter, not_allowed};
-use crate::{
-    gateway::{
-        Checked, Context, Gateway,
-        admission::Reader,
-        allowance::Change,
-        plan::{self, Adder, Plan, Planned, Step},
-        router::{Freshness, Task},
-    },
-    message::{Barrier, Work},
-    outage::unavailable,
-};
+use crate::gateway::admission::Reader;
+use crate::gateway::gate::Change;
+use crate::gateway::plan::{self, Adder, Plan, Planned, Step};
+use crate::gateway::router::{Freshness, Task};
+use crate::gateway::{Checked, Context, Gateway};
+use crate::message::{Barrier, Work};
+use crate::outage::unavailable;
 
 enum Start {
     Step(Step),

@@ -8,14 +8,11 @@ use lanternpost_wire::{
 };
 
 use super::{Plan, Planned, Step, all, answer, each, unexpected};
-use crate::{
-    Config, Invitation,
-    gateway::{
-        allowance::{Change, Payer},
-        receipt,
-        router::Freshness,
-    },
-};
+use crate::gateway::allowance::Payer;
+use crate::gateway::gate::Change;
+use crate::gateway::receipt;
+use crate::gateway::router::Freshness;
+use crate::{Config, Invitation};
 
 /// The most missing cuts that one answer lists, which take under half a frame. The rest come once
 /// these are written.

@@ -19,22 +19,20 @@ pub(crate) use chat::{
     backed_up, end_runs, fence_if_joined, give_back_leaving, last_entries, register,
 };
 pub(crate) use errands::errand;
+
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, BackedUp, Failure};
 pub(crate) use moved::moved;
 pub(crate) use requests::{Adder, set_stance};
 
-use crate::{
-    Stats,
-    gateway::{
-        allowance::{Change, Payer},
-        follow::Follower,
-        rounds::Leaders,
-        router::{Freshness, Task},
-    },
-    message::{Barrier, Work},
-};
+use super::gate::Change;
+use crate::Stats;
+use crate::gateway::allowance::Payer;
+use crate::gateway::follow::Follower;
+use crate::gateway::rounds::Leaders;
+use crate::gateway::router::{Freshness, Task};
+use crate::message::{Barrier, Work};
 
 /// One piece of work for a shard.
 pub(crate) enum Step {
@@ -138,4 +136,19 @@ pub(crate) fn answer(outcome: Outcome) -> Planned {
 pub(crate) fn unexpected<T>() -> Result<T, Failure> {
     tracing::error!("a shard's outcome does not fit the question");
     Err(Failure::Unknown)
+}
+
+impl Leaders {
+    /// Asks a replica that has come as far as `index`, with no more haste than the round had.
+    pub fn ask_from(&self, index: u64, query: Query) -> Step {
+        Step::Ask(query, Freshness::AtLeast(index, self.haste))
+    }
+
+    /// Asks for a current answer, if the round has confirmed the shard's leader, or else as `otherwise`.
+    pub fn ask(&self, query: Query, otherwise: Freshness) -> Step {
+        match self.at(query.shard(self.shards())) {
+            Some(confirmed) => self.ask_from(confirmed.index, query),
+            None => Step::Ask(query, otherwise),
+        }
+    }
 }

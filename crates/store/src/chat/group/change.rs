@@ -1,29 +1,13 @@
 //! Whether an entry, and the new facts that come with it, fit a group's present heads.
 
-use bytes::Bytes;
 use lanternpost_group::{Change, Fact, Invalid, Signer};
 use lanternpost_wire::limits::MAX_GROUP_HISTORY_BYTES;
-use lanternpost_wire::{Body, Denial, Entry, Limit, Members, StaleReason, cbor, era_rank};
-use minicbor::{Decode, Encode};
+use lanternpost_wire::{Body, Denial, Entry, Members, StaleReason, era_rank};
 
+use super::admission::{Effect, Objection, Scene, require};
 use super::{Step, may_begin};
-use crate::chat::admit::{Effect, Objection, Scene, require};
 use crate::chat::standing::{held, seats};
 use crate::closure;
-
-/// The facts of a change to a group, whose signatures the gateway has checked.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct NewFacts {
-    /// Each builds on the one before.
-    #[cbor(n(0), with = "cbor::bytes")]
-    pub facts: Vec<Bytes>,
-    /// The cluster's era. A fact that named a later one would win over all that are yet to come.
-    #[n(1)]
-    pub era: u64,
-    /// A limit that the author has reached. It may still leave, and remove members.
-    #[cbor(n(2), with = "cbor::option")]
-    pub limit: Option<Limit>,
-}
 
 impl Scene<'_> {
     pub(in crate::chat) fn admit_facts(&self, entry: &Entry) -> Result<Effect, Objection> {

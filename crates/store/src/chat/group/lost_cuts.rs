@@ -8,8 +8,7 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{Body, ChatId, Entry};
 
-use super::last_fact;
-use crate::chat::standing::held;
+use crate::chat::standing::{held, last_fact};
 use crate::keys::{Key, Space};
 
 /// Keeps `cut` if it ends a device that has acted as an admin of `chat`, and no better one is held.

@@ -13,10 +13,10 @@ use lanternpost_wire::{ChatId, Closing, Entry, Origin};
 
 use super::{Step, fact_key, load_group, may_begin};
 use crate::chat::Chats;
-use crate::chat::moved::Commit;
 use crate::chat::record;
-use crate::chat::requests::Screen;
+use crate::chat::screen::Screen;
 use crate::chat::state::{Access, Circle, KeyState, Listing, Log, StoredCircle, Writer, sorted};
+use crate::cursor::Commit;
 use crate::{Caller, Change, SavedEntry, closure};
 
 /// The command that a marker is written in.

@@ -3,6 +3,7 @@
 //! They are kept beside the group's log, in the order in which entries brought them. What they reduce
 //! to is kept too, so a change costs the same however many came before. A message reads neither.
 
+pub(super) mod admission;
 mod change;
 mod lost_cuts;
 mod marker;
@@ -13,21 +14,22 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternpost_group::{Fact, FactId, Group, Signer, State};
-use lanternpost_identity::{AccountId, DeviceId, Fact as AccountFact};
+use lanternpost_identity::{AccountId, Fact as AccountFact};
 use lanternpost_replica::{History, HistoryError, Kv};
 use lanternpost_wire::cbor::{self, Tagged};
 use lanternpost_wire::limits::{MAX_CLOSING_FACTS, PAGE_BYTES};
 use lanternpost_wire::{ChatId, FactCursor, GroupFacts, HeldFact, Member, Members};
 use minicbor::{Decode, Encode};
 
-pub use change::NewFacts;
+pub use crate::command::NewFacts;
 pub(crate) use lost_cuts::keep_lost_cut;
 pub(super) use lost_cuts::lost_cut;
 pub(crate) use marker::{LostSigners, Occasion};
 pub(super) use repeated_cuts::{cuts_to_repeat, fact_to_repeat, note_cut};
 pub(super) use turns::take_turn;
 
-use super::record::Shelf;
+use super::shelf::Shelf;
+use super::standing::last_fact_key;
 use super::state::{Circle, Log, sorted};
 use crate::closure::{AgedFact, Closure};
 use crate::keys::{Key, Space, decode};
@@ -139,25 +141,10 @@ pub(crate) fn lacking(chat: &ChatId, facts: &[FactId], kv: &Kv) -> Vec<FactId> {
     facts.iter().copied().filter(|fact| fact_key(chat, fact).get(kv) != Some(true)).collect()
 }
 
-/// The last fact that a device has signed as an admin of `chat`, which its cut is to name.
-pub(super) fn last_fact(
-    account: &AccountId,
-    chat: &ChatId,
-    device: &DeviceId,
-    kv: &Kv,
-) -> Option<FactId> {
-    let latest: Vec<FactId> = last_fact_key(account, chat, device).get(kv)?;
-    latest.first().copied()
-}
-
 /// What the closing of `account` is to name, of all its devices and groups here.
 pub(crate) fn last_facts(account: &AccountId, kv: &Kv) -> Vec<AgedFact> {
     let rows = Space::LastFact.of(account).page(kv, None, MAX_CLOSING_FACTS);
     Closure::choose(rows.iter().flat_map(|(_, row)| (0..).zip(decode::<Vec<FactId>>(row))))
-}
-
-fn last_fact_key(account: &AccountId, chat: &ChatId, device: &DeviceId) -> Key {
-    Space::LastFact.of(account).and(chat).and(device)
 }
 
 /// Whether `root` may be the first fact of a conversation that has these members so far.

@@ -12,7 +12,7 @@ use minicbor::{Decode, Encode};
 
 use crate::chat::common::tables::Table;
 use crate::chat::membership::MemberState;
-use crate::chat::membership::verify::Candidate;
+use crate::chat::membership::evidence::Candidate;
 use crate::storage::Db;
 
 #[derive(Encode, Decode)]

@@ -10,8 +10,8 @@ use crate::Ctx;
 use crate::chat::chains::proof;
 use crate::chat::common::facts::{Author, AuthorStatus};
 use crate::chat::membership::MemberState;
+use crate::chat::membership::evidence::{Candidate, Evidence};
 use crate::chat::membership::roster::Leaving;
-use crate::chat::membership::verify::{Candidate, Evidence};
 use crate::chat::wait::Wait;
 
 impl MemberState {

@@ -20,7 +20,7 @@ pub use self::ratify::ratify;
 pub use self::succession::Succession;
 use crate::Ctx;
 use crate::chat::membership::MemberState;
-use crate::chat::membership::verify::{Candidate, Evidence};
+use crate::chat::membership::evidence::{Candidate, Evidence};
 use crate::chat::wait::Wait;
 
 impl MemberState {

@@ -15,7 +15,7 @@ use crate::chat::chains::signed::vouched;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::keys::generation::Generation;
 use crate::chat::membership::MemberState;
-use crate::chat::membership::verify::Candidate;
+use crate::chat::membership::evidence::Candidate;
 use crate::chat::wait::Wait;
 
 /// A longer line is not followed.

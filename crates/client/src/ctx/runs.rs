@@ -11,7 +11,8 @@ use lanternpost_wire::{Answer, Failure, Request, Run};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::ctx::{Signal, Tag, backoff_ms};
+use super::{Tag, backoff_ms};
+use crate::signal::Signal;
 use crate::storage::{Db, Table};
 use crate::{Ctx, Error, Event, Lost, Warning};
 

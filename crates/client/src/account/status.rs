@@ -1,0 +1,28 @@
+//! The status of the account, as callers see it.
+
+use super::flow::Env;
+use super::own::Removals;
+use crate::{Error, Status};
+
+pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
+    let (cx, journal) = (&*env.cx, env.journal()?);
+    let (me, policy) = (cx.me(), journal.policy());
+    Ok(Status {
+        account: me.account,
+        device: me.device,
+        name: me.name.clone(),
+        epoch: journal.epoch_number(),
+        root: journal.root(),
+        members: journal.members(),
+        key_check: me.keyring.key_check(&cx.db, journal),
+        grant: policy.grant,
+        revoke: policy.revoke,
+        // Being out is final, so there is nothing left to catch up with.
+        current: env.own.is_current(cx) && cx.chats_are_current || cx.standing.out,
+        account_current: env.own.is_current(cx) || cx.standing.out,
+        removed: cx.standing.out,
+        removed_by: env.own.removed_by(cx),
+        barred_by: cx.standing.barred_by,
+        removing: env.own.removals == Removals::Unconfirmed && !cx.standing.out,
+    })
+}

@@ -1,0 +1,42 @@
+//! Messages between the parts of a device.
+
+use lanternpost_identity::AccountId;
+use lanternpost_wire::{ChatId, ChatState, MissingCut};
+
+use crate::{Command, CommandId, Error};
+
+/// Where a conversation stood when this device was linked.
+#[derive(Clone, Copy)]
+pub struct NotedHead {
+    pub chat: ChatId,
+    pub seq: u64,
+    pub hash: Option<lanternpost_wire::LogHash>,
+    /// A time of the store's that is no earlier than that entry, or zero in a note of version 0.2.0.
+    pub by_ms: u64,
+    /// Whether it is among those that get rungs, and the note may lack some.
+    pub lacks_rungs: bool,
+}
+
+/// A word from one part of the device to another, delivered once the speaker has returned.
+pub(crate) enum Signal {
+    /// Signed in as a member, with the account's facts fetched.
+    Online,
+    Offline,
+    /// Conversations should catch up now.
+    Refresh,
+    /// This account's facts or keys grew, or a fetch of them ended.
+    Journal(AccountId),
+    /// A name was looked up.
+    Name(String, Result<AccountId, Error>),
+    /// A removal waits for these cuts.
+    Cuts(Vec<MissingCut>),
+    /// Every shard knows of new shares, and the keys that the old ones open are to be replaced.
+    SharesReplaced,
+    /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.
+    Boundary(Option<Vec<NotedHead>>),
+    /// This device is out, and the store has said how its chain ends in this conversation.
+    LastEntries(ChatId, Box<ChatState>),
+    WantOwnFacts,
+    /// A command, with its deadline, that had to wait until the device had joined.
+    Resume(CommandId, u64, Box<Command>),
+}
