@@ -9,9 +9,9 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use lanternpost_client::{MessageId, Quorum};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use crate::{Draft, Queued};
+use crate::{Queued, Target};
 
 #[derive(Clone, Subcommand, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -710,4 +710,14 @@ fn quorum(text: &str) -> Result<Quorum, String> {
 
 fn required<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
     String::deserialize(from).map(Some)
+}
+
+/// One chat's draft.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Draft {
+    pub(crate) text: String,
+    pub(crate) reply_to: Option<Target>,
+    /// A message that is being edited, and its new text so far, if that differs from its own.
+    pub(crate) edit: Option<(Target, Option<String>)>,
 }

@@ -3,22 +3,12 @@
 use std::collections::BTreeMap;
 
 use lanternpost_client::Error;
-use serde::{Deserialize, Serialize};
 
+use crate::command::Draft;
 use crate::index::{Index, Row};
 use crate::{App, Line, Out, Outcome, Quote, Target};
 
 const ROW: &[u8] = b"vault/drafts1";
-
-/// One chat's draft.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Draft {
-    text: String,
-    reply_to: Option<Target>,
-    /// A message that is being edited, and its new text so far, if that differs from its own.
-    edit: Option<(Target, Option<String>)>,
-}
 
 type Drafts = BTreeMap<String, Draft>;
 

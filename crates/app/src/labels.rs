@@ -10,7 +10,7 @@ const MAX_LABEL_BYTES: usize = 256;
 /// The computer's own name, which only the account's other devices get to see.
 pub fn default_label() -> String {
     #[cfg(not(target_family = "wasm"))]
-    if let Some(name) = crate::native::host_name() {
+    if let Some(name) = host_name() {
         return name;
     }
     "computer".to_owned()
@@ -36,4 +36,11 @@ impl App {
         }
         Ok(notices)
     }
+}
+
+#[cfg(not(target_family = "wasm"))]
+fn host_name() -> Option<String> {
+    let system = rustix::system::uname();
+    let host = system.nodename().to_string_lossy();
+    host.split('.').next().filter(|name| !name.is_empty()).map(str::to_owned)
 }

@@ -32,6 +32,7 @@ mod entrusting;
 mod files;
 mod flags;
 mod groups;
+mod hazards;
 mod held;
 mod home;
 mod index;
@@ -87,7 +88,6 @@ use tokio::sync::OnceCell;
 pub use crate::account::read_cluster_file;
 pub use crate::command::*;
 use crate::device::{Device, ask};
-pub use crate::drafts::Draft;
 pub use crate::files::{FileOrder, Spool, Spooling};
 use crate::home::Home;
 use crate::index::Folded;
@@ -103,7 +103,8 @@ pub use crate::protection::{Protection, passphrase_key};
 pub use crate::queued::Queued;
 pub use crate::sending::Input;
 use crate::short_id::by_part;
-pub use crate::wakeups::{Mentioned, Notification};
+pub use command::Draft;
+pub use line::{Mentioned, Notification};
 
 /// An open home. Clones share it.
 #[derive(Clone)]

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use lanternpost_client::{
-    Attachment, ChatId, ChatMember, FileInfo, GroupAct, GroupStanding, HeldFor, MessageId,
+    Attachment, ChatId, ChatMember, FileInfo, GroupAct, GroupStanding, HeldFor, MessageId, Preview,
+    PreviewKeys, Wakeup,
 };
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, ProposalId};
@@ -519,11 +520,11 @@ impl Line {
     /// Exact JSON on one line. Characters that a terminal or a line splitter acts on are escaped.
     pub fn to_json(&self) -> String {
         let json = serde_json::to_string(self).expect("lines have only string keys");
-        if !json.contains(crate::text::is_hazard) {
+        if !json.contains(crate::hazards::is_hazard) {
             return json;
         }
         json.chars().fold(String::new(), |mut safe, character| {
-            match crate::text::is_hazard(character) {
+            match crate::hazards::is_hazard(character) {
                 true => drop(write!(safe, "\\u{:04x}", u32::from(character))),
                 false => safe.push(character),
             }
@@ -581,4 +582,79 @@ impl From<lanternpost_client::Notice> for Event {
 /// Device ids, or `recovery`.
 pub(crate) fn signers(signers: &[lanternpost_client::Signer]) -> Vec<String> {
     signers.iter().map(ToString::to_string).collect()
+}
+
+const BODY_CHARS: usize = 120;
+
+const ALERT: &str = "One of your devices was removed or barred, or your recovery shares were replaced. Open the app to check.";
+
+/// What to show for a wake-up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Notification {
+    /// The conversation's title, or the app's name.
+    pub title: String,
+    /// The start of the message, or what has happened.
+    pub body: String,
+    /// The conversation, if the title names it.
+    pub chat: Option<ChatId>,
+    /// Whether it is about the account's devices.
+    pub alert: bool,
+    /// Whom the message mentions, if that is why it has come through a mute.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mentions: Option<Mentioned>,
+}
+
+/// Whom a message in a muted group mentions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mentioned {
+    /// This account.
+    Me,
+    /// Only others, so the user is not to be disturbed.
+    Others,
+    /// The device can't tell without connecting.
+    Unknown,
+}
+
+impl Notification {
+    /// For the plaintext of a push message. It names no conversation that `keys` lack.
+    pub fn of(plaintext: &[u8], keys: &PreviewKeys) -> Self {
+        let (chat, entry, is_muted, is_late) = match Wakeup::parse(plaintext) {
+            Some(Wakeup::Messages { chat, entry }) => (chat, entry, false, false),
+            Some(Wakeup::Mention { chat, entry, is_late }) => (chat, entry, true, is_late),
+            Some(Wakeup::Alert) => {
+                return Self { body: ALERT.into(), alert: true, ..Self::plain(None) };
+            }
+            None => return Self { body: "Something new has come.".into(), ..Self::plain(None) },
+        };
+        let preview = keys.open(chat, entry.as_deref());
+        let plain = Self::plain(is_muted.then_some(match &preview {
+            Some(Preview { mentions_me: true, .. }) => Mentioned::Me,
+            Some(Preview { message: Some(_), .. }) => Mentioned::Others,
+            _ => Mentioned::Unknown,
+        }));
+        let preview = preview.filter(|_| plain.mentions != Some(Mentioned::Others));
+        let Some(Preview { title, is_group, message, .. }) = preview else { return plain };
+        let body = message.filter(|_| !is_late).and_then(|(from, content)| {
+            let text = String::from_iter(content.text()?.chars().take(BODY_CHARS));
+            Some(if is_group { format!("{from}: {text}") } else { text })
+        });
+        Self { title, body: body.unwrap_or(plain.body), chat: Some(chat), ..plain }
+    }
+
+    /// The same, with no names and no text.
+    #[must_use]
+    pub fn without_preview(self) -> Self {
+        if self.chat.is_some() { Self::plain(self.mentions) } else { self }
+    }
+
+    fn plain(mentions: Option<Mentioned>) -> Self {
+        let body = match mentions {
+            None => "New message",
+            Some(Mentioned::Me) => "You were mentioned",
+            Some(Mentioned::Others) => "New messages in a muted group",
+            Some(Mentioned::Unknown) => "You may have been mentioned",
+        };
+        Self { title: "Lanternpost".into(), body: body.into(), chat: None, alert: false, mentions }
+    }
 }

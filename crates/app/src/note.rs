@@ -1,5 +1,7 @@
 //! What this app says inside a message, beyond plain text.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use lanternpost_client::{ChatId, Content, Message, MessageId};
 use lanternpost_crypto::Hash;
@@ -7,7 +9,6 @@ use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::Standing;
-use crate::index::{HeldShare, Seen, Version};
 use crate::unicode::fold;
 
 const KIND: u8 = Content::FIRST_APP_KIND;
@@ -183,6 +184,26 @@ impl From<Note> for Content {
     fn from(note: Note) -> Self {
         Self::App { kind: KIND, bytes: postcard::to_stdvec(&note).expect("a note fits in memory") }
     }
+}
+
+/// The cluster's date of a setting, or one above the version that it replaces if that is higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Version(pub(crate) u64);
+
+/// Each device's messages are shown in order. So what has been seen ends at one place for most
+/// devices, and at an earlier one for those whose messages were held back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    pub(crate) up_to: u64,
+    pub(crate) behind: BTreeMap<DeviceId, u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HeldShare {
+    pub from: String,
+    pub at_ms: u64,
+    pub sealed: Bytes,
+    pub(crate) seq: u64,
 }
 
 #[cfg(test)]

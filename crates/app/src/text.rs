@@ -6,6 +6,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use lanternpost_client::MessageId;
 
+use crate::hazards::is_hazard;
 use crate::{
     Body, Chat, Event, Line, Named, Placeholder, Progress, Proposal, SendStatus, Sent, ShareState,
     Shown, ShownFile, Standing, Status, UnsentStatus,
@@ -30,11 +31,6 @@ struct Time(u64);
 
 /// The end of a message's id. Its start is mostly the time, which many messages share.
 pub(crate) struct Short(pub MessageId);
-
-/// Whether a terminal would act on this character, or let it reorder the text around it.
-pub(crate) fn is_hazard(character: char) -> bool {
-    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-}
 
 impl Display for Safe<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {

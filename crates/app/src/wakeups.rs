@@ -1,13 +1,13 @@
 //! Subscribing to wake-ups, and making notifications of them.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
-use lanternpost_client::{
-    ChatCommand, ChatId, Command, Error, Preview, PreviewKeys, Reply, Secret, Subscription, Wakeup,
-};
+use lanternpost_client::{ChatCommand, Command, Error, PreviewKeys, Reply, Secret, Subscription};
 use serde::{Deserialize, Serialize};
 
 use crate::device::{ask, ask_chat};
 use crate::index::Row;
+#[cfg(not(target_family = "wasm"))]
+use crate::line::Notification;
 use crate::names::{Circle, Welcome};
 #[cfg(not(target_family = "wasm"))]
 use crate::native::push_keys;
@@ -17,8 +17,6 @@ use crate::{App, Line, Out, Outcome, Progress, PushKeys, WakeupsCommand, invalid
 const KEPT: &[u8] = b"subscription";
 /// Only the most recent conversations have previews.
 const MAX_PREVIEWED_CHATS: usize = 200;
-const BODY_CHARS: usize = 120;
-const ALERT: &str = "One of your devices was removed or barred, or your recovery shares were replaced. Open the app to check.";
 
 /// This device's subscription.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -28,77 +26,6 @@ struct Kept {
     secret: Option<Secret>,
     /// The era in which the cluster was told of it.
     era: u64,
-}
-
-/// What to show for a wake-up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Notification {
-    /// The conversation's title, or the app's name.
-    pub title: String,
-    /// The start of the message, or what has happened.
-    pub body: String,
-    /// The conversation, if the title names it.
-    pub chat: Option<ChatId>,
-    /// Whether it is about the account's devices.
-    pub alert: bool,
-    /// Whom the message mentions, if that is why it has come through a mute.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub mentions: Option<Mentioned>,
-}
-
-/// Whom a message in a muted group mentions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Mentioned {
-    /// This account.
-    Me,
-    /// Only others, so the user is not to be disturbed.
-    Others,
-    /// The device can't tell without connecting.
-    Unknown,
-}
-
-impl Notification {
-    /// For the plaintext of a push message. It names no conversation that `keys` lack.
-    pub fn of(plaintext: &[u8], keys: &PreviewKeys) -> Self {
-        let (chat, entry, is_muted, is_late) = match Wakeup::parse(plaintext) {
-            Some(Wakeup::Messages { chat, entry }) => (chat, entry, false, false),
-            Some(Wakeup::Mention { chat, entry, is_late }) => (chat, entry, true, is_late),
-            Some(Wakeup::Alert) => {
-                return Self { body: ALERT.into(), alert: true, ..Self::plain(None) };
-            }
-            None => return Self { body: "Something new has come.".into(), ..Self::plain(None) },
-        };
-        let preview = keys.open(chat, entry.as_deref());
-        let plain = Self::plain(is_muted.then_some(match &preview {
-            Some(Preview { mentions_me: true, .. }) => Mentioned::Me,
-            Some(Preview { message: Some(_), .. }) => Mentioned::Others,
-            _ => Mentioned::Unknown,
-        }));
-        let preview = preview.filter(|_| plain.mentions != Some(Mentioned::Others));
-        let Some(Preview { title, is_group, message, .. }) = preview else { return plain };
-        let body = message.filter(|_| !is_late).and_then(|(from, content)| {
-            let text = String::from_iter(content.text()?.chars().take(BODY_CHARS));
-            Some(if is_group { format!("{from}: {text}") } else { text })
-        });
-        Self { title, body: body.unwrap_or(plain.body), chat: Some(chat), ..plain }
-    }
-
-    /// The same, with no names and no text.
-    #[must_use]
-    pub fn without_preview(self) -> Self {
-        if self.chat.is_some() { Self::plain(self.mentions) } else { self }
-    }
-
-    fn plain(mentions: Option<Mentioned>) -> Self {
-        let body = match mentions {
-            None => "New message",
-            Some(Mentioned::Me) => "You were mentioned",
-            Some(Mentioned::Others) => "New messages in a muted group",
-            Some(Mentioned::Unknown) => "You may have been mentioned",
-        };
-        Self { title: "Lanternpost".into(), body: body.into(), chat: None, alert: false, mentions }
-    }
 }
 
 impl PushKeys {

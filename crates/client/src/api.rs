@@ -1,5 +1,10 @@
 //! What a device is asked, what it answers, and what it reports unprompted.
 
+pub(crate) mod attachment;
+pub(crate) mod chat;
+pub(crate) mod content;
+pub(crate) mod group_event;
+
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -7,9 +12,10 @@ use bytes::Bytes;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, FactId, ProposalId};
 pub use lanternpost_wire::Stance;
-use lanternpost_wire::{ChatId, ClusterFile};
+use lanternpost_wire::{ChatId, ClusterFile, FileId, Limit, Piece};
 use serde::{Deserialize, Serialize};
 
+use crate::error::Signer;
 use crate::{ChatCommand, ChatEvent, ChatReply, Error};
 
 /// Pairs a [`Command`] with its [`Reply`]. The caller chooses it.
@@ -367,15 +373,6 @@ pub struct RemovalPreview {
     pub voided: Vec<DeviceId>,
 }
 
-/// Who signed a change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Signer {
-    /// A device.
-    Device(DeviceId),
-    /// The recovery shares.
-    Recovery,
-}
-
 /// A change to an account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChangeInfo {
@@ -509,15 +506,6 @@ pub struct Contact {
     pub shares_replaced: bool,
 }
 
-impl fmt::Display for Signer {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Device(device) => device.fmt(f),
-            Self::Recovery => f.write_str("recovery"),
-        }
-    }
-}
-
 impl fmt::Display for ChangeInfo {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -547,3 +535,22 @@ macro_rules! opaque_debug {
 }
 
 opaque_debug!(Command, Reply, SharesInfo, SignUp, SignedUp, Linking);
+
+impl Warning {
+    /// Whether it says that the account has been suspended. No message comes until it is resumed.
+    pub fn is_suspension(&self) -> bool {
+        matches!(self, Self::Failed(Error::Restricted(Limit::Suspended)))
+    }
+}
+
+/// One step of a transfer. [`Transfers`](crate::Transfers) takes them.
+#[derive(Clone, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum FileCall {
+    /// Makes room for a file, and is answered with the pieces that the cluster lacks.
+    Store { chat: ChatId, pieces: Vec<Piece> },
+    /// Is answered once the piece is saved.
+    Put { chat: ChatId, file: FileId, index: u32, ciphertext: Bytes },
+    /// Is answered with the piece.
+    Get { chat: ChatId, file: FileId, index: u32 },
+}

@@ -20,13 +20,13 @@ use crate::session::Session;
 use crate::signal::Signal;
 use crate::signers::Signers;
 use crate::storage::Db;
-use crate::{CommandId, Config, Error, Event, Output, Reply, Storage, account, chat};
+use crate::{CommandId, Config, Error, Event, Output, Reply, Storage, calls};
 
 /// Which part of the device made a call, and why.
 pub(crate) enum Tag {
-    Account(account::Tag),
+    Account(calls::AccountTag),
     Contact(Lookup),
-    Chat(chat::Tag),
+    Chat(calls::Tag),
     Run,
     Foreground,
 }
@@ -158,7 +158,7 @@ impl Ctx {
     }
 
     /// Makes a call for a conversation. Like every output, it leaves only after the commit.
-    pub(crate) fn request(&mut self, tag: chat::Tag, request: Request) {
+    pub(crate) fn request(&mut self, tag: calls::Tag, request: Request) {
         if self.online() {
             self.session.call(self.now_ms, Tag::Chat(tag), request);
         } else {

@@ -11,7 +11,7 @@ use lanternpost_wire::{ClusterFile, FromNode, Notice, Retired};
 use crate::account::{Account, ChatsState};
 use crate::chat::{self, Chats};
 use crate::ctx::{Ctx, Tag};
-use crate::files::FileLink;
+use crate::file_link::FileLink;
 use crate::freshness::{Announcer, Freshness};
 use crate::io::{Input, Output};
 use crate::session::Happening;

@@ -1,12 +1,11 @@
 //! Why a command failed, grouped by whose fault it is.
 
+use std::fmt;
 use std::fmt::Display;
 
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::Limit;
+use lanternpost_wire::{Denial, Limit};
 use serde::{Deserialize, Serialize};
-
-use crate::Signer;
 
 /// A failed command. The message names the cause and the next step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -142,9 +141,35 @@ impl Error {
     }
 }
 
-impl crate::Warning {
-    /// Whether it says that the account has been suspended. No message comes until it is resumed.
-    pub fn is_suspension(&self) -> bool {
-        matches!(self, Self::Failed(Error::Restricted(Limit::Suspended)))
+/// Who signed a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Signer {
+    /// A device.
+    Device(DeviceId),
+    /// The recovery shares.
+    Recovery,
+}
+
+impl fmt::Display for Signer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Device(device) => device.fmt(f),
+            Self::Recovery => f.write_str("recovery"),
+        }
+    }
+}
+
+pub fn refusal(denial: &Denial) -> Error {
+    match denial {
+        Denial::Removed => Error::Removed { by: Vec::new() },
+        Denial::NoSuchChat | Denial::NoSuchAccount => Error::NotFound(denial.to_string()),
+        Denial::Limit(limit) | Denial::Unwelcome { limit, .. } if limit.retry_ms().is_some() => {
+            Error::Unavailable(denial.to_string())
+        }
+        Denial::NoSuchFile => {
+            Error::Unavailable("the cluster does not have all of the file; send it again".into())
+        }
+        Denial::Limit(limit) => Error::Restricted(*limit),
+        _ => Error::refused(denial),
     }
 }

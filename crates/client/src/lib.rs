@@ -8,6 +8,7 @@
 mod account;
 mod api;
 mod app_table;
+mod calls;
 mod chat;
 mod config;
 mod confirm;
@@ -15,6 +16,7 @@ mod contacts;
 mod ctx;
 mod device;
 mod error;
+mod file_link;
 mod files;
 mod foreground;
 mod freshness;
@@ -29,8 +31,9 @@ mod signal;
 mod signers;
 mod storage;
 
+pub use api::attachment::{Attachment, FileInfo, StoredFile};
+pub use api::chat::*;
 pub use api::*;
-pub use chat::api::*;
 pub use chat::{Preview, cipher};
 pub use config::{Config, Failover};
 pub use confirm::WithBackup;
@@ -38,7 +41,7 @@ pub(crate) use ctx::Ctx;
 pub use device::Device;
 #[cfg(feature = "testing")]
 pub use device::Secrets;
-pub use error::Error;
+pub use error::{Error, Signer};
 pub use files::*;
 pub use io::{Input, LinkId, Output};
 pub use lanternpost_crypto::Secret;

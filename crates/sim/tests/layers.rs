@@ -1,8 +1,8 @@
-//! Modules form layers, in the order of the table at the top of their parent. So they have no cycle.
+//! No modules of a product crate import each other, and some form the layers that their parent lists.
 
 #![cfg(test)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -121,4 +121,121 @@ fn no_module_of_a_node_uses_one_of_its_own_row_or_a_later_one() {
     for name in ["node", "replica"] {
         assert_eq!(upward_uses(&sources(name)), [""; 0], "in `{name}`");
     }
+}
+
+/// A path from a crate's root.
+type Route = Vec<String>;
+
+/// Each module's code, and what that imports from its own crate.
+struct Crate(BTreeMap<Route, (String, Vec<Route>)>);
+
+impl Crate {
+    fn read(src: &Path) -> Self {
+        let module = |file: PathBuf| {
+            let within = file.strip_prefix(src).ok()?.to_str()?.strip_suffix(".rs")?;
+            let is_apart =
+                within.split('/').any(|it| ["tests", "fuzzing", "bin", "main"].contains(&it));
+            (!is_apart).then(|| (within.to_owned(), code(&file)))
+        };
+        Self::of(files(src.to_owned()).into_iter().filter_map(module))
+    }
+
+    fn of(files: impl IntoIterator<Item = (String, String)>) -> Self {
+        let module = |(file, code): (String, String)| {
+            let names = file.split('/').filter(|it| !["mod", "lib"].contains(it));
+            let module: Route = names.map(String::from).collect();
+            let used = code.split("use ").skip(1);
+            let named = ["crate::", "super::"].into_iter().flat_map(|it| code.match_indices(it));
+            let named = named.filter(|it| !code[..it.0].ends_with(':')).map(|it| &code[it.0..]);
+            let imports = used.chain(named).flat_map(|text| paths(text).0);
+            let imports = imports.map(|path| route(&module, &path)).collect();
+            (module, (code, imports))
+        };
+        Self(files.into_iter().map(module).collect())
+    }
+
+    /// The module that defines what `route` names, whichever others export it.
+    fn source(&self, route: &[String]) -> Route {
+        let depth = (0..=route.len()).rfind(|len| self.0.contains_key(&route[..*len])).unwrap();
+        let (module, rest) = route.split_at(depth);
+        let export = self.0[module].1.iter().find_map(|import| {
+            let ((last, from), name) = (import.split_last()?, rest.first()?);
+            // A glob ends in an empty name.
+            let fits = last == name || last.is_empty() && self.defines(from, name);
+            let is_export = fits && self.0.contains_key(from) && !self.defines(module, name);
+            (is_export && from != module && !from.is_empty()).then(|| [from, rest].concat())
+        });
+        export.map_or_else(|| module.to_vec(), |export| self.source(&export))
+    }
+
+    fn defines(&self, module: &[String], name: &str) -> bool {
+        let code = self.0.get(module).map_or("", |it| &it.0);
+        let words: Vec<_> = code.split(|c: char| !c.is_alphanumeric() && c != '_').collect();
+        let kinds = ["struct", "enum", "type", "const", "fn", "trait"];
+        words.windows(2).any(|pair| pair[1] == name && kinds.contains(&pair[0]))
+    }
+
+    /// The modules that lead back to themselves through their siblings. What a module's children
+    /// import counts as its own, except that each step under `migrate` stands alone.
+    fn cycles(&self) -> Vec<String> {
+        let alone = |module: &[String]| match module {
+            [first, step @ ..] if first == "migrate" => step.to_vec(),
+            _ => module.to_vec(),
+        };
+        let mut edges = BTreeSet::new();
+        for (module, (_, imports)) in &self.0 {
+            for import in imports {
+                let (from, to) = (alone(module), alone(&self.source(import)));
+                if let Some(at) = from.iter().zip(&to).position(|(a, b)| a != b) {
+                    edges.insert((from[..=at].join("::"), to[..=at].join("::")));
+                }
+            }
+        }
+        loop {
+            let (users, used): (BTreeSet<_>, BTreeSet<_>) = edges.iter().cloned().unzip();
+            if users == used {
+                return users.into_iter().collect();
+            }
+            edges.retain(|(from, to)| used.contains(from) && users.contains(to));
+        }
+    }
+}
+
+fn route(module: &[String], path: &str) -> Route {
+    let mut route = module.to_vec();
+    for name in path.split("::") {
+        match name {
+            "crate" => route.clear(),
+            "super" => drop(route.pop()),
+            "self" => {}
+            _ => route.push(name.to_owned()),
+        }
+    }
+    route
+}
+
+#[test]
+fn no_product_crate_has_an_import_cycle() {
+    for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/..")).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        if !["lab", "sim", "fuzz"].contains(&name.as_str()) {
+            assert_eq!(Crate::read(&sources(&name)).cycles(), [""; 0], "in `{name}`");
+        }
+    }
+}
+
+#[test]
+fn a_cycle_is_found_through_children_and_exports() {
+    let files = [
+        ("lib", "pub use a::*; pub use b::B;"),
+        ("a", "use crate::{B, c}; pub struct A;"),
+        ("b/mod", "pub struct B;"),
+        ("b/child", "fn make() -> crate::A {}"),
+        ("c", "use std::fmt;"),
+        ("d", "use super::a::A;"),
+    ];
+    assert_eq!(
+        Crate::of(files.map(|(file, code)| (file.into(), code.into()))).cycles(),
+        ["a", "b"]
+    );
 }

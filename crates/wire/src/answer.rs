@@ -4,12 +4,15 @@ use bytes::Bytes;
 use lanternpost_cbor as cbor;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactId, OwnSecrets, Proposal};
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::cbor::Error;
+use crate::cbor::open::known;
+use crate::request::ChainPlace;
 use crate::{
     ChatId, Checkpoint, Failure, GroupFacts, LogHash, MessageId, NodeId, NodeList, Pending,
-    Receipt, Run, Rung, Seat, Stored, Tip, Version, frame,
+    Receipt, Run, Rung, Seat, Stored, Tip, Version,
 };
 
 /// A frame from a node.
@@ -22,7 +25,7 @@ pub enum FromNode {
         #[n(0)]
         id: u64,
         /// How it ended.
-        #[cbor(n(1), decode_with = "frame::result")]
+        #[cbor(n(1), decode_with = "decode_result")]
         result: Result<Answer, Failure>,
     },
     /// Unasked.
@@ -499,17 +502,6 @@ pub struct Proof {
     pub rest: Option<ChainPlace>,
 }
 
-/// An entry of a device's chain, and where the log has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct ChainPlace {
-    /// Its place in the log.
-    #[n(0)]
-    pub seq: u64,
-    /// Its place in the chain.
-    #[n(1)]
-    pub tip: Tip,
-}
-
 /// Conversations that have grown since a cursor.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Moved {
@@ -547,4 +539,30 @@ pub struct Head {
     /// When the store took that entry.
     #[n(3)]
     pub at_ms: u64,
+}
+
+impl Head {
+    /// Where the log ends.
+    pub fn end(&self) -> Checkpoint {
+        Checkpoint { seq: self.seq, hash: self.hash }
+    }
+}
+
+impl Page {
+    /// Where the log ends.
+    pub fn end(&self) -> Checkpoint {
+        Checkpoint { seq: self.head, hash: self.head_hash }
+    }
+}
+
+impl ChatState {
+    /// Where the log ends.
+    pub fn end(&self) -> Checkpoint {
+        Checkpoint { seq: self.head, hash: self.head_hash }
+    }
+}
+
+/// A result that can't be understood says nothing about whether the call took effect.
+fn decode_result<C>(from: &mut Decoder<'_>, cx: &mut C) -> Result<Result<Answer, Failure>, Error> {
+    Ok(known(from, cx)?.unwrap_or(Err(Failure::Unknown)))
 }

@@ -1,49 +1,12 @@
 //! The entries that come with the answer to `Moved`: what a device asks for, and how they travel.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use minicbor::{Decode, Encode, Encoder};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_BACKLOG_PLACES;
-use crate::{Answer, ChatId, FromNode, Moved, Position, Stored, cbor, encode};
+use crate::{Answer, FromNode, Moved, Stored, cbor, encode};
 
 const USUAL_ENTRY_BYTES: usize = 640;
-
-/// Which entries of the conversations that have grown a device lacks. It only saves reads, so none
-/// of it need be right.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct WantedBacklog {
-    /// Those that the store took after this time, in any conversation that `places` leaves out.
-    #[n(0)]
-    pub after_ms: u64,
-    /// Those after these places, which are in the order of their conversations' ids.
-    #[n(1)]
-    pub places: Vec<Position>,
-    /// About the most that the answer is to bring.
-    #[n(2)]
-    pub bytes: u32,
-}
-
-impl WantedBacklog {
-    /// All that the store took after a time, as far as that fits in an answer.
-    pub fn after(after_ms: u64) -> Self {
-        Self::with_places(after_ms, BTreeMap::new())
-    }
-
-    /// The same, but after its place in each conversation that has one.
-    pub fn with_places(after_ms: u64, places: BTreeMap<ChatId, u64>) -> Self {
-        let places = places.into_iter().map(|(chat, seq)| Position { chat, seq });
-        Self { after_ms, places: places.take(MAX_BACKLOG_PLACES).collect(), bytes: u32::MAX }
-    }
-
-    /// The place that is named in `chat`.
-    pub fn place_in(&self, chat: ChatId) -> Option<u64> {
-        let at = self.places.binary_search_by_key(&chat, |place| place.chat).ok()?;
-        Some(self.places[at].seq)
-    }
-}
 
 /// Entries as a frame has them, so that they pass from a shard to a device without being parsed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

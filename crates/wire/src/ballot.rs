@@ -1,12 +1,13 @@
 //! All that one device has to say about the changes that wait at its account (S9).
 
+use lanternpost_cbor as cbor;
 use lanternpost_crypto::{Hash, Signature, SigningKey};
 use lanternpost_identity::{AccountId, Change, DeviceId, Proposal, ProposalId};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::Denial;
 use crate::limits::{MAX_BALLOT_PROPOSALS, MAX_BALLOTS};
-use crate::{Denial, Receipt};
 
 const CONTEXT: &str = "lanternpost 1 ballot";
 
@@ -268,3 +269,14 @@ impl From<&[HeldBallot]> for Ballots {
         Self(held.iter().map(|it| it.signed.clone()).collect())
     }
 }
+
+/// The cluster's word that it once held a fact or a ballot. Only its nodes can make or check one (S8).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Receipt(
+    /// The tag.
+    #[cbor(n(0), with = "cbor::bytes")]
+    pub [u8; 32],
+    /// For an account's first fact, the invitation that it was made with. Otherwise empty.
+    #[cbor(n(1), with = "cbor::bytes")]
+    pub bytes::Bytes,
+);

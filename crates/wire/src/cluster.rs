@@ -9,6 +9,7 @@ use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
+use crate::address::NodeAddress;
 use crate::{NodeId, WebAddress};
 
 /// The name in every node's certificate. A device trusts the cluster's own authority, not DNS.
@@ -38,17 +39,6 @@ pub struct ClusterFile {
 /// The public key of a cluster's authority, as an uncompressed P-256 point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AuthorityKey(pub [u8; 65]);
-
-/// Where devices reach a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct NodeAddress {
-    /// The node.
-    #[n(0)]
-    pub id: NodeId,
-    /// `host:port`, or the `wss` or `ws` address of a front's tunnel to it.
-    #[n(1)]
-    pub addr: String,
-}
 
 /// The nodes of a cluster, as it tells devices.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -1,5 +1,8 @@
 //! The signed entries of a conversation's log, and what travels beside them.
 
+mod v1_records;
+mod v2_hints;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,13 +11,16 @@ use lanternpost_crypto::{Hash, Seal, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use v1_records::RecordFields;
 
-use crate::migrate::v1_entries::{self, RecordFields};
-use crate::migrate::v2_hints::HintRest;
+use self::v2_hints::HintRest;
+use crate::fork::{Checkpoint, Rung};
 use crate::{ChatId, GroupFactId, LogHash, MessageId, account_prefix};
 
 /// The version of [`Entry`] that this build writes. New things to say are new kinds of [`Body`].
 pub const ENTRY_VERSION: u8 = 2;
+/// The version that 0.2.0 and 0.3.0 signed.
+pub(crate) const FIRST_ENTRY_VERSION: u8 = 1;
 /// The signing context of an entry's hash.
 pub const ENTRY_CONTEXT: &str = "lanternpost 1 entry signature";
 
@@ -242,7 +248,7 @@ impl SignedLeaving {
             Entry { version, chat, account, device, epoch, n, prev, id, body, original, signature }
                 .hash()
         };
-        let mut hashes = [ENTRY_VERSION, v1_entries::VERSION].into_iter().map(hash);
+        let mut hashes = [ENTRY_VERSION, FIRST_ENTRY_VERSION].into_iter().map(hash);
         hashes.find(|hash| device.key().verify(ENTRY_CONTEXT, &hash.0, &signature))
     }
 
@@ -489,4 +495,44 @@ pub fn hints_for(hints: &[Hint], author: &AccountId, reader: &AccountId) -> Vec<
         Audience::Only(prefixes) => author == reader || prefixes.contains(&account_prefix(reader)),
     };
     hints.iter().filter(told).map(|hint| hint.target).collect()
+}
+
+impl Stored {
+    /// Its rung.
+    pub fn rung(&self) -> Rung {
+        let name = Hash::of("lanternpost 1 rung", &[&self.entry.device.0, &self.entry.id.0]);
+        Rung { at: self.checkpoint(), name: LogHash::of(&name).0 }
+    }
+}
+
+impl Stored {
+    /// Its place, with the running hash there.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint { seq: self.seq, hash: self.hash }
+    }
+
+    /// What it adds to its log's running hash.
+    pub fn step(&self) -> LogHash {
+        LogHash::step(self.at_ms, &self.entry.signature)
+    }
+}
+
+impl Entry {
+    /// The entry by which the store tells members of facts that no entry of theirs has brought. With
+    /// no `heads`, it tells them that the conversation's key is stale.
+    pub fn marker(chat: ChatId, heads: Vec<GroupFactId>) -> Self {
+        let (account, device, epoch, n, prev, id, original, signature) = Default::default();
+        let (version, body) = (ENTRY_VERSION, Body::Group { heads });
+        let mut marker =
+            Self { version, chat, account, device, epoch, n, prev, id, body, original, signature };
+        // A log's running hash knows an entry by its signature.
+        let hash = marker.hash();
+        marker.signature.0[..hash.0.len()].copy_from_slice(&hash.0);
+        marker
+    }
+
+    /// Whether it is such a [marker](Self::marker), which is in no chain and proves nothing.
+    pub fn is_marker(&self) -> bool {
+        self.n == 0 && matches!(self.body, Body::Group { .. })
+    }
 }

@@ -1,11 +1,12 @@
 //! The ways in which a call can fail, grouped by what the caller may conclude.
 
 use lanternpost_identity::AccountId;
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::{Limit, Version, frame};
+use crate::cbor::open::known;
+use crate::{Limit, Version};
 
 /// A call that did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize, Encode, Decode)]
@@ -15,7 +16,7 @@ pub enum Failure {
     #[n(0)]
     Denied(
         #[from]
-        #[cbor(n(0), with = "frame::worded")]
+        #[cbor(n(0), with = "worded")]
         Denial,
     ),
     /// It was not proposed, so it has no effect and never will. A later call may succeed.
@@ -23,7 +24,7 @@ pub enum Failure {
     #[n(1)]
     Unavailable {
         /// The cause.
-        #[cbor(n(0), decode_with = "frame::outage")]
+        #[cbor(n(0), decode_with = "outage")]
         why: Outage,
         /// How long to wait.
         #[n(1)]
@@ -242,5 +243,34 @@ impl Denial {
             return Ok(());
         }
         Err(Self::TooLarge { what: what.to_owned(), limit: limit as u64 })
+    }
+}
+
+pub(crate) fn outage<C>(
+    from: &mut Decoder<'_>,
+    cx: &mut C,
+) -> Result<Outage, minicbor::decode::Error> {
+    Ok(known(from, cx)?.unwrap_or(Outage::Other))
+}
+
+/// A denial travels with its text, which a device shows if it does not know the denial.
+mod worded {
+    use minicbor::decode::Error;
+    use minicbor::encode::Write;
+    use minicbor::{Decoder, Encoder};
+
+    use super::{Denial, known};
+    use crate::cbor::Written;
+
+    pub fn encode<C, W: Write>(denial: &Denial, to: &mut Encoder<W>, _: &mut C) -> Written<W> {
+        to.encode((denial, denial.to_string()))?.ok()
+    }
+
+    pub fn decode<C>(from: &mut Decoder<'_>, cx: &mut C) -> Result<Denial, Error> {
+        if from.array()? != Some(2) {
+            return Err(Error::message("expected a denial and its text"));
+        }
+        let (denial, text) = (known(from, cx)?, from.str()?);
+        Ok(denial.unwrap_or_else(|_| Denial::Other(text.to_owned())))
     }
 }

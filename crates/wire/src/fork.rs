@@ -5,8 +5,6 @@ use lanternpost_crypto::{Hash, Signature, id_type};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChatState, Head, Page, Stored};
-
 id_type! {
     /// The running hash of a log up to some entry. It is zero for the entries that were saved before
     /// logs had one. It tells accidents apart, and proves nothing against the store that makes it.
@@ -49,14 +47,6 @@ pub struct Rung {
     pub name: [u8; 8],
 }
 
-impl Stored {
-    /// Its rung.
-    pub fn rung(&self) -> Rung {
-        let name = Hash::of("lanternpost 1 rung", &[&self.entry.device.0, &self.entry.id.0]);
-        Rung { at: self.checkpoint(), name: LogHash::of(&name).0 }
-    }
-}
-
 /// One stretch in which a device sent messages, from a start of its process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Run {
@@ -86,38 +76,5 @@ impl Checkpoint {
     pub fn next(&self, seq: u64, step: LogHash) -> Self {
         let parts: [&[u8]; 3] = [&self.seq.to_be_bytes(), &self.hash.0, &step.0];
         Self { seq, hash: LogHash::of(&Hash::of("lanternpost 1 log hash", &parts)) }
-    }
-}
-
-impl Head {
-    /// Where the log ends.
-    pub fn end(&self) -> Checkpoint {
-        Checkpoint { seq: self.seq, hash: self.hash }
-    }
-}
-
-impl Page {
-    /// Where the log ends.
-    pub fn end(&self) -> Checkpoint {
-        Checkpoint { seq: self.head, hash: self.head_hash }
-    }
-}
-
-impl ChatState {
-    /// Where the log ends.
-    pub fn end(&self) -> Checkpoint {
-        Checkpoint { seq: self.head, hash: self.head_hash }
-    }
-}
-
-impl Stored {
-    /// Its place, with the running hash there.
-    pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { seq: self.seq, hash: self.hash }
-    }
-
-    /// What it adds to its log's running hash.
-    pub fn step(&self) -> LogHash {
-        LogHash::step(self.at_ms, &self.entry.signature)
     }
 }

@@ -6,31 +6,11 @@ use lanternpost_identity::{AccountId, Fact};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, ChatId, ENTRY_VERSION, Entry, cbor};
+use crate::cbor;
 
 id_type! {
     /// A fact of a group.
     pub struct GroupFactId([u8; 32]);
-}
-
-impl Entry {
-    /// The entry by which the store tells members of facts that no entry of theirs has brought. With
-    /// no `heads`, it tells them that the conversation's key is stale.
-    pub fn marker(chat: ChatId, heads: Vec<GroupFactId>) -> Self {
-        let (account, device, epoch, n, prev, id, original, signature) = Default::default();
-        let (version, body) = (ENTRY_VERSION, Body::Group { heads });
-        let mut marker =
-            Self { version, chat, account, device, epoch, n, prev, id, body, original, signature };
-        // A log's running hash knows an entry by its signature.
-        let hash = marker.hash();
-        marker.signature.0[..hash.0.len()].copy_from_slice(&hash.0);
-        marker
-    }
-
-    /// Whether it is such a [marker](Self::marker), which is in no chain and proves nothing.
-    pub fn is_marker(&self) -> bool {
-        self.n == 0 && matches!(self.body, Body::Group { .. })
-    }
 }
 
 /// A fact that the store holds, or has held.

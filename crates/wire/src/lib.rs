@@ -3,11 +3,13 @@
 //! A device opens a WebSocket on TLS to any node. Each binary message is one frame: a [`Call`]
 //! going up, or a [`FromNode`] coming down. See [`encode`] for the bytes.
 
+mod address;
 mod answer;
 mod backlog;
 mod ballot;
 mod cluster;
 mod encoded_facts;
+mod encoding;
 mod entry;
 mod entry_bytes;
 mod failure;
@@ -30,11 +32,13 @@ mod tests;
 mod version;
 mod wakeup;
 
+pub use address::*;
 pub use answer::*;
 pub use backlog::*;
 pub use ballot::*;
 pub use cluster::*;
 pub use encoded_facts::*;
+pub use encoding::*;
 pub use entry::*;
 pub use failure::*;
 pub use files::*;

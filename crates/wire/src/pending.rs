@@ -1,9 +1,11 @@
 //! Removals that one device has asked for alone, and that wait (S7).
 
-use lanternpost_cbor as cbor;
-use lanternpost_identity::{DeviceId, Fact, FactId, FactSecrets};
+use lanternpost_crypto::{Signature, SigningKey};
+use lanternpost_identity::{AccountId, DeviceId, Fact, FactId, FactSecrets};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+
+use crate::ballot::Receipt;
 
 /// What waits at an account because one device has acted alone, or the cluster was restored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -67,17 +69,6 @@ pub enum Vote {
     },
 }
 
-/// The cluster's word that it once held a fact or a ballot. Only its nodes can make or check one (S8).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Receipt(
-    /// The tag.
-    #[cbor(n(0), with = "cbor::bytes")]
-    pub [u8; 32],
-    /// For an account's first fact, the invitation that it was made with. Otherwise empty.
-    #[cbor(n(1), with = "cbor::bytes")]
-    pub bytes::Bytes,
-);
-
 /// A fact that the cluster has lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct LostFact {
@@ -90,4 +81,33 @@ pub struct LostFact {
     /// From before it was lost.
     #[n(2)]
     pub receipt: Receipt,
+}
+
+/// A key's word that it no longer wants to join an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct GiveUpLink {
+    /// The account.
+    #[n(0)]
+    pub account: AccountId,
+    /// The key.
+    #[n(1)]
+    pub device: DeviceId,
+    /// On the account.
+    #[n(2)]
+    pub signature: Signature,
+}
+
+const GIVE_UP_CONTEXT: &str = "lanternpost 1 link given up";
+
+impl GiveUpLink {
+    /// Gives up the link of `key` to `account`.
+    pub fn new(account: AccountId, key: &SigningKey) -> Self {
+        let signature = key.sign(GIVE_UP_CONTEXT, &account.0);
+        Self { account, device: DeviceId(key.public().0), signature }
+    }
+
+    /// Whether that key has signed it.
+    pub fn is_signed(&self) -> bool {
+        self.device.key().verify(GIVE_UP_CONTEXT, &self.account.0, &self.signature)
+    }
 }

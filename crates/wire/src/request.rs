@@ -1,5 +1,6 @@
 //! What a device asks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,9 +10,11 @@ use lanternpost_identity::{AccountId, DeviceId, EpochId, Fact, FactSecrets};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_BACKLOG_PLACES;
+use crate::pending::GiveUpLink;
 use crate::{
-    Cast, ChainPlace, ChatId, Checkpoint, Entry, FactCursor, HeldBallot, HeldFact, Hint, LogHash,
-    LostFact, NodeId, OfferId, Run, Stance, WantedBacklog,
+    Cast, ChatId, Checkpoint, Entry, FactCursor, HeldBallot, HeldFact, Hint, LogHash, LostFact,
+    NodeId, OfferId, Position, Run, Stance, Tip,
 };
 
 /// A frame from a device.
@@ -404,35 +407,6 @@ impl SignIn {
     }
 }
 
-/// A key's word that it no longer wants to join an account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct GiveUpLink {
-    /// The account.
-    #[n(0)]
-    pub account: AccountId,
-    /// The key.
-    #[n(1)]
-    pub device: DeviceId,
-    /// On the account.
-    #[n(2)]
-    pub signature: Signature,
-}
-
-const GIVE_UP_CONTEXT: &str = "lanternpost 1 link given up";
-
-impl GiveUpLink {
-    /// Gives up the link of `key` to `account`.
-    pub fn new(account: AccountId, key: &SigningKey) -> Self {
-        let signature = key.sign(GIVE_UP_CONTEXT, &account.0);
-        Self { account, device: DeviceId(key.public().0), signature }
-    }
-
-    /// Whether that key has signed it.
-    pub fn is_signed(&self) -> bool {
-        self.device.key().verify(GIVE_UP_CONTEXT, &self.account.0, &self.signature)
-    }
-}
-
 /// A new account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SignUp {
@@ -549,4 +523,49 @@ pub enum Filter {
     /// Answered `Rungs`.
     #[n(3)]
     Rungs,
+}
+
+/// An entry of a device's chain, and where the log has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct ChainPlace {
+    /// Its place in the log.
+    #[n(0)]
+    pub seq: u64,
+    /// Its place in the chain.
+    #[n(1)]
+    pub tip: Tip,
+}
+
+/// Which entries of the conversations that have grown a device lacks. It only saves reads, so none
+/// of it need be right.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct WantedBacklog {
+    /// Those that the store took after this time, in any conversation that `places` leaves out.
+    #[n(0)]
+    pub after_ms: u64,
+    /// Those after these places, which are in the order of their conversations' ids.
+    #[n(1)]
+    pub places: Vec<Position>,
+    /// About the most that the answer is to bring.
+    #[n(2)]
+    pub bytes: u32,
+}
+
+impl WantedBacklog {
+    /// All that the store took after a time, as far as that fits in an answer.
+    pub fn after(after_ms: u64) -> Self {
+        Self::with_places(after_ms, BTreeMap::new())
+    }
+
+    /// The same, but after its place in each conversation that has one.
+    pub fn with_places(after_ms: u64, places: BTreeMap<ChatId, u64>) -> Self {
+        let places = places.into_iter().map(|(chat, seq)| Position { chat, seq });
+        Self { after_ms, places: places.take(MAX_BACKLOG_PLACES).collect(), bytes: u32::MAX }
+    }
+
+    /// The place that is named in `chat`.
+    pub fn place_in(&self, chat: ChatId) -> Option<u64> {
+        let at = self.places.binary_search_by_key(&chat, |place| place.chat).ok()?;
+        Some(self.places[at].seq)
+    }
 }

@@ -26,12 +26,15 @@ use tokio::sync::Mutex;
 use self::own_chat::OwnChat;
 use self::page::Said;
 pub(crate) use self::page::{Page, View};
-pub(crate) use self::seen::{Seen, is_former_mark};
+pub(crate) use self::seen::is_former_mark;
 pub(crate) use self::settings::{ReadMarks, Settings};
-pub(crate) use self::shares::{HeldShare, Shares};
+pub(crate) use self::shares::Shares;
 pub(crate) use self::table::Row;
-pub(crate) use self::version::{Version, settings_in};
+pub(crate) use self::version::settings_in;
 use crate::device::{Device, ask_chat};
+pub(crate) use crate::note::HeldShare;
+pub(crate) use crate::note::Seen;
+pub(crate) use crate::note::Version;
 use crate::note::{Kept, Note, Origin, Target, place};
 use crate::{App, Quote, Shown};
 

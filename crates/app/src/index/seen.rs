@@ -3,22 +3,13 @@
 use std::collections::BTreeMap;
 
 use lanternpost_client::{DeviceId, MessageId, Received};
-use serde::{Deserialize, Serialize};
 
-use crate::note::place;
+use crate::note::{Seen, place};
 
 /// All marks share one row, so one that would name more devices moves back instead.
 const MAX_BEHIND: usize = 8;
 /// An id whose first bytes are further than this from its message's date holds no time.
 const MAX_CLOCK_ERROR_MS: u64 = 24 * 3_600_000;
-
-/// Each device's messages are shown in order. So what has been seen ends at one place for most
-/// devices, and at an earlier one for those whose messages were held back.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Seen {
-    up_to: u64,
-    behind: BTreeMap<DeviceId, u64>,
-}
 
 impl Seen {
     pub(crate) fn up_to(seq: u64) -> Self {

@@ -9,7 +9,7 @@ use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::{Index, PREFIX, table};
-use crate::note::{Kept, Origin, place};
+use crate::note::{HeldShare, Kept, Origin, place};
 
 /// A real share takes under half of this.
 const MAX_SEALED_BYTES: usize = 4096;
@@ -31,14 +31,6 @@ pub(crate) struct Held {
     owner: AccountId,
     pub share: HeldShare,
     pub origin: Option<Origin>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct HeldShare {
-    pub from: String,
-    pub at_ms: u64,
-    pub sealed: Bytes,
-    seq: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,19 +1,14 @@
 //! The order of settings. It is their own, so it outlasts the loss of the log that they were in.
 
 use lanternpost_client::Message;
-use serde::{Deserialize, Serialize};
 
-use crate::note::{Kept, Note, Setting, place};
+use crate::note::{Kept, Note, Setting, Version, place};
 
 /// Versions up to 0.3.0 were places in the account's chat with itself, and are all below this.
 const FIRST_DATED: u64 = 1 << 62;
 /// How far a version may lead its message's date. That is further than any clock is wrong, and it
 /// moves on with the date, so that the owner's next setting always fits above a thief's.
 const MAX_LEAD_MS: u64 = 1 << 48;
-
-/// The cluster's date of a setting, or one above the version that it replaces if that is higher.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Version(u64);
 
 impl Version {
     fn dated(at_ms: u64) -> Self {

@@ -52,9 +52,3 @@ impl App {
         Ok(Self::new(Shared::open(home, unlock, timeout, shows_messages).await?, Folder::at(home)))
     }
 }
-
-pub(crate) fn host_name() -> Option<String> {
-    let system = rustix::system::uname();
-    let host = system.nodename().to_string_lossy();
-    host.split('.').next().filter(|name| !name.is_empty()).map(str::to_owned)
-}

@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 use lanternpost_identity::{AccountId, Change, DeviceId, Journal};
 use lanternpost_wire::{Act, Answer, Denial, Failure, Request};
 
+use super::ChatsState;
 use super::own::{Own, Purpose};
-use super::{ChatsState, Tag};
+use crate::calls::AccountTag;
 use crate::ctx::{self, backoff_ms};
 use crate::{Ctx, Error, Lost, Reply};
 
@@ -382,7 +383,7 @@ impl Wait {
                     call.send_ms = None;
                     env.cx.session.call(
                         env.cx.now_ms,
-                        ctx::Tag::Account(Tag::Flow(id)),
+                        ctx::Tag::Account(AccountTag::Flow(id)),
                         (*call.request).clone(),
                     );
                 }
@@ -393,7 +394,7 @@ impl Wait {
             {
                 let wait = Self::Answers(requests.len(), Vec::new(), then);
                 for request in requests {
-                    env.cx.session.call(now_ms, ctx::Tag::Account(Tag::Flow(id)), request);
+                    env.cx.session.call(now_ms, ctx::Tag::Account(AccountTag::Flow(id)), request);
                 }
                 wait.check(env, id, expired)
             }

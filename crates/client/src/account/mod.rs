@@ -43,18 +43,13 @@ use lanternpost_wire::{Answer, ClusterFile, Denial, Failure, Notice, Request};
 use self::flow::{Env, Flow, Running, Wake, done, synced_if_possible};
 use self::own::{Own, Purpose};
 use self::profile::Stage;
+use crate::calls::AccountTag;
 use crate::signal::Signal;
 use crate::storage::Table;
 use crate::{Command, CommandId, Ctx, Error, Event, Lost, Membership, Reply, Warning};
 
 /// Background work that failed is not begun again for this long.
 const UPKEEP_REST_MS: u64 = 1_000;
-
-/// What a call about the account was for.
-pub(crate) enum Tag {
-    Sync(u64),
-    Flow(u64),
-}
 
 /// What the account's flows need to know of the conversations.
 #[derive(Clone, Copy, Default)]
@@ -197,10 +192,15 @@ impl Account {
         self.flows.retain(|_, flow| flow.purpose != Purpose::Settle);
     }
 
-    pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
+    pub(crate) fn on_answer(
+        &mut self,
+        cx: &mut Ctx,
+        tag: AccountTag,
+        answer: Result<Answer, Lost>,
+    ) {
         match tag {
-            Tag::Sync(turn) => self.own.on_answer(cx, turn, answer),
-            Tag::Flow(id) => self.run(cx, id, ChatsState::default(), Wake::Answer(answer)),
+            AccountTag::Sync(turn) => self.own.on_answer(cx, turn, answer),
+            AccountTag::Flow(id) => self.run(cx, id, ChatsState::default(), Wake::Answer(answer)),
         }
     }
 

@@ -21,8 +21,9 @@ use super::code::LinkCode;
 use super::held_ballots::all;
 use super::losses::whole_key;
 use super::profile::{Profile, Stage};
-use super::{Tag, describe, losses, unanswered, v3_votes};
+use super::{describe, losses, unanswered, v3_votes};
 use crate::CommandId;
+use crate::calls::AccountTag;
 use crate::ctx::{self, Me, backoff_ms};
 use crate::signal::{NotedHead, Signal};
 use crate::storage::Table;
@@ -708,7 +709,7 @@ impl Own {
 
     fn ask(&mut self, cx: &mut Ctx, request: Request) {
         self.asking = true;
-        cx.session.call(cx.now_ms, ctx::Tag::Account(Tag::Sync(self.turn)), request);
+        cx.session.call(cx.now_ms, ctx::Tag::Account(AccountTag::Sync(self.turn)), request);
     }
 
     /// The round is to be tried again after a pause.

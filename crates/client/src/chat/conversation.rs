@@ -2,8 +2,8 @@
 
 use lanternpost_wire::{Answer, ChatId, Checkpoint, ERA_SHIFT, Entry, Head};
 
-use crate::chat::api::{ChatEvent, Held};
-use crate::chat::calls::{self, Purpose};
+use crate::api::chat::{ChatEvent, Held};
+use crate::chat::calls;
 use crate::chat::chains::Chains;
 use crate::chat::checkpoints::Verdict;
 use crate::chat::common::facts;
@@ -12,9 +12,10 @@ use crate::chat::common::timing::Alarm;
 use crate::chat::common::tracked::Tracked;
 use crate::chat::common::watchers::Topic;
 use crate::chat::keys::Keys;
-use crate::chat::log::{Lane, Log};
+use crate::chat::log::Log;
 use crate::chat::membership::{MemberState, Repeat};
 
+use crate::calls::{Lane, Purpose};
 use crate::chat::receiving::check::Check;
 use crate::chat::receiving::fetch::Fetch;
 use crate::chat::receiving::holds::Holds;

@@ -9,6 +9,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_wire::{ChatId, Stored, Tip};
 use serde::{Deserialize, Serialize};
 
+use crate::calls::{Lane, Reach};
 use crate::chat::checkpoints::Checkpoints;
 use crate::chat::common::tables::Table;
 use crate::chat::common::tracked::Tracked;
@@ -20,18 +21,6 @@ const UNSPLIT_ENTRIES: u64 = 2048;
 const RECENT_ENTRIES: u64 = 64;
 /// The most entries remembered beyond the cursor. Any others are simply fetched again.
 const MAX_AHEAD: usize = 4096;
-
-/// A part of a log that is read from its start, with chains of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Lane {
-    /// Everything after the split.
-    Live,
-    /// Old history, up to the split.
-    Backfill,
-}
-
-/// A log's count of rewinds, and a `seq` in it. What was reached before a rewind is below all after it.
-pub type Reach = (u64, u64);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Log {
@@ -98,11 +87,6 @@ pub struct Log {
     /// Whether this process has written a key record in it.
     #[serde(skip)]
     pub has_rekeyed: bool,
-}
-
-impl Lane {
-    /// In the order in which they matter.
-    pub const BOTH: [Self; 2] = [Self::Live, Self::Backfill];
 }
 
 impl Log {

@@ -8,7 +8,6 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `content`, `group_event`, `api` | The public types |
 //! | `common` | Tables, timers, and questions to account journals |
 //! | `checkpoints` | Whether all that was seen of a log is one log |
 //! | `log` | How far the store's log has been read |
@@ -25,15 +24,12 @@
 //! | `schedule` | Whose turn it is |
 //! | `sync`, `commands` | Work that spans conversations, and what callers ask for |
 
-pub(crate) mod api;
 mod calls;
 mod chains;
 mod checkpoints;
 mod commands;
 mod common;
-mod content;
 mod conversation;
-mod group_event;
 mod history;
 mod keys;
 mod log;
@@ -47,29 +43,26 @@ mod shared;
 mod sync;
 mod wait;
 
-pub(crate) use self::sending::compose::refusal;
-
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{
     Answer, ChatId, ChatState, Denial, ERA_SHIFT, Failure, Limit, MessageId, MissingCut, Stored,
 };
 
-use self::api::{ChatCommand, SendStatus, Sent};
-use self::calls::Purpose;
-pub(crate) use self::calls::Tag;
 pub(crate) use self::chains::signed::preverify;
 pub use self::commands::preview::Preview;
 use self::commands::{Commands, NameState, OpenCommand};
 use self::common::timing::Alarm;
 use self::common::watchers::Topic;
 pub use self::keys::cipher;
-use self::log::Lane;
 use self::schedule::Scheduler;
 use self::sync::moved::Heads;
 use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
+use crate::api::chat::{ChatCommand, SendStatus, Sent};
+pub(crate) use crate::calls::Tag;
+use crate::calls::{Lane, Purpose};
 use crate::signal::NotedHead;
 use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
 

@@ -7,11 +7,10 @@ use lanternpost_wire::{ChatId, MessageId, Target};
 use rand::RngExt;
 
 use crate::Ctx;
-use crate::chat::chains::ChainId;
+use crate::calls::{ChainId, Reach};
 use crate::chat::common::watchers::Watchers;
 use crate::chat::history::History;
 use crate::chat::history::last_sent::LastSent;
-use crate::chat::log::Reach;
 use crate::chat::repair::keys::{KeyChore, KeyNews};
 
 const MAX_VOID_HINTS: usize = 1024;

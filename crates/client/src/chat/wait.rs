@@ -3,7 +3,7 @@
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Target, Tip};
 
-pub use crate::chat::chains::Waiter;
+pub use crate::calls::Waiter;
 use crate::chat::common::facts::Author;
 
 /// What is missing. It decides what the store is asked, and the tries start afresh when it changes.

@@ -5,10 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{
-    Attachment, FileInfo, StoredFile, VIDEO_MARGIN_BYTES, image_type, is_video, remove_location,
-    remove_video_location,
-};
+use super::{VIDEO_MARGIN_BYTES, image_type, is_video, remove_location, remove_video_location};
+use crate::{Attachment, FileInfo, StoredFile};
 use crate::{Content, Error};
 
 type Read = dyn Fn(Range<usize>) -> Result<Vec<u8>, Error> + Send + Sync;

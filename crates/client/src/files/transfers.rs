@@ -11,8 +11,9 @@ use lanternpost_crypto::{FileKey, Hash};
 use lanternpost_platform::unblock;
 use lanternpost_wire::{ChatId, FileId, Piece};
 
+use super::NewFile;
 use super::new_file::changed;
-use super::{Attachment, FileCall, NewFile, StoredFile};
+use crate::{Attachment, FileCall, StoredFile};
 use crate::{ChatCommand, ChatRef, ChatReply, Client, Command, Error, Reply, Sent};
 
 /// How many pieces of one file are under way at once.

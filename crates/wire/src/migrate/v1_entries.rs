@@ -3,15 +3,14 @@
 
 use bytes::Bytes;
 use lanternpost_crypto::Hash;
-use lanternpost_identity::AccountId;
 use serde::de::{self, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cbor::{Error, Tagged};
-use crate::{Body, Entry, KeyRecord, Origin, Seat, to_bytes};
+use crate::{Body, Entry, to_bytes};
 
 /// The [`Entry::version`] of these entries.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = crate::entry::FIRST_ENTRY_VERSION;
 
 pub(crate) fn digest(entry: &Entry) -> Hash {
     let Entry { version, chat, account, device, epoch, n, id, body, .. } = entry;
@@ -79,51 +78,5 @@ impl<'de> de::Visitor<'de> for EitherVersion {
             original: None,
             signature,
         })
-    }
-}
-
-/// A key record of version 1.
-pub(crate) type RecordFields =
-    (u64, Origin, Vec<Seat>, Vec<AccountId>, Vec<AccountId>, Hash, Extras, Bytes);
-
-/// A key record's optional fields. Version 0.2.0 stored the first two.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Extras {
-    Neither,
-    Previous(Bytes),
-    Restated(Option<Bytes>, Vec<AccountId>),
-}
-
-impl From<RecordFields> for KeyRecord {
-    fn from(fields: RecordFields) -> Self {
-        let (generation, origin, roster, added, removed, commitment, extras, info) = fields;
-        let (previous, restated) = match extras {
-            Extras::Neither => (None, Vec::new()),
-            Extras::Previous(previous) => (Some(previous), Vec::new()),
-            Extras::Restated(previous, restated) => (previous, restated),
-        };
-        let heads = Vec::new();
-        Self {
-            generation,
-            origin,
-            roster,
-            added,
-            removed,
-            restated,
-            commitment,
-            previous,
-            info,
-            heads,
-        }
-    }
-}
-
-impl From<KeyRecord> for RecordFields {
-    fn from(it: KeyRecord) -> Self {
-        let extras = match it.restated.is_empty() {
-            true => it.previous.map_or(Extras::Neither, Extras::Previous),
-            false => Extras::Restated(it.previous, it.restated),
-        };
-        (it.generation, it.origin, it.roster, it.added, it.removed, it.commitment, extras, it.info)
     }
 }

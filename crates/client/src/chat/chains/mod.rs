@@ -16,45 +16,15 @@ use serde::{Deserialize, Serialize};
 
 use self::signed::Signed;
 use crate::Ctx;
+use crate::calls::{ChainId, Lane};
 use crate::chat::common::facts::{Author, AuthorStatus};
 use crate::chat::common::tables::Table;
-use crate::chat::log::Lane;
 use crate::storage::{Db, Key};
 
 /// How many waiting entries are read at a time.
 pub const PARKED_ROWS: usize = 256;
 /// A hint names one of so many latest entries, unless many sends overlapped.
 const RECENT_ENTRIES: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ChainId {
-    pub chat: ChatId,
-    pub device: DeviceId,
-    pub lane: Lane,
-}
-
-/// What waits: a conversation's next key record, or one sender's next entry (P9).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Waiter {
-    Roster(ChatId),
-    Chain(ChainId),
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Chain {
-    /// The account that its entries name. One key can be enrolled in two.
-    pub account: AccountId,
-    /// The last entry accepted.
-    pub tip: Tip,
-    /// Its `seq`, or 0 if there is none.
-    pub seq: u64,
-    /// The entry before the first one accepted, unless that began the device's chain.
-    pub anchor: Option<Tip>,
-    /// That of the last message accepted, or 0.
-    pub generation: u64,
-    /// Whether it began at this account's joining on the store's word, and has had no message since.
-    pub is_unproved: bool,
-}
 
 impl ChainId {
     pub fn live(chat: ChatId, device: DeviceId) -> Self {
@@ -208,4 +178,20 @@ impl Chains {
 
 fn cut_key(chat: ChatId, account: AccountId, device: DeviceId) -> Key {
     Table::Cuts.of(chat).bytes(&account.0).bytes(&device.0)
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Chain {
+    /// The account that its entries name. One key can be enrolled in two.
+    pub account: AccountId,
+    /// The last entry accepted.
+    pub tip: Tip,
+    /// Its `seq`, or 0 if there is none.
+    pub seq: u64,
+    /// The entry before the first one accepted, unless that began the device's chain.
+    pub anchor: Option<Tip>,
+    /// That of the last message accepted, or 0.
+    pub generation: u64,
+    /// Whether it began at this account's joining on the store's word, and has had no message since.
+    pub is_unproved: bool,
 }

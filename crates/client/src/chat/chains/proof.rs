@@ -15,7 +15,7 @@ use lanternpost_wire::{Body, ChainPlace, ChatId, GroupFactId, Proof, Request, Ti
 
 use super::signed::vouched;
 use crate::Ctx;
-use crate::chat::chains::Waiter;
+use crate::calls::{ProofStep, Waiter};
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::common::tables::Table;
 use crate::storage::{Db, Key};
@@ -29,21 +29,6 @@ const MAX_AHEAD: usize = 128;
 const PAST_THE_END: u64 = u64::MAX;
 /// In place of an entry that is held, has the device's cut itself proved.
 pub const THE_CUT: Tip = Tip { n: PAST_THE_END, hash: Hash([0; 32]) };
-
-/// One question of a proof.
-#[derive(Clone, Copy, Debug)]
-pub struct ProofStep {
-    chat: ChatId,
-    /// The entry to be proved: the last that is held of a chain, or a change of members.
-    pub held: Tip,
-    account: AccountId,
-    /// The entry to be shown to lead to its device's cut: `held`, or a cut by an out device.
-    device: DeviceId,
-    from: Tip,
-    depth: u32,
-    /// The earliest entry that has been shown to lead to that cut, and the tip that the cut names.
-    reached: Option<(ChainPlace, Tip)>,
-}
 
 /// Where an answer leaves a proof.
 pub enum ProofOutcome {

@@ -6,7 +6,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::{Body, ChatId, Member, Members, Origin};
 
 use crate::Ctx;
-use crate::chat::api::{ChatInfo, ChatMember, GroupEvent, MemberChange};
+use crate::api::chat::{ChatInfo, ChatMember, GroupEvent, MemberChange};
 use crate::chat::common::facts;
 use crate::chat::conversation::Conversation;
 use crate::chat::history::last_active_ms;

@@ -7,7 +7,7 @@ use lanternpost_wire::{ChatId, Denial};
 use rand::RngExt;
 
 use super::names::{Halt, Intent, Names, Target};
-use crate::chat::api::{ChatCommand, ChatRef, Person};
+use crate::api::chat::{ChatCommand, ChatRef, Person};
 use crate::chat::sending::Wish;
 use crate::{Ctx, Error};
 

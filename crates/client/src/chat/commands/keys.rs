@@ -6,7 +6,7 @@ use lanternpost_crypto::{Hash, Secret};
 use lanternpost_wire::{ChatId, MessageId};
 
 use crate::Ctx;
-use crate::chat::api::SendKeys;
+use crate::api::chat::SendKeys;
 pub use crate::migrate::v3_send_keys::former_id;
 
 impl SendKeys {

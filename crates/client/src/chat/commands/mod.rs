@@ -2,7 +2,6 @@
 
 mod describe;
 mod groups;
-mod handle;
 mod keys;
 mod names;
 pub mod preview;
@@ -15,7 +14,7 @@ use self::names::{Halt, Names};
 pub use self::run::OpenCommand;
 use self::run::Runner;
 use self::search::Search;
-use crate::chat::api::{ChatCommand, ChatRef};
+use crate::api::chat::{ChatCommand, ChatRef};
 use crate::chat::schedule::Scheduler;
 use crate::{Ctx, Reply};
 

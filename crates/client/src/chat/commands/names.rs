@@ -8,7 +8,7 @@ use lanternpost_wire::{ChatId, Denial, Origin};
 
 use super::describe::creator;
 use super::describe::group_log;
-use crate::chat::api::{ChatRef, GroupEvent, Person};
+use crate::api::chat::{ChatRef, GroupEvent, Person};
 use crate::chat::conversation::Conversation;
 use crate::chat::schedule::Scheduler;
 use crate::storage::Table;

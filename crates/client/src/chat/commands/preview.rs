@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::describe::info;
 use crate::Ctx;
-use crate::chat::api::{Content, PreviewKeys};
+use crate::api::chat::{Content, PreviewKeys};
 use crate::chat::common::facts;
 use crate::chat::keys::cipher::{Channel, Ratchet};
 use crate::chat::keys::generation;

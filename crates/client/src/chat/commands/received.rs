@@ -3,8 +3,8 @@
 use lanternpost_wire::ChatId;
 
 use crate::Ctx;
-use crate::chat::api::Received;
-use crate::chat::log::Lane;
+use crate::api::chat::Received;
+use crate::calls::Lane;
 use crate::chat::schedule::Scheduler;
 
 pub fn received(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) -> Received {

@@ -8,7 +8,7 @@ use lanternpost_wire::{ChatId, Members, MessageId, Origin};
 use super::describe::{group_log, info, member_changes};
 use super::keys::former_id;
 use super::names::{Halt, Intent, Names, Target, unknown};
-use crate::chat::api::{
+use crate::api::chat::{
     Abandoned, ChatCommand, ChatRef, ChatReply, Content, SendKeys, SendStatus, Sent,
 };
 use crate::chat::common::tables::Table;

@@ -3,7 +3,7 @@
 //! Only a question that is asked after the command will do, since a connection can be dead unnoticed.
 
 use super::names::Names;
-use crate::chat::api::ChatReply;
+use crate::api::chat::ChatReply;
 use crate::chat::shared::Shared;
 use crate::{CommandId, Ctx, Error, Reply};
 

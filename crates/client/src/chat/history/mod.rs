@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use self::ids::Ids;
 use self::own_texts::{OwnText, TextDigest};
-use crate::chat::api::{ChatEvent, Content, Message};
+use crate::api::chat::{ChatEvent, Content, Message};
 use crate::chat::common::facts;
 use crate::chat::common::tables::Table;
 use crate::chat::keys::cipher::{Channel, Ratchet};

@@ -4,7 +4,7 @@ use lanternpost_identity::DeviceId;
 use lanternpost_wire::{ChatId, ERA_SHIFT, MessageId, Position, Stored};
 
 use super::{History, Row, Text, last_placeholder};
-use crate::chat::api::{ChatEvent, Message};
+use crate::api::chat::{ChatEvent, Message};
 use crate::chat::common::tables::Table;
 use crate::chat::log::Log;
 use crate::storage::{Db, Key};

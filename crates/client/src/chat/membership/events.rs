@@ -4,9 +4,9 @@ use lanternpost_group::{Change, Effect, Event, Kind};
 use lanternpost_identity::AccountId;
 
 use super::MemberState;
+use crate::api::group_event::{GroupAct, GroupEvent, GroupStanding, Named};
 use crate::chat::common::facts;
 use crate::chat::common::timing::Alarm;
-use crate::chat::group_event::{GroupAct, GroupEvent, GroupStanding, Named};
 use crate::{Ctx, Warning};
 
 const NAMES_PATIENCE_MS: u64 = 1_000;

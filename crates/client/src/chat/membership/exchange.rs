@@ -13,8 +13,9 @@ use lanternpost_wire::{
 
 use super::view::GroupView;
 use super::{MemberState, credentials};
-use crate::chat::calls::{self, Purpose};
+use crate::chat::calls;
 
+use crate::calls::Purpose;
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::log::Log;

@@ -7,7 +7,8 @@ use super::MemberState;
 use super::evidence::{Candidate, Evidence};
 use super::roster::Roster;
 use crate::Ctx;
-use crate::chat::log::{Lane, Log};
+use crate::calls::Lane;
+use crate::chat::log::Log;
 use crate::chat::wait::Wait;
 
 /// Fewer changes than this are read about as fast as the facts.

@@ -2,7 +2,8 @@
 
 use lanternpost_wire::{Answer, Checkpoint, Request};
 
-use crate::chat::calls::{self, Purpose};
+use crate::calls::Purpose;
+use crate::chat::calls;
 use crate::chat::checkpoints::Verdict;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::common::tracked::Tracked;

@@ -5,12 +5,12 @@ use lanternpost_wire::{Answer, Tip};
 
 use super::Receiver;
 use super::holds::Hold;
+use crate::calls::{ChainId, Lane, ProofStep};
 use crate::chat::calls;
-use crate::chat::chains::proof::{self, ProofOutcome, ProofStep};
+use crate::chat::chains::proof::{self, ProofOutcome};
 use crate::chat::chains::signed::Signed;
-use crate::chat::chains::{ChainId, Cut, PARKED_ROWS};
+use crate::chat::chains::{Cut, PARKED_ROWS};
 use crate::chat::common::facts::{Author, AuthorStatus};
-use crate::chat::log::Lane;
 use crate::chat::wait::{Wait, Waiter};
 use crate::{Ctx, Lost};
 

@@ -6,12 +6,13 @@ use lanternpost_wire::{Body, ChatId, Position, Stored, cbor};
 
 use super::Receiver;
 use super::holds::Hold;
-use crate::chat::api::ChatEvent;
+use crate::api::chat::ChatEvent;
+use crate::api::content::{Amendment, NAMESAKE};
+use crate::calls::ChainId;
+use crate::chat::chains::proof;
 use crate::chat::chains::signed::{self, Signed};
-use crate::chat::chains::{ChainId, proof};
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::common::tables::Table;
-use crate::chat::content::{Amendment, NAMESAKE};
 use crate::chat::history::{self, Text};
 use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::Generation;

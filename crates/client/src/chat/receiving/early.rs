@@ -5,9 +5,10 @@
 use super::Receiver;
 use super::accept::Fate;
 use crate::Ctx;
-use crate::chat::api::Message;
-use crate::chat::chains::{Chain, ChainId};
-use crate::chat::content::Content;
+use crate::api::chat::Message;
+use crate::api::content::Content;
+use crate::calls::ChainId;
+use crate::chat::chains::Chain;
 use crate::chat::wait::Wait;
 
 /// How much is read at once. Each entry counts as [`ENTRY_BYTES`] more than it has.

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use lanternpost_wire::limits::PAGE_ENTRIES;
 use lanternpost_wire::{Answer, ChatId, End, Filter, Page, Read, Request};
 
-use crate::chat::calls::{self, Purpose};
+use crate::calls::{Lane, Purpose};
+use crate::chat::calls;
 use crate::chat::common::timing::{Alarm, Retry};
-use crate::chat::log::{Lane, Log};
+use crate::chat::log::Log;
 use crate::{Ctx, Lost};
 
 /// The entries that one read covers. So many short messages fit in a page.

@@ -8,10 +8,9 @@ use lanternpost_wire::{Answer, ChatId, ERA_SHIFT, LogHash, Read, Request, Stored
 use super::Receiver;
 use super::fetch::newest;
 use super::holds::Attempt;
-use crate::chat::calls::{self, Purpose};
-use crate::chat::chains::ChainId;
+use crate::calls::{ChainId, Lane, Purpose, Reach};
+use crate::chat::calls;
 use crate::chat::common::watchers::Topic;
-use crate::chat::log::{Lane, Reach};
 use crate::chat::shared::Mail;
 use crate::chat::wait::{Wait, Waiter};
 use crate::{Ctx, Lost};

@@ -6,13 +6,12 @@ use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{ChatId, Stored, Target, Tip};
 
 use crate::Ctx;
-use crate::chat::api::{Held, HeldFor};
-use crate::chat::chains::ChainId;
+use crate::api::chat::{Held, HeldFor};
+use crate::calls::{ChainId, Lane};
 use crate::chat::chains::proof::ProofCache;
 use crate::chat::common::facts::{self, Author};
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
-use crate::chat::log::Lane;
 use crate::chat::wait::{Wait, Waiter};
 use crate::storage::{Db, Key};
 

@@ -7,12 +7,11 @@
 use lanternpost_wire::{Answer, Body, Stored};
 
 use super::Receiver;
-use crate::chat::api::ChatEvent;
+use crate::api::chat::ChatEvent;
+use crate::calls::{ChainId, Lane};
 use crate::chat::calls;
-use crate::chat::chains::ChainId;
 use crate::chat::chains::signed::{Signed, vouched};
 use crate::chat::common::watchers::Topic;
-use crate::chat::log::Lane;
 use crate::chat::membership::Evidence;
 use crate::chat::repair::keys::KeyNews;
 use crate::chat::shared::Mail;

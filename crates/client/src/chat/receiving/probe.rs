@@ -5,11 +5,9 @@ use lanternpost_wire::{Answer, Filter, Read, Request};
 use super::Receiver;
 use super::fetch::newest;
 use super::holds::{Attempt, Hold};
-use crate::chat::calls::{self, Purpose};
-use crate::chat::chains::ChainId;
-use crate::chat::chains::proof::ProofStep;
+use crate::calls::{ChainId, Lane, ProofStep, Purpose};
+use crate::chat::calls;
 use crate::chat::common::facts::Author;
-use crate::chat::log::Lane;
 use crate::chat::wait::{Wait, Waiter};
 use crate::{Ctx, Lost};
 

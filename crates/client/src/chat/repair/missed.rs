@@ -14,9 +14,9 @@ use lanternpost_wire::{ChatId, Entry, Position, Stored};
 use minicbor::{Decode, Encode};
 
 use crate::Ctx;
+use crate::api::content::{Amendment, DISCLOSURE};
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::Alarm;
-use crate::chat::content::{Amendment, DISCLOSURE};
 use crate::chat::keys::generation::Generation;
 use crate::chat::log::Log;
 use crate::chat::membership::roster::Roster;

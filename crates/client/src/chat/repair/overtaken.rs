@@ -14,11 +14,11 @@ use lanternpost_identity::DeviceId;
 use lanternpost_wire::{Body, ChatId, ERA_SHIFT, Stored};
 use serde::{Deserialize, Serialize};
 
-use crate::chat::chains::{Chain, ChainId};
+use crate::calls::{ChainId, Lane};
+use crate::chat::chains::Chain;
 use crate::chat::common::tables::Table;
 use crate::chat::keys::cipher::Channel;
 use crate::chat::keys::generation::Generation;
-use crate::chat::log::Lane;
 use crate::storage::Db;
 
 /// The start of a chain that was skipped.

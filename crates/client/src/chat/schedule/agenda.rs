@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternpost_wire::ChatId;
 
 use crate::Ctx;
+use crate::calls::Lane;
 use crate::chat::conversation::Conversation;
-use crate::chat::log::Lane;
 
 /// The live lane goes before old history, and a recent conversation before an older one.
 type Rank = (Lane, Reverse<u64>, ChatId);

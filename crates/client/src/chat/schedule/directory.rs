@@ -6,7 +6,7 @@ use lanternpost_identity::DeviceId;
 use lanternpost_wire::ChatId;
 
 use crate::Ctx;
-use crate::chat::chains::ChainId;
+use crate::calls::ChainId;
 use crate::chat::common::tables::Table;
 use crate::chat::conversation::{Baseline, Conversation};
 use crate::chat::receiving::{Other, Others};

@@ -3,9 +3,9 @@
 use lanternpost_wire::{ChatId, Position};
 
 use crate::Ctx;
-use crate::chat::api::Message;
+use crate::api::chat::Message;
+use crate::api::content::Amendment;
 use crate::chat::common::tables::Table;
-use crate::chat::content::Amendment;
 use crate::chat::history;
 use crate::chat::log::Log;
 use crate::chat::membership::roster::Roster;

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use lanternpost_wire::{ChatId, cbor};
 
 use crate::Ctx;
+use crate::api::content::NAMESAKE;
 use crate::chat::common::tables::Table;
-use crate::chat::content::NAMESAKE;
 use crate::chat::schedule::Scheduler;
 use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::{Founding, Namesake};

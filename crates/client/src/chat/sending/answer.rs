@@ -6,15 +6,16 @@ use lanternpost_wire::{
 };
 
 use super::Sender;
-use super::compose::refusal;
 use super::job::{Job, Task};
 use super::key_record::names;
 use super::outbox::{MAX_WINDOW, Outbox, RekeyTurn};
-use crate::chat::calls::{self, SentCopy};
+use crate::calls::SentCopy;
+use crate::chat::calls;
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::timing::Retry;
 use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::OwnText;
+use crate::error::refusal;
 use crate::{Ctx, Error, Lost};
 
 /// A new leader takes tens of milliseconds, so retries stay close together at first.

@@ -13,20 +13,20 @@ use lanternpost_wire::{
 use super::Sender;
 use super::job::{Draft, Task};
 use super::outbox::{Namesake, RekeyTurn};
-use crate::chat::calls::{self, Purpose};
-use crate::chat::chains::proof::ProofStep;
+use crate::api::content::{has_mention, is_quiet};
+use crate::calls::{Lane, ProofStep, Purpose};
+use crate::chat::calls;
 use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
 use crate::chat::common::tables::Table;
 use crate::chat::common::watchers::Topic;
-use crate::chat::content::{has_mention, is_quiet};
 use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
-use crate::chat::log::Lane;
 use crate::chat::membership::{Repeat, Warrant};
 use crate::chat::receiving::fetch::newest;
 use crate::chat::repair::keys::{KeyChore, KeyNews, KeyRequest};
 use crate::chat::shared::Mail;
 use crate::chat::wait::{Wait, Waiter};
+use crate::error::refusal;
 use crate::{Content, Ctx, Error};
 
 const MAX_ASK_RETRY_MS: u64 = 400;
@@ -492,21 +492,6 @@ impl Sender<'_> {
 /// is sent only when the store is certain to refuse it.
 pub fn bid(generation: u64) -> Parts {
     (Body::Message { generation, ciphertext: Bytes::new() }, Vec::new())
-}
-
-pub fn refusal(denial: &Denial) -> Error {
-    match denial {
-        Denial::Removed => Error::Removed { by: Vec::new() },
-        Denial::NoSuchChat | Denial::NoSuchAccount => Error::NotFound(denial.to_string()),
-        Denial::Limit(limit) | Denial::Unwelcome { limit, .. } if limit.retry_ms().is_some() => {
-            Error::Unavailable(denial.to_string())
-        }
-        Denial::NoSuchFile => {
-            Error::Unavailable("the cluster does not have all of the file; send it again".into())
-        }
-        Denial::Limit(limit) => Error::Restricted(*limit),
-        _ => Error::refused(denial),
-    }
 }
 
 /// Whether a seat's epoch may follow a removal that this device has not heard of. The store could then

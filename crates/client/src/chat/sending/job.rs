@@ -5,7 +5,7 @@ use lanternpost_group::{Change, Fact, FactId, Title};
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{Append, FileId, MessageId, SignedLeaving, Tip};
 
-use crate::chat::content::{DISCLOSURE, NAMESAKE};
+use crate::api::content::{DISCLOSURE, NAMESAKE};
 use crate::chat::history::last_sent::Coverage;
 use crate::chat::history::own_texts::TextDigest;
 use crate::chat::repair::keys::KeyChore;

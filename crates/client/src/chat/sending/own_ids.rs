@@ -16,13 +16,13 @@ use super::compose::{Question, Stop};
 use super::job::{Job, Task};
 use super::outbox::MAX_WINDOW;
 use super::settle;
-use crate::chat::calls::{self, Purpose};
+use crate::calls::{Lane, Purpose};
+use crate::chat::calls;
 use crate::chat::chains::signed::{Signed, vouched};
 use crate::chat::common::facts;
 use crate::chat::common::timing::Retry;
 use crate::chat::history::own_texts::{OwnText, TextDigest};
 use crate::chat::keys::cipher::Ratchet;
-use crate::chat::log::Lane;
 use crate::{Ctx, Error, Lost};
 
 const MAX_RETRY_MS: u64 = 1_000;

@@ -3,16 +3,18 @@
 use lanternpost_identity::DeviceId;
 use lanternpost_wire::{Denial, GroupFactId, MessageId, MissingCut, Outage, Request, Tip};
 
-use super::compose::{Stop, refusal};
+use super::compose::Stop;
 use super::job::{Draft, Job, Outcome, Task};
 use super::outbox::{MAX_WINDOW, StoreView};
 use super::settle;
 use super::{Sender, Wish};
-use crate::chat::api::{ChatReply, SendStatus, Sent};
-use crate::chat::calls::{self, Purpose, SentCopy};
+use crate::api::chat::{ChatReply, SendStatus, Sent};
+use crate::chat::calls;
 use crate::chat::common::tables::Table as ChatTable;
 use crate::chat::common::timing::Retry;
 
+use crate::calls::{Purpose, SentCopy};
+use crate::error::refusal;
 use crate::storage::Table;
 use crate::{CommandId, Ctx, Error, Reply};
 

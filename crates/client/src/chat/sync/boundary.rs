@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 use lanternpost_wire::{ChatId, Checkpoint, Head};
 
 use crate::Ctx;
-use crate::chat::calls::{self, Purpose};
+use crate::calls::Purpose;
+use crate::chat::calls;
 use crate::chat::common::watchers::Topic;
 use crate::chat::rungs;
 use crate::chat::schedule::Scheduler;

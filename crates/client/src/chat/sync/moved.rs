@@ -10,12 +10,13 @@ use lanternpost_wire::{Answer, ChatId, Denial, Limit, Moved, Request, WantedBack
 use serde::{Deserialize, Serialize};
 
 use super::boundary::FirstHeads;
-use crate::chat::calls::{self, Tag};
+use crate::chat::calls;
 use crate::chat::common::tables::Table;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::conversation::Baseline;
-use crate::chat::log::{Lane, Log};
+use crate::chat::log::Log;
 
+use crate::calls::{Lane, Tag};
 use crate::chat::schedule::Scheduler;
 use crate::signal::NotedHead;
 use crate::storage::Db;

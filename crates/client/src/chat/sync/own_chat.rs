@@ -3,8 +3,9 @@
 
 use lanternpost_wire::{Answer, ChatId, Request};
 
-use crate::chat::api::{ChatReply, OwnChatRead};
-use crate::chat::calls::{self, Purpose, Tag};
+use crate::api::chat::{ChatReply, OwnChatRead};
+use crate::calls::{Purpose, Tag};
+use crate::chat::calls;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::receiving::early::Rest;
 use crate::chat::schedule::Scheduler;

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 
 use lanternpost_wire::{Answer, ChatId, Position, Request};
 
-use crate::chat::calls::{self, Tag};
+use crate::calls::{Lane, Tag};
+use crate::chat::calls;
 use crate::chat::common::facts;
 use crate::chat::common::timing::{Alarm, Retry};
-use crate::chat::log::Lane;
 use crate::chat::schedule::Scheduler;
 use crate::{Ctx, Lost};
 

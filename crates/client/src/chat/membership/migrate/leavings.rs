@@ -5,11 +5,11 @@ use lanternpost_wire::SignedLeaving;
 
 use super::succession::is_well_formed;
 use crate::Ctx;
+use crate::calls::Lane;
 use crate::chat::chains::Chains;
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::common::tables::Table;
-use crate::chat::log::Lane;
 use crate::chat::membership::MemberState;
 use crate::chat::membership::roster::Leaving;
 use crate::chat::wait::Wait;

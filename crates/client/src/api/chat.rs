@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
-pub use crate::chat::content::Content;
-pub use crate::chat::group_event::{GroupAct, GroupEvent, GroupStanding, MemberChange, Named};
+pub use crate::api::content::Content;
+pub use crate::api::group_event::{GroupAct, GroupEvent, GroupStanding, MemberChange, Named};
 
 /// A way to name a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

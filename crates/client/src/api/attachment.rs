@@ -92,7 +92,7 @@ impl StoredFile {
     pub const PIECE_BYTES: usize = 1 << 20;
 
     /// An empty file has one piece too.
-    pub(super) fn count_pieces(file_bytes: u64) -> u32 {
+    pub(crate) fn count_pieces(file_bytes: u64) -> u32 {
         file_bytes.div_ceil(Self::PIECE_BYTES as u64).max(1) as u32
     }
 
@@ -102,7 +102,7 @@ impl StoredFile {
         start(index as usize)..start(index as usize + 1)
     }
 
-    pub(super) fn pieces(&self) -> Vec<Piece> {
+    pub(crate) fn pieces(&self) -> Vec<Piece> {
         let bytes = |index| (Self::span(self.bytes, index).len() + FileKey::OVERHEAD_BYTES) as u32;
         (0..).zip(&self.hashes).map(|(index, &hash)| Piece { hash, bytes: bytes(index) }).collect()
     }

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use lanternpost_wire::limits::MAX_PIECES_IN_FLIGHT;
-use lanternpost_wire::{Answer, ChatId, Denial, Failure, FileId, Outage, Piece, Request, SignIn};
+use lanternpost_wire::{Answer, Denial, Failure, Outage, Request, SignIn};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
+use crate::api::FileCall;
 use crate::ctx::backoff_ms;
 use crate::session::{Happening, Session};
 use crate::{CommandId, Ctx, Error, Input, Lost, Output, Reply};
@@ -18,18 +17,6 @@ const IDLE_MS: u64 = 10_000;
 const BACKUP_PIECE_MS: u64 = 2_000;
 const GONE: &str =
     "the cluster does not have this file, as after a restore from backup; ask for it again";
-
-/// One step of a transfer. [`Transfers`](crate::Transfers) takes them.
-#[derive(Clone, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub enum FileCall {
-    /// Makes room for a file, and is answered with the pieces that the cluster lacks.
-    Store { chat: ChatId, pieces: Vec<Piece> },
-    /// Is answered once the piece is saved.
-    Put { chat: ChatId, file: FileId, index: u32, ciphertext: Bytes },
-    /// Is answered with the piece.
-    Get { chat: ChatId, file: FileId, index: u32 },
-}
 
 struct Open {
     call: FileCall,
@@ -196,7 +183,7 @@ impl Open {
                 return Some(Err(match (&self.call, &denial) {
                     (FileCall::Get { .. }, Denial::NoSuchFile) => Error::NotFound(GONE.into()),
                     (FileCall::Get { .. }, Denial::FileLost) => Error::NotFound(denial.to_string()),
-                    _ => crate::chat::refusal(&denial),
+                    _ => crate::error::refusal(&denial),
                 }));
             }
             Err(Lost::Failed(Failure::Unavailable { why, retry_ms })) => {

@@ -1,6 +1,6 @@
 //! The conversation half of [`Client`].
 
-use crate::chat::api::{
+use crate::api::chat::{
     ChatCommand, ChatId, ChatInfo, ChatRef, ChatReply, Content, GroupEvent, Held, MemberChange,
     Message, MessageId, Person, Sent,
 };
