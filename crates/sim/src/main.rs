@@ -9,6 +9,9 @@ use std::time::Instant;
 use clap::{Parser, ValueEnum};
 use lanternpost_sim::{Marks, Mode, run};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs real devices and nodes through seeded faults, and checks every promise.
 ///
 /// To see all that happens in one seed: SIM_TRACE=1 lanternpost-sim MODE --first SEED --seeds 1
