@@ -67,6 +67,8 @@ is over a second would otherwise miss every opening.
 
 `a_member_that_rotates_without_pause_holds_back_no_message` and `a_member_that_replaces_devices_without_pause_holds_back_no_message` fail without the lulls. In them each of the sender's entries is on its way for up to 500 ms.
 
-**Cost.** While an account is flooded, each step of a removal or a recovery can wait 2 s. The leader decodes every command that is no entry once more, which was not measured.
+**Cost.** While an account is flooded, each step of a removal can wait 2 s. So could a recovery: beside a thief who rotates flat out, it took 1.2 to 2.3 s in 23 seeds of 24.
+The recovery key now has a burst of its own, and all 24 take 105 to 180 ms. Exempting it wholly would let whoever has the shares outrun a group. By reading, a thief can use that burst up by submitting an earlier recovery again, which brings the one lull back.
+ The leader decodes every command that is no entry once more, which was not measured.
 
 **What is left.** A sender needs its few round trips to fit in 2 s. The first 16 changes meet no lull, nor does an account that changes once in 2 s, so many accounts together can still outrun a sender.

@@ -457,3 +457,24 @@ It now waits for that step first, and no assertion changed. With 14 to 16 copies
 
 A light device passed every message of an earlier run during setup, unchecked, and failed every repeat of one afterwards. [That was wrong](full-size.md#the-violations), since the store may repeat entries.
 Now each must be signed, and a repeat must equal what setup found at that place.
+
+It now waits for that step first, and no assertion changed. With 14 to 16 copies side by side, 42 of 104 runs stuck before, and none of 42 afterwards.
+
+## Two loosened tests have their first assertions again
+
+Both had been right, and each showed a fault.
+
+| Test | What it showed | Fix |
+|---|---|---|
+| `a_thief_who_writes_flat_out_cannot_hold_off_a_recovery` | A recovery waited out a lull in 23 seeds of 24. | [The recovery key has its own burst](bug-54-member-outruns-the-group.md#lulls). The test plays eight seeds, with the first among them. |
+| `standbys_return_to_a_zone_that_is_back` | A device that took its standby only to try another node, or to go home, went unguarded for up to 1 s. | That wait spreads a crowd after a failure, so such a move now skips it. `a_device_that_moves_by_choice_soon_has_a_standby_again` checks every instant, and allows 200 ms. |
+
+## Three more second readings
+
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+|---|---|
+| `…_one_last_time` | As strict for the new rule. It demands exactly one alert, and keeps the minute of silence after a later message. The message that was waiting must still wake no one. |
+| The unit test in the server's `pace.rs` | It is no fault test, and the behaviour changed on purpose. Its one exact case became three, on both sides of the new threshold. The old input, 900 entries a second on a busy thread, now gets a beat. |
+| "a sign-up's shares are shown until they are saved" | As strict. The answer is still never handed to the page, which is the premise, and no assertion changed. |

@@ -63,8 +63,8 @@ The replicas' simulator draws a count of shares at each start, and gives them tu
 stalls, both because the map's group stays with the hub: its reads were posted to a share, and it never heard of a write that ended while the rest were spread.
 
 Three scripted stories fail with `SPREAD=1`. Two fail as often on other seeds without it: `slow_disks_and_shared_stalls_cause_no_election` (25 of 40 without, 29 with) and
-the pieced copy with a damaged checkpoint (7 of 10 either way). The third looks for erased leftovers the moment that the cluster is whole; it failed on 2 seeds of 11, and on none without. We take
-that for a race with the erasing job, but did not trace it.
+the pieced copy with a damaged checkpoint (7 of 10 either way). The third looks for erased leftovers the moment that the cluster is whole; it failed on 2 seeds of 11, and on none without.
+That was chance. Leftovers go at the disk's next survey, which comes every 250 ms. In 22 seeds they outlasted that moment in 3 with `SPREAD=1` and in 4 without, by at most 151 ms.
 
 The random story with shares passed 540 seeds. The whole simulator passed at least 400 seeds of each of 12 modes, and 1,000 of most; a third of its seeds spread. On real processes,
 `lanternpost-lab chaos --spread --scale 0.3 --hold-secs 3 --secs 240` passed on three nodes and on five. With the numbering of writes and the reading of mail before a fence taken out, three of the four tests in

@@ -25,6 +25,10 @@ pub struct Faults {
     // threads without the load that brings them. See journal/spreading-the-shards.md.
     /// Runs every share of the shards on a thread of its own, as only a busy node would.
     pub spreads_shards: bool,
+    // Likewise only for tests: at light load these threads cost CPU and gain nothing. See
+    // journal/a-hub-and-cores.md.
+    /// Runs every gateway on a thread of its own, as only a busy node would.
+    pub forces_gateway_threads: bool,
     /// Added to each write to the disk, those under way included. The largest value hangs the disk.
     pub disk_delay_ms: u64,
     /// Nodes that differ in this share no memory, as if on different machines. It is read at a start.

@@ -453,11 +453,17 @@ pub enum Command {
 }
 
 impl Command {
-    /// The account to which an encoded command adds facts that the cluster has never held, and when.
-    pub fn new_change(bytes: &Bytes) -> Option<(AccountId, Times)> {
+    /// The account to which an encoded command adds facts that the cluster has never held, their
+    /// author if all have the same, and when.
+    pub fn new_change(bytes: &Bytes) -> Option<(AccountId, Option<DeviceId>, Times)> {
         match Self::decode(bytes).ok()?.1 {
-            Self::Admit { account, times, origin, .. } if !origin.has_receipts() => {
-                Some((account, times))
+            Self::Admit { account, facts, times, origin } if !origin.has_receipts() => {
+                let mut authors = facts.iter().map(|(fact, _)| fact.author());
+                Some((
+                    account,
+                    authors.next().filter(|first| authors.all(|it| it == *first)),
+                    times,
+                ))
             }
             _ => None,
         }

@@ -142,6 +142,15 @@ impl Shard {
         self.chats.redact(offered, kv).unwrap_or_else(|| offered.bytes.clone())
     }
 
+    /// The recovery key that is in force for one of its accounts.
+    pub fn recovery_key(
+        &mut self,
+        account: &AccountId,
+        kv: &Kv,
+    ) -> Option<lanternpost_identity::DeviceId> {
+        self.accounts.recovery_key(account, kv)
+    }
+
     /// The [running hash](hash_command) of the commands that it has applied.
     pub fn log_hash(&self) -> LogHash {
         self.log_hash

@@ -138,6 +138,8 @@ pub(crate) struct Session<T> {
     keep_standby_until_ms: u64,
     /// How many standbys in a row were replaced for that.
     misplaced_standbys: u32,
+    /// Whether the last move took the standby although nothing had failed, so that no crowd moved too.
+    moved_by_choice: bool,
     /// The nodes that have taken a connection and said nothing, since any last showed life.
     silent: BTreeSet<NodeId>,
     wake_ms: Option<u64>,
@@ -171,6 +173,7 @@ impl<T> Session<T> {
             spare_sought_ms: 0,
             keep_standby_until_ms: 0,
             misplaced_standbys: 0,
+            moved_by_choice: false,
             silent: BTreeSet::new(),
             wake_ms: None,
         }
@@ -492,6 +495,7 @@ impl<T> Session<T> {
             self.reject_node(now_ms);
         }
         self.needed_ms = if link.watch == Watch::Unasked { link.dialled_ms } else { now_ms };
+        self.moved_by_choice = !doubted && self.active.is_some() && link.watch != Watch::Unasked;
         self.refusals.moved(now_ms);
         self.homing &= self.active.is_none() && !doubted;
         self.close_active();

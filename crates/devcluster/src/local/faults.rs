@@ -46,6 +46,11 @@ impl LocalCluster {
         self.set_faults(index, |faults| faults.spreads_shards = true)
     }
 
+    /// Has a node run each gateway on a thread of its own from now on, as only a busy one would.
+    pub fn force_gateway_threads(&mut self, index: usize) -> Result<()> {
+        self.set_faults(index, |faults| faults.forces_gateway_threads = true)
+    }
+
     /// Lets a frozen or stuttering node go on.
     pub fn resume(&mut self, index: usize) -> Result<()> {
         self.processes[index].set_paused(false)

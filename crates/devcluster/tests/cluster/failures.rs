@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use lanternpost_client::SendStatus;
 
+use crate::raw::{get, tcp};
 use crate::world::{Cluster, PATIENCE, People, wait_until};
 
 /// Does `fault` to each of three nodes in turn under load, and starts that node again.
@@ -35,6 +36,35 @@ fn killing_nodes_whose_shards_run_on_several_threads_loses_nothing() {
     let mut cluster = Cluster::new(3);
     (0..3).for_each(|node| cluster.spread_shards(node).unwrap());
     to_each_node_of(cluster, |cluster, node| cluster.kill(node).unwrap());
+}
+
+#[test]
+fn gateways_that_move_between_threads_and_are_killed_there_lose_nothing() {
+    let mut cluster = Cluster::with(3, |options| options.limits.socket_threads = 3);
+    let mut people = People::sign_up(&cluster.cluster_file(), 8);
+    people.start_chatting();
+    let wait_for_threads = |cluster: &Cluster, node: usize| {
+        wait_until("each gateway has a thread", || {
+            let page = get(tcp(&cluster.nodes()[node].http), "/metrics");
+            page.lines().any(|line| line == "lanternpost_core_threads 3")
+        })
+    };
+    for node in 0..3 {
+        cluster.force_gateway_threads(node).unwrap();
+        wait_for_threads(&cluster, node);
+    }
+    for node in 0..3 {
+        people.wait_for_saves(20);
+        cluster.kill(node).unwrap();
+        people.wait_for_saves(20);
+        cluster.revive(node);
+        wait_for_threads(&cluster, node);
+        cluster.spread_shards(node).unwrap();
+    }
+    people.wait_for_saves(20);
+    people.stop();
+    people.assert_no_send_failed();
+    people.check(&cluster.cluster_file());
 }
 
 #[test]

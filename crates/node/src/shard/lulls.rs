@@ -15,21 +15,29 @@ const LULL_MS: u64 = 2_000;
 /// It is the same for all accounts, so that several in one group leave a common lull.
 const PERIOD_MS: u64 = 3_000;
 
+/// Whose burst a change counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Author {
+    Any,
+    /// It has one more of its own, so that a thief's changes don't delay a recovery.
+    RecoveryKey,
+}
+
 /// For each account that has changed lately, when its burst will be whole again. A new leader starts afresh.
 #[derive(Debug, Default)]
 pub(super) struct Lulls {
-    rested_ms: BTreeMap<AccountId, u64>,
+    rested_ms: BTreeMap<(AccountId, Author), u64>,
     swept_ms: u64,
 }
 
 impl Lulls {
     /// Counts a change of `account` at this running time of the cluster, unless it must wait.
-    pub fn admit(&mut self, account: AccountId, now_ms: u64) -> bool {
+    pub fn admit(&mut self, account: AccountId, by: Author, now_ms: u64) -> bool {
         if now_ms.abs_diff(self.swept_ms) > BURST * LULL_MS {
             self.rested_ms.retain(|_, rested_ms| *rested_ms > now_ms);
             self.swept_ms = now_ms;
         }
-        let rested_ms = self.rested_ms.entry(account).or_default();
+        let rested_ms = self.rested_ms.entry((account, by)).or_default();
         let owed_ms = rested_ms.saturating_sub(now_ms);
         if owed_ms >= BURST * LULL_MS && now_ms % PERIOD_MS < LULL_MS {
             return false;
@@ -37,5 +45,19 @@ impl Lulls {
         // A debt has to outlast one lull, and no more.
         *rested_ms = now_ms + owed_ms.min((BURST + 1) * LULL_MS) + LULL_MS;
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_recovery_key_has_one_burst_of_its_own() {
+        let mut lulls = Lulls::default();
+        for by in [Author::Any, Author::RecoveryKey] {
+            let admitted = (0..100).filter(|_| lulls.admit(AccountId([1; 32]), by, 0));
+            assert_eq!(admitted.count() as u64, BURST);
+        }
     }
 }

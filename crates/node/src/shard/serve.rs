@@ -8,7 +8,7 @@ use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
 use lanternpost_store::{self as store, Offered, Outcome, Query};
 use lanternpost_wire::{ChatId, NodeId};
 
-use super::lulls::Lulls;
+use super::lulls::{Author, Lulls};
 use super::{Common, Context};
 use crate::{
     Output,
@@ -45,7 +45,7 @@ impl Server {
             Work::Command(command) | Work::Dated(command, _) => {
                 return match Offered::parse(&command) {
                     Some(offered) => self.offer(asker, shard, offered, cx),
-                    None if self.must_wait(&command) => {
+                    None if self.must_wait(shard, &command, cx) => {
                         cx.links.answer(asker, Ended::Reply(Ok(Outcome::Lull)))
                     }
                     None => self.propose(asker, shard, command, cx),
@@ -68,9 +68,17 @@ impl Server {
         }
     }
 
-    fn must_wait(&mut self, command: &Bytes) -> bool {
-        store::Command::new_change(command)
-            .is_some_and(|(account, times)| !self.lulls.admit(account, times.now_ms))
+    fn must_wait(&mut self, shard: ShardId, command: &Bytes, cx: &mut Context) -> bool {
+        let Some((account, author, times)) = store::Command::new_change(command) else {
+            return false;
+        };
+        let mut admit = |by| self.lulls.admit(account, by, times.now_ms);
+        let is_recovery_key = |author| {
+            let found =
+                cx.host.try_read(shard, Loaded::default(), |it, kv| it.recovery_key(&account, kv));
+            matches!(found, Some(Ok(Some(key))) if key == author)
+        };
+        !(admit(Author::Any) || author.is_some_and(is_recovery_key) && admit(Author::RecoveryKey))
     }
 
     fn offer(&mut self, asker: Asker, shard: ShardId, offered: Offered, cx: &mut Context) {

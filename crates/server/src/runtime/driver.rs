@@ -119,7 +119,9 @@ impl Driver {
                 let by_hub =
                     if self.shared.crew.hands() > 0 { worked[HUB] } else { Duration::ZERO };
                 self.shard_threads.staff(&mut self.node, by_hub, now);
-                self.shared.set_hands(staffing.hands(&worked, now));
+                let needed = staffing.hands(&worked, now);
+                let is_forced = self.faults.forces_gateway_threads;
+                self.shared.set_hands(if is_forced { self.shared.crew.cores() } else { needed });
                 self.links.tend(&mut self.node, now);
                 self.shared.standing.note_fences(&self.node);
                 pace.note(worked.iter().sum());

@@ -241,38 +241,25 @@ fn new_shares_stand_against_a_policy_change_that_crosses_them() {
 
 #[test]
 fn a_thief_who_writes_flat_out_cannot_hold_off_a_recovery() {
-    let (mut world, [ada, stolen], shares) = ada_with(15);
-    world.crash(ada);
-    let heir = world.add_device();
-    let recovery = world.start(heir, Command::Recover { shares, label: String::new() });
-    let started_ms = world.now_ms();
-    let (refusals, mut refused_ms) = (std::sync::mpsc::channel(), Vec::new());
-    world.filter(move |who, frame| {
-        if let lanternpost_sim::Frame::Down(
-            lanternpost_wire::FromNode::Answer { result: Err(failure), .. },
-            Some(lanternpost_wire::Request::Submit(_)),
-        ) = frame
-            && let lanternpost_wire::Failure::Unavailable { why, .. } = failure
-            && (who, *why) == (heir, lanternpost_wire::Outage::RateLimited)
-        {
-            refusals.0.send(()).ok();
-        }
-        lanternpost_sim::Verdict::Pass
-    });
-    let outcome = loop {
-        world.start(stolen, Command::Rotate);
-        world.run_for(1);
-        refused_ms.extend(refusals.1.try_iter().map(|()| world.now_ms()));
-        if let Some(outcome) = world.reply(recovery) {
-            break outcome;
-        }
-    };
-    assert!(
-        matches!(outcome, Ok(Reply::Recovered(done)) if done.status == ChangeStatus::Confirmed)
-    );
-    let lull_ms = refused_ms.last().map_or(0, |last_ms| last_ms - refused_ms[0]);
-    assert!(lull_ms <= 2_000 && world.now_ms() - started_ms - lull_ms < 1_000);
-    assert!(assert_agree(&mut world, &[heir]).epoch > 3, "the thief did write");
+    for seed in 12..20 {
+        let (mut world, [ada, stolen], shares) = ada_with(seed);
+        world.crash(ada);
+        let heir = world.add_device();
+        let recovery = world.start(heir, Command::Recover { shares, label: String::new() });
+        let started_ms = world.now_ms();
+        let outcome = loop {
+            world.start(stolen, Command::Rotate);
+            world.run_for(1);
+            if let Some(outcome) = world.reply(recovery) {
+                break outcome;
+            }
+        };
+        assert!(
+            matches!(outcome, Ok(Reply::Recovered(done)) if done.status == ChangeStatus::Confirmed)
+        );
+        assert!(world.now_ms() - started_ms < 1_000);
+        assert!(assert_agree(&mut world, &[heir]).epoch > 3, "the thief did write");
+    }
 }
 
 #[test]

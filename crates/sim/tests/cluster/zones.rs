@@ -116,20 +116,32 @@ fn standbys_return_to_a_zone_that_is_back() {
     let mut ring = Ring::new(5, 6, 2, 3);
     let zone = ring.world.zone_around(1);
     ring.lose(&zone, Loss::Freeze);
-    let back_at_ms = ring.world.now_ms() + 8_000;
-    // It need not last, since devices whose shards have no majority go on to try other nodes.
-    let are_live =
-        |nodes: Vec<NodeId>| nodes.len() == 2 && !nodes.iter().any(|it| zone.contains(it));
-    let have_standbys =
-        |world: &mut World| ring.people.iter().all(|who| are_live(world.nodes_of(*who)));
-    assert!(ring.world.run_until(8_000, have_standbys));
-    ring.world.run_for(back_at_ms.saturating_sub(ring.world.now_ms()));
+    ring.world.run_for(8_000);
+    assert!(ring.people.iter().all(|who| ring.world.nodes_of(*who).len() == 2));
+    let mut nodes = ring.people.iter().flat_map(|who| ring.world.nodes_of(*who));
+    assert!(nodes.all(|it| !zone.contains(&it)));
     for node in zone {
         ring.world.set_frozen(node, false);
         ring.world.set_reachable(node, true);
     }
     ring.world.run_for(6_000);
     assert!(ring.is_guarded_without(&[]));
+}
+
+#[test]
+fn a_device_that_moves_by_choice_soon_has_a_standby_again() {
+    let mut ring = Ring::new(4, 6, 2, 3);
+    ring.lose(&ring.world.zone_around(1), Loss::Freeze);
+    ring.world.run_for(5_000);
+    let (dials, mut unguarded_ms) = (ring.world.dials(), [0; PEOPLE]);
+    for _ in 0..700 {
+        ring.world.run_for(10);
+        for (who, ms) in ring.people.iter().zip(&mut unguarded_ms) {
+            *ms = if ring.world.nodes_of(*who).len() == 2 { 0 } else { *ms + 10 };
+            assert!(*ms <= 200);
+        }
+    }
+    assert!(ring.world.dials() > dials, "some have tried another node for a majority");
 }
 
 #[test]

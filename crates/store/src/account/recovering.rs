@@ -12,6 +12,10 @@ use crate::{Caller, Times};
 const HOLD_MS: u64 = 3_600_000;
 
 impl Accounts {
+    pub(crate) fn recovery_key(&mut self, account: &AccountId, kv: &Kv) -> Option<DeviceId> {
+        self.load(account, kv).ok()?.1.recovery_key()
+    }
+
     pub(crate) fn hold_facts(
         &mut self,
         by: &Caller,
