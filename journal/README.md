@@ -21,6 +21,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [An envelope that lets versions mix](envelope.md)
 - [What each release's fixes cost, and the time of CI](what-each-release-cost.md)
 - [Figures of earlier code](earlier-figures.md)
+- [A shorter manual, ordinary names, and no import cycles](manual-and-names.md)
 - [The changes of 0.3.0 and 0.2.0](earlier-changes.md)
 - [When a send may be called refused](refused-means-never.md)
 - [Each sender's chain decides what is shown](chains-not-cursors.md)
