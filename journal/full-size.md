@@ -95,9 +95,10 @@ Those records did not keep unknown messages, so for a while that was only a gues
 | The first | 0 |
 | The second | 0 |
 | The third, with two nodes paused for 6 s during setup, so that answers came in parts | 106, all `unsent` |
-| Two more with that pause, after the fix | 0, 0 |
+| Second runs on two new populations, with that pause | 0 and 7 |
+| Two more on the first with that pause, after the fix | 0, 0 |
 
-All 106 were repeats of entries that the device had read already. **The lab was wrong, and the store was not:** a backlog may repeat entries, and real devices drop them.
+We matched the 7 with the earlier run's record. Each was a repeat of that run's message, at its right place. **The lab was wrong, and the store was not:** a backlog may repeat entries, and real devices drop them.
 The 49 themselves can no longer be matched one by one.
 
 `5ad732cd` passed any signed repeat, so it would have missed one at the wrong place. It was reverted. Now setup checks the signature of each earlier message, which it never did, and notes

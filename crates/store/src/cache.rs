@@ -1,15 +1,17 @@
 //! Decoded values in bounded memory, written back only when flushed or evicted.
 
 use std::borrow::Cow;
-use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use foldhash::HashMap;
+use indexmap::IndexMap;
 use lanternpost_replica::Kv;
 use serde::Serialize;
 
 use crate::keys::Key;
 use crate::migrate::v1_rows::Row;
+
+/// What a slot takes in the map's index, which is never full, with its hash.
+const INDEX_BYTES: usize = 32;
 
 /// A stored value that is worth keeping decoded.
 pub(crate) trait Cached: Clone + Serialize + Row {
@@ -24,7 +26,9 @@ pub(crate) trait Cached: Clone + Serialize + Row {
 }
 
 pub(crate) struct Cache<T: Cached> {
-    slots: HashMap<T::Id, Slot<T>>,
+    /// Side by side. A hash table of values this large is a quarter to seven eighths full, so it
+    /// would take up to four times the budget. See `journal/memory-budget.md`.
+    slots: IndexMap<T::Id, Slot<T>, foldhash::fast::RandomState>,
     /// Counts uses, to tell which slots were used least recently.
     clock: u64,
     /// Growth of a value in place is counted at the next flush.
@@ -58,7 +62,7 @@ impl<T: Cached> Slot<T> {
     }
 
     fn bytes(&self) -> usize {
-        size_of::<(T::Id, Self)>() + self.value.heap_bytes()
+        size_of::<(T::Id, Self)>() * 9 / 8 + INDEX_BYTES + self.value.heap_bytes()
     }
 
     fn write_back(&mut self, id: &T::Id, kv: &mut Kv) {
@@ -79,7 +83,7 @@ impl<T> std::ops::Deref for Slot<T> {
 impl<T: Cached> Cache<T> {
     pub(crate) fn new() -> Self {
         Self {
-            slots: HashMap::default(),
+            slots: IndexMap::default(),
             clock: 0,
             held_bytes: 0,
             budget_bytes: 0,
@@ -97,15 +101,14 @@ impl<T: Cached> Cache<T> {
 
     pub(crate) fn load(&mut self, id: &T::Id, kv: &Kv) -> Option<&mut Slot<T>> {
         self.clock += 1;
-        let slot = match self.slots.entry(*id) {
-            Entry::Occupied(slot) => slot.into_mut(),
-            Entry::Vacant(vacant) => {
+        let at = match self.slots.get_index_of(id) {
+            Some(at) => at,
+            None => {
                 let value = T::key(id).get(kv)?;
-                let slot = vacant.insert(Slot { value, dirty: false, used: 0, earlier: None });
-                self.held_bytes += slot.bytes();
-                slot
+                self.add(*id, Slot { value, dirty: false, used: 0, earlier: None })
             }
         };
+        let slot = &mut self.slots[at];
         slot.used = self.clock;
         self.lent.push(*id);
         Some(slot)
@@ -121,8 +124,17 @@ impl<T: Cached> Cache<T> {
             None => Box::new(Earlier::Absent),
         };
         let slot = Slot { value, dirty: true, used: self.clock, earlier: Some(earlier) };
+        let at = self.add(id, slot);
+        &mut self.slots[at]
+    }
+
+    fn add(&mut self, id: T::Id, slot: Slot<T>) -> usize {
+        // Left alone, the map would double.
+        if self.slots.len() == self.slots.capacity() {
+            self.slots.reserve_exact(self.slots.len() / 8 + 1);
+        }
         self.held_bytes += slot.bytes();
-        self.slots.entry(id).insert_entry(slot).into_mut()
+        self.slots.insert_full(id, slot).0
     }
 
     pub(crate) fn flush(&mut self, kv: &mut Kv) {
@@ -150,16 +162,65 @@ impl<T: Cached> Cache<T> {
         while self.held_bytes > self.budget_bytes && !self.slots.is_empty() {
             let mut uses: Vec<_> = self.slots.values().map(|slot| slot.used).collect();
             let (_, &mut oldest, _) = uses.select_nth_unstable(self.slots.len() / 4);
-            for (id, mut slot) in self.slots.extract_if(|_, slot| slot.used <= oldest) {
-                slot.write_back(&id, kv);
-            }
+            let count = self.slots.len();
+            self.slots.retain(|id, slot| {
+                if slot.used <= oldest {
+                    slot.write_back(id, kv);
+                }
+                slot.used > oldest
+            });
+            // The budget falls as the node takes on replicas.
+            self.slots.shrink_to(count + count / 8 + 1);
             self.held_bytes = self.slots.values().map(Slot::bytes).sum();
         }
     }
 
     fn remove(&mut self, id: &T::Id) -> Option<Slot<T>> {
-        let slot = self.slots.remove(id)?;
+        let slot = self.slots.swap_remove(id)?;
         self.held_bytes = self.held_bytes.saturating_sub(slot.bytes());
         Some(slot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::Space;
+    use crate::migrate::v1_rows::Fields;
+
+    #[derive(Clone, Serialize)]
+    struct Value([u64; 20]);
+
+    impl Row for Value {
+        fn read(fields: &mut Fields) -> postcard::Result<Self> {
+            fields.take().map(Self)
+        }
+    }
+
+    impl Cached for Value {
+        type Id = u32;
+
+        fn key(id: &u32) -> Key {
+            Space::Log
+                .of(&lanternpost_wire::ChatId(std::array::from_fn(|at| id.to_le_bytes()[at % 4])))
+        }
+    }
+
+    #[test]
+    fn the_room_for_slots_stays_within_the_budget_as_it_changes() {
+        let (mut cache, mut kv, mut ids) = (Cache::new(), Kv::in_memory(), 0..);
+        for budget_bytes in [100_000, 130_000, 170_000, 220_000, 50_000] {
+            cache.budget_bytes = budget_bytes;
+            for id in ids.by_ref().take(5_000) {
+                cache.insert(id, Value([id.into(); 20]));
+                cache.keep(&mut kv);
+            }
+            let bytes = cache.slots.capacity() * size_of::<(u32, Slot<Value>)>();
+            assert!(
+                (budget_bytes / 2..=budget_bytes).contains(&bytes),
+                "{bytes} of {budget_bytes}"
+            );
+        }
+        assert!((0..25_000).all(|id| cache.peek(&id, &kv).unwrap().0[0] == u64::from(id)));
     }
 }

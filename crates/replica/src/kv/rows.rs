@@ -13,10 +13,15 @@ use quick_cache::{Equivalent, Weighter};
 /// Longer keys and values are not kept.
 const KEY_BYTES: usize = 68;
 const VALUE_BYTES: usize = 16 << 10;
-/// What a row takes beyond its value: its key, its handle, and the cache's bookkeeping.
-const ROW_BYTES: usize = 192;
+/// What a row takes beyond its value: its key, its handle, and the cache's bookkeeping, which
+/// includes keys that it has evicted.
+const ROW_BYTES: usize = 256;
 
-pub(super) struct Rows(Cache<Key, Option<Bytes>, BySize>);
+pub(super) struct Rows {
+    cache: Cache<Key, Option<Bytes>, BySize>,
+    /// The most room that this cache has had.
+    most_bytes: usize,
+}
 
 #[derive(PartialEq, Eq)]
 struct Key(ArrayVec<u8, KEY_BYTES>);
@@ -27,28 +32,35 @@ struct BySize;
 impl Rows {
     /// It keeps next to nothing until it is given room. The cache scales both numbers alike.
     pub fn new() -> Self {
-        Self(Cache::with_weighter(16, 4 << 10, BySize))
+        Self { cache: Cache::with_weighter(12, 4 << 10, BySize), most_bytes: 0 }
     }
 
+    /// The cache never gives up the room for its most rows, so one that has shrunk much is made anew.
     pub fn resize(&mut self, bytes: usize) {
-        self.0.set_capacity(bytes as u64);
+        self.cache.set_capacity(bytes as u64);
+        self.most_bytes = self.most_bytes.max(bytes);
+        if bytes < self.most_bytes / 3 * 2 {
+            let mut large = std::mem::replace(self, Self::new());
+            self.resize(bytes);
+            large.cache.drain().for_each(|(key, value)| self.cache.insert(key, value));
+        }
     }
 
     /// The inner `None` says that the key is known to be absent.
     pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        self.0.get(key).cloned()
+        self.cache.get(key).cloned()
     }
 
     pub fn keep(&mut self, key: &[u8], value: &Option<Bytes>) {
         if value.as_ref().is_none_or(|value| value.len() <= VALUE_BYTES)
             && let Ok(key) = key.try_into()
         {
-            self.0.insert(Key(key), value.clone());
+            self.cache.insert(Key(key), value.clone());
         }
     }
 
     pub fn forget(&mut self, key: &[u8]) {
-        self.0.remove(key);
+        self.cache.remove(key);
     }
 }
 
@@ -94,6 +106,15 @@ mod tests {
     }
 
     #[test]
+    fn a_former_leader_gives_its_room_back() {
+        let mut rows = Rows::new();
+        rows.resize(6 << 20);
+        (0..100_000_u32).for_each(|key| rows.keep(&key.to_le_bytes(), &None));
+        rows.resize(1 << 20);
+        assert!(rows.cache.memory_used().total() <= 1 << 20 && rows.cache.len() > 3_000);
+    }
+
+    #[test]
     fn no_write_undoing_or_flush_leaves_an_old_value_and_the_room_is_kept_to() {
         const ROOM_BYTES: usize = 20 * ROW_BYTES;
         let (mut kv, mut model, mut rng) =
@@ -109,7 +130,7 @@ mod tests {
                 kv.history.0.store.write(&[write]).unwrap();
                 kv.release(0);
             }
-            assert!((1..=ROOM_BYTES as u64).contains(&kv.rows.borrow().0.weight()));
+            assert!((1..=ROOM_BYTES as u64).contains(&kv.rows.borrow().cache.weight()));
         }
     }
 }

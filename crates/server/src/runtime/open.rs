@@ -106,7 +106,7 @@ fn private_disk(data: &Path, cache_bytes: u64) -> Result<Disk, DiskError> {
 /// A host divides the cache among the replicas that it holds. A restore has no host, so it asks for
 /// one of `parts`.
 pub fn store_config(settings: &Settings, parts: u16) -> lanternpost_store::Config {
-    let cache_bytes = settings.limits.memory_share(4) / usize::from(parts);
+    let cache_bytes = settings.limits.memory_share(6) / usize::from(parts);
     lanternpost_store::Config { cache_bytes }
 }
 

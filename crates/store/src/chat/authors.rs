@@ -9,8 +9,8 @@ use quick_cache::unsync::Cache;
 
 use super::shelf::{Author, Shelf};
 
-/// An author, its place, and the cache's own bookkeeping.
-const ENTRY_BYTES: usize = 160;
+/// An author, its place, and the cache's own bookkeeping, which includes places that it has evicted.
+const ENTRY_BYTES: usize = 224;
 
 type Named = Cache<(u64, u64), Author>;
 
