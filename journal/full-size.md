@@ -103,3 +103,8 @@ The 49 themselves can no longer be matched one by one.
 
 `5ad732cd` passed any signed repeat, so it would have missed one at the wrong place. It was reverted. Now setup checks the signature of each earlier message, which it never did, and notes
 its bytes, place, time and running hash. Every later copy must match. A record now keeps the whole entry of each show that was not intact, the place of every show, and the ids of the conversations.
+
+## The question for a second try
+
+With the caches held to their shares and a cheaper scrub, does a node keep to its budget at two sizes ten times apart? And what are the delays in a run that is valid throughout,
+with enough generators and a backup that has its first copy? The population still needs 440 GB, so only separate machines can say.
