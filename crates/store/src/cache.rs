@@ -202,7 +202,7 @@ mod tests {
 
         fn key(id: &u32) -> Key {
             Space::Log
-                .of(&lanternpost_wire::ChatId(std::array::from_fn(|at| id.to_le_bytes()[at % 4])))
+                .of(lanternpost_wire::ChatId(std::array::from_fn(|at| id.to_le_bytes()[at % 4])))
         }
     }
 
