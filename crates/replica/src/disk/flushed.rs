@@ -1,11 +1,13 @@
 //! Reading one slot on a real disk, as it was at one moment.
 
+use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use bytes::Bytes;
 
+use super::cursor::RunCursor;
 use super::gap::Gap;
 use super::index::{Index, KEY, LAYOUT, PREFIX_BYTES, key};
 use super::layout::{Generation, Layout};
@@ -25,13 +27,55 @@ pub(super) struct Flushed {
     pub gap: Option<Gap>,
     /// It is read when first needed, so that taking a snapshot reads no disk.
     pub layout: OnceLock<Layout>,
+    /// Set once a reader goes from log to log.
+    pub walk: OnceLock<Mutex<Walk>>,
     /// Copies and the scrub go without, and so see what the disk really holds.
     pub recent: Option<Arc<RecentRuns>>,
     /// The files that the version names are not deleted while this lasts.
     pub _pin: Arc<()>,
 }
 
+/// By generation, where a reader is in the index and in the files.
+#[derive(Default)]
+pub(super) struct Walk {
+    cursors: BTreeMap<u64, RunCursor>,
+    files: BTreeMap<u64, Segments>,
+}
+
 impl Flushed {
+    fn walk(&self) -> MutexGuard<'_, Walk> {
+        self.walk.get_or_init(Mutex::default).lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Goes on to a generation's first run that ends at `from` or later.
+    fn walk_to(&self, generation: &Generation, from: (u64, u64)) -> Result<Option<Run>, DiskError> {
+        let mut walk = self.walk();
+        let cursor = walk.cursors.entry(generation.number).or_default();
+        cursor.first(from, || Box::new(self.runs(generation, from, END)))
+    }
+
+    /// A generation's runs of one log, from the first that ends at `start` or later.
+    fn runs_of<'a>(
+        &'a self,
+        generation: &'a Generation,
+        log: u64,
+        start: u64,
+    ) -> Box<dyn Iterator<Item = Result<Run, DiskError>> + 'a> {
+        let seek = move |pos| self.runs(generation, (log, pos), (log, u64::MAX));
+        if self.walk.get().is_none() {
+            return Box::new(seek(start));
+        }
+        let first = move |pos| match self.walk_to(generation, (log, pos)) {
+            Ok(run) => run.filter(|run| run.log == log).map(Ok),
+            // The damage may lie past this log.
+            Err(_) => seek(pos).next(),
+        };
+        let mut next = Some(start);
+        Box::new(std::iter::from_fn(move || {
+            Some(first(next.take()?)?.inspect(|run| next = run.last.checked_add(1)))
+        }))
+    }
+
     pub(super) fn layout(&self) -> Result<&Layout, DiskError> {
         if let Some(layout) = self.layout.get() {
             return Ok(layout);
@@ -103,7 +147,7 @@ impl Snapshot for Flushed {
 
     fn next_log(&self, from: u64) -> Result<Option<u64>, DiskError> {
         let generations = self.layout()?.generations.iter();
-        let firsts = generations.filter_map(|it| self.runs(it, (from, 0), END).next());
+        let firsts = generations.filter_map(|it| self.walk_to(it, (from, 0)).transpose());
         Ok(firsts.collect::<Result<Vec<_>, _>>()?.iter().map(|run| run.log).min())
     }
 
@@ -120,7 +164,7 @@ impl Snapshot for Flushed {
         // Most reads are of recent records, so older generations are looked into only if needed.
         let mut holders = Vec::new();
         for generation in self.layout()?.generations.iter().rev() {
-            let mut runs = self.runs(generation, (log, positions.start), (log, u64::MAX));
+            let mut runs = self.runs_of(generation, log, positions.start);
             let Some(run) = runs.next().transpose()? else { continue };
             holders.push((generation.number, run, runs));
             if run.first.is_some_and(|first| first <= positions.start) {
@@ -128,16 +172,20 @@ impl Snapshot for Flushed {
             }
         }
         for (generation, run, later) in holders.into_iter().rev() {
-            let mut segments = Segments::new(&self.dir, generation);
+            let open = || Segments::new(&self.dir, generation);
+            let mut segments = open();
             for run in std::iter::once(Ok(run)).chain(later) {
                 let run = run?;
                 if run.first.is_some_and(|first| first >= positions.end) {
                     return Ok(());
                 }
-                let mut read = || self.read(&mut segments, &run);
+                let read = || self.read(&mut segments, &run);
                 let records = match &self.recent {
                     Some(recent) => recent.get_or_read(self.slot, &run, read)?,
-                    None => read()?.into(),
+                    None => {
+                        let mut walk = self.walk();
+                        self.read(walk.files.entry(generation).or_insert_with(open), &run)?.into()
+                    }
                 };
                 let skipped = records.partition_point(|(pos, _)| *pos < positions.start);
                 if !records[skipped..].iter().all(|&(pos, ref record)| {

@@ -2,6 +2,7 @@
 
 mod cached;
 mod checkpoint;
+mod cursor;
 mod flushed;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;

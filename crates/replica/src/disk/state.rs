@@ -87,7 +87,8 @@ impl State {
         let _pin = self.pins.pin(slot);
         let (dir, version) = (self.folder(slot), self.tree.version());
         let gap = self.gaps.get(&slot).cloned();
-        Flushed { slot, dir, version, gap, layout: OnceLock::new(), recent: None, _pin }
+        let (layout, walk) = (OnceLock::new(), OnceLock::new());
+        Flushed { slot, dir, version, gap, layout, walk, recent: None, _pin }
     }
 
     /// Commits what `build` puts together. A write that runs out of space is tried again, so it must
