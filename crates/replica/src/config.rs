@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::disk::Tiers;
+use crate::disk::{StateStore, Tiers};
 use crate::{DiskError, NodeInfo, Version};
 
 /// Who a node is, and the cluster that it belongs to.
@@ -64,6 +64,11 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// The row cache makes way for the memory that grows with the data, so that their sum stays the same.
+    pub(crate) fn room_for_rows(&self, state: &dyn StateStore) -> usize {
+        self.row_cache_bytes.saturating_sub(state.pinned_bytes())
+    }
+
     pub(crate) fn tiers(&self) -> Tiers {
         Tiers { first_bytes: self.regroup_after_bytes, growth: self.regroup_growth }
     }
@@ -96,5 +101,28 @@ impl Config {
     pub(crate) fn check_version(&self, needed: Version) -> Result<(), DiskError> {
         let own = self.version;
         if needed <= own { Ok(()) } else { Err(DiskError::Newer { needed, own }) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::Disk;
+    use crate::disk::StateWrite;
+
+    #[test]
+    fn the_row_cache_gives_up_what_a_larger_tree_keeps_in_memory() {
+        let [small, large] = [500u32, 8_000].map(|count| {
+            let dir = tempfile::tempdir().unwrap();
+            let state = Disk::open(dir.path()).unwrap().state;
+            let put = |n: u32| (n.to_be_bytes().to_vec().into(), Some(vec![0; 4_096].into()));
+            let (keys, records) = (Arc::new((0..count).map(put).collect()), Arc::default());
+            state.write(&[StateWrite { slot: 1, checkpoint: None, keys, records }]).unwrap();
+            (state.pinned_bytes(), Tuning::default().room_for_rows(&*state))
+        });
+        assert!(large.0 > small.0 + 2_000, "{small:?}, then {large:?}");
+        assert_eq!(large.0 + large.1, small.0 + small.1);
     }
 }

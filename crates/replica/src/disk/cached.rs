@@ -21,6 +21,8 @@ use super::Miss;
 
 /// Far more descriptors than a tree has tables, since one that was evicted would be opened for real.
 const DESCRIPTORS: usize = 1 << 40;
+/// An open table's path, key range and other figures.
+const OPEN_TABLE_BYTES: usize = 1 << 10;
 
 /// Opens tables for reading from the cache alone.
 pub(super) struct Opener {
@@ -37,6 +39,8 @@ pub(super) struct CachedTables {
     runs: Vec<Vec<Arc<CachedTable>>>,
     /// Unless every table could be opened, every read misses.
     is_whole: bool,
+    /// What the open tables hold outside the cache. It grows with the tree.
+    pub pinned_bytes: usize,
 }
 
 struct CachedTable {
@@ -63,8 +67,9 @@ impl Opener {
             Some(&known) => Some(known.clone()),
             None => self.open_table(table).map(Arc::new),
         };
+        let pinned_bytes = runs.iter().flatten().map(pinned_bytes).sum();
         let runs: Option<_> = runs.iter().map(|run| run.iter().map(open).collect()).collect();
-        CachedTables { is_whole: runs.is_some(), runs: runs.unwrap_or_default() }
+        CachedTables { is_whole: runs.is_some(), runs: runs.unwrap_or_default(), pinned_bytes }
     }
 
     fn open_table(self: &Arc<Self>, table: &Table) -> Option<CachedTable> {
@@ -131,6 +136,12 @@ impl CachedTables {
     fn runs(&self) -> Result<&[Vec<Arc<CachedTable>>], Miss> {
         self.is_whole.then_some(&self.runs[..]).ok_or(Miss)
     }
+}
+
+/// A table is open twice, each time with the top levels of its index and its filter.
+fn pinned_bytes(table: &Table) -> usize {
+    let filter_bytes = table.regions.filter_tli.map_or(0, |it| it.size() as usize);
+    2 * (OPEN_TABLE_BYTES + table.pinned_block_index_size() + filter_bytes)
 }
 
 /// A run's tables from the first that may hold `key`.

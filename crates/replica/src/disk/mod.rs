@@ -234,6 +234,10 @@ pub(crate) trait StateStore: Send + Sync {
         positions: Range<u64>,
         visit: &mut dyn FnMut(u64, Bytes) -> bool,
     ) -> Result<(), DiskError>;
+    /// The memory that it holds outside its cache, which grows with its data. It reads no disk.
+    fn pinned_bytes(&self) -> usize {
+        0
+    }
     /// What it can read without the disk.
     fn cache(&self) -> &dyn StateCache;
     /// It reads no disk itself.

@@ -299,6 +299,10 @@ impl StateStore for State {
             .records(log, positions, visit)
     }
 
+    fn pinned_bytes(&self) -> usize {
+        self.tree.version().cached.pinned_bytes
+    }
+
     fn cache(&self) -> &dyn super::StateCache {
         self
     }

@@ -406,22 +406,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "memory outside the cache grows with the data")]
-    fn known_issue_a_tree_keeps_no_more_in_memory_for_more_data() {
-        let [small, large] = [500u32, 4_000].map(|keys| {
-            let dir = tempfile::tempdir().unwrap();
-            let tree = Tree::open(dir.path(), 1 << 20).unwrap();
-            let put = |n: u32| (n.to_be_bytes().to_vec(), Change::Put(vec![0; 4_096].into()));
-            tree.write((0..keys).map(put).collect()).unwrap();
-            tree.tree.pinned_block_index_size()
-        });
-        assert!(
-            large <= 2 * small,
-            "memory outside the cache grows with the data: {small} B, then {large} B"
-        );
-    }
-
-    #[test]
     fn a_sweep_reads_one_version_whole_and_caches_nothing() {
         let (dir, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
         let tree = Tree::open(dir.path(), 64 << 20).unwrap();

@@ -315,8 +315,9 @@ impl<M: Machine> RaftHost<M> {
     fn share_row_cache(&mut self, cx: &Context<M>) {
         let shares = |group: &Group<M>| if group.is_leader() { 6 } else { 1 };
         let all: usize = self.groups.values().map(|group| shares(group)).sum();
+        let room_bytes = cx.control.config.tuning.room_for_rows(&*cx.shared.disk.state);
         for group in self.groups.values_mut() {
-            group.kv.keep_rows(cx.control.config.tuning.row_cache_bytes / all * shares(group));
+            group.kv.keep_rows(room_bytes / all * shares(group));
         }
     }
 
