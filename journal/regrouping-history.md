@@ -56,5 +56,5 @@ A node that was given up used to come back to other shards than those on its dis
 Also left as they were: a damaged table, which [is now salvaged](salvaging-the-tree.md). Erasing a replica frees its keys only as compaction reaches them. The choice of compactions is still
 quadratic, though on a twentieth of the index. A node that returns only after it was replaced is sent little, but the copies that replaced it were made all the same.
 
-`known_issue_a_tree_keeps_no_more_in_memory_for_more_data` shows the memory that grows with the data, by the bytes of the tables' top-level indexes. The slow choice of a compaction has no such test.
+The memory that grows with the data is the tables' top-level indexes, which [now come out of the row cache's share](memory-budget.md). The slow choice of a compaction has no such test.
 It happens inside `lsm-tree`, which does not count its steps, so only a clock and thousands of tables would show it.

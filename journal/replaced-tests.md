@@ -478,3 +478,8 @@ A model that wrote none of these changes read them.
 | `…_one_last_time` | As strict for the new rule. It demands exactly one alert, and keeps the minute of silence after a later message. The message that was waiting must still wake no one. |
 | The unit test in the server's `pace.rs` | It is no fault test, and the behaviour changed on purpose. Its one exact case became three, on both sides of the new threshold. The old input, 900 entries a second on a busy thread, now gets a beat. |
 | "a sign-up's shares are shown until they are saved" | As strict. The answer is still never handed to the page, which is the premise, and no assertion changed. |
+
+## Memory that grows with the data
+
+`known_issue_a_tree_keeps_no_more_in_memory_for_more_data` was expected to fail. That memory still grows, but [the row cache now makes way for it](memory-budget.md).
+`the_row_cache_gives_up_what_a_larger_tree_keeps_in_memory` checks that their sum is the same at two sizes.
