@@ -182,6 +182,20 @@ pub(crate) struct Beat {
     /// The shards whose replicas on the sender are damaged, and kept for their votes, in order.
     #[n(21)]
     pub limping: Vec<ShardId>,
+    /// The copies that the sender has begun. It finishes them even if another node comes to lead.
+    #[cbor(n(22), default)]
+    pub copying: Vec<Copying>,
+}
+
+/// A copy of a shard as it was at this `index`, on its way `to` a replica.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Copying {
+    #[n(0)]
+    pub shard: ShardId,
+    #[n(1)]
+    pub to: ReplicaId,
+    #[n(2)]
+    pub index: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -10,6 +10,7 @@ mod peers;
 mod reach;
 mod verdicts;
 mod version;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

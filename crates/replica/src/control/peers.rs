@@ -148,32 +148,6 @@ impl NodeControl {
         }
     }
 
-    /// Gives up another zone whose nodes have all been quiet for half of their limits. One node may
-    /// only be pausing, or its link resending a packet, but several don't do that at once.
-    pub(super) fn judge_zones(&mut self) {
-        let Some((_, map)) = &self.cluster else { return };
-        let zone = |node: &NodeId| map.nodes.get(node).map(|it| &it.info.zone);
-        let is_beside = |a: &NodeId, b: &NodeId| {
-            zone(a).zip(zone(b)).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b))
-        };
-        // An idle link may skip a heartbeat.
-        let least_ms = 3 * self.config.tuning.heartbeat_ms;
-        let heard = self.links.peers.iter().filter_map(|(node, peer)| {
-            let quiet_ms = (peer.limit_ms.max(self.silence_ms()) / 2).max(least_ms);
-            Some((*node, self.now_ms >= peer.heard_ms? + quiet_ms))
-        });
-        let is_lost = |&(node, is_quiet): &(NodeId, bool)| {
-            let mut beside = heard.clone().filter(|(other, _)| is_beside(&node, other));
-            is_quiet
-                && !is_beside(&node, &self.me())
-                && beside.clone().count() > 1
-                && beside.all(|(_, is_quiet)| is_quiet)
-        };
-        for (node, _) in Vec::from_iter(heard.clone().filter(is_lost)) {
-            self.links.entry(node, self.now_ms).give_up();
-        }
-    }
-
     pub(super) fn judge_peers(&mut self, cx: &mut Context<impl Machine>) {
         let (now_ms, silence_ms) = (self.now_ms, self.config.tuning.silence_ms);
         let (own_ms, mut turned) = (self.silence_ms(), Vec::new());

@@ -1,6 +1,7 @@
 //! Feeds the measurements of speed, and acts on their verdicts.
 
 use super::{Context, NodeControl};
+use crate::links::Peer;
 use crate::{Event, Liveness, Machine, NodeId, NodeState, Slow};
 
 impl NodeControl {
@@ -27,12 +28,25 @@ impl NodeControl {
             (cx.shared.news, cx.shared.must_review) = (true, true);
         }
         if is_over {
+            let behind = Vec::from_iter(self.peers_behind());
+            self.speeds.find_lags(|node| behind.contains(&node));
             self.speeds.close_window(zone);
             if self.beat.suspects != self.speeds.votes() {
                 (cx.shared.news, cx.shared.must_review) = (true, true);
             }
             self.note_caught_up();
         }
+    }
+
+    /// The peers whose replicas are behind, but not for a return or a fault that they report themselves.
+    fn peers_behind(&self) -> impl Iterator<Item = NodeId> {
+        self.links.peers.keys().copied().filter(|node| {
+            self.links.up(*node).is_some_and(|Peer { beat, has_caught_up, .. }| {
+                let is_failing = beat.disk_full || beat.disk_hung || !beat.limping.is_empty();
+                let is_excused = is_failing || beat.stopping || beat.is_only_cut || !has_caught_up;
+                !is_excused && (beat.unfit || self.is_called_behind(*node))
+            })
+        })
     }
 
     pub fn count_votes(&mut self, cx: &mut Context<impl Machine>) {

@@ -188,8 +188,13 @@ impl State {
         let synced = folder.ancestors().take(2).try_for_each(sync_folder);
         synced.map_err(|error| DiskError::from(error).in_write())?;
         // A copy brings whatever keys its slot lacks, so that has no gap.
-        Ok(self.tree.version().sweep(&key(from, KEY, &[]), &key(from, GAP, &[])))
+        let version = self.tree.version().narrow(&all_of(from));
+        Ok(version.sweep(&key(from, KEY, &[]), &key(from, GAP, &[])))
     }
+}
+
+fn all_of(slot: Slot) -> Keys {
+    (Bound::Included(key(slot, 0, &[])), Bound::Excluded(key(slot, u8::MAX, &[])))
 }
 
 /// A slot's keys from `from` on that start with `prefix`.
@@ -308,7 +313,8 @@ impl StateStore for State {
     }
 
     fn snapshot(&self, slot: Slot) -> Box<dyn Snapshot> {
-        Box::new(self.flushed(slot))
+        let flushed = self.flushed(slot);
+        Box::new(Flushed { version: flushed.version.narrow(&all_of(slot)), ..flushed })
     }
 
     fn repair(&self, slot: Slot, log: u64, records: &[(u64, Bytes)]) -> Result<bool, DiskError> {

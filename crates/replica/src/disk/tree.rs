@@ -3,6 +3,8 @@
 //! The host's own recent writes are the memtable and its log is the journal, so a flush arrives
 //! sorted and becomes a table directly. Compaction runs only when asked, and returns its errors.
 
+mod narrow;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Bound;
@@ -29,6 +31,9 @@ use super::{DiskError, Pairs, read_twice, strays};
 
 const OPEN_FILES: usize = 256;
 const TABLE_BYTES: u64 = 16 << 20;
+/// Tables grow so that a tree has about this many at most. Choosing a compaction blocks flushes, and takes
+/// time by the square of their number. See `journal/faults-at-full-size.md`.
+const MOST_TABLES: u64 = 2_048;
 /// Compaction starts at the first number of fresh tables, and writers help at the second.
 const FRESH_TABLES: (u8, usize) = (6, 24);
 /// Past this many, writers wait for compaction. `lsm-tree` stores their number in one byte, and can't
@@ -251,7 +256,7 @@ impl Tree {
         let _turn = self.compacting.lock().unwrap_or_else(PoisonError::into_inner);
         let before = self.tree.current_version().id();
         let strategy = Leveled::default()
-            .with_table_target_size(TABLE_BYTES)
+            .with_table_target_size(TABLE_BYTES.max(self.tree.disk_space() / MOST_TABLES))
             .with_l0_threshold(FRESH_TABLES.0);
         let strategy = Arc::new(strategy);
         read_twice(|| self.in_turn(|| Ok(self.tree.compact(strategy.clone(), SeqNo::MAX)?)))?;

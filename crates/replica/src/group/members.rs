@@ -202,6 +202,11 @@ impl<M: Machine> Group<M> {
             && self.raft.raft.prs().iter().any(needs_copy)
     }
 
+    /// Whether its log goes on from `index`.
+    pub(crate) fn can_feed_after(&self, index: u64) -> bool {
+        (self.record.trimmed.index..=self.last().index).contains(&index)
+    }
+
     /// A member now has the state up to `index`.
     pub(crate) fn copied(&mut self, id: ReplicaId, index: u64) {
         self.missing.remove(&id);

@@ -242,6 +242,13 @@ impl<M: Machine> Host<M> {
         self.control.slow_nodes()
     }
 
+    /// Whether this node is demoted since its replicas fell behind, and they still are.
+    pub fn is_lagging(&self) -> bool {
+        let me = self.control.me();
+        self.slow_nodes().any(|slow| (slow.node, slow.cause) == (me, crate::Cause::Lag))
+            && (self.control.beat.unfit || self.control.is_called_behind(me))
+    }
+
     /// How many times as long as usual it now waits for a silent peer, since its own rounds come late.
     pub fn patience(&self) -> u64 {
         self.control.patience()

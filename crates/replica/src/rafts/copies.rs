@@ -5,6 +5,9 @@
 //! broken off is simply offered again, since the receiver keeps what it has. If the offer is of the
 //! same state, the receiver need not even compare that again.
 //!
+//! Another sender has another state, so all would be compared again. A sender therefore finishes a copy
+//! although it no longer leads, and the new leader waits for that.
+//!
 //! A sender that meets damage sends what comes before it. If its fellows are damaged too, the shard
 //! holds still, and each sender goes on from where the last one stopped.
 //!
@@ -17,12 +20,13 @@ use rand::RngExt;
 use super::RaftHost;
 use crate::context::Context;
 use crate::control::NodeControl;
-use crate::frame::{Chunk, ChunkAnswer, ChunkBody, Item};
+use crate::frame::{Chunk, ChunkAnswer, ChunkBody, Copying, Item};
+use crate::group::Group;
 use crate::job::Work;
 use crate::kv::Pinned;
 use crate::stored::{Checkpoint, ReplicaId, node_of};
 use crate::transfer::{CHUNK_BYTES, Part, Summary};
-use crate::{DiskError, Machine, NodeId, ShardId};
+use crate::{DiskError, Machine, NodeId, ShardId, Slow};
 
 const MAX_SENDING: usize = 4;
 /// The most of a part that goes in one frame.
@@ -35,6 +39,8 @@ pub(super) struct Copies {
     sending: BTreeMap<u64, Sending>,
     /// For each shard, the state that a copy has been made of lately.
     resumable: BTreeMap<ShardId, Resumable>,
+    /// Former leaders' copies that this node waits for.
+    awaited: BTreeMap<ShardId, Copying>,
     /// What may still be sent under the rate limit.
     allowance_bytes: i64,
     pub sent_bytes: u64,
@@ -64,7 +70,34 @@ struct Sending {
     active_ms: u64,
 }
 
+impl Sending {
+    /// What a replica has applied stays true under later leaders, unless an operator gives it up.
+    fn is_valid(&self, group: &Group<impl Machine>) -> bool {
+        let stays = |(it, _): &(Checkpoint, _)| !it.at.may_be_given_up_by(group.term());
+        group.applied.members.all().any(|id| id == self.to)
+            && (self.is_leaders(group)
+                || self.state.as_ref().is_some_and(stays)
+                    && !group.limping
+                    && group.doubt.is_cleared())
+    }
+
+    fn is_leaders(&self, group: &Group<impl Machine>) -> bool {
+        group.is_leader() && group.term() == self.term
+    }
+}
+
+fn others_copies(control: &NodeControl) -> impl Iterator<Item = Copying> {
+    let up = control.links.peers.keys().filter_map(|node| control.links.up(*node));
+    up.flat_map(|peer| peer.beat.copying.iter().copied())
+}
+
 impl Copies {
+    pub(super) fn under_way(&self) -> impl Iterator<Item = Copying> {
+        self.sending.values().filter_map(|Sending { shard, to, state, .. }| {
+            Some(Copying { shard: *shard, to: *to, index: state.as_ref()?.0.at.index })
+        })
+    }
+
     pub(super) fn is_active(&self) -> bool {
         !self.sending.is_empty()
     }
@@ -75,23 +108,27 @@ impl Copies {
 
     /// Whether a copy will need the shard's log from where it began.
     pub(super) fn needs_log(&self, shard: ShardId) -> bool {
-        self.is_sending(shard) || self.resumable.contains_key(&shard)
+        self.is_sending(shard)
+            || self.resumable.contains_key(&shard)
+            || self.awaited.contains_key(&shard)
     }
 }
 
 impl<M: Machine> RaftHost<M> {
     pub fn tick_copies(&mut self, cx: &mut Context<M>) {
         let mut sending = std::mem::take(&mut self.copies.sending);
+        // Over a delayed link, finishing would take longer than starting again.
+        let is_delayed = |it: Slow| it.node == cx.control.me() && it.is_far_behind();
+        let is_fit = !cx.control.unfit && !cx.control.slow_nodes().any(is_delayed);
         sending.retain(|_, copy| {
-            let is_leading = self.groups.get(&copy.shard).is_some_and(|group| {
-                group.is_leader()
-                    && group.term() == copy.term
-                    && group.applied.members.all().any(|id| id == copy.to)
-            });
-            is_leading && self.is_copy_alive(cx.control, node_of(copy.to), copy.active_ms)
+            let group = self.groups.get(&copy.shard);
+            group.is_some_and(|group| copy.is_valid(group) && (is_fit || copy.is_leaders(group)))
+                && self.is_copy_alive(cx.control, node_of(copy.to), copy.active_ms)
         });
+        self.end_waits(cx);
         let copies = &mut self.copies;
         copies.sending = sending;
+        cx.shared.news |= copies.under_way().ne(cx.control.beat.copying.iter().copied());
         copies.resumable.retain(|shard, it| {
             let leader = self.groups.get(shard).filter(|group| group.is_leader());
             cx.now_ms < it.until_ms && leader.is_some_and(|group| group.term() == it.term)
@@ -107,6 +144,13 @@ impl<M: Machine> RaftHost<M> {
                 && !copies.is_sending(shard)
                 && group.kv.damage().is_none()
             {
+                let will_do = |it: &Copying| {
+                    (it.shard, it.to) == (shard, to) && group.can_feed_after(it.index)
+                };
+                if let Some(begun) = others_copies(cx.control).find(will_do) {
+                    copies.awaited.insert(shard, begun);
+                    continue;
+                }
                 let (copy, term, active_ms) = (cx.shared.rng.random(), group.term(), cx.now_ms);
                 let earlier =
                     copies.resumable.get(&shard).filter(|it| it.to == to && !group.limping);
@@ -119,6 +163,18 @@ impl<M: Machine> RaftHost<M> {
                 let offer = Chunk { shard, to, copy, body };
                 cx.send(node_of(to), &Item::Chunk(Box::new(offer)));
             }
+        }
+    }
+
+    /// Tries the log on the receivers of former leaders' copies. If one of those failed, that shows it.
+    fn end_waits(&mut self, cx: &mut Context<M>) {
+        let has_ended = |_: &_, it: &mut _| others_copies(cx.control).all(|other| other != *it);
+        for (shard, copy) in Vec::from_iter(self.copies.awaited.extract_if(.., has_ended)) {
+            self.with_group(cx, shard, |group, _| {
+                if group.is_leader() && group.can_feed_after(copy.index) {
+                    group.copied(copy.to, copy.index);
+                }
+            });
         }
     }
 
@@ -199,7 +255,7 @@ impl<M: Machine> RaftHost<M> {
     ) {
         let Some(mut sending) = self.copies.sending.remove(&copy) else { return };
         let group = self.groups.get_mut(&sending.shard);
-        let Some(group) = group.filter(|group| group.term() == sending.term) else { return };
+        let Some(group) = group.filter(|group| sending.is_valid(group)) else { return };
         match (answer, &sending.state) {
             // The receiver may have left out what it has of the state that was offered.
             (_, None) if sending.offered.is_some_and(|it| it != group.applied.commands) => {}

@@ -103,6 +103,7 @@ impl<M: Machine> RaftHost<M> {
             degraded: self.knows_of_degraded(control),
             behind: self.laggards(),
             unfit: self.is_behind(),
+            copying: self.copies.under_way().collect(),
             claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
             waiting: waiting.map(|(shard, _)| *shard).collect(),
             lacking: self.lacking(control).collect(),

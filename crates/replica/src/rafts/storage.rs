@@ -32,6 +32,9 @@ const BATCH_MS: u64 = 3;
 const CHORES_PER_FLUSH: usize = 4;
 /// Room for one step of compaction. One that runs out of space leaves its files until the next start.
 const COMPACTION_BYTES: u64 = 256 << 20;
+/// A file of the log can go only once a purge has copied forward the old entries that groups still hold.
+/// That pays if at most one group in this many holds any.
+const GROUPS_PER_HOLDER: usize = 4;
 /// A damaged replica is opened again once its shard has not served for this long.
 const LIMP_AFTER_MS: u64 = 3 * STALL_MS;
 
@@ -650,9 +653,8 @@ impl<M: Machine> RaftHost<M> {
         }
         self.storage.chores.push_back(Work::Free(writes, dropped));
         self.storage.chores_due = self.storage.chores.len().min(CHORES_PER_FLUSH);
-        // While one group holds old entries no file can go, and a purge would only copy them forward.
-        if cx.shared.log.ops.len() > queued && !self.groups.values().any(|group| group.holds_log())
-        {
+        let holders = self.groups.values().filter(|group| group.holds_log()).count();
+        if cx.shared.log.ops.len() > queued && holders * GROUPS_PER_HOLDER <= self.groups.len() {
             self.storage.deferred.push_back((cx.shared.log.next_write, Work::Purge));
         }
         Ok(())

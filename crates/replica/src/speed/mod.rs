@@ -78,6 +78,9 @@ pub enum Cause {
     /// Its process, which keeps being stopped or starved.
     #[n(2)]
     Pauses,
+    /// Its replicas, which it is too busy to keep up to date.
+    #[n(3)]
+    Lag,
 }
 
 impl fmt::Display for Slow {
@@ -86,6 +89,7 @@ impl fmt::Display for Slow {
             Cause::Disk => "its disk is slow: a write",
             Cause::Link => "its network is slow or loses packets: a round trip",
             Cause::Pauses => "its process keeps pausing: a round trip",
+            Cause::Lag => "its replicas fall behind: a spell of that",
         };
         write!(f, "{what} took {} ms", self.took_ms)?;
         if self.is_recovering { f.write_str("; it looks well again") } else { Ok(()) }
@@ -228,6 +232,16 @@ impl Speeds {
             is_news |= self.peers.entry(node).or_default().suspicion.note_delay(node, took_ms);
         }
         is_news
+    }
+
+    /// Being busy excuses a peer's late answers, but not replicas that fall behind where others keep up.
+    pub(crate) fn find_lags(&mut self, is_behind: impl Fn(NodeId) -> bool) {
+        let behind = Vec::from_iter(self.peers.keys().copied().filter(|node| is_behind(*node)));
+        let is_rare = behind.len() <= (self.peers.len() / 4).max(1);
+        for (node, peer) in &mut self.peers {
+            let is_lagging = is_rare && peer.busy_windows != 0 && behind.contains(node);
+            peer.suspicion.note_lag(is_lagging, self.now_ms);
+        }
     }
 
     /// Compares each peer's window with the others'. `zone` gives a node's zone.

@@ -25,6 +25,8 @@ const OUTLIER_TIMES: u32 = 4;
 const PRESENT_WINDOWS: u32 = 12;
 /// A suspicion this old has outlived what one short spell or one lost packet leaves behind.
 const LASTING_MS: u64 = 7_000;
+/// A busy node may fall behind for this long, as in a burst.
+const LAG_MS: u64 = 15_000;
 /// What is let pass above the usual figure, once that is multiplied.
 const DELAY_MS: u64 = 3;
 const STALL_MS: u64 = 8;
@@ -94,6 +96,9 @@ pub(super) struct Suspicion {
     pub disk: History,
     /// The windows in which the peer says that it was paused.
     pub pauses: History,
+    /// The windows in which its replicas had long been behind, and since when they are.
+    lag: History,
+    lags_since_ms: Option<u64>,
     /// The windows in which most of its links stalled, or most of this node's.
     pub wide_stalls: u64,
     /// Whether its link has proved to be delayed in the window under way.
@@ -129,12 +134,17 @@ impl Suspicion {
     /// Suspects a delayed peer without waiting for the window's end. Says whether that is news.
     pub(super) fn note_delay(&mut self, node: NodeId, took_ms: u64) -> bool {
         self.is_delayed = true;
-        let is_news = self.vote.is_none_or(|it| it.cause == Cause::Disk || it.stage > Stage::Slow);
-        if is_news {
-            let (cause, stage) = (Cause::Link, Stage::Slow);
-            self.vote = Some(Vote { node, cause, took_ms, stage, is_demoted: false });
-        }
-        is_news
+        let (cause, stage) = (Cause::Link, Stage::Lasting);
+        let kept = self.vote.filter(|it| it.cause != Cause::Disk && it.stage <= Stage::Slow);
+        let fresh = Vote { node, cause, took_ms, stage, is_demoted: false };
+        let vote = Vote { stage, ..kept.unwrap_or(fresh) };
+        self.vote.replace(vote) != Some(vote)
+    }
+
+    /// Takes whether the peer is, unlike most, too busy for its replicas to keep up.
+    pub(super) fn note_lag(&mut self, is_lagging: bool, now_ms: u64) {
+        self.lags_since_ms = is_lagging.then(|| self.lags_since_ms.unwrap_or(now_ms));
+        self.lag.push(self.lags_since_ms.map(|it| now_ms - it).filter(|ms| *ms >= LAG_MS));
     }
 
     /// Takes the longest round trip of this window on the usual link of either node.
@@ -171,14 +181,15 @@ impl Suspicion {
         [usual_link, usual_disk]: [u32; 2],
     ) {
         let is_held = self.is_held(now_ms);
-        let is_late_link = std::mem::take(&mut self.is_delayed)
+        let is_delayed = std::mem::take(&mut self.is_delayed);
+        let is_late_link = is_delayed
             || self.link.is_suspect(usual_link)
             || is_loss_rare && self.has_lost_packets() && self.link.stands_out(usual_link);
         let found = match (is_late_link, self.disk.is_suspect(usual_disk)) {
             (true, _) if self.pauses.windows & 0xff != 0 => Some((Cause::Pauses, &self.link)),
             (true, _) => Some((Cause::Link, &self.link)),
             (false, true) => Some((Cause::Disk, &self.disk)),
-            (false, false) => None,
+            (false, false) => (self.lag.windows & 1 == 1).then_some((Cause::Lag, &self.lag)),
         };
         let Some((cause, history)) = found else {
             let held = self.vote.filter(|_| is_held);
@@ -189,7 +200,7 @@ impl Suspicion {
             return self.vote = held.map(|vote| Vote { stage, ..vote });
         };
         let is_lasting = now_ms >= *self.suspect_since_ms.get_or_insert(now_ms) + LASTING_MS;
-        let stage = if is_lasting { Stage::Lasting } else { Stage::Slow };
+        let stage = if is_lasting || is_delayed { Stage::Lasting } else { Stage::Slow };
         // Each change of a vote costs a heartbeat to every node, so its figure stays as first found.
         let is_late = history.windows & 1 == 1;
         let kept = self.vote.filter(|vote| vote.cause == cause || !is_late);

@@ -490,3 +490,44 @@ fn a_disk_that_was_hung_and_is_slow_is_no_reason_to_give_up_a_replica() {
         world.host(1).status().repairs > 0
     });
 }
+
+#[test]
+fn a_copy_is_finished_by_its_sender_although_another_node_has_come_to_lead() {
+    let mut world = World::new(1, 3, 1, 3);
+    world.config.tuning.copy_bytes_per_s = 1 << 20;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    let (sender, away) = (world.host(1).leader(0).unwrap(), a_follower(&mut world));
+    let heir = 6 - sender - away;
+    world.config.tuning.replace_after_ms = 600_000;
+    world.kill(away);
+    write(&mut world, 15_000_000);
+    world.start(away);
+    world.run_until(10_000, |world| copied(world) > 3_000_000);
+    (world.command_bytes, world.load, world.node(sender).drag.disk_ms) = (8, 0.01, 100);
+    world.run_until(5_000, |world| world.host(heir).leader(0) == Some(heir));
+    assert!(copied(&mut world) < 10_000_000, "the copy ended too soon to show anything");
+    world.node(sender).drag.disk_ms = 0;
+    let length = world.checker.length(0);
+    world.run_until(30_000, |world| world.host(away).applied(0) >= Some(length));
+    assert_eq!(world.host(heir).status().copied_bytes, 0);
+    world.compare_states();
+}
+
+#[test]
+fn one_shards_old_entries_keep_none_of_the_others_on_the_disk() {
+    let root = TempDir::new().unwrap();
+    let mut world = World::new(1, 1, 16, 1);
+    (world.config.tuning.retain_log_bytes, world.config.tuning.flush_every_ms) = (1 << 30, 100);
+    world.config.tuning.write_gap_ms = 20;
+    real_disk::start(&mut world, &root, 1);
+    world.settle();
+    world.host(1).keep_logs(|shard| (shard == 0).then_some(0));
+    (world.command_bytes, world.load) = (8_000, 0.9);
+    world.run_until(60_000, |world| world.checker.length(0) > 1_000);
+    let log_bytes = world.host(1).status().log_bytes;
+    assert!((8_000_000..60_000_000).contains(&log_bytes), "{log_bytes} of 128 MB are kept");
+    world.kill(1);
+    real_disk::start(&mut world, &root, 1);
+    world.settle();
+}

@@ -338,3 +338,67 @@ fn pauses_that_all_nodes_have_demote_no_one() {
     }
     none_is_demoted(&mut world, 60_000, |_| {});
 }
+
+#[test]
+fn a_delayed_link_takes_the_place_of_a_node_whose_spell_is_over_at_once() {
+    let mut world = World::serving(15, 9, 27, 3);
+    world.load = 1.0;
+    spells(&mut world, [1, 2]);
+    world.run(4_000);
+    assert_eq!(slow(&mut world, 5).len(), 2);
+    world.node(9).drag = DELAY;
+    world.run_until(1_500, |world| leads(world, 9) == 0);
+}
+
+/// Five nodes whose every read misses, of which these are saturated and have slow reads.
+fn saturated(nodes: impl IntoIterator<Item = NodeId>) -> World {
+    let mut world = World::new(18, 5, 5, 3);
+    world.miss_rate = 1.0;
+    world.config.tuning.retain_log_bytes = 1 << 30;
+    (1..=5).for_each(|id| world.start(id));
+    world.run(4_000);
+    for id in nodes {
+        world.host(id).set_busy(true);
+        world.node(id).drag.stutter_ms = Some((59, 60));
+    }
+    world
+}
+
+#[test]
+fn a_busy_node_whose_replicas_alone_fall_behind_is_demoted_and_not_ready() {
+    let mut world = saturated([1]);
+    none_is_demoted(&mut world, 10_000, |_| {});
+    world.run_until(20_000, |world| slow(world, 2) == [(1, Cause::Lag)]);
+    world.run_until(3_000, |world| leads(world, 1) == 0 && world.host(1).is_lagging());
+    world.node(1).drag = NONE;
+    world.run_until(30_000, |world| !world.host(1).is_lagging());
+    world.run_until(40_000, |world| slow(world, 2).is_empty());
+}
+
+#[test]
+fn nodes_that_all_fall_behind_keep_their_work() {
+    none_is_demoted(&mut saturated(1..=5), 40_000, |_| {});
+}
+
+#[test]
+fn a_starved_node_on_each_side_of_a_cut_does_not_delay_a_zones_failover() {
+    for seed in 0..3 {
+        let mut world = World::new(seed, 12, 36, 3);
+        world.set_zones(3, 0, 0);
+        (1..=12).for_each(|id| world.start(id));
+        world.settle();
+        for id in [1, 3] {
+            world.host(id).set_busy(true);
+            world.node(id).drag.stutter_ms = Some((100, 150));
+        }
+        world.run(10_000);
+        [1, 3].into_iter().for_each(|id| world.node(id).drag = NONE);
+        let pairs = (1..=12).flat_map(|a| (1..=12).map(move |b| (a, b)));
+        world.cuts.extend(pairs.filter(|(a, b)| (a % 3 == 0) != (b % 3 == 0)));
+        let is_led = |world: &mut World, shard| {
+            [1, 2].iter().all(|at| world.host(*at).leader(shard).is_some_and(|id| id % 3 != 0))
+        };
+        let took_ms = world.run_until(10_000, |world| (0..36).all(|shard| is_led(world, shard)));
+        assert!(took_ms < 300, "seed {seed}: {took_ms} ms");
+    }
+}

@@ -170,6 +170,9 @@ pub(super) async fn unready(shared: &Shared) -> Result<Vec<String>> {
             _ if node.host().is_disk_hung() => {
                 Some("a write to its disk is overdue; check the disk".into())
             }
+            _ if node.host().is_lagging() => {
+                Some("it is too busy for its replicas to keep up; give it more CPU".into())
+            }
             _ => (2 * leaderless >= shards)
                 .then(|| format!("{leaderless} of {shards} shards have no majority in reach")),
         }

@@ -108,6 +108,7 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("slow_disk", "Whether this node is demoted for its disk.", is_slow(Cause::Disk).into()),
         ("slow_link", "Whether this node is demoted for its network.", is_slow(Cause::Link).into()),
         ("slow_process", "Whether this node is demoted for its pauses.", is_slow(Cause::Pauses).into()),
+        ("slow_replicas", "Whether this node is demoted since its replicas fall behind.", is_slow(Cause::Lag).into()),
         ("slow_nodes", "Nodes of the cluster that are demoted.", status.slow.len() as u64),
         ("backup_followed", "Whether a backup follows this cluster, or once did.", report.backup.is_some().into()),
         ("backup_age_seconds", "How much a restore from that backup would lose.", report.backup.map_or(0, |lag| lag.age_ms.map_or(report.uptime_s, |ms| ms / 1000))),
