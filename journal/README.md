@@ -48,6 +48,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Keeping the page to its own user](page-access.md)
 - [A device in a browser](device-in-a-browser.md)
 - [Waking a sleeping phone](wake-ups.md)
+- [Receipts and typing](receipts-and-typing.md)
 - [Mentions](mentions.md)
 - [Each conversation owns its state, and a scheduler gives turns](one-conversation.md)
 - [Where an unsent message waits](unsent-messages.md)

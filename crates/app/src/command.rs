@@ -159,6 +159,33 @@ pub enum Command {
         /// @name, or a group's name or id
         chat: String,
     },
+    /// Show how far the others have received and read a conversation, and who is typing
+    Receipts {
+        /// @name, or a group's name or id
+        chat: String,
+        /// Keep running, and show each change
+        #[arg(long)]
+        #[serde(default)]
+        follow: bool,
+    },
+    /// Tell a conversation that you are typing. That lasts 15 seconds, or until you send
+    Typing {
+        /// @name, or a group's name or id
+        chat: String,
+        /// Tell it that you have stopped
+        #[arg(long)]
+        #[serde(default)]
+        stop: bool,
+    },
+    /// Show or set whether your account sends and sees receipts and typing
+    Privacy {
+        /// Delivery and read receipts
+        #[arg(long)]
+        receipts: Option<crate::Switch>,
+        /// Word that someone is typing
+        #[arg(long)]
+        typing: Option<crate::Switch>,
+    },
     /// Have this device woken through a push service, such as a UnifiedPush distributor's
     #[command(
         subcommand,
@@ -659,6 +686,9 @@ impl Command {
                 | Self::Export { .. }
                 | Self::Read { .. }
                 | Self::Wakeups(_)
+                | Self::Receipts { .. }
+                | Self::Typing { .. }
+                | Self::Privacy { .. }
                 | Self::Mute { .. }
                 | Self::Unmute { .. }
                 | Self::Pin { .. }
@@ -688,7 +718,7 @@ impl Command {
 
     /// Whether it goes on until its [`Out`](crate::Out) is stopped.
     pub fn runs_until_stopped(&self) -> bool {
-        matches!(self, Self::Watch(_) | Self::Follow)
+        matches!(self, Self::Watch(_) | Self::Follow | Self::Receipts { follow: true, .. })
     }
 
     /// Whether it takes messages that no later command would show, so that it should be stopped

@@ -62,6 +62,8 @@ mod search;
 mod sending;
 mod short_id;
 mod shown;
+mod signal_types;
+mod signals;
 mod spool;
 mod stances;
 mod storing;
@@ -103,6 +105,7 @@ pub use crate::protection::{Protection, passphrase_key};
 pub use crate::queued::Queued;
 pub use crate::sending::Input;
 use crate::short_id::by_part;
+pub use crate::signal_types::{MemberReceipt, Receipts, Switch};
 pub use command::Draft;
 pub use line::{Mentioned, Notification};
 
@@ -220,6 +223,9 @@ impl App {
             Command::Unpin { chat } => self.set_flag(&chat, Flag::Pinned, false, out).await,
             Command::Archive { chat } => self.set_flag(&chat, Flag::Archived, true, out).await,
             Command::Unarchive { chat } => self.set_flag(&chat, Flag::Archived, false, out).await,
+            Command::Receipts { chat, follow } => self.show_receipts(&chat, follow, out).await,
+            Command::Typing { chat, stop } => self.tell_typing(&chat, !stop, out).await,
+            Command::Privacy { receipts, typing } => self.privacy(receipts, typing, out).await,
             Command::Wakeups(command) => self.manage_wakeups(command, out).await,
             Command::Accept { chat } => self.accept(&chat, out).await,
             Command::Group(command) => {

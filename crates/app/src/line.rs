@@ -45,6 +45,11 @@ pub enum Line {
         key: String,
     },
     Notification(crate::Notification),
+    Receipts(crate::Receipts),
+    Privacy {
+        receipts: crate::Switch,
+        typing: crate::Switch,
+    },
     Linking {
         device: DeviceId,
         code: String,
@@ -178,6 +183,7 @@ pub enum Event {
         chats: String,
         account: String,
         vault: String,
+        signals: String,
         current: bool,
         /// Whether it has caught up, but for what is held.
         caught_up: bool,

@@ -37,8 +37,9 @@ impl App {
         let info = self.chat_info(chat).await?;
         let seq = info.last_seq.min(seq.unwrap_or(u64::MAX));
         let seen = self.received(info.chat, seq).await?;
-        self.keep_mark(&info, &seen).await?;
+        self.keep_mark(&info, seq, &seen).await?;
         self.save_marks().await.map_err(after_acting)?;
+        self.offer_receipts().await;
         if seen.end() < place(seq) {
             return Err(Error::NotCurrent);
         }
@@ -48,7 +49,8 @@ impl App {
     /// The page has shown a conversation up to `seq`.
     pub(crate) async fn mark_seen(&self, chat: &str, seq: u64) -> Result<Outcome, Error> {
         let info = self.chat_info(chat).await?;
-        self.keep_mark(&info, &self.received(info.chat, seq.min(info.last_seq)).await?).await?;
+        let seq = seq.min(info.last_seq);
+        self.keep_mark(&info, seq, &self.received(info.chat, seq).await?).await?;
         self.offer_marks().await.ok();
         Ok(Outcome::Done)
     }
@@ -88,10 +90,10 @@ impl App {
         let Some(newest) = printed.last() else { return Ok(()) };
         let mut seen = Seen::of(&received, newest.seq);
         passed.iter().for_each(|it| seen.stop_at(it.device, it.seq - 1));
-        self.keep_mark(&info, &seen).await?;
+        self.keep_mark(&info, newest.seq, &seen).await?;
         let in_reach = timeout(SEND_PATIENCE, self.check_settings_in_reach()).await;
         in_reach.unwrap_or(Err(Error::Unreachable))?;
-        self.save_marks().await
+        tokio::join!(self.save_marks(), self.offer_receipts()).0
     }
 
     /// Notes what `history` has printed, for [`App::mark_printed`].
@@ -124,7 +126,8 @@ impl App {
         Ok(Row::read(&self.device, ROW).await?.1)
     }
 
-    async fn keep_mark(&self, info: &ChatInfo, seen: &Seen) -> Result<(), Error> {
+    async fn keep_mark(&self, info: &ChatInfo, seq: u64, seen: &Seen) -> Result<(), Error> {
+        self.owe_read_receipt(info.chat, seq, seen).await?;
         let before = self.read_marks(info).await?.lasting();
         let mut after = before.clone();
         after.join(seen);

@@ -147,6 +147,9 @@ pub(crate) enum Flag {
     Muted,
     Pinned,
     Archived,
+    /// These two are set on the account's conversation with itself, and hold for all.
+    NoReceipts,
+    NoTyping,
 }
 
 /// Stands for a group's title, however it is typed.

@@ -16,6 +16,8 @@ pub(crate) struct Pulse {
     pub vault: u64,
     /// Differs whenever what is held back may have changed.
     pub held: u64,
+    /// Differs whenever receipts or typing may have changed.
+    pub signals: u64,
     /// Whether the device is signed in at a node.
     pub is_connected: bool,
     /// Whether the device has caught up since it connected, but for what it holds back.
@@ -30,8 +32,8 @@ pub(crate) struct Pulse {
 
 impl Pulse {
     pub(crate) fn fresh() -> Self {
-        let [chats, titles, account, vault, held] = rand::random();
-        Self { chats, titles, account, vault, held, ..Self::default() }
+        let [chats, titles, account, vault, held, signals] = rand::random();
+        Self { chats, titles, account, vault, held, signals, ..Self::default() }
     }
 
     /// Events may have been missed while the device changed hands.
@@ -47,6 +49,7 @@ impl Pulse {
                 (self.chats, self.titles) =
                     (self.chats.wrapping_add(1), self.titles.wrapping_add(1));
             }
+            Event::Chat(ChatEvent::Activity(_)) => self.signals = self.signals.wrapping_add(1),
             Event::Chat(_) => self.chats = self.chats.wrapping_add(1),
             Event::VaultWritten => self.vault = self.vault.wrapping_add(1),
             Event::Current | Event::Holding => {

@@ -49,6 +49,9 @@ impl App {
         loop {
             let synced = self.sync_patiently(out).await;
             if !matches!(synced, Ok(()) | Err(Error::Held)) || !self.give_back(out).await? {
+                if matches!(synced, Ok(()) | Err(Error::Held)) {
+                    Box::pin(self.offer_receipts()).await;
+                }
                 return synced;
             }
         }
@@ -182,7 +185,7 @@ impl App {
     }
 
     /// Syncs, unless told not to. A failure is only a warning, and the outcome says which it was.
-    async fn try_to_catch_up(&self, out: &Out) -> Result<Outcome, Error> {
+    pub(crate) async fn try_to_catch_up(&self, out: &Out) -> Result<Outcome, Error> {
         if self.syncs
             && let Err(error) = self.catch_up(out).await
         {

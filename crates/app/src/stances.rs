@@ -142,6 +142,7 @@ impl App {
             biased;
             done = work => done,
             never = telling => never,
+            never = Box::pin(self.keep_sending_receipts()) => never,
         }
     }
 

@@ -315,13 +315,22 @@ impl App {
                 loaded => loaded?,
             };
             let (chats, account) = (format!("{}.{loaded}", now.chats), now.account.to_string());
-            let vault = now.vault.to_string();
+            let (vault, signals) = (now.vault.to_string(), now.signals.to_string());
             if member && !is_suspended && held.0 != Some(now.held) {
                 held = (Some(now.held), self.held().await?.into_iter().map(Into::into).collect());
             }
             let (current, caught_up, held) = (now.current, now.caught_up, held.1.clone());
-            out.emit(Event::Changed { chats, account, vault, current, caught_up, held, member })
-                .await?;
+            out.emit(Event::Changed {
+                chats,
+                account,
+                vault,
+                signals,
+                current,
+                caught_up,
+                held,
+                member,
+            })
+            .await?;
             if member
                 && now.has_synced
                 && (now.warning != warned || synced_at != Some((now.account, now.held)))

@@ -113,6 +113,10 @@ fn zone_at(at: Timestamp) -> TimeZone {
 impl Display for Line {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Receipts(all) => all.fmt(f),
+            Self::Privacy { receipts, typing } => {
+                write!(f, "Receipts are {receipts}, and typing is {typing}.")
+            }
             Self::Shares { status: Some(_), .. } => f.write_str("The new shares are in force."),
             Self::Shares { name, shares, need, device, replace, .. } => {
                 writeln!(f, "You are @{}, on device {device:.8}.\n", Safe(name))?;

@@ -1,5 +1,6 @@
 //! What a device is asked, what it answers, and what it reports unprompted.
 
+pub(crate) mod activity;
 pub(crate) mod attachment;
 pub(crate) mod chat;
 pub(crate) mod content;

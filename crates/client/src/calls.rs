@@ -63,6 +63,10 @@ pub enum Tag {
     Moved { resets: u64 },
     /// Where is this device's latest message in that conversation? `losses` dates the question.
     LatestSend { chat: ChatId, losses: u64 },
+    /// The signals of these conversations, for a command.
+    Signals { command: crate::CommandId, chats: Vec<ChatId> },
+    /// A conversation's receipts. The number tells the question from earlier ones.
+    WatchSignals { chat: ChatId, number: u64 },
     /// Where does the account's conversation with itself end? The fields are as below.
     OwnHead { rewinds: u64, purpose: Purpose },
     /// A call about one conversation, made when its log had been rewound so often.

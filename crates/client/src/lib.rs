@@ -34,7 +34,7 @@ mod storage;
 pub use api::attachment::{Attachment, FileInfo, StoredFile};
 pub use api::chat::*;
 pub use api::*;
-pub use chat::{Preview, cipher};
+pub use chat::{Preview, cipher, statement};
 pub use config::{Config, Failover};
 pub use confirm::WithBackup;
 pub(crate) use ctx::Ctx;

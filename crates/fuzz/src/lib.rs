@@ -12,6 +12,7 @@ pub mod entries;
 pub mod facts;
 pub mod frames;
 pub mod pieces;
+pub mod signals;
 
 use lanternpost_replica::fuzzing;
 use rand::SeedableRng;
@@ -28,10 +29,11 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 9] = [
     Target { name: "attachments", check: attachments::check, seeds: attachments::seeds },
     Target { name: "frames", check: frames::check, seeds: frames::seeds },
     Target { name: "pieces", check: pieces::check, seeds: pieces::seeds },
+    Target { name: "signals", check: signals::check, seeds: signals::seeds },
     Target { name: "facts", check: facts::check, seeds: facts::seeds },
     Target { name: "entries", check: entries::check, seeds: entries::seeds },
     Target { name: "device", check: device::check, seeds: device::seeds },

@@ -66,6 +66,8 @@ pub struct Limits {
     pub summary_bytes: usize,
     /// How finely it remembers when.
     pub summary_period_ms: u64,
+    /// The bytes in which it remembers delivery and read receipts.
+    pub receipt_bytes: usize,
     /// The questions a second that a node puts to its peers at once, for returning devices. Past
     /// that, they wait to share packets with other traffic.
     pub round_questions_per_s: u32,
@@ -87,6 +89,7 @@ impl Default for Limits {
             ring_bytes: 32 << 20,
             summary_bytes: 256 << 20,
             summary_period_ms: 4_000,
+            receipt_bytes: 1 << 30,
             round_questions_per_s: 500,
         }
     }
@@ -186,6 +189,10 @@ pub struct Stats {
     pub shards_asked: u64,
     /// Shards that were not, since their summaries showed nothing.
     pub shards_passed_over: u64,
+    /// Receipts and words of typing that were passed on.
+    pub signals: u64,
+    /// Those that were not, for load or for want of a leader.
+    pub signals_shed: u64,
 }
 
 /// The present moment.

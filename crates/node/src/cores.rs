@@ -210,6 +210,9 @@ impl Core {
                 self.gateway.hear_answer(from, ticket, ended, self.now_ms)
             }
             ToCore::Delivery(at, delivery) => self.gateway(|it, cx| it.deliver(cx, at, &delivery)),
+            ToCore::Signal(reader, relayed) => {
+                self.gateway(|it, cx| it.push_signal(cx, &reader, &relayed))
+            }
             ToCore::Round(leaders) => self.gateway(|it, cx| it.round_ended(cx, &leaders)),
             ToCore::Sweep => {
                 self.progress.sweeps += 1;

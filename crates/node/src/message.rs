@@ -5,7 +5,7 @@ use lanternpost_cbor as cbor;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{Fate, Refusal, ShardId, Terms};
 use lanternpost_store::{AccountChange, Commit, Query, Quota, Reply, SavedEntry, Standing};
-use lanternpost_wire::NodeId;
+use lanternpost_wire::{NodeId, Signal};
 use minicbor::{Decode, Encode};
 
 use crate::{backup::Word, summary::Update};
@@ -96,6 +96,35 @@ pub(crate) enum PeerMessage {
     RunningTime(#[n(0)] Count),
     #[n(120)]
     Wakeup(#[n(0)] crate::wakeup::Word),
+    /// For those of these accounts' devices that watch its conversation.
+    #[n(130)]
+    Signal(#[n(0)] Box<Relayed>, #[n(1)] Haste),
+    /// For a replica of the shard to remember.
+    #[n(131)]
+    Receipt(#[n(0)] ShardId, #[n(1)] KeptReceipt),
+}
+
+/// A signal on its way to one gateway.
+#[derive(Debug, Encode, Decode)]
+pub(crate) struct Relayed {
+    #[n(0)]
+    pub signal: Signal,
+    #[n(1)]
+    pub readers: Vec<AccountId>,
+    #[n(2)]
+    pub bars: Vec<lanternpost_store::Bar>,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct KeptReceipt {
+    #[n(0)]
+    pub signal: Signal,
+    /// When its gateway took it.
+    #[n(1)]
+    pub at_ms: u64,
+    /// Where its conversation's log ended then. No one who joins later is given it.
+    #[n(2)]
+    pub seq: u64,
 }
 
 /// Whether a message is worth a packet of its own.
@@ -112,6 +141,7 @@ impl PeerMessage {
         match self {
             Self::AskTerms { haste, .. } | Self::Terms { haste, .. } => *haste,
             Self::Ask { work, .. } => work.haste(),
+            Self::Signal(_, haste) => *haste,
             Self::Wakeup(crate::wakeup::Word::Watch(..)) => Haste::Urgent,
             // These matter only to what follows them on the link, or can wait.
             Self::Presence { .. }
@@ -119,6 +149,7 @@ impl PeerMessage {
             | Self::RunningTime(_)
             | Self::Backup(_)
             | Self::Wakeup(_)
+            | Self::Receipt(..)
             | Self::Feed { news: News::Progress(_) | News::Summary(_), .. } => Haste::Lazy,
             _ => Haste::Urgent,
         }

@@ -528,6 +528,10 @@ impl Node {
                 }
                 self.shards(|it, cx| it.hear_wakeup(cx, from, word));
             }
+            PeerMessage::Signal(relayed, _) => self.cores.relay(&self.post, relayed.into()),
+            PeerMessage::Receipt(shard, receipt) => {
+                self.tell_shard(shard, move |it, _| it.keep_receipt(shard, receipt))
+            }
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
     }

@@ -15,7 +15,7 @@ use crate::{
     errand::ErrandId,
     gateway::{Context, Gateway, Leaders, Load},
     links::Frames,
-    message::{Delivery, Ended, PeerMessage},
+    message::{Delivery, Ended, PeerMessage, Relayed},
     time::Moment,
     view::Snapshot,
 };
@@ -30,6 +30,7 @@ pub(crate) enum ToCore {
     },
     /// With its shard, and its index there.
     Delivery((ShardId, u64), Arc<Delivery>),
+    Signal(AccountId, Arc<Relayed>),
     /// Answers the core's oldest [`ToHub::Round`].
     Round(Leaders),
     /// Housekeeping is due. A core has no timer for that, so that an idle one never wakes by itself.
@@ -122,6 +123,13 @@ impl Outgoing {
         act: impl FnOnce(&mut Gateway, &mut Context) + Clone + Send + 'static,
     ) {
         self.send_all(|| ToCore::Act(Box::new(act.clone())));
+    }
+
+    /// Hands a signal to the core of each of its readers.
+    pub fn relay(&mut self, post: &Post, relayed: Arc<Relayed>) {
+        for reader in &relayed.readers {
+            self.0[post.core_of(reader)].push(ToCore::Signal(*reader, relayed.clone()));
+        }
     }
 
     /// Hands a change to the cores of the accounts that it concerns.

@@ -48,7 +48,8 @@ pub use files::Files;
 pub use log_hash::{Moment, hash_command};
 pub use mend::Mend;
 pub use outcome::{
-    Applied, Change, Outcome, Progress, ReadJob, Reply, SavedEntry, Session, Telling, Work,
+    Applied, Change, Listeners, Outcome, Progress, ReadJob, Reply, SavedEntry, Session, Telling,
+    Work,
 };
 pub use placement::{Claim, Placed};
 pub use query::Query;

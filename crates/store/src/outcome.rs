@@ -142,6 +142,23 @@ pub enum Outcome {
     /// An upload has expired, and its account's shard is to take this back.
     #[n(102)]
     Refund(#[n(0)] crate::FileCharge),
+    /// With whom an account exchanges signals.
+    #[n(130)]
+    Listeners(#[n(0)] crate::Listeners),
+}
+
+/// Those with whom one account exchanges signals. For a stranger there are none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Listeners {
+    /// The other members, but for those whose block has muted the conversation.
+    #[n(0)]
+    pub accounts: Vec<AccountId>,
+    /// Their devices that must be given nothing.
+    #[n(1)]
+    pub bars: Vec<Bar>,
+    /// For an author, the end of the log. For a reader, the place at which it joined.
+    #[n(2)]
+    pub seq: u64,
 }
 
 /// A key's place in its account.

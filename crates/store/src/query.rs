@@ -324,13 +324,38 @@ pub enum Query {
         #[n(1)]
         account: AccountId,
     },
+    /// Who is to get a signal that a gateway took at `at_ms`. Answered
+    /// [`Outcome::Listeners`](crate::Outcome::Listeners).
+    #[n(130)]
+    Signal {
+        #[n(0)]
+        signal: lanternpost_wire::Signal,
+        #[n(1)]
+        voucher: u64,
+        #[n(2)]
+        at_ms: u64,
+    },
+    /// Whose receipts the account may have. Answered likewise.
+    #[n(131)]
+    Receipts {
+        #[n(0)]
+        account: AccountId,
+        #[n(1)]
+        asker: Asker,
+        #[n(2)]
+        chat: ChatId,
+    },
 }
 
 impl Query {
     /// For whom it reads a conversation, if it does.
     pub(crate) fn asker(&self) -> Option<(&AccountId, Asker)> {
         match self {
+            Self::Signal { signal, voucher, .. } => {
+                Some((&signal.account, Asker { device: signal.device, voucher: *voucher }))
+            }
             Self::Moved { account, asker, .. }
+            | Self::Receipts { account, asker, .. }
             | Self::MayRead { account, asker, .. }
             | Self::Check { account, asker, .. }
             | Self::Open { caller: Caller { account, .. }, asker, .. }
@@ -360,6 +385,8 @@ impl Placed for Query {
             | Self::GroupFacts { chat, .. }
             | Self::LacksFacts { chat, .. } => chat.shard(shards),
             Self::OwnFile { chat, .. } | Self::SentFile { chat, .. } => chat.shard(shards),
+            Self::Signal { signal, .. } => signal.chat.shard(shards),
+            Self::Receipts { chat, .. } => chat.shard(shards),
             Self::FileLog { shard, .. } => *shard,
             Self::GetOffer { id } => id.shard(shards),
             Self::Published { shard, .. }

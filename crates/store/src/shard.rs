@@ -478,6 +478,12 @@ impl Shard {
                 Outcome::HeldFacts(accounts.held_facts(account, ids, kv)?)
             }
             Query::Wakeups(query) => Outcome::Wakeups(wakeups::answer(query, kv)),
+            Query::Signal { signal, .. } => {
+                Outcome::Listeners(chats.listeners(&signal.account, &signal.chat, kv))
+            }
+            Query::Receipts { account, chat, .. } => {
+                Outcome::Listeners(chats.heard_by(account, chat, kv))
+            }
             Query::Leap { .. } => Outcome::Leap(self.leap),
             Query::Find(claim) if self.leap.doubts(claim, kv) => Outcome::InDoubt,
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),

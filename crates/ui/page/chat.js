@@ -8,6 +8,7 @@ import { avatar, button, coalesce, fill, h } from "./dom.js";
 import { changeGroup, groupDetails } from "./group.js";
 import { canWriteIn, chatNamed, loadChats, model } from "./model.js";
 import { outbox } from "./outbox.js";
+import { activity } from "./receipts.js";
 import { Timeline } from "./timeline.js";
 import { backToList, isTouch } from "./touch.js";
 
@@ -98,6 +99,7 @@ export function chatPane(name, seq) {
   const markRead = readMarker(name);
   const moved = () => {
     latest.hidden = timeline.atEnd;
+    others.draw();
     const seq = node.isConnected && !document.hidden && timeline.newestInSight;
     const firstUnread = chatNamed(name)?.first_unread;
     const hasNews = timeline.atEnd && timeline.messages.at(-1)?.from !== model.me.name;
@@ -111,6 +113,8 @@ export function chatPane(name, seq) {
     moved,
   );
 
+  const others = activity(name, timeline.list, write.box);
+
   let drawn = "";
   const drawHeading = () => {
     const chat = chatNamed(name);
@@ -122,7 +126,7 @@ export function chatPane(name, seq) {
     fill(
       heading,
       avatar(title, group),
-      h("div", "lines", h("h2", { dir: "auto" }, title), h("small", "", under)),
+      h("div", "lines", h("h2", { dir: "auto" }, title), others.typing, h("small", "", under)),
     );
     fill(notice, ...noticeOf(name));
     node.classList.toggle("direct", !group);
@@ -148,7 +152,10 @@ export function chatPane(name, seq) {
       event.key === "ArrowUp" && !event.altKey && event.target === write.box && !write.box.value;
     if (up) /** @type {HTMLElement | null} */ (timeline.list.lastElementChild)?.focus();
   };
-  document.onvisibilitychange = moved;
+  document.onvisibilitychange = () => {
+    moved();
+    others.refresh();
+  };
   latest.hidden = true;
   drawHeading();
   if (seq === undefined) timeline.open();
@@ -158,7 +165,9 @@ export function chatPane(name, seq) {
     node,
     // A keyboard that came up by itself would cover what there is to read.
     focus: () => (isTouch() ? heading : write.box).focus(),
+    refreshSignals: others.refresh,
     async refresh(changed) {
+      if (changed !== "unsent") others.refresh();
       drawHeading();
       write.draw();
       if (changed === "unsent") timeline.drawTail();

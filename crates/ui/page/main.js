@@ -143,6 +143,7 @@ async function shell(root) {
   let timer = 0;
   return (/** @type {Changed} */ now) => {
     if (now.chats !== seen?.chats) refreshChats();
+    if (now.signals !== seen?.signals) pane.refreshSignals?.();
     if (now.account !== seen?.account || now.caught_up !== seen?.caught_up) refreshAccount();
     const quotesMayDiffer = now.chats !== seen?.chats && quotesMessages();
     if (now.vault !== seen?.vault || now.account !== seen?.account || quotesMayDiffer) {

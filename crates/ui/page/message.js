@@ -189,7 +189,14 @@ export function messageNode(row, actions) {
     event
       ? h("i", "text muted", PLACEHOLDERS[event])
       : h("span", { className: "text", dir: "auto" }, ...words),
-    h("small", "meta", message.edited && "edited ", h("time", "", time), saved),
+    h(
+      "small",
+      "meta",
+      message.edited && "edited ",
+      h("time", "", time),
+      saved,
+      mine && h("span", "receipt"),
+    ),
     h("div", "actions", ...offered.map(([label, , act]) => button(label, act, "quiet"))),
   );
   if (!event) {

@@ -5,6 +5,7 @@ import { backLink } from "./chat.js";
 import { exportButtons, personDetails } from "./details.js";
 import { avatar, button, coalesce, field, form, h, input, reconcile } from "./dom.js";
 import { linkTo } from "./model.js";
+import { privacySwitches } from "./receipts.js";
 import { revealShare, SHARE_STATES } from "./shares.js";
 
 /**
@@ -56,7 +57,9 @@ function heldNode({ from, state }) {
 export function peoplePane() {
   const [people, held] = [h("ul", "list"), h("ul", "list")];
   const name = input();
+  const privacy = privacySwitches();
   const refresh = coalesce(async () => {
+    privacy.refresh();
     reconcile(people, await all({ contact: "list" }), personNode);
     reconcile(held, await all({ shares: "held" }), heldNode);
   });
@@ -67,6 +70,7 @@ export function peoplePane() {
   const node = page(
     "People",
     section("Contacts and blocks", people, form("Add", add, field("Add a contact", name))),
+    section("Privacy", ...privacy.nodes),
     section("Shares you keep for others", held),
     section("All your chats", exportButtons()),
   );

@@ -179,6 +179,7 @@ export type Pulse =
       chats: string;
       account: string;
       vault: string;
+      signals: string;
       current: boolean;
       caught_up: boolean;
       held: Held[];
@@ -190,5 +191,6 @@ export type Pulse =
 export interface Pane {
   node: HTMLElement;
   refresh(changed: "chats" | "account" | "unsent"): Promise<void>;
+  refreshSignals?(): void;
   focus(): void;
 }

@@ -50,6 +50,7 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "previews.js",
     "qr.js",
     "qr.wasm",
+    "receipts.js",
     "scan.js",
     "shares.js",
     "sidebar.js",

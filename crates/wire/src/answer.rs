@@ -92,6 +92,9 @@ pub enum Notice {
     /// The cluster's active version has been raised to this.
     #[n(9)]
     Active(#[n(0)] Version),
+    /// Another account's signal, in a conversation that this connection watches.
+    #[n(130)]
+    Signal(#[n(0)] crate::Signal),
 }
 
 /// A successful answer.
@@ -182,6 +185,12 @@ pub enum Answer {
     /// The uncompressed P-256 point by which push services know the cluster (RFC 8292).
     #[n(120)]
     PushKey(#[cbor(n(0), with = "cbor::bytes")] Bytes),
+    /// The conversations whose signals were not passed on, and may be offered again.
+    #[n(130)]
+    Shed(#[n(0)] Vec<ChatId>),
+    /// The latest receipt of each device of the other members, as far as the cluster remembers.
+    #[n(131)]
+    Signals(#[n(0)] Vec<crate::Signal>),
 }
 
 /// What a signed-in key may do.

@@ -27,6 +27,7 @@ pub mod next;
 mod pending;
 mod quota;
 mod request;
+mod signal;
 #[cfg(test)]
 mod tests;
 mod version;
@@ -53,5 +54,6 @@ pub use members::*;
 pub use pending::*;
 pub use quota::*;
 pub use request::*;
+pub use signal::*;
 pub use version::*;
 pub use wakeup::*;

@@ -351,6 +351,12 @@ pub enum Request {
     /// wake-up for them. Answered `Done`.
     #[n(123)]
     Foreground(#[n(0)] bool),
+    /// Passes the caller's signals on, if the node has time. Answered `Shed` at once.
+    #[n(130)]
+    Signals(#[n(0)] Vec<crate::Signal>),
+    /// Has a conversation's signals pushed on this connection. Answered `Signals`.
+    #[n(131)]
+    WatchSignals(#[n(0)] ChatId),
     /// A call of a newer version. Denied as `Unsupported`.
     #[n(65535)]
     Unknown(#[n(0)] cbor::Unknown),

@@ -14,6 +14,7 @@ mod page;
 mod processes;
 mod proxy;
 mod reading;
+mod receipts;
 mod released;
 mod restore;
 mod shares;

@@ -228,6 +228,7 @@ impl Account {
                 cx.emit(Event::Warning(Warning::Failed(Error::TooOld)));
             }
             Notice::Entry(_)
+            | Notice::Signal(_)
             | Notice::Shun(_)
             | Notice::Queued { .. }
             | Notice::Home(_)

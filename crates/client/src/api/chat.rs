@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
+pub use crate::api::activity::{Activity, MessageReceipt};
 pub use crate::api::content::Content;
 pub use crate::api::group_event::{GroupAct, GroupEvent, GroupStanding, MemberChange, Named};
 
@@ -186,6 +187,19 @@ pub enum ChatCommand {
         chat: ChatRef,
         people: Vec<Person>,
     },
+    SendReceipts(Vec<(ChatId, u64)>),
+    SendTyping {
+        chat: ChatId,
+        is_typing: bool,
+    },
+    Activity {
+        chat: ChatId,
+        anew: bool,
+    },
+    /// The conversations of the inbox's messages above a position, and its last position.
+    InboxChats {
+        after: u64,
+    },
 }
 
 /// The answer to a [`ChatCommand`].
@@ -212,6 +226,9 @@ pub enum ChatReply {
     Received(Received),
     PreviewKeys(PreviewKeys),
     GroupLog(Vec<GroupEvent>),
+    Shed(Vec<ChatId>),
+    Activity(Activity),
+    InboxChats((Vec<ChatId>, u64)),
 }
 
 /// The present keys of some conversations, and who may write there. The bytes are as secret as those.
@@ -293,6 +310,9 @@ pub enum ChatEvent {
         /// All that it waits for now. Empty once it waits for nothing.
         held: Vec<Held>,
     },
+    /// The [activity](crate::Client::activity) of a conversation may have changed. It is reported
+    /// only for those that have been asked about.
+    Activity(ChatId),
 }
 
 /// Why saved messages of a conversation, or a change of its members, can't be shown yet.

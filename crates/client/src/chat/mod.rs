@@ -23,6 +23,7 @@
 //! | `conversation` | One conversation, made of those parts |
 //! | `schedule` | Whose turn it is |
 //! | `sync`, `commands` | Work that spans conversations, and what callers ask for |
+//! | `signals` | Receipts and typing |
 
 mod calls;
 mod chains;
@@ -40,6 +41,7 @@ pub(crate) mod rungs;
 mod schedule;
 mod sending;
 mod shared;
+mod signals;
 mod sync;
 mod wait;
 
@@ -54,8 +56,10 @@ pub use self::commands::preview::Preview;
 use self::commands::{Commands, NameState, OpenCommand};
 use self::common::timing::Alarm;
 use self::common::watchers::Topic;
-pub use self::keys::cipher;
+pub use self::keys::{cipher, statement};
 use self::schedule::Scheduler;
+use self::signals::hearing::Hearing;
+use self::signals::telling::{Subject, Telling};
 use self::sync::moved::Heads;
 use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
@@ -83,6 +87,8 @@ pub(crate) struct Chats {
     own_sends: FindOwnSends,
     renewal: Renewal,
     commands: Commands,
+    telling: Telling,
+    hearing: Hearing,
     /// When the device last connected.
     online_ms: u64,
     /// Whether the present suspension of the account has been reported.
@@ -102,6 +108,8 @@ impl Chats {
             own_sends: FindOwnSends::default(),
             renewal: Renewal::default(),
             commands: Commands::default(),
+            telling: Telling::default(),
+            hearing: Hearing::default(),
             online_ms: 0,
             has_told_suspension: false,
             is_shut_out: false,
@@ -178,6 +186,7 @@ impl Chats {
     }
 
     pub(crate) fn on_offline(&mut self) {
+        self.hearing.on_interruption();
         self.scheduler.shared.doubts_keys_until_ms = Some(u64::MAX);
         self.heads.on_interruption();
         self.own_chat.on_interruption();
@@ -186,6 +195,7 @@ impl Chats {
 
     /// Begins a round of catching up.
     pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
+        self.hearing.on_interruption();
         self.heads.on_interruption();
         self.own_chat.on_interruption();
         self.scheduler.shared.on_interruption();
@@ -194,6 +204,7 @@ impl Chats {
 
     pub(crate) fn on_journal(&mut self, cx: &mut Ctx, account: AccountId) {
         self.scheduler.notify(cx, Topic::Facts(account));
+        self.hearing.on_journal(account);
         if account == cx.me().account {
             self.renewal.plan(cx);
         }
@@ -206,9 +217,26 @@ impl Chats {
         deadline_ms: u64,
         command: ChatCommand,
     ) {
-        if let ChatCommand::ReadOwnChat { anew } = command {
-            let inbox = self.scheduler.shared.history.inbox.last();
-            return self.own_chat.wait(cx, inbox, (id, deadline_ms), anew);
+        match command {
+            ChatCommand::ReadOwnChat { anew } => {
+                let inbox = self.scheduler.shared.history.inbox.last();
+                return self.own_chat.wait(cx, inbox, (id, deadline_ms), anew);
+            }
+            ChatCommand::SendReceipts(all) => {
+                let all = all.into_iter().map(|(chat, read)| (chat, Subject::Receipt(read)));
+                return self.telling.begin(id, deadline_ms, all.collect());
+            }
+            ChatCommand::SendTyping { chat, is_typing } => {
+                return self.telling.begin(
+                    id,
+                    deadline_ms,
+                    [(chat, Subject::Typing(is_typing))].into(),
+                );
+            }
+            ChatCommand::Activity { chat, anew } => {
+                return self.hearing.ask(cx, chat, id, anew.then_some(deadline_ms));
+            }
+            _ => {}
         }
         // The push that brings the group may still be on its way.
         if commands::title_of(&command).is_some_and(|it| self.scheduler.titled(cx, it).is_empty()) {
@@ -254,6 +282,10 @@ impl Chats {
         });
     }
 
+    pub(crate) fn on_signal(&mut self, cx: &mut Ctx, signal: lanternpost_wire::Signal) {
+        self.hearing.on_push(cx, signal);
+    }
+
     pub(crate) fn on_answer(&mut self, cx: &mut Ctx, tag: Tag, answer: Result<Answer, Lost>) {
         // A send may be waiting for a read, and would be denied like that read.
         if let Err(Lost::Failed(Failure::Denied(Denial::Limit(limit @ Limit::Suspended)))) = &answer
@@ -279,6 +311,8 @@ impl Chats {
                     (cx.session.is_suspended, self.has_told_suspension) = (false, false);
                 }
             }
+            Tag::Signals { command, chats } => self.telling.on_answer(cx, command, chats, &answer),
+            Tag::WatchSignals { chat, number } => self.hearing.on_answer(cx, chat, number, answer),
             Tag::LatestSend { chat, losses } => self.own_sends.on_answer(cx, chat, losses, answer),
             Tag::OwnHead { rewinds, purpose } => {
                 self.own_chat.on_answer(cx, &mut self.scheduler, (purpose, rewinds), answer)
@@ -319,6 +353,7 @@ impl Chats {
         self.scheduler.receive(cx, last_lane);
         self.retry_commands(cx);
         self.open_gates(cx);
+        self.telling.step(cx, &mut self.scheduler, &mut self.alarm);
         // The answer that a busy node owes will bring what the device lacks, but a caller can't wait for that.
         let is_owed = cx.session.is_in_line() || self.heads.are_asked() && cx.session.rest_ms() > 0;
         let may_ask = !is_owed || self.own_sends.needs_backlog || self.own_chat.is_awaited();
@@ -341,6 +376,7 @@ impl Chats {
             self.retry_commands(cx);
         }
         self.own_chat.step(cx, &mut self.scheduler, &mut self.alarm);
+        self.hearing.step(cx, &mut self.scheduler, &mut self.alarm);
         let wakes =
             [self.scheduler.next_wake_ms(cx.now_ms, last_lane), self.commands.next_deadline_ms()];
         wakes.into_iter().flatten().for_each(|at_ms| self.alarm.set(at_ms));

@@ -153,6 +153,25 @@ impl Client {
         self.change_and_confirm(ChatCommand::Vouch { chat, people })
     }
 
+    /// Tells the other members of each conversation what this device has received there, and that
+    /// its user has read up to the given [`seq`](Message::seq), which may be zero. It returns the
+    /// conversations whose receipts could not go now. A device sends none unasked.
+    pub fn send_receipts(&self, read: Vec<(ChatId, u64)>) -> Pending<Vec<ChatId>> {
+        ask!(self, ChatCommand::SendReceipts(read), ChatReply::Shed(chats) => chats)
+    }
+
+    /// Says that the user is typing, or has stopped. It may be called at every key. The word lapses
+    /// after 15 s, or with the next message.
+    pub fn send_typing(&self, chat: ChatId, is_typing: bool) -> Pending<()> {
+        ask!(self, ChatCommand::SendTyping { chat, is_typing }, ChatReply::Shed(_) => ())
+    }
+
+    /// The other members' receipts, and who is typing. With `anew` it waits for the cluster's word.
+    /// Call it again without, at each [`ChatEvent::Activity`](crate::ChatEvent::Activity).
+    pub fn activity(&self, chat: ChatId, anew: bool) -> Pending<crate::Activity> {
+        ask!(self, ChatCommand::Activity { chat, anew }, ChatReply::Activity(it) => it)
+    }
+
     /// Who has done what to a group, oldest first.
     pub fn group_log(&self, chat: ChatRef) -> Pending<Vec<GroupEvent>> {
         ask!(self, ChatCommand::GroupLog(chat), ChatReply::GroupLog(list) => list)

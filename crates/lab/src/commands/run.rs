@@ -78,6 +78,11 @@ pub struct RunArgs {
     /// The share of light users, from 0 to 1, whose first devices subscribe to wake-ups.
     #[arg(long, value_name = "SHARE", conflicts_with = "cluster")]
     wakeups: Option<f64>,
+    // It shows what receipts and typing cost. It is off so that runs stay comparable with those of
+    // earlier versions. Turn it on to size a cluster. See journal/receipts-and-typing.md.
+    /// Has light devices send receipts and typing, and look at each other's.
+    #[arg(long)]
+    signals: bool,
     /// How devices notice a silent node.
     #[arg(long, value_enum, default_value = "standby")]
     failover: FailoverArg,
@@ -175,9 +180,12 @@ impl RunArgs {
             wakeups = Some((service, light.subscribe(push_stub, share).await?));
         }
         crowd.connect().await?;
+        let light = || crowd.light.as_ref().context("--signals needs a --real-share below 1");
+        let signals = self.signals.then(light).transpose()?.map(|it| it.start_signals());
         crowd.start(&mut fleet, start).await?;
         let mut record = driver::conclude(&crowd, &mut fleet, &mut *nodes, crowd.play()).await?;
         record.run.dormant = dormant.examine(&cluster, &mut fleet).await?;
+        signals.map(|counts| out.print(counts)).transpose()?;
         if let Some((service, subscribed)) = wakeups {
             out.print(&service.summarise(&record, &crowd.stage, &subscribed))?;
         }

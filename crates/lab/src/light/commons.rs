@@ -25,6 +25,8 @@ pub(super) struct Commons {
     pub ledger: Ledger,
     pub dialler: Dialler,
     pub shaping: Shaping,
+    /// Set if devices send receipts and typing.
+    pub signals: std::sync::OnceLock<super::signal_state::SignalCounts>,
 }
 
 impl Commons {
@@ -36,7 +38,12 @@ impl Commons {
     ) -> Result<Self> {
         let counter = stage.clone();
         let dialler = Dialler::new(options.clone(), Arc::new(move |frame| counter.count(frame)))?;
-        Ok(Self { ledger: Ledger::new(stage, accounts), dialler, shaping })
+        Ok(Self {
+            ledger: Ledger::new(stage, accounts),
+            dialler,
+            shaping,
+            signals: Default::default(),
+        })
     }
 }
 

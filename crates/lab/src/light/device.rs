@@ -18,13 +18,14 @@ pub(super) struct Device {
     pub nth: usize,
     pub known: Known,
     pub outbox: Outbox,
+    pub signals: Option<Box<super::signal_state::Owed>>,
     pub log: record::Device,
 }
 
 impl Device {
     pub fn new(device: DeviceNo, user: User, nth: usize, known: Known) -> Box<Self> {
         let log = record::Device { device, user, ..Default::default() };
-        Box::new(Self { nth, known, outbox: Outbox::default(), log })
+        Box::new(Self { nth, known, outbox: Outbox::default(), signals: None, log })
     }
 }
 
@@ -128,6 +129,7 @@ impl Slot {
                     }
                     Order::Send(message, due_us) => {
                         visit.device.outbox.add(&commons.ledger.stage, message, due_us);
+                        visit.type_out(message);
                     }
                     Order::Sync(answer) => {
                         visit.doubt_heads();

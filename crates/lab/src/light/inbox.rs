@@ -107,13 +107,22 @@ pub(super) struct Inbox<'a> {
     me: &'a Founder,
     pub behind: BTreeMap<ChatNo, Arrears>,
     pub wants: Vec<Want>,
+    /// The places of other accounts' messages that have just been shown.
+    pub delivered: Vec<(ChatNo, u64)>,
     /// How long a push has to fill a gap now.
     pub gap_us: Micros,
 }
 
 impl<'a> Inbox<'a> {
     pub fn new(ledger: &'a Ledger, me: &'a Founder) -> Self {
-        Self { ledger, me, behind: BTreeMap::new(), wants: Vec::new(), gap_us: 0 }
+        Self {
+            ledger,
+            me,
+            behind: BTreeMap::new(),
+            wants: Vec::new(),
+            delivered: Vec::new(),
+            gap_us: 0,
+        }
     }
 
     /// Notes that a log reaches `seq`, and is to be read that far after `patience_us`.
@@ -268,6 +277,7 @@ impl<'a> Inbox<'a> {
         let is_news = matches!(entry.body, Body::Message { .. })
             && !self.ledger.is_old(entry)
             && entry.device != self.me.device(device.nth);
+        self.delivered.extend((is_news && entry.account != self.me.account).then_some((chat, seq)));
         if is_news || !(follows && is_sound) {
             let verdict = match (follows, is_sound) {
                 (false, _) => Err("not the next in its log"),

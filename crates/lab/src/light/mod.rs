@@ -8,6 +8,8 @@ mod device;
 mod inbox;
 mod sending;
 mod setup;
+mod signal_state;
+mod signals;
 #[cfg(test)]
 mod tests;
 mod visit;
@@ -93,6 +95,11 @@ impl LightCrowd {
 
     fn commons(&self) -> &Arc<Commons> {
         self.commons.get().expect("setup comes first")
+    }
+
+    /// Has the devices send receipts and typing from now on.
+    pub fn start_signals(&self) -> &signal_state::SignalCounts {
+        self.commons().signals.get_or_init(Default::default)
     }
 
     /// Carries out `action`, if it is a light device's, and says whether it was.

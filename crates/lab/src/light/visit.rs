@@ -30,6 +30,8 @@ pub(super) enum Purpose {
     Facts(AccountId),
     GroupFacts(ChatNo),
     Send(ChatNo),
+    Signals,
+    WatchSignals,
 }
 
 impl Purpose {
@@ -39,7 +41,7 @@ impl Purpose {
             Self::Send(_) => (1, 400_000),
             Self::Moved => (1, 2_000_000),
             Self::GroupFacts(_) => (1, 1_000_000),
-            Self::Read(_) | Self::Facts(_) | Self::SignIn => (0, 1_000_000),
+            _ => (0, 1_000_000),
         }
     }
 }
@@ -94,7 +96,9 @@ impl<'a> Visit<'a> {
     }
 
     pub fn is_current(&self) -> bool {
-        self.knows_heads() && self.inbox.behind.is_empty() && self.open.is_empty()
+        self.knows_heads()
+            && self.inbox.behind.is_empty()
+            && self.open.range(..Purpose::Signals).next().is_none()
     }
 
     /// Waits until there is something for [`Self::step`] to do.
@@ -119,6 +123,7 @@ impl<'a> Visit<'a> {
             if self.is_signed_in {
                 self.send();
                 self.fetch();
+                self.signal();
             } else if self.may_call(Purpose::SignIn)
                 && let Some(request) =
                     self.connection.sign_in(self.me.account, &self.me.devices[self.device.nth])
@@ -215,10 +220,14 @@ impl<'a> Visit<'a> {
                 self.doubts_heads |= notice == Notice::Resync;
                 self.inbox.wants.push(Want::Facts(self.me.account));
             }
+            Heard::Notice(Notice::Signal(_)) => self.count_heard(1),
             Heard::Notice(_) => {}
             Heard::Answer(purpose, result) => {
                 self.open.remove(&purpose);
                 match result {
+                    _ if matches!(purpose, Purpose::Signals | Purpose::WatchSignals) => {
+                        self.on_signals_answer(result)
+                    }
                     Ok(answer) => self.on_answer(purpose, answer),
                     Err(failure) => self.on_failure(purpose, failure),
                 }
@@ -290,6 +299,7 @@ impl<'a> Visit<'a> {
     pub fn end(mut self) -> Box<Device> {
         let unread = self.inbox.behind.iter().map(|(&chat, arrears)| (chat, arrears.head));
         self.device.known.unread = unread.collect();
+        self.device.signals.iter_mut().for_each(|owed| owed.hang_up());
         self.device
     }
 }

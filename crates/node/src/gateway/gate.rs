@@ -136,6 +136,7 @@ impl Gate {
                 let most = lanternpost_wire::MAX_MUTED_CHATS;
                 Denial::check_limit("the number of muted chats", chats.len(), most)
             }
+            Request::Signals(all) => lanternpost_wire::Signal::check_limits(all),
             Request::FindName(name) => Denial::check_limit("a name's bytes", name.len(), 1024),
             Request::PutOffer { ciphertext, .. } => {
                 Denial::check_limit("an offer's bytes", ciphertext.len(), MAX_OFFER_BYTES)

@@ -63,6 +63,8 @@ pub(crate) struct User {
     pub is_foreground: bool,
     /// The node that it was last told leads its account's shard.
     pub home: Option<NodeId>,
+    /// The conversations whose signals it is pushed, newest first.
+    pub watched_chats: Vec<lanternpost_wire::ChatId>,
 }
 
 impl User {
@@ -99,6 +101,7 @@ pub(crate) struct Local {
     pub rate: Bucket,
     /// Spent by each push to a second or later device.
     pub copies: Bucket,
+    pub signals: Bucket,
     /// Known once a sign-in has been answered.
     pub quota: Option<Known>,
     present: bool,

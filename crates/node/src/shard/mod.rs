@@ -18,6 +18,7 @@ mod rounds;
 mod serve;
 mod set;
 mod share;
+mod signals;
 mod wakeups;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -35,7 +36,7 @@ use crate::{
     Host, Limits, Output,
     errand::{Errand, ErrandId},
     links::Links,
-    message::{Ended, FollowId, Work},
+    message::{Ended, FollowId, KeptReceipt, Work},
     time::RunningTime,
 };
 
@@ -123,6 +124,10 @@ impl Shards {
         self.feed.follow(follower, shard, (since.map(|it| it.1), heard), cx.host, cx.links);
     }
 
+    pub fn keep_receipt(&mut self, shard: ShardId, receipt: KeptReceipt) {
+        self.server.signals.keep(shard, receipt);
+    }
+
     pub fn unfollow(&mut self, from: NodeId, shard: ShardId) {
         self.feed.unfollow(from, shard);
     }
@@ -130,6 +135,7 @@ impl Shards {
     fn link_down(&mut self, peer: NodeId) {
         self.feed.link_down(peer);
         self.wakeups.link_down(peer);
+        self.server.signals.link_down(peer);
     }
 
     /// Takes one of the events that a share's host can have.
@@ -164,6 +170,9 @@ impl Shards {
 
     pub fn leader_changed(&mut self, cx: &mut Context, shard: ShardId, leader: Option<NodeId>) {
         self.outbox.may_owe(shard);
+        if let Some(peer) = leader.filter(|it| *it != cx.links.me) {
+            self.server.signals.hand_to(shard, peer);
+        }
         if leader == Some(cx.links.me) {
             self.reconciling.check_era_of(cx, shard);
         }
@@ -210,6 +219,7 @@ impl Shards {
         self.feed.summarise(cx.now_ms, self.limits.summary_period_ms, cx.host, cx.links);
         self.outbox.retry_failed();
         self.wakeups.sweep(cx);
+        self.server.signals.sweep(cx, self.limits.receipt_bytes / self.share.1);
     }
 
     /// `date_ms` is the Unix time, if that is sure.

@@ -6,9 +6,10 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
 use lanternpost_store::{self as store, Offered, Outcome, Query};
-use lanternpost_wire::{ChatId, NodeId};
+use lanternpost_wire::{Answer, ChatId, NodeId};
 
 use super::lulls::{Author, Lulls};
+use super::signals::Signals;
 use super::{Common, Context};
 use crate::{
     Output,
@@ -33,6 +34,7 @@ pub(super) struct Server {
     share: usize,
     most_reads: usize,
     lulls: Lulls,
+    pub signals: Signals,
 }
 
 impl Server {
@@ -201,6 +203,19 @@ impl Server {
     ) {
         let is_bulk = matches!(query, Query::Read { read, .. } if !read.is_short());
         match cx.host.try_read(shard, loaded, |machine, kv| machine.query(&query, kv)) {
+            Some(Ok(store::Work::Ready(Ok(Outcome::Listeners(them))))) => match query {
+                // No one waits for an answer.
+                Query::Signal { signal, at_ms, .. } => {
+                    let online = self.common.presence.read();
+                    self.signals.pass_on(cx, (shard, at_ms), signal, them, &online)
+                }
+                Query::Receipts { chat, .. } => {
+                    let all = self.signals.list((shard, chat), &them.accounts, them.seq);
+                    let reply = Ok(Outcome::Answer(Answer::Signals(all)));
+                    cx.links.answer(recipient.asker, recipient.ended(reply))
+                }
+                _ => unreachable!("no other query has listeners"),
+            },
             Some(Ok(work)) => self.answer(recipient, work, is_bulk, cx),
             Some(Err(load)) => {
                 let waiting = Waiting { shard, query, applied: cx.host.applied(shard) };

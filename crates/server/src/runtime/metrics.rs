@@ -75,6 +75,8 @@ pub(super) async fn render(shared: &Shared) -> Result<String> {
         ("pushes_total", "Entries pushed to devices.", stats.pushes),
         ("wakeups_total", "Wake-ups that push services have taken.", counters.wakeups.load(Relaxed)),
         ("failed_wakeups_total", "Wake-ups that they have not.", counters.failed_wakeups.load(Relaxed)),
+        ("signals_total", "Receipts and words of typing that were passed on.", stats.signals),
+        ("signals_shed_total", "Receipts and words of typing that were shed.", stats.signals_shed),
         ("resyncs_total", "Times that a device was told it may have missed pushes.", stats.resyncs),
         ("shards_asked_total", "Shards asked what had moved for a returning device.", stats.shards_asked),
         ("shards_passed_over_total", "Shards not asked, since their summaries showed nothing.", stats.shards_passed_over),

@@ -50,6 +50,7 @@ pub(super) fn node(dir: &Path, settings: &Settings, cores: usize) -> Result<(Nod
     limits.account_file_bytes = settings.files.account_bytes;
     limits.ring_bytes = limits.ring_bytes.min(share(32));
     limits.summary_bytes = limits.summary_bytes.min(share(32));
+    limits.receipt_bytes = limits.receipt_bytes.min(share(32));
     let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());
     let invitation_key = settings.cluster.invitations.then(keys).transpose()?;
     let (mut node, cores) = Node::new(

@@ -25,6 +25,7 @@ mod receiving;
 mod removal;
 mod restores;
 mod sending;
+mod signals;
 mod starting_over;
 mod succession;
 mod versions;

@@ -8,6 +8,7 @@ mod append;
 mod authors;
 mod bars;
 mod group;
+mod listeners;
 mod migrate;
 mod moved;
 mod pace;

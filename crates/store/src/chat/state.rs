@@ -321,6 +321,10 @@ impl Access {
         self.joined.is_some_and(|joined| joined <= seq)
     }
 
+    pub fn joined_at(&self) -> Option<u64> {
+        self.joined
+    }
+
     pub fn is_member(&self) -> bool {
         self.joined.is_some()
     }

@@ -5,7 +5,7 @@ mod groups;
 mod keys;
 mod names;
 pub mod preview;
-mod received;
+pub mod received;
 mod run;
 mod search;
 

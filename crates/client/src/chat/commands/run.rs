@@ -169,7 +169,14 @@ impl Runner<'_> {
                 let chat = self.names.known(cx, chat)?;
                 ChatReply::MemberChanges(member_changes(group_log(cx, self.names.scheduler, chat)))
             }
-            ChatCommand::ReadOwnChat { .. } | ChatCommand::FindGroups => {
+            ChatCommand::InboxChats { after } => ChatReply::InboxChats(
+                self.names.scheduler.shared.history.inbox.chats_after(&mut cx.db, *after),
+            ),
+            ChatCommand::ReadOwnChat { .. }
+            | ChatCommand::FindGroups
+            | ChatCommand::SendReceipts(_)
+            | ChatCommand::SendTyping { .. }
+            | ChatCommand::Activity { .. } => {
                 unreachable!("it waits elsewhere")
             }
             ChatCommand::Namesakes(chat) => ChatReply::Namesakes(namesakes::told(cx, *chat)),

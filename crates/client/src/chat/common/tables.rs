@@ -127,6 +127,12 @@ pub enum Table {
     Unproved = 221,
     /// By chat, generation and device: a placeholder that the store says is its sender's first for us.
     LockedFirsts = 229,
+    /// By chat: what the other members have received and read.
+    Receipts = 240,
+    /// By chat: this device's last receipt.
+    OwnReceipts = 241,
+    /// By chat: when this device said that its user is typing, and the `n` of its last entry then.
+    Typing = 242,
 }
 
 impl Table {

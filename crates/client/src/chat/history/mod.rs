@@ -202,6 +202,21 @@ impl Feed {
         }
     }
 
+    /// The conversations of the messages above the position `after`, and the last position.
+    pub fn chats_after(&mut self, db: &mut Db, mut after: u64) -> (Vec<ChatId>, u64) {
+        self.save(db);
+        let mut chats = std::collections::BTreeSet::new();
+        while after < self.last
+            && let Some((_, block)) =
+                db.scan::<Block>(&self.table.key(), &(after + 1).to_be_bytes(), 1).pop()
+        {
+            let later = (after + 1..=block.last).rev().zip(block.places.iter().rev());
+            chats.extend(later.map(|(_, at)| at.chat));
+            after = block.last;
+        }
+        (Vec::from_iter(chats), self.last)
+    }
+
     /// The first `limit` messages above the position `after`, each with its position.
     pub fn read(&mut self, cx: &mut Ctx, after: u64, limit: usize) -> Vec<(u64, Message)> {
         self.read_of(cx, None, after, limit)

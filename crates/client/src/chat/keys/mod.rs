@@ -2,6 +2,7 @@
 
 pub mod cipher;
 pub mod generation;
+pub mod statement;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

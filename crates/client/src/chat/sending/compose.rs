@@ -304,6 +304,20 @@ impl Sender<'_> {
         Ok(())
     }
 
+    /// The key for a signal, which must be as safe as a message's. It has a stale one replaced.
+    pub fn signal_key(&mut self, cx: &mut Ctx) -> Result<Secret, Stop> {
+        let key = match self.may_be_stale(cx) {
+            true if self.log.stale_seq > self.members.roster.seq => Err(Stop::Rekey),
+            true => Err(Stop::Wait),
+            false => self.sending_key(cx),
+        };
+        // Any other job writes the record by itself.
+        if matches!(key, Err(Stop::Rekey)) && self.outbox.jobs.is_empty() {
+            self.add_chore(cx, Task::Rekey { over: self.members.roster.generation });
+        }
+        key
+    }
+
     /// The current generation's key, if this device may send under it.
     fn sending_key(&mut self, cx: &mut Ctx) -> Result<Secret, Stop> {
         self.check_members(cx)?;

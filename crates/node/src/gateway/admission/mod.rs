@@ -174,6 +174,11 @@ impl<T> Scheduler<T> {
         open >= self.most_open || open >= self.window && writes >= self.window / 2
     }
 
+    /// Whether there is room for work that can be done without. That ends before anything else waits.
+    pub fn has_time_to_spare(&self) -> bool {
+        self.open_in_window() < self.window / 3
+    }
+
     /// Whether to take a new call that begins with work of this class.
     /// A refused call comes back, so a queue takes all that it has the memory for.
     pub fn admits(&self, class: Class) -> bool {

@@ -108,6 +108,7 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
             let is_exempt = !adds && changes().all(|it| it.is_departure() || it.is_root());
             (if is_exempt { Class::Exempt } else { Class::Limited }, stores(adds.into()))
         }
+        Request::Signals(_) | Request::WatchSignals(_) => (Class::Exempt, Usage::default()),
         // Files have a limit of their own.
         Request::StoreFile { .. }
         | Request::PutPiece { .. }

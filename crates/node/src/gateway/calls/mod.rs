@@ -6,6 +6,7 @@ mod lanes;
 mod meter;
 mod returns;
 mod sign_in;
+mod signals;
 mod start;
 #[cfg(test)]
 mod tests;
@@ -281,6 +282,8 @@ impl Gateway {
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
             // These wait for their turns.
             Ok(Request::Read(_) | Request::Moved { .. }) => true,
+            // These are shed sooner, and in a way that makes no device hold its messages back.
+            Ok(Request::Signals(_) | Request::WatchSignals(_)) => true,
             Ok(Request::Append(_)) => scheduler.admits(Class::Write),
             _ => scheduler.admits(Class::Live),
         };

@@ -48,6 +48,7 @@ impl Gateway {
             expects_pushes: false,
             is_in_line: false,
             is_foreground: false,
+            watched_chats: Vec::new(),
             home: None,
         };
         self.sessions.by_conn.entry(caller.conn).and_modify(|session| session.watches = None);

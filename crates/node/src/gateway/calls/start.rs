@@ -16,6 +16,7 @@ use crate::outage::unavailable;
 
 enum Start {
     Step(Step),
+    Task(Task),
     Page(AccountId, Read),
     Plan(Planned),
     Journal(AccountId),
@@ -33,6 +34,7 @@ impl Gateway {
                 }
                 request => match self.work_for(cx, caller, request, call.hash, shards)? {
                     Start::Step(step) => step.task(shards),
+                    Start::Task(task) => task,
                     Start::Page(account, read) => {
                         return self.queue_page(cx, caller, account, read, shards);
                     }
@@ -154,7 +156,7 @@ impl Gateway {
 
     fn signed_in_work(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         caller: Caller,
         request: Request,
         hash: Hash,
@@ -287,6 +289,13 @@ impl Gateway {
             }
             Request::SetMuted { chats, turn } => {
                 Step::Do(Command::Wakeups(who, store::WakeupChange::Mute(chats, turn)))
+            }
+            Request::Signals(all) => {
+                let answer = self.take_signals(cx, (account, asker), all);
+                return Ok(Start::Plan(answer.map(Plan::Answer)));
+            }
+            Request::WatchSignals(chat) => {
+                return self.watch_signals(caller, chat, shards).map(Start::Task);
             }
             Request::StanceTurn => Step::Do(Command::StanceTurn { account }),
             Request::Acquaintances { after } => {

@@ -92,6 +92,7 @@ fn connect(
         expects_pushes: true,
         is_in_line: false,
         is_foreground: false,
+        watched_chats: Vec::new(),
         home: None,
     };
     gateway.connected(cx, conn);

@@ -1,0 +1,100 @@
+//! Receipts and typing: who may be told, and the account's two switches for them.
+
+mod receipts;
+mod showing;
+
+use std::time::Duration;
+
+use lanternpost_client::{ChatCommand, ChatId, Error};
+
+use crate::device::ask_chat;
+use crate::names::{Circle, Purpose, Welcome};
+use crate::note::{Flag, Setting};
+use crate::{App, Line, Out, Outcome, Progress, Switch};
+
+/// Word of typing that can't go within this time is no longer worth sending.
+const TYPING_PATIENCE: Duration = Duration::from_secs(3);
+
+impl App {
+    pub(crate) async fn privacy(
+        &self,
+        receipts: Option<Switch>,
+        typing: Option<Switch>,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        // A whole sync would send the receipts that the user may be about to forbid.
+        if self.syncs && !self.read_settings().await?.is_current {
+            let message = "using only what this device holds".into();
+            out.emit(crate::Event::Warning { message }).await?;
+        }
+        let chat = self.own_chat_id().await?;
+        for (flag, wanted) in [(Flag::NoReceipts, receipts), (Flag::NoTyping, typing)] {
+            if let Some(wanted) = wanted {
+                self.store(Setting::Flag { flag, chat, is_on: wanted == Switch::Off }).await?;
+            }
+        }
+        let (receipts, typing) =
+            (self.switch(Flag::NoReceipts).await?, self.switch(Flag::NoTyping).await?);
+        out.finish([Line::Privacy { receipts, typing }]).await
+    }
+
+    pub(crate) async fn tell_typing(
+        &self,
+        chat: &str,
+        is_typing: bool,
+        out: &Out,
+    ) -> Result<Outcome, Error> {
+        self.try_to_catch_up(out).await?;
+        let chat = self.find_chat(chat, Purpose::Read).await?.chat;
+        let app = self.within(TYPING_PATIENCE);
+        app.check_settings_known().await?;
+        if self.switch(Flag::NoTyping).await? == Switch::On
+            && self.welcomes_signals(chat).await? >= Welcome::Known
+        {
+            let shed =
+                ask_chat!(app.device, ChatCommand::SendTyping { chat, is_typing } => Shed).await?;
+            if !shed.is_empty() {
+                return Err(Error::Unreachable);
+            }
+        }
+        out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
+    }
+
+    fn within(&self, limit: Duration) -> Self {
+        Self { device: self.device.with_timeout(limit.min(self.device.timeout())), ..self.clone() }
+    }
+
+    async fn own_chat_id(&self) -> Result<ChatId, Error> {
+        let me = self.me().await?.account;
+        Ok(ChatId::direct(&me, &me))
+    }
+
+    async fn switch(&self, off: Flag) -> Result<Switch, Error> {
+        let chat = self.own_chat_id().await?;
+        Ok(self.settings().await?.flagged_ms(off, chat).map_or(Switch::On, |_| Switch::Off))
+    }
+
+    /// A device that is new, or has been away, must not speak before it has heard of a switch or a block.
+    async fn check_settings_known(&self) -> Result<(), Error> {
+        let read =
+            ask_chat!(self.device, ChatCommand::ReadOwnChat { anew: false } => OwnChat).await?;
+        self.settings_with(&read.early).await?;
+        read.is_current.then_some(()).ok_or(Error::NotCurrent)
+    }
+
+    /// Every member of a group has its key, so one who is blocked silences it all.
+    async fn welcomes_signals(&self, chat: ChatId) -> Result<Welcome, Error> {
+        let info = |chat: ChatId| ask_chat!(self.device, ChatCommand::Info(chat.into()) => Info);
+        let (me, settings) = (self.me().await?.account, self.settings().await?);
+        let here = match info(chat).await {
+            Ok(it) if !it.members.iter().any(|it| settings.blocks(&it.account)) => it,
+            Ok(_) | Err(Error::NotFound(_)) => return Ok(Welcome::Blocked),
+            Err(error) => return Err(error),
+        };
+        let with_host = match here.added_by {
+            Some(host) => info(ChatId::direct(&me, &host)).await.ok(),
+            None => None,
+        };
+        Ok(Circle::new(me, &settings, with_host.as_slice()).welcome_by_host(&here))
+    }
+}

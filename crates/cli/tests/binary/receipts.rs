@@ -1,0 +1,90 @@
+//! Receipts, typing, and the switches for them.
+
+use anyhow::Result;
+use lanternpost::stage::{Home, Running};
+use serde_json::{Value, json};
+
+use crate::{World, watch, world};
+
+/// Sends a message, and returns its `seq`.
+fn say(home: &Home, chat: &str) -> Result<Value> {
+    home.send(chat, "hello")?;
+    Ok(home.run(&["history", chat, "--last", "1"])?.done()?.last()?["seq"].clone())
+}
+
+fn follow(home: &Home, chat: &str) -> Result<Running> {
+    let following = home.spawn(&["receipts", chat, "--follow"])?;
+    following.until(|line| line["current"] == true)?;
+    Ok(following)
+}
+
+fn receipts(home: &Home, chat: &str) -> Result<Value> {
+    Ok(home.run(&["receipts", chat])?.done()?.last()?["receipts"].clone())
+}
+
+#[test]
+fn a_request_gets_no_receipt_until_it_is_accepted_and_a_watch_prints_only_messages() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let first = say(&alice, "@bob")?;
+    let (bot, _owner) = (watch(&alice)?, watch(&bob)?);
+    let following = follow(&alice, "@bob")?;
+    bob.run(&["read", "@alice"])?.done()?;
+    bob.run(&["typing", "@alice"])?.done()?;
+    let nothing = alice.run(&["receipts", "@bob"])?.done()?;
+    assert_eq!([&nothing.last()?["receipts"], &nothing.last()?["typing"]], [&json!([]); 2]);
+
+    bob.run(&["accept", "@alice"])?.done()?;
+    following.until(|line| line["receipts"][0]["read"] == first)?;
+    let second = say(&alice, "@bob")?;
+    following.until(|line| line["receipts"][0]["delivered"] == second)?;
+    assert_eq!(receipts(&alice, "@bob")?[0]["read"], first);
+    bob.run(&["typing", "@alice"])?.done()?;
+    following.until(|line| line["typing"] == json!(["bob"]))?;
+    bob.send("@alice", "answer")?;
+    following.until(|line| line["typing"] == json!([]) && line["receipts"][0]["read"] == second)?;
+    assert_eq!(bot.until(|line| line["text"] == "answer")?.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_switch_holds_on_every_device_and_after_a_recovery() -> Result<()> {
+    let World { stage, alice, bob, shares } = world()?;
+    say(&alice, "@bob")?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    alice.run(&["privacy", "--receipts", "off"])?.done()?;
+    say(&bob, "@alice")?;
+    let following = follow(&bob, "@alice")?;
+    let check = |home: &Home| -> Result<()> {
+        say(&bob, "@alice")?;
+        let _owner = watch(home)?;
+        home.run(&["read", "@bob"])?.done()?;
+        // Typing takes the way that a receipt would have taken before it.
+        home.run(&["typing", "@bob"])?.done()?;
+        following.until(|line| line["typing"] == json!(["alice"]))?;
+        assert_eq!([receipts(&bob, "@alice")?, receipts(home, "@bob")?], [json!([]), json!([])]);
+        Ok(())
+    };
+    check(&laptop)?;
+    // No process remembers that this device said so.
+    laptop.run(&["typing", "@bob", "--stop"])?.done()?;
+    following.until(|line| line["typing"] == json!([]))?;
+    check(&stage.join("new", &["recover"], &shares.join("\n"))?.0)
+}
+
+#[test]
+fn a_group_with_a_blocked_member_is_told_nothing() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let (carol, _) = stage.sign_up("carol", "carol")?;
+    let made = alice.run(&["group", "create", "club", "bob", "carol"])?.done()?;
+    let chat = made.field("chat")?;
+    alice.run(&["block", "carol"])?.done()?;
+    say(&bob, chat)?;
+    let _owner = watch(&alice)?;
+    alice.run(&["read", chat])?.done()?;
+    assert_eq!(receipts(&carol, chat)?, json!([]));
+
+    let following = follow(&carol, chat)?;
+    alice.run(&["unblock", "carol"])?.done()?;
+    let seq = say(&bob, chat)?;
+    following.until(|line| line["receipts"][0]["delivered"] == seq).map(drop)
+}

@@ -1,0 +1,101 @@
+//! Takes devices' signals to their shards, and pushes others' to the devices that watch for them.
+//!
+//! A signal is sent once and forgotten, so it holds no place in the window, even if its shard is down.
+
+use lanternpost_identity::AccountId;
+use lanternpost_replica::Liveness;
+use lanternpost_store::{Asker, Placed, Query};
+use lanternpost_wire::{
+    Answer, ChatId, Denial, Failure, FromNode, MAX_WATCHED_CHATS, Notice, Outage, Signal, encode,
+};
+
+use super::Caller;
+use crate::{
+    Output,
+    gateway::{
+        Context, Gateway,
+        router::{Freshness, Task},
+        sessions::{Trust, User},
+    },
+    message::{Barrier, Haste, PeerMessage, Relayed, Work},
+    outage::unavailable,
+};
+
+/// The router never gives this one, so it ignores any refusal.
+const NO_TICKET: u64 = u64::MAX;
+/// Of one account at one node. The rest are shed.
+const SIGNALS_PER_S: u32 = 200;
+
+impl Gateway {
+    fn sheds_signals(&self) -> bool {
+        !self.router.scheduler.has_time_to_spare()
+    }
+
+    pub(super) fn take_signals(
+        &mut self,
+        cx: &mut Context,
+        (account, Asker { device, voucher }): (AccountId, Asker),
+        signals: Vec<Signal>,
+    ) -> Result<Answer, Failure> {
+        if signals.iter().any(|it| (it.account, it.device) != (account, device)) {
+            return Err(Denial::Malformed("the signal is by another device".into()).into());
+        }
+        let (shards, at_ms, limits) =
+            (cx.cluster.shards()?, cx.cluster.date()?, self.config.limits);
+        let haste = if self.rounds.is_busy { Haste::Lazy } else { Haste::Urgent };
+        let (sheds, mut shed) = (self.sheds_signals(), Vec::new());
+        let rate =
+            &mut self.sessions.by_account.get_mut(&account).ok_or(Denial::NotSignedIn)?.signals;
+        for signal in signals {
+            let shard = signal.chat.shard(shards);
+            let leader = cx.cluster.leader(shard).filter(|&node| {
+                let is_up = node == cx.links.me || cx.cluster.liveness(node) == Liveness::Up;
+                is_up && cx.links.reaches(node)
+            });
+            match leader {
+                Some(leader) if !sheds && rate.take(cx.now_ms, SIGNALS_PER_S, limits.burst_s) => {
+                    let query = Query::Signal { signal, voucher, at_ms };
+                    let work = Work::Query(query, Barrier::Passed(0, haste));
+                    cx.links.send(leader, PeerMessage::Ask { ticket: NO_TICKET, shard, work });
+                    self.stats.signals += 1;
+                }
+                _ => shed.push(signal.chat),
+            }
+        }
+        self.stats.signals_shed += shed.len() as u64;
+        Ok(Answer::Shed(shed))
+    }
+
+    pub(super) fn watch_signals(
+        &mut self,
+        caller: Caller,
+        chat: ChatId,
+        shards: u16,
+    ) -> Result<Task, Failure> {
+        if self.sheds_signals() {
+            // `Overloaded` would make the device hold its messages back.
+            return Err(unavailable(Outage::RateLimited));
+        }
+        let user = self.sessions.user(caller.conn).ok_or(Denial::NotSignedIn)?;
+        user.watched_chats.retain(|it| *it != chat);
+        user.watched_chats.truncate(MAX_WATCHED_CHATS - 1);
+        user.watched_chats.insert(0, chat);
+        let query = Query::Receipts { account: user.account, asker: user.asker(), chat };
+        let work = Work::Page { query, call: caller.id, barrier: Barrier::Without };
+        Ok(Task { shard: chat.shard(shards), work, freshness: Freshness::Any })
+    }
+
+    pub(crate) fn push_signal(&mut self, cx: &mut Context, reader: &AccountId, relayed: &Relayed) {
+        let is_due = |(_, user): &(_, &User)| {
+            user.watched_chats.contains(&relayed.signal.chat)
+                && user.takes_pushes()
+                && user.trust == Trust::Watched
+                && !relayed.bars.iter().any(|bar| bar.covers(user.asker()))
+                && !self.is_suspended(reader)
+        };
+        for (conn, _) in self.sessions.of(reader).filter(is_due) {
+            let frame = encode(&FromNode::Notice(Notice::Signal(relayed.signal.clone())));
+            cx.outputs.push_back(Output::ToDevice { conn, frame });
+        }
+    }
+}
