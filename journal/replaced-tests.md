@@ -457,6 +457,7 @@ It now waits for that step first, and no assertion changed. With 14 to 16 copies
 
 A light device passed every message of an earlier run during setup, unchecked, and failed every repeat of one afterwards. [That was wrong](full-size.md#the-violations), since the store may repeat entries.
 Now each must be signed, and a repeat must equal what setup found at that place.
+A second model read it. It is stricter during setup, and afterwards forgives only an exact repeat, which is not shown. One that came as news would still count as unsent. A repeat of an entry that setup never read still fails.
 
 It now waits for that step first, and no assertion changed. With 14 to 16 copies side by side, 42 of 104 runs stuck before, and none of 42 afterwards.
 
