@@ -65,12 +65,17 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
         let crossed = Denial::Fact("the account's policy keeps changing; try again".into());
         return (submission.then)(env, Verdict::Denied(crossed));
     }
+    // The new key may have come and gone meanwhile. The store would refuse it, but would first have
+    // seen a seal by which that key opens today's epoch.
+    let new = full.fact.change().and_then(|change| change.device().or(change.recovery()));
+    if new.is_some_and(|new| journal.is_out(new.id)) {
+        let reused = Denial::Fact(Invalid::KeyReused.to_string());
+        return (submission.then)(env, Verdict::Denied(reused));
+    }
     let mut batch = vec![full.clone()];
     // S2: a fact that brings in a holder must leave one head, so that the holder can open it all.
-    let brings_in =
-        full.fact.change().is_some_and(|change| change.device().or(change.recovery()).is_some());
     let must_merge =
-        (brings_in || submission.attempts > 0) && full.fact.parents() != journal.heads();
+        (new.is_some() || submission.attempts > 0) && full.fact.parents() != journal.heads();
     // The old recovery key knows the epoch that replaces it, so the next must come with that one.
     if must_merge || (replaces && env.cx.standing.barred_by.is_none()) {
         let merger: Keyring = env.own.keyring(account);

@@ -183,6 +183,52 @@ fn a_removed_key_cannot_be_added_again() {
 }
 
 #[test]
+fn a_slow_approval_seals_nothing_to_a_device_that_has_come_and_gone_meanwhile() {
+    let (mut world, [slow, quick], _) = ada_with(12);
+    world.change(&[slow], Command::SetPolicy { grant: Some(1), revoke: None });
+    let (phone, code) = world.offer("ada");
+    let stall = move |world: &mut World, holds: bool| {
+        world.filter(move |who, frame| {
+            match frame {
+                _ if who != slow => {}
+                Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(it)), .. }, _) => {
+                    it.complete = false
+                }
+                Frame::Up(call) if holds && matches!(call.request, Request::Submit(_)) => {
+                    return Verdict::Hold;
+                }
+                _ => {}
+            }
+            Verdict::Pass
+        })
+    };
+    stall(&mut world, true);
+    let approval = world.start(slow, Command::Approve { code: code.clone() });
+    world.run_for(200);
+    // This removal crosses the quick approval, and so voids it.
+    let remove = removal(&mut world, quick);
+    let remove = world.start(slow, remove);
+    world.run_for(100);
+    world.change(&[quick], Command::Approve { code });
+    world.sync(phone);
+    let gone = id(&mut world, phone);
+    world.release();
+    stall(&mut world, false);
+    assert_eq!(change_status(world.finish(remove)), Ok(ChangeStatus::Confirmed));
+    assert_eq!(world.status(slow).members, [id(&mut world, slow)]);
+    world.filter(move |_, frame| {
+        if let Frame::Up(call) = frame
+            && let Request::Submit(batch) = &call.request
+        {
+            let (_, last) = batch.last().unwrap();
+            assert!(last.seals.iter().all(|(to, _)| *to != gone), "it could open today's epoch");
+        }
+        Verdict::Pass
+    });
+    assert!(matches!(world.finish(approval), Err(Error::Refused(why)) if why.contains("new keys")));
+}
+
+#[test]
 fn two_devices_that_remove_each_other_never_both_stay() {
     let (mut world, [a, b, c], _) = ada_with(13);
     let commands = [(a, removal(&mut world, b)), (b, removal(&mut world, a))];
