@@ -6,6 +6,7 @@ mod call;
 mod cursor;
 mod files;
 mod folder;
+mod folder_watch;
 mod follower;
 mod key;
 mod link;

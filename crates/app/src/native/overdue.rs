@@ -33,9 +33,13 @@ impl Overdue {
         Self { home: home.to_owned(), key: key.clone() }
     }
 
+    pub(super) fn folder(&self) -> PathBuf {
+        self.home.join(FOLDER)
+    }
+
     /// Writes `sends` down, durably.
     pub(crate) fn add(&self, sends: &[Abandoned]) -> Result<(), Error> {
-        let folder = self.home.join(FOLDER);
+        let folder = self.folder();
         let write = || {
             let list = postcard::to_stdvec(sends).map_err(io::Error::other)?;
             DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
@@ -77,7 +81,7 @@ impl Overdue {
 
     /// Deletes what killed processes have left half written. A live one writes its file again.
     pub(super) fn remove_drafts(&self) {
-        for entry in fs::read_dir(self.home.join(FOLDER)).into_iter().flatten().flatten() {
+        for entry in fs::read_dir(self.folder()).into_iter().flatten().flatten() {
             if entry.file_name().as_encoded_bytes().starts_with(DRAFT.as_bytes()) {
                 fs::remove_file(entry.path()).ok();
             }
@@ -91,7 +95,7 @@ impl Overdue {
     }
 
     fn files(&self) -> Vec<(PathBuf, Vec<Abandoned>)> {
-        let entries = fs::read_dir(self.home.join(FOLDER)).into_iter().flatten().flatten();
+        let entries = fs::read_dir(self.folder()).into_iter().flatten().flatten();
         let read = |path: PathBuf| {
             path.extension().filter(|it| *it == EXTENSION)?;
             let list = self.key.decrypt(AAD, &fs::read(&path).ok()?)?;

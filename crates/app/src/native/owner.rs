@@ -13,10 +13,11 @@ use lanternpost_crypto::Secret;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::call::Call;
+use super::folder_watch::FolderWatch;
 use super::link::{Link, Pause};
 use super::protocol::{self, Hello, Repeat, Request, Response, VERSION};
 use super::rendezvous::Rendezvous;
@@ -31,9 +32,6 @@ const GRACE: Duration = Duration::from_millis(300);
 const LAST_ANSWERS: Duration = Duration::from_millis(1_500);
 /// How long a leaving owner waits for a follower that may be frozen.
 pub(super) const FAREWELL: Duration = Duration::from_secs(10);
-/// How often the owner looks whether its socket has been cleaned away, and for overdue sends.
-/// Each look wakes an idle process.
-const SOCKET_CHECK: Duration = Duration::from_secs(2);
 /// The least time that a command gets if it changes nothing, so that the device can still answer.
 const LEAST_TIME: Duration = Duration::from_millis(175);
 const MAX_IN_FLIGHT: usize = 4096;
@@ -82,33 +80,35 @@ impl Owner {
         let (mut own, mut replies, mut id) = (BTreeMap::new(), FuturesUnordered::new(), 0);
         let exit = Exit::default();
         let mut followers = JoinSet::new();
-        let mut socket_check = interval(SOCKET_CHECK);
+        // Most commands end before the first look, and so never pay for a watch.
+        let mut folders = FolderWatch::timer();
         link.overdue.remove_drafts();
         self.hand_in(None, link, &mut followers, &exit).await;
         let pause = loop {
             tokio::select! {
-                            call = link.next() => {
-                                let Some(call) = call else { break None };
-                                id += 1;
-                                let deadline = call.deadline.into_std().into();
-                                let command = call.command.clone();
-            let request = Request { id, deadline, command, shows_messages: false };
-                                replies.push(answer(&self.client, request, exit.clone()));
-                                own.insert(id, call);
-                            }
-                            Some(response) = replies.next() => pass_on(response, &mut own),
-                            Some(pause) = pauses.recv() => break Some(pause),
-                            Some(stream) = accept(self.listener.as_ref()) => {
-                                self.hand_in(Some(stream), link, &mut followers, &exit).await;
-                            }
-                            Some(_) = followers.join_next() => {}
-                            _ = socket_check.tick() => {
-                                self.hand_in(None, link, &mut followers, &exit).await;
-                                if !self.rendezvous.can_be_found(&self.home) {
-                                    self.listener = self.rendezvous.listen(&self.home).ok();
-                                }
-                            }
-                        }
+                call = link.next() => {
+                    let Some(call) = call else { break None };
+                    id += 1;
+                    let deadline = call.deadline.into_std().into();
+                    let command = call.command.clone();
+                    let request = Request { id, deadline, command, shows_messages: false };
+                    replies.push(answer(&self.client, request, exit.clone()));
+                    own.insert(id, call);
+                }
+                Some(response) = replies.next() => pass_on(response, &mut own),
+                Some(pause) = pauses.recv() => break Some(pause),
+                Some(stream) = accept(self.listener.as_ref()) => {
+                    self.hand_in(Some(stream), link, &mut followers, &exit).await;
+                }
+                Some(_) = followers.join_next() => {}
+                () = folders.changed() => {
+                    folders = self.folders(link).map_or_else(FolderWatch::timer, FolderWatch::new);
+                    self.hand_in(None, link, &mut followers, &exit).await;
+                    if !self.rendezvous.can_be_found(&self.home) {
+                        self.listener = self.rendezvous.listen(&self.home).ok();
+                    }
+                }
+            }
         };
         drop(self.listener);
         exit.leaving.cancel();
@@ -136,6 +136,14 @@ impl Owner {
             link.orphans.push_front(call.left().resumed());
         }
         pause
+    }
+
+    /// Where its socket or lock file can be cleaned away, or an overdue send can be left.
+    fn folders(&self, link: &Link) -> Option<impl Iterator<Item = PathBuf>> {
+        let socket = self.listener.as_ref().and(self.rendezvous.folder())?;
+        // This is tested only once the home is watched, where its making would show.
+        let overdue = std::iter::once(link.overdue.folder()).filter(|it| it.exists());
+        Some([socket.into(), self.home.clone()].into_iter().chain(overdue))
     }
 
     /// Tells the device of overdue sends, which can wait for the disk. A process that has joined, or

@@ -36,9 +36,14 @@ impl Rendezvous {
         home.join(LOCK_FILE).exists()
     }
 
+    /// The folder of this owner's socket.
+    pub(super) fn folder(&self) -> Option<&Path> {
+        self.folder.as_ref().map(TempDir::path)
+    }
+
     /// Whether the lock file still leads to this owner's socket.
     pub(super) fn can_be_found(&self, home: &Path) -> bool {
-        let own = self.folder.as_ref().map(TempDir::path);
+        let own = self.folder();
         own.is_some_and(|own| advertised(home).as_deref() == Some(own) && own.join(SOCKET).exists())
     }
 

@@ -124,30 +124,14 @@ pub(super) fn start(
     let run = async move {
         let mut control_queue = control_queue;
         // The queue outlives the device, so whoever waits for it to close finds the home unlocked.
-        Box::new(driver).run(&mut control_queue, input_queue).await;
+        Box::new(driver).run(&mut control_queue, input_queue, blocks).await;
     };
+    #[cfg(not(target_family = "wasm"))]
     if blocks {
-        spawn_apart(run)?;
-    } else {
-        spawn(run);
+        return super::own_thread::spawn(run).map(|()| controls).map_err(Error::refused);
     }
+    spawn(run);
     Ok(controls)
-}
-
-/// Runs a task that can block, on a thread of its own.
-#[cfg(not(target_family = "wasm"))]
-#[expect(clippy::disallowed_methods, reason = "a browser has the other one")]
-fn spawn_apart(task: impl Future<Output = ()> + Send + 'static) -> Result<(), Error> {
-    let runtime = tokio::runtime::Handle::current();
-    let thread = std::thread::Builder::new().name("device".to_owned());
-    thread.spawn(move || runtime.block_on(task)).map(drop).map_err(Error::refused)
-}
-
-/// In a browser the device is in a worker, which may block.
-#[cfg(target_family = "wasm")]
-fn spawn_apart(task: impl Future<Output = ()> + 'static) -> Result<(), Error> {
-    spawn(task);
-    Ok(())
 }
 
 impl Driver {
@@ -155,22 +139,30 @@ impl Driver {
         mut self: Box<Self>,
         controls: &mut mpsc::UnboundedReceiver<Control>,
         mut inputs: mpsc::Receiver<Box<Input>>,
+        #[cfg_attr(target_family = "wasm", expect(unused_variables))] blocks: bool,
     ) {
         let mut timer = std::pin::pin!(sleep(IDLE));
         let mut open = true;
         while open {
             self.carry_out();
             cooperate().await;
-            // A timer that fires early is harmless, and cheaper than moving it on every turn.
             let wake = self.next_wake();
-            if wake < timer.deadline() || timer.is_elapsed() {
-                timer.as_mut().reset(wake);
-            }
+            let due = async {
+                #[cfg(not(target_family = "wasm"))]
+                if blocks {
+                    return super::own_thread::sleep_until(wake).await;
+                }
+                // A timer that fires early is harmless, and cheaper than moving it on every turn.
+                if wake < timer.deadline() || timer.is_elapsed() {
+                    timer.as_mut().reset(wake);
+                }
+                timer.as_mut().await;
+            };
             tokio::select! {
                 biased;
                 control = controls.recv() => open = self.control(control.unwrap_or(Control::Close)),
                 Some(input) = inputs.recv() => self.arrive(input, &mut inputs),
-                () = &mut timer => {}
+                () = due => {}
                 // A browser's timer takes 4 ms even if it is due, and a backlog has a turn for each batch.
                 () = async {}, if cfg!(target_family = "wasm") && wake <= Instant::now() => {}
             }

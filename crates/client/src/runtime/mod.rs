@@ -7,6 +7,8 @@ mod driver;
 mod handle;
 mod link;
 mod options;
+#[cfg(not(target_family = "wasm"))]
+mod own_thread;
 #[cfg(feature = "testing")]
 mod probe;
 #[cfg_attr(not(feature = "testing"), path = "unshaped.rs")]
