@@ -29,8 +29,8 @@ bind() {
   cp "$target/bound/$1".{js,d.ts} "$out"
 }
 bind core web
-zopfli -c "$target/bound/core_bg.wasm" >"$out/core.wasm.gz"
-wc -c "$out/core.wasm.gz"
+brotli --best --lgwin=24 -c "$target/bound/core_bg.wasm" >"$out/core.wasm.br"
+wc -c "$out/core.wasm.br"
 
 # QR codes are a module of their own, which the page loads when it needs one.
 cargo rustc --locked -p lanternpost-qr --crate-type cdylib --target wasm32-unknown-unknown \

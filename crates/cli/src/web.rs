@@ -39,18 +39,20 @@ impl Web {
         );
         let headers = app.headers.iter().map(|(name, value)| format!("  {name}: {value}\n"));
         let headers = format!("/*\n{}", headers.collect::<String>());
-        let lists = [(HASHES, app.hashes().into()), ("_headers", headers.into())];
-        for (name, bytes) in lists.iter().chain(&app.files) {
+        let lists = [(HASHES.into(), app.hashes().into()), ("_headers".into(), headers.into())];
+        let files = app.export();
+        for (name, bytes) in lists.iter().chain(&files) {
             let path = dir.join(name);
             std::fs::write(&path, bytes)
                 .with_context(|| format!("can't write {}", path.display()))?;
         }
-        let count = app.files.len();
+        let count = files.len();
         let said = match json {
             true => serde_json::json!({"status": "done", "files": count}).to_string(),
             false => format!(
                 "Wrote {count} files to {shown}, with their hashes in {HASHES}.\n\
-                 Serve them over HTTPS at the root of an origin of their own, with the headers in _headers."
+                 Serve them over HTTPS at the root of an origin of their own, with the headers in _headers.\n\
+                 Have the host answer with each file's .br where a browser accepts Brotli."
             ),
         };
         Ok(writeln!(std::io::stdout(), "{said}")?)
@@ -58,6 +60,7 @@ impl Web {
 }
 
 pub(crate) fn site(key: AuthorityKey) -> Site {
-    let WebApp { files, headers } = WebApp::new(&Offer::Own(key));
-    Site::new(files, headers)
+    let app = WebApp::new(&Offer::Own(key));
+    let files = app.compressed().into_iter().zip(app.files);
+    Site::new(files.map(|((name, brotli), (_, plain))| (name, plain, brotli)), app.headers)
 }

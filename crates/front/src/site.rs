@@ -3,29 +3,32 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_NONE_MATCH};
+use hyper::header::{
+    ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ETAG, IF_NONE_MATCH, VARY,
+};
 use hyper::{Request, StatusCode};
 
 use crate::routes::{Response, text};
 
 /// Static files, and the headers that go with each.
 pub struct Site {
-    /// Each file's contents and entity tag.
-    files: BTreeMap<&'static str, (Bytes, String)>,
+    /// Each file's contents and entity tag, plain and in Brotli.
+    files: BTreeMap<&'static str, [(Bytes, String); 2]>,
     headers: Vec<(&'static str, String)>,
 }
 
 impl Site {
-    /// `files` are named without a leading slash.
+    /// Each of the `files` has a name without a leading slash, its contents, and those in Brotli.
     pub fn new(
-        files: impl IntoIterator<Item = (&'static str, Vec<u8>)>,
+        files: impl IntoIterator<Item = (&'static str, Vec<u8>, Vec<u8>)>,
         headers: Vec<(&'static str, String)>,
     ) -> Self {
-        let tagged = |(name, bytes): (_, Vec<u8>)| {
+        let tagged = |bytes: Vec<u8>| {
             let tag = format!("\"{}\"", &blake3::hash(&bytes).to_hex()[..32]);
-            (name, (bytes.into(), tag))
+            (bytes.into(), tag)
         };
-        Self { files: files.into_iter().map(tagged).collect(), headers }
+        let both = |(name, plain, brotli)| (name, [plain, brotli].map(tagged));
+        Self { files: files.into_iter().map(both).collect(), headers }
     }
 
     pub(crate) fn answer<B>(&self, request: &Request<B>) -> Response {
@@ -33,15 +36,20 @@ impl Site {
             "" => "index.html",
             name => name,
         };
-        let Some((bytes, tag)) = self.files.get(name) else {
+        let Some(forms) = self.files.get(name) else {
             return text(StatusCode::NOT_FOUND, "there is no such file");
         };
+        let accepted = request.headers().get(ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
+        let is_brotli = accepted.unwrap_or_default().split(',').any(|it| it.trim() == "br");
+        let (bytes, tag) = &forms[usize::from(is_brotli)];
         let kind = mime_guess::from_path(name).first_or_octet_stream();
         let response = (self.headers.iter())
             .fold(hyper::Response::builder(), |it, (name, value)| it.header(*name, value))
             .header(CONTENT_TYPE, kind.as_ref())
             .header(CACHE_CONTROL, "no-cache")
+            .header(VARY, ACCEPT_ENCODING)
             .header(ETAG, tag);
+        let response = if is_brotli { response.header(CONTENT_ENCODING, "br") } else { response };
         match request.headers().get(IF_NONE_MATCH).is_some_and(|held| held == tag) {
             true => response.status(StatusCode::NOT_MODIFIED).body(Bytes::new().into()),
             false => response.body(bytes.clone().into()),

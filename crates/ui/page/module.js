@@ -2,10 +2,8 @@
 
 import load from "./core.js";
 
-/** @param {Response} file It is packed by the build, since a static host may not compress it. */
-export async function loadModule({ ok, body }) {
-  if (!ok) throw new Error("The app could not be downloaded. Reload the page.");
-  const headers = { "content-type": "application/wasm" };
-  const module = new Response(body?.pipeThrough(new DecompressionStream("gzip")), { headers });
-  await load({ module_or_path: module });
+/** @param {Response} file */
+export async function loadModule(file) {
+  if (!file.ok) throw new Error("The app could not be downloaded. Reload the page.");
+  await load({ module_or_path: file });
 }

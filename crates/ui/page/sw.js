@@ -42,7 +42,7 @@ scope.addEventListener("message", (event) => {
  * @returns {Promise<{title: string, body: string, chat?: string, alert?: boolean, mentions?: string}>}
  */
 async function notificationOf({ data }) {
-  const path = "/core.wasm.gz";
+  const path = "/core.wasm";
   const held = await caches.match(path, { cacheName: APP.version, ignoreVary: true });
   await loadModule(held ?? (await fetch(path)));
   const message = new Uint8Array(data?.arrayBuffer() ?? new ArrayBuffer(0));

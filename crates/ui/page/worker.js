@@ -32,7 +32,7 @@ async function start(key) {
   await navigator.storage.getDirectory().catch(() => {
     throw new Error("This window gives the app no storage. If it is a private one, use another.");
   });
-  await loadModule(await fetch(new URL("core.wasm.gz", import.meta.url)));
+  await loadModule(await fetch(new URL("core.wasm", import.meta.url)));
   store = await Store.mount();
   device = await store.start(key);
   announce(device ? { phase: "open", key } : { phase: "locked" });

@@ -17,7 +17,6 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "chat.js",
     "composer.js",
     "core.js",
-    "core.wasm.gz",
     "details.js",
     "devices.js",
     "dom.js",

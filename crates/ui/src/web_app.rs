@@ -9,6 +9,9 @@ use sha2::{Digest, Sha256};
 use crate::assets::FILES;
 
 const PAGE: &str = "index.html";
+const MODULE: &str = "core.wasm";
+/// The build compresses it, since the best compression takes too long for a start.
+const COMPRESSED_MODULE: &[u8] = include_bytes!("../page/core.wasm.br");
 const SERVICE_WORKER: &str = "sw.js";
 
 type Files = Vec<(&'static str, Vec<u8>)>;
@@ -61,6 +64,10 @@ impl WebApp {
     <link rel="apple-touch-icon" href="/icon-192.png">"#
         );
         let mut files: Files = FILES.iter().map(|&(name, bytes)| (name, bytes.into())).collect();
+        let mut module = Vec::new();
+        brotli::BrotliDecompress(&mut { COMPRESSED_MODULE }, &mut module)
+            .expect("the build made it");
+        files.push((MODULE, module));
         fill_in(
             &mut files,
             PAGE,
@@ -78,12 +85,35 @@ impl WebApp {
         Self { files, headers }
     }
 
-    /// The files' hashes, as `sha256sum` writes them.
+    /// The files in the same order, for `Content-Encoding: br`.
+    pub fn compressed(&self) -> Files {
+        let settings = brotli::enc::BrotliEncoderParams { quality: 6, ..Default::default() };
+        let compress = |(name, bytes): &(_, Vec<u8>)| {
+            if *name == MODULE {
+                return (MODULE, COMPRESSED_MODULE.into());
+            }
+            let mut compressed = Vec::new();
+            brotli::BrotliCompress(&mut &bytes[..], &mut compressed, &settings)
+                .expect("it is in memory");
+            (*name, compressed)
+        };
+        self.files.iter().map(compress).collect()
+    }
+
+    /// What a static host needs: each file, and beside it the same in Brotli.
+    pub fn export(&self) -> Vec<(String, Vec<u8>)> {
+        let plain = self.files.iter().map(|(name, bytes)| (name.to_string(), bytes.clone()));
+        let compressed =
+            self.compressed().into_iter().map(|(name, bytes)| (format!("{name}.br"), bytes));
+        plain.chain(compressed).collect()
+    }
+
+    /// The exported files' hashes, as `sha256sum` writes them.
     pub fn hashes(&self) -> String {
         let line = |(name, bytes): &(_, Vec<u8>)| {
             format!("{}  {name}\n", hex::encode(Sha256::digest(bytes)))
         };
-        self.files.iter().map(line).collect()
+        self.export().iter().map(line).collect()
     }
 }
 

@@ -8,6 +8,7 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { connect, createServer as createBalancer } from "node:net";
 import { basename, extname, join } from "node:path";
+import { brotliDecompressSync } from "node:zlib";
 import { chromium } from "playwright-core";
 import { CHROMIUM, firstRun, PATIENCE_MS, press, Stage } from "./harness.js";
 import { BYTES_FROM_TEXT, PushService } from "./push.js";
@@ -23,6 +24,7 @@ const TYPES = {
   ".json": "application/json",
   ".png": "image/png",
   ".svg": "image/svg+xml",
+  ".wasm": "application/wasm",
 };
 
 /** @param {import("node:net").Server} server */
@@ -45,8 +47,12 @@ export function hash(contents) {
 function swapIn(module, files) {
   const worker = join(files, "sw.js");
   for (const name of readdirSync(module).filter((it) => /^(core|qr)\.(js|wasm)/.test(it))) {
-    const [old, fresh] = [readFileSync(join(files, name)), readFileSync(join(module, name))];
-    writeFileSync(join(files, name), fresh);
+    const [path, built] = [join(files, basename(name, ".br")), readFileSync(join(module, name))];
+    const [old, fresh] = [
+      readFileSync(path),
+      name.endsWith(".br") ? brotliDecompressSync(built) : built,
+    ];
+    writeFileSync(path, fresh);
     writeFileSync(worker, readFileSync(worker, "utf8").replace(hash(old), hash(fresh)));
   }
 }
