@@ -62,3 +62,6 @@ The module grew from 1.99 to 2.08 MB. Thumbnails are made by the browser there, 
 
 Once, under load, a browser test found no thumbnail on a video that it had sent. About 280 further sends did not show it again. We changed the two steps that could
 lose one silently: a frame is now asked for until it comes, and a thumbnail is put in the page before it loads. The test has since passed 18 times.
+
+Later, 480 thumbnails in twelve fresh browsers, at a load of 130 on 32 cores, all came within 60 ms. Reading found two more ways to lose one. The page asked the device for it only once, and kept the empty view.
+It now asks again, and a test fails the first request. And the 5 s that a video gets went by the clock, so a frozen page could use them up. They are now counted in tries. We don't know that either was the cause.

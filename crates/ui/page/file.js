@@ -14,6 +14,7 @@ const HARMLESS =
   /^(image\/(jpeg|png|gif|webp|avif)|audio\/(x-)?(aac|flac|m4a|mp4|mpeg|ogg|opus|wav|webm)|video\/(mp4|ogg|quicktime|webm))$/;
 const ANY_TYPE = "application/octet-stream";
 const MAX_THUMBNAIL_PIXELS = 1024;
+const THUMBNAIL_PAUSES_MS = [250, 1000, 4000, 16_000];
 const MAX_VIEWS = 400;
 
 /** @type {Map<string, HTMLElement>} So that a reaction or an edit drops nothing that has been fetched. */
@@ -94,9 +95,10 @@ function draw(file, readPiece) {
         };
         opener.prepend(withSource(thumbnail, [jpeg], "image/jpeg"));
       };
-      readPiece(null)
-        .then(put)
-        .catch(() => {});
+      // The view is kept, so a device that fails to answer once must be asked again.
+      const ask = (/** @type {number[]} */ [pause, ...rest]) =>
+        void readPiece(null).then(put, () => pause && setTimeout(ask, pause, rest));
+      ask(THUMBNAIL_PAUSES_MS);
     }
   }
   const saver = Object.assign(button("Save", save, "quiet"), { ariaLabel: `Save ${name}` });

@@ -12,13 +12,13 @@ const VIDEO_POLL_MS = 25;
 /** @param {Blob} file */
 async function earlyFrame(file) {
   const video = withSource(h("video", { muted: true, preload: "auto" }), [file], file.type);
-  const deadline = performance.now() + VIDEO_WAIT_MS;
   video.currentTime = 0.1;
   try {
-    for (;;) {
+    // Time that the page spends frozen does not count.
+    for (let waited = 0; ; waited += VIDEO_POLL_MS) {
       await new Promise((resolve) => setTimeout(resolve, VIDEO_POLL_MS));
       const frame = await createImageBitmap(video).catch((problem) => {
-        if (video.error || performance.now() > deadline) throw problem;
+        if (video.error || waited > VIDEO_WAIT_MS) throw problem;
       });
       if (frame) return frame;
     }

@@ -116,6 +116,16 @@ for (const me of ["served", "browser"]) {
       await until(() => player.evaluate((it) => Reflect.get(it, "currentTime") > 0));
     });
 
+    if (me === "served") {
+      test("a thumbnail is asked for again if the device has failed to give it", async () => {
+        await page.route("**/api/file", (route) => route.abort(), { times: 1 });
+        await page.reload();
+        for (const caption of ["the view", "find me", "watch"]) {
+          await message(page, caption).locator("img").waitFor();
+        }
+      });
+    }
+
     test("files are pasted and dropped", async () => {
       for (const how of ["paste", "drop"]) {
         await box(page).evaluate((node, how) => {
