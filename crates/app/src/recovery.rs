@@ -109,7 +109,13 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         match command {
-            SharesCommand::Use { shares } => self.take_over(shares, String::new(), out).await,
+            SharesCommand::Use { shares } => match self.take_over(shares, String::new(), out).await
+            {
+                Err(Error::HasAccount) => Err(Error::Invalid(
+                    "those shares are another account's; use this account's".into(),
+                )),
+                outcome => outcome,
+            },
             SharesCommand::Replace { new, shares } => self.replace(shares, &new, out).await,
             SharesCommand::Entrust { name, share } => self.entrust(&name, share, out).await,
             SharesCommand::Entrusted => self.list_entrusted(out).await,

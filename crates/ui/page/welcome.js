@@ -177,6 +177,8 @@ export async function welcome(root, joined) {
       if (name.isConnected) throw error;
       // A reload ends the stream with a TypeError, and the link must outlast that.
       if (error instanceof TypeError || hasJoined) return;
+      // The code stays good while the device is stopped.
+      if (describe(error).includes("device was closed")) return;
       sessionStorage.removeItem(LINKING);
       show("Not linked", h("p", "problem", describe(error)), button("Back", back));
     });

@@ -119,6 +119,27 @@ test("a link outlasts a reload, and a decline reaches every page", async () => {
   );
 });
 
+test("a link is not called failed because `ui` stops", async () => {
+  stage.signUp("uma");
+  const page = await stage.open("stopped");
+  await firstRun(page, "Link to my account", { "Your name": "uma" });
+  await page.getByText("Waiting for approval").waitFor();
+  const headings = await page.evaluateHandle(() => {
+    const seen = new Set();
+    const note = () => seen.add(document.querySelector("h1")?.textContent);
+    new MutationObserver(note).observe(document.body, { childList: true, subtree: true });
+    return seen;
+  });
+  await stage.stopServing("stopped", "SIGTERM");
+  await page.getByText("Not connected to your device").waitFor();
+  assert.deepEqual(await headings.evaluate((it) => [...it]), ["Not connected to your device"]);
+});
+
+test("another account's shares are named as such", () => {
+  const [shares = []] = ["vic", "wes"].map((name) => stage.signUp(name));
+  assert.throws(() => stage.run("wes", ["shares", "use"], shares.join("\n")), /another account's/);
+});
+
 test("a wrong cluster file is named as such", async () => {
   const page = await stage.open("eve", {}, []);
   await press(page, "Create an account");
