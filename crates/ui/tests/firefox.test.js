@@ -5,7 +5,7 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
-import { PATIENCE_MS, until } from "./harness.js";
+import { entry, firstRun, message, PATIENCE_MS, say, until } from "./harness.js";
 import { Site } from "./site.js";
 
 const ENTER = "\uE007";
@@ -56,10 +56,10 @@ async function startFirefox() {
   };
 }
 
-test("Firefox signs up, sends, receives, shows its history with no front in reach, and is woken", async (context) => {
+test("Firefox signs up, chats through faults, links a phone, shows its history with no front in reach, and is woken", async (context) => {
   const firefox = await startFirefox();
   context.after(() => firefox.stop());
-  site.signUp("bob");
+  const { page: bob } = await site.join("bob");
 
   await firefox.call("/url", { url: site.url });
   await firefox.press("Create an account");
@@ -69,19 +69,33 @@ test("Firefox signs up, sends, receives, shows its history with no front in reac
   await firefox.type("//dialog//input", `bob${ENTER}`);
   await firefox.type("//textarea", `from Firefox${ENTER}`);
   await firefox.find('//article//*[@aria-label="Saved"]');
-  assert.match(site.run("bob", ["history", "@ada"]), /from Firefox/);
-  site.run("bob", ["send", "@ada", "to Firefox"]);
+  await entry(bob, "@ada").click();
+  await message(bob, "from Firefox").waitFor();
+  site.signalNodes("SIGKILL", 1);
+  await site.killFront();
+  await say(bob, "to Firefox");
   await firefox.find('//article//*[.="to Firefox"]');
 
   await firefox.call(`${await firefox.find('//a[@href="#/devices"]')}/click`);
   await firefox.find('//p[.="You are notified even while the app is closed."]');
+  const phone = await site.browse("phone");
+  await firstRun(phone, "Link to my account", { "Your name": "ada" });
+  await firefox.type(
+    "//main//form//input",
+    (await phone.locator("code.secret").innerText()) + ENTER,
+  );
+  await entry(phone, "@bob").getByText("to Firefox").waitFor();
+  await phone.context().close();
   await firefox.call("/back");
 
   site.cutOff(true);
   await firefox.call("/refresh");
   await firefox.find('//article//*[.="to Firefox"]');
 
-  site.run("bob", ["send", "@ada", "by the push service"]);
+  // This closes the app, and stays in its origin.
+  await firefox.call("/url", { url: new URL("/icon.svg", site.url) });
+  site.cutOff(false);
+  await say(bob, "by the push service");
   const script = `return navigator.serviceWorker.ready.then((it) => it.getNotifications())
     .then((all) => all.map((it) => it.body))`;
   await until(async () =>
