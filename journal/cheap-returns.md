@@ -48,5 +48,15 @@ That is about a third of the difference, and the rest did not stand out from the
 ## A phone that has nothing to do
 
 A quiet `sync` asked for the account's changes, its removals and its proposals in turn. They now go together, and it takes four round trips in place of seven. If there is a change or a proposal, it asks again in the old order.
-An idle owner looks for its socket every 2 s in place of twice a second, so another process may wait that long if the socket has been cleaned away.
-That was not enough. An idle `watch` still woke 136 times in a minute, against a goal of 60, and we did not trace the rest.
+
+An idle `watch` should wake at most 60 times a minute. These are its threads' voluntary context switches, in a debug build on a busy machine.
+
+| Change, each on top of the last that was kept | Wake-ups in a minute |
+|---|---|
+| The owner looks for its socket every 2 s, in place of twice a second. | 136; 137 |
+| It has inotify watch the folders, and the device moves its Tokio timer once a ping is answered. Only the first part was kept. | 62 in one run of three, and at most 60 in the others |
+| The device's thread keeps its own timer. | 25 in four runs, and 30 in one |
+
+We had suspected the pings, but there are only five or six a minute, and they are unchanged, so failover is too. `strace` showed that one Tokio timer costs three or four
+wake-ups, since it stops at each level of its wheel. A timer that is moved later still wakes a worker at its old time, and workers wake each other. A ping took eleven wake-ups, and now takes five.
+Moving the sockets to the device's thread too was not built: a slow commit would then look like a silent node.

@@ -41,4 +41,5 @@ The check now costs each home one more reading of the file, usually from memory.
 
 ## What is left
 
+- Garage fails the reading of an object that it has damaged. Readers are then told that the store is out of reach, and `status` counts no loss.
 - A node reports its first file only after a sweep. A backup that begins before that counts as behind with its files, and not as unfinished. A new test met this in 11 of about 27 runs, and now waits for the report.

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hyper::header::{
-    ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ETAG, IF_NONE_MATCH, VARY,
-};
+use hyper::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_NONE_MATCH, VARY};
 use hyper::{Request, StatusCode};
 
 use crate::routes::{Response, text};
@@ -24,7 +22,12 @@ impl Site {
         headers: Vec<(&'static str, String)>,
     ) -> Self {
         let tagged = |bytes: Vec<u8>| {
-            let tag = format!("\"{}\"", &blake3::hash(&bytes).to_hex()[..32]);
+            // The tag covers the headers, so a browser that has the file need not be sent them again.
+            let hash = blake3::Hasher::new()
+                .update(format!("{headers:?}").as_bytes())
+                .update(&bytes)
+                .finalize();
+            let tag = format!("\"{}\"", &hash.to_hex()[..32]);
             (bytes.into(), tag)
         };
         let both = |(name, plain, brotli)| (name, [plain, brotli].map(tagged));
@@ -43,16 +46,17 @@ impl Site {
         let is_brotli = accepted.unwrap_or_default().split(',').any(|it| it.trim() == "br");
         let (bytes, tag) = &forms[usize::from(is_brotli)];
         let kind = mime_guess::from_path(name).first_or_octet_stream();
-        let response = (self.headers.iter())
-            .fold(hyper::Response::builder(), |it, (name, value)| it.header(*name, value))
-            .header(CONTENT_TYPE, kind.as_ref())
+        let response = hyper::Response::builder()
             .header(CACHE_CONTROL, "no-cache")
             .header(VARY, ACCEPT_ENCODING)
             .header(ETAG, tag);
-        let response = if is_brotli { response.header(CONTENT_ENCODING, "br") } else { response };
+        let encoding = is_brotli.then(|| ("Content-Encoding", "br".to_owned()));
         match request.headers().get(IF_NONE_MATCH).is_some_and(|held| held == tag) {
             true => response.status(StatusCode::NOT_MODIFIED).body(Bytes::new().into()),
-            false => response.body(bytes.clone().into()),
+            false => (self.headers.iter().chain(&encoding))
+                .fold(response, |it, (name, value)| it.header(*name, value))
+                .header(CONTENT_TYPE, kind.as_ref())
+                .body(bytes.clone().into()),
         }
         .unwrap_or_else(|_| text(StatusCode::INTERNAL_SERVER_ERROR, "a header is malformed"))
     }
