@@ -221,7 +221,10 @@ impl App {
         let start = seqs.start;
         // The page, which does not sync here, says for itself what it has shown.
         if let Some(last) = print(&mut index, chat, seqs, most, out).await?.filter(|_| self.syncs)
-            && let Some(first) = unread(&index, chat, &self.read_marks(&info).await?).await?.first
+            && let Some(first) =
+                unread(&index, Walk::newest_first(chat), &self.read_marks(&info).await?)
+                    .await?
+                    .first
         {
             let from = if start <= first { 0 } else { start };
             self.note_printed(chat, (from, Seen::of(&received, last))).await.ok();
@@ -279,9 +282,10 @@ impl App {
             let request = welcome <= Welcome::Request && !info.has_quit;
             let own = !info.group && info.members.len() == 1;
             let marks = settings.read_marks(&info).and(unsaved.get(&info.chat));
-            let unread = unread(index, info.chat, &marks).await?;
+            let walk = Walk::newest_first(info.chat).begun(index).await?;
+            let unread = unread(index, walk.clone(), &marks).await?;
             let mentioned_ms = unread.mention.as_ref().map_or(0, |(at_ms, _)| *at_ms);
-            let mut chat = summarise(index, me, info, unread, request).await?;
+            let mut chat = summarise(index, walk, me, info, unread, request).await?;
             chat.flags = Flags::of(chat.chat, chat.last_at_ms, mentioned_ms, settings);
             if only.is_some() || !(own || is_blocked) || chat.last.is_some() {
                 chats.push(chat);
@@ -296,6 +300,7 @@ impl App {
 
 async fn summarise(
     index: &Index,
+    mut walk: Walk,
     me: AccountId,
     info: ChatInfo,
     Unread { count, first, mention }: Unread,
@@ -322,7 +327,6 @@ async fn summarise(
         last_at_ms,
         flags: Flags::default(),
     };
-    let mut walk = Walk::newest_first(chat);
     while let Some(page) = walk.next(index).await? {
         if let Some(post) = page.posts().rfind(|post| !index.hides(*post)) {
             (summary.last, summary.last_at_ms) = (Some(index.start_of(post)), post.at_ms());

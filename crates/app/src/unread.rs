@@ -1,6 +1,6 @@
 //! Counting a conversation's unread messages.
 
-use lanternpost_client::{ChatId, Error};
+use lanternpost_client::Error;
 
 use crate::Quote;
 use crate::index::{Index, ReadMarks, View, Walk};
@@ -18,17 +18,19 @@ pub(crate) struct Unread {
     pub mention: Option<(u64, Quote)>,
 }
 
+/// `walk` goes over a whole conversation, newest first.
 pub(crate) async fn unread(
     index: &Index,
-    chat: ChatId,
+    mut walk: Walk,
     marks: &ReadMarks,
 ) -> Result<Unread, Error> {
+    let chat = walk.chat;
     let answered = index.formerly_answered(chat);
     let is_unread = |post: &View<'_>| {
         let is_read = marks.cover(&post.author().device, (post.at().seq, post.at_ms()));
         post.at().seq > answered && !is_read && !index.is_own(*post) && !index.hides(*post)
     };
-    let (mut unread, mut walk) = (Unread::default(), Walk::newest_first(chat));
+    let mut unread = Unread::default();
     while unread.count < MAX_UNREAD {
         let Some(page) = walk.next(index).await? else { return Ok(unread) };
         for post in page.posts().rev() {

@@ -20,6 +20,7 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "details.js",
     "devices.js",
     "dom.js",
+    "early.js",
     "file.js",
     "files.css",
     "follow.js",

@@ -120,8 +120,9 @@ impl App {
 }
 
 /// A walk over one conversation's pages.
+#[derive(Clone)]
 pub(crate) struct Walk {
-    chat: ChatId,
+    pub chat: ChatId,
     numbers: Range<u64>,
     backward: bool,
     stride: usize,
@@ -455,6 +456,11 @@ impl Walk {
 
     pub(crate) fn newest_first(chat: ChatId) -> Self {
         Self::new(chat, 0..u64::MAX, true)
+    }
+
+    /// Reads its first page, which its clones then share.
+    pub(crate) async fn begun(mut self, index: &Index) -> Result<Self, Error> {
+        self.read(index).await.map(|()| self)
     }
 
     pub(crate) async fn next(&mut self, index: &Index) -> Result<Option<Arc<Page>>, Error> {
