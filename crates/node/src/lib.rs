@@ -22,6 +22,7 @@
 mod api;
 pub mod backup;
 mod cores;
+mod detour;
 mod errand;
 mod gateway;
 mod invitation;

@@ -125,6 +125,8 @@ pub(crate) struct KeptReceipt {
     /// Where its conversation's log ended then. No one who joins later is given it.
     #[n(2)]
     pub seq: u64,
+    #[n(135)]
+    Detour(#[n(0)] crate::detour::Packet),
 }
 
 /// Whether a message is worth a packet of its own.

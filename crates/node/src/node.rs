@@ -10,8 +10,9 @@ use lanternpost_store::{AccountLimits, Applied, Outcome};
 use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 
 use crate::{
-    Channel, Config, Core, Host, Inquiry, Output, ReadDone, Stats, Time,
+    Channel, Config, Core, Host, Inquiry, Output, Priority, ReadDone, Stats, Time,
     backup::{Answering, Ask, Lag, Pin, Point, Reader},
+    detour::{Arrival, Detours, Packet},
     gateway::{self, Gateway, Heard, Relay},
     links::{self, Links},
     message::PeerMessage,
@@ -44,6 +45,7 @@ pub struct Node {
     host: Host,
     time: Timekeeper,
     links: Links,
+    detours: Detours,
     /// Peers' messages, which wait for the time that `advance` brings.
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output>,
@@ -79,6 +81,7 @@ impl Node {
             backups,
             host,
             time,
+            detours: Detours::new(config.me),
             inputs: VecDeque::new(),
             outputs: VecDeque::new(),
             sweep_at_ms: 0,
@@ -98,14 +101,48 @@ impl Node {
 
     /// A link to `peer` is open. It replaces any other.
     pub fn link_up(&mut self, peer: NodeId) {
-        self.host.link_up(peer);
-        self.inputs.push_back(Input::LinkUp(peer));
+        if self.detours.set_direct(peer, true) {
+            self.close_link(peer);
+        }
+        self.open_link(peer, false);
     }
 
     /// The link to `peer` has closed.
     pub fn link_down(&mut self, peer: NodeId) {
+        self.detours.set_direct(peer, false);
+        self.close_link(peer);
+    }
+
+    fn open_link(&mut self, peer: NodeId, is_detour: bool) {
+        self.host.link_up(peer);
+        self.host.set_detour(peer, is_detour);
+        self.inputs.push_back(Input::LinkUp(peer));
+    }
+
+    fn close_link(&mut self, peer: NodeId) {
         self.host.link_down(peer);
         self.inputs.push_back(Input::LinkDown(peer));
+    }
+
+    fn take_packet(&mut self, via: NodeId, packet: Packet) {
+        match self.detours.take(via, packet, self.now_ms()) {
+            Some((peer, Arrival::Up)) => {
+                tracing::warn!("there is no link to node {peer}; going through node {via}");
+                self.close_link(peer);
+                self.open_link(peer, true);
+            }
+            Some((peer, Arrival::Frame(channel, frame))) => self.peer_frame(peer, channel, frame),
+            Some((peer, Arrival::Down)) => self.close_link(peer),
+            None => {}
+        }
+    }
+
+    fn tend_detours(&mut self) {
+        let now = self.time.now;
+        self.detours.expire(now.steady_ms).into_iter().for_each(|peer| self.close_link(peer));
+        for (peer, via) in self.host.needed_detours() {
+            self.detours.offer(peer, via, now.unix_ms ^ now.steady_ms << 42, now.steady_ms);
+        }
     }
 
     /// Takes a peer's frame.
@@ -116,9 +153,9 @@ impl Node {
             Channel::Gateway => match links::parse(&frame) {
                 Ok(mut messages) => {
                     // The host acts on its frames at once, and a marker must come before them.
-                    for message in
-                        messages.extract_if(.., |it| matches!(it, PeerMessage::Backup(_)))
-                    {
+                    for message in messages.extract_if(.., |it| {
+                        matches!(it, PeerMessage::Backup(_) | PeerMessage::Detour(_))
+                    }) {
                         self.hear(from, message);
                     }
                     self.inputs.push_back(Input::Messages(from, messages));
@@ -155,6 +192,9 @@ impl Node {
             self.recall_shards();
         }
         self.shards(ShardSet::take_reports);
+        if now.steady_ms >= self.sweep_at_ms {
+            self.tend_detours();
+        }
         while let Some(input) = self.inputs.pop_front() {
             self.take(input);
         }
@@ -184,7 +224,20 @@ impl Node {
     /// The next thing for the runtime to do. A turn has no effect on devices until its outputs are
     /// taken, so a node that wakes after a restore can still stop without confirming anything.
     pub fn next_output(&mut self) -> Option<Output> {
+        // A bulk frame could be overtaken, so none of a detour's is one.
+        let hand_over = |(to, packet)| {
+            let frame = lanternpost_cbor::to_vec(&PeerMessage::Detour(packet)).into();
+            Output::ToPeer { to, channel: Channel::Gateway, frame, priority: Priority::Urgent }
+        };
+        if let Some(packet) = self.detours.outgoing.pop_front() {
+            return Some(hand_over(packet));
+        }
         let output = self.outputs.pop_front()?;
+        if let Output::ToPeer { to, channel, frame, .. } = &output
+            && let Some(packet) = self.detours.wrap(*to, *channel, frame)
+        {
+            return Some(hand_over(packet));
+        }
         if let Output::WakeCore(core) = output {
             self.post_to(core);
         }
@@ -528,10 +581,14 @@ impl Node {
                 }
                 self.shards(|it, cx| it.hear_wakeup(cx, from, word));
             }
+<<<<<<< HEAD
             PeerMessage::Signal(relayed, _) => self.cores.relay(&self.post, relayed.into()),
             PeerMessage::Receipt(shard, receipt) => {
                 self.tell_shard(shard, move |it, _| it.keep_receipt(shard, receipt))
             }
+=======
+            PeerMessage::Detour(packet) => self.take_packet(from, packet),
+>>>>>>> 252f7c69 (Reach a leader through a third node when cut links hide it)
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
     }

@@ -21,6 +21,8 @@ pub(crate) struct Links {
 #[derive(Clone)]
 pub(crate) struct Peer {
     pub linked: bool,
+    /// That link goes through a third node, so it still counts as missing.
+    pub is_detour: bool,
     /// Its frames are malformed, or of another cluster.
     pub foreign: bool,
     /// The newest version that both ends speak, once it has been heard.
@@ -56,6 +58,7 @@ impl Links {
     pub(crate) fn entry(&mut self, node: NodeId, now_ms: u64) -> &mut Peer {
         self.peers.entry(node).or_insert_with(|| Peer {
             linked: false,
+            is_detour: false,
             foreign: false,
             version: None,
             heard_ms: None,

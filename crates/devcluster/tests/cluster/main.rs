@@ -6,6 +6,7 @@ mod backup;
 mod bucket;
 mod commands;
 mod connecting;
+mod detours;
 mod failures;
 mod files;
 mod founding;

@@ -1,11 +1,12 @@
 //! Finds out that a node is cut off from another which the rest still reach.
 //!
-//! Nothing is forwarded through a third node, so what such a node leads is down for the other.
+//! Both then hand over what they lead. Only if that leaves a shard out of reach do they go through a third node.
 
 use std::collections::BTreeSet;
 
 use super::{Context, NodeControl};
-use crate::{Machine, NodeId};
+use crate::links::Peer;
+use crate::{Liveness, Machine, NodeId};
 
 /// How long a cut must last. Links open and peers notice a death at slightly different moments.
 const CUT_MS: u64 = 3_000;
@@ -13,7 +14,32 @@ const CUT_MS: u64 = 3_000;
 impl NodeControl {
     /// The cluster's nodes that this one has no working link to.
     pub(super) fn unreached(&self) -> BTreeSet<NodeId> {
-        self.others().filter(|node| !self.is_up(*node)).collect()
+        self.others().filter(|node| self.links.up(*node).is_none_or(|it| it.is_detour)).collect()
+    }
+
+    /// A peer's liveness, as it would be without any detour.
+    pub fn own_link(&self, node: NodeId) -> Liveness {
+        let is_detour = self.links.peers.get(&node).is_some_and(|peer| peer.is_detour);
+        if is_detour { Liveness::Down } else { self.liveness(node) }
+    }
+
+    pub fn needed_detours(&self) -> Vec<(NodeId, NodeId)> {
+        let has_lasted = self.cut_since_ms.is_some_and(|it| self.now_ms >= it + 2 * CUT_MS);
+        let Some(map) = self.map().filter(|_| has_lasted) else { return Vec::new() };
+        let hidden = (0..).zip(&map.placement).filter(|(shard, _)| self.leader(*shard).is_none());
+        let homes = BTreeSet::from_iter(hidden.flat_map(|(_, homes)| homes).copied());
+        let way_to = |node| {
+            let reaches = |peer: &Peer| {
+                !peer.is_detour
+                    && peer.beat.map_version == map.version
+                    && !peer.beat.unreached.contains(&node)
+            };
+            Some((node, self.others().find(|via| self.links.up(*via).is_some_and(reaches))?))
+        };
+        self.others()
+            .filter(|it| homes.contains(it) && !self.is_up(*it))
+            .filter_map(way_to)
+            .collect()
     }
 
     fn others(&self) -> impl Iterator<Item = NodeId> {

@@ -269,6 +269,16 @@ impl<M: Machine> Host<M> {
         self.control(|it, cx| it.link_up(cx, peer))
     }
 
+    /// Says whether that link goes through a third node.
+    pub fn set_detour(&mut self, peer: NodeId, is_detour: bool) {
+        self.control(|it, _| it.links.entry(peer, it.now_ms).is_detour = is_detour)
+    }
+
+    /// The nodes that may lead a shard which a cut link hides from this one, each with a peer that reaches it.
+    pub fn needed_detours(&self) -> Vec<(NodeId, NodeId)> {
+        self.control.needed_detours()
+    }
+
     /// The link to `peer` was closed from the other end, or broke. This starts failover at once.
     pub fn link_down(&mut self, peer: NodeId) {
         self.control(|it, cx| it.link_down(cx, peer))

@@ -20,7 +20,7 @@ impl<M: Machine> RaftHost<M> {
             peers: control
                 .peers()
                 .iter()
-                .map(|peer| (peer.id, control.liveness(peer.id)))
+                .map(|peer| (peer.id, control.own_link(peer.id)))
                 .collect(),
             shards: self
                 .groups

@@ -88,12 +88,42 @@ fn a_full_leader_hands_over_although_its_fellows_lack_a_link() {
 }
 
 #[test]
-#[should_panic(expected = "some node reaches no leader")]
-fn known_issue_a_shard_is_served_at_every_node_although_each_of_its_replicas_lacks_a_link() {
+fn a_shard_is_served_at_every_node_although_each_of_its_replicas_lacks_a_link() {
     let mut world = World::new(1, 6);
     world.run_for(3_000);
     [1, 3, 5].into_iter().for_each(|node| world.set_blocked(node, node + 1, true));
     world.run_for(10_000);
     let is_served = |node| leaders(&world, node).iter().all(Option::is_some);
     assert!((1..=6).all(is_served), "some node reaches no leader");
+}
+
+#[test]
+fn messages_and_removals_go_round_cut_links_while_the_third_node_changes() {
+    let mut world = World::new(1, 6);
+    (2..=6).for_each(|node| world.set_reachable(node, false));
+    let (laptop, bob) = (world.sign_up("ada").0, world.sign_up("bob").0);
+    let phone = world.link(&[laptop]);
+    let groups = Vec::from_iter((0..24).map(|n| format!("club {n}")));
+    groups.iter().for_each(|group| _ = world.create_group(laptop, group, &["bob"]));
+    groups.iter().for_each(|group| _ = world.say(phone, group, "before"));
+    world.run_for(3_000);
+    let before = leaders(&world, 1);
+    // Node 1 keeps only its links to nodes 3 and 4.
+    for (a, b) in [(1, 2), (1, 5), (1, 6), (3, 4), (5, 6), (2, 3)] {
+        world.set_blocked(a, b, true);
+    }
+    let write = |world: &mut World| {
+        world.run_for(10_000);
+        groups.iter().for_each(|group| _ = world.say(laptop, group, "after"));
+    };
+    write(&mut world);
+    world.remove(&[laptop], phone);
+    world.kill_node(3);
+    write(&mut world);
+    world.start_node(3);
+    world.heal();
+    write(&mut world);
+    assert!(world.run_until(20_000, |world| leaders(world, 1) == before));
+    world.sync(bob);
+    assert_eq!(world.shown(bob).len(), 4 * groups.len());
 }
