@@ -43,6 +43,29 @@ fn a_surge_is_refused_cleanly_and_devices_are_told_to_return_one_by_one() {
     assert!(longest_retry_ms.get() > 280, "{longest_retry_ms:?}");
 }
 
+#[test]
+fn a_crowd_whose_other_calls_are_refused_is_told_to_return_one_by_one_too() {
+    let limits = lanternpost_node::Limits { open_calls: 8, ..Default::default() };
+    let mut world = World::with(1, Setup { limits, ..Setup::default() });
+    [1, 2].into_iter().for_each(|node| world.set_reachable(node, false));
+    let people = Vec::from_iter((0..200).map(|at| world.sign_up(&format!("user{at}")).0));
+    people.iter().for_each(|who| world.set_online(*who, false));
+    for node in world.node_ids() {
+        world.set_drag(node, Drag { delay_ms: 40, ..Drag::default() });
+    }
+    world.run_for(5_000);
+    let long_waits = count(&mut world, |frame| {
+        let Frame::Down(FromNode::Answer { result: Err(failure), .. }, _) = frame else {
+            return false;
+        };
+        matches!(failure, Failure::Unavailable { why: Outage::Overloaded, retry_ms: 251.. })
+    });
+    people.iter().for_each(|who| world.set_online(*who, true));
+    world.run_for(20_000);
+    people.iter().for_each(|who| world.sync(*who));
+    assert!(long_waits.get() > 0);
+}
+
 fn count(world: &mut World, counts: fn(&Frame) -> bool) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let noted = count.clone();

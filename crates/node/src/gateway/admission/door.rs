@@ -19,8 +19,22 @@ pub struct Door {
     late_since_ms: Option<u64>,
     /// When a message was last refused, in the present overload.
     refused_ms: Option<u64>,
+    spacing: Spacing,
+}
+
+/// A device waits until those refused before it have come back, so waits shrink as the crowd does.
+#[derive(Debug, Default)]
+pub(crate) struct Spacing {
     /// When the device that was last refused is to come back.
     return_at_ms: u64,
+}
+
+impl Spacing {
+    pub fn next_wait_ms(&mut self, now_ms: u64) -> u64 {
+        self.return_at_ms = (self.return_at_ms + RETURN_GAP_MS)
+            .clamp(now_ms + PERIOD_MS, now_ms + LATEST_RETURN_MS);
+        self.return_at_ms - now_ms
+    }
 }
 
 /// The door's verdict on the calls that are read from one connection at one time.
@@ -50,14 +64,11 @@ impl Visit<'_> {
         Some(Failure::Unavailable { why: Outage::Overloaded, retry_ms })
     }
 
-    /// A device waits until those refused before it have come back, so waits shrink as the crowd does.
     pub(super) fn put_off_message(&mut self) -> Option<u64> {
         let (door, now_ms) = (&mut *self.door, self.now_ms);
         if self.is_shut && self.retry_ms.is_none() {
             door.refused_ms = Some(now_ms);
-            door.return_at_ms = (door.return_at_ms + RETURN_GAP_MS)
-                .clamp(now_ms + PERIOD_MS, now_ms + LATEST_RETURN_MS);
-            self.retry_ms = Some(door.return_at_ms - now_ms);
+            self.retry_ms = Some(door.spacing.next_wait_ms(now_ms));
         }
         self.retry_ms
     }

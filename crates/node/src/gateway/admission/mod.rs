@@ -17,6 +17,7 @@ mod turns;
 
 use std::collections::VecDeque;
 
+pub(crate) use door::Spacing;
 pub use door::{Door, Visit};
 pub(crate) use load::Load;
 pub(crate) use readers::Reader;

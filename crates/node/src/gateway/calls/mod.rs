@@ -127,7 +127,14 @@ impl Gateway {
         session.open_calls += 1;
         session.last_call_ms = cx.now_ms;
         if let Err(why) = self.within_limits(cx, conn, &call) {
-            return self.answer(cx, Caller::of(conn, &call), Err(unavailable(why)));
+            let failure = match why {
+                Outage::Overloaded => Failure::Unavailable {
+                    why,
+                    retry_ms: self.spacing.next_wait_ms(cx.now_ms) as u32,
+                },
+                _ => unavailable(why),
+            };
+            return self.answer(cx, Caller::of(conn, &call), Err(failure));
         }
         self.offer(cx, conn, call);
     }
