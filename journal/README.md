@@ -50,6 +50,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Waking a sleeping phone](wake-ups.md)
 - [Receipts and typing](receipts-and-typing.md)
 - [Mentions](mentions.md)
+- [Display names and pictures](profiles.md)
 - [Each conversation owns its state, and a scheduler gives turns](one-conversation.md)
 - [Where an unsent message waits](unsent-messages.md)
 - [What a group's name means](what-a-name-means.md)

@@ -192,6 +192,12 @@ pub enum Command {
         after_help = "Example:\n  lanternpost wakeups on 'https://ntfy.sh/upAbC123?up=1'"
     )]
     Wakeups(WakeupsCommand),
+    /// Set your display name and picture, or see other people's
+    #[command(
+        subcommand,
+        after_help = "Example:\n  lanternpost profile set --name 'José Núñez' --picture me.jpg"
+    )]
+    Profile(ProfileCommand),
     /// List, add or forget contacts
     #[command(subcommand)]
     Contact(ContactCommand),
@@ -481,6 +487,46 @@ pub struct Members {
 
 #[derive(Clone, Subcommand, Deserialize)]
 #[serde(rename_all = "snake_case")]
+pub enum ProfileCommand {
+    /// Set either or both, for the conversations that you have written in
+    Set(NewProfile),
+    /// Show someone's, or your own
+    Show {
+        /// Their name
+        name: Option<String>,
+        /// Also write the picture to this new file, as JPEG
+        #[arg(long, value_name = "PATH")]
+        #[serde(skip)]
+        picture_to: Option<PathBuf>,
+    },
+    /// List your own, and those that you have been sent
+    List,
+    /// Gives someone's picture.
+    #[command(skip)]
+    Picture { name: String },
+}
+
+#[derive(Clone, Default, Args, Deserialize)]
+#[group(required = true, multiple = true)]
+pub struct NewProfile {
+    /// Your display name, in any script. An empty one removes it
+    #[arg(long)]
+    pub name: Option<String>,
+    /// A JPEG, PNG, GIF or WebP image. Only a small copy of its middle is sent
+    #[arg(long, value_name = "PATH")]
+    #[serde(skip)]
+    pub picture: Option<PathBuf>,
+    /// Remove your picture
+    #[arg(long, conflicts_with = "picture")]
+    #[serde(default)]
+    pub no_picture: bool,
+    /// A picture of up to 8 KiB that the caller has scaled, in base64.
+    #[arg(skip)]
+    pub jpeg: Option<String>,
+}
+
+#[derive(Clone, Subcommand, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum ContactCommand {
     /// List contacts and blocked accounts
     List,
@@ -689,6 +735,7 @@ impl Command {
                 | Self::Receipts { .. }
                 | Self::Typing { .. }
                 | Self::Privacy { .. }
+                | Self::Profile(_)
                 | Self::Mute { .. }
                 | Self::Unmute { .. }
                 | Self::Pin { .. }

@@ -27,6 +27,7 @@ mod alone;
 mod command;
 mod cursor;
 mod device;
+mod display_name;
 mod drafts;
 mod entrusting;
 mod files;
@@ -51,6 +52,7 @@ mod out;
 mod page;
 mod pending;
 mod people;
+mod profile;
 mod protection;
 mod pulse;
 mod queued;
@@ -237,6 +239,7 @@ impl App {
                 }
                 Ok(outcome)
             }
+            Command::Profile(command) => self.manage_profiles(command, out).await,
             Command::Contact(command) => self.manage_contacts(command, out).await,
             Command::Block { name } => self.set_standing(&name, Standing::Blocked, out).await,
             Command::Unblock { name } => self.unblock(&name, out).await,

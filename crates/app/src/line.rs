@@ -110,6 +110,11 @@ pub enum Line {
         #[serde(skip_serializing_if = "Option::is_none")]
         safety_number: Option<String>,
     },
+    Profile(Profile),
+    Picture {
+        /// In base64.
+        jpeg: String,
+    },
     HeldShare {
         from: String,
         at_ms: u64,
@@ -239,6 +244,16 @@ pub struct Status {
     pub removing: bool,
     pub encrypted: bool,
     pub protection: Protection,
+}
+
+/// What an account says of itself. Only `name` and `account` are checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Profile {
+    pub name: String,
+    pub account: AccountId,
+    pub display_name: Option<String>,
+    /// It changes whenever the picture does.
+    pub picture: Option<Hash>,
 }
 
 /// A line of a group's log.
@@ -386,6 +401,8 @@ pub struct Shown {
     pub id: MessageId,
     pub chat: ChatId,
     pub from: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub display_name: Option<String>,
     pub device: DeviceId,
     #[serde(flatten)]
     pub body: Body,
@@ -484,6 +501,9 @@ pub struct Amended {
 pub struct Chat {
     pub chat: ChatId,
     pub title: String,
+    /// That of the other account, unless this is a group or a request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub display_name: Option<String>,
     pub group: bool,
     pub members: Vec<ChatMember>,
     pub left: bool,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_client::{ChatId, Content, Message, MessageId};
+use lanternpost_client::{ChatId, Content, Message, MessageId, image_type};
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,38 @@ pub(crate) enum Note {
         replaces: Version,
         setting: Setting,
     },
+    /// The client library knows its position, so that it wakes no one.
+    Profile(ProfileNote),
+}
+
+/// What an account tells a conversation of itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ProfileNote {
+    /// Empty if it has none.
+    pub name: String,
+    /// `None` if this conversation is not told.
+    pub picture: Option<Picture>,
+    /// Stands for the members of the time. Later ones can't read the note.
+    pub readers: Hash,
+}
+
+impl ProfileNote {
+    pub(crate) fn digest(&self) -> Hash {
+        Hash::of("lanternpost profile", &[&lanternpost_wire::to_bytes(self)])
+    }
+}
+
+/// A small JPEG image. Anything else stands for no picture.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Picture(pub Bytes);
+
+impl Picture {
+    pub(crate) const MAX_BYTES: usize = 8 * 1024;
+
+    pub(crate) fn id(&self) -> Option<Hash> {
+        let is_fit = self.0.len() <= Self::MAX_BYTES && image_type(&self.0) == Some("image/jpeg");
+        is_fit.then(|| Hash::of("lanternpost picture", &[&self.0]))
+    }
 }
 
 /// Which share of which recovery key a sealed one is.
@@ -139,6 +171,8 @@ pub(crate) enum Setting {
         chat: ChatId,
         is_on: bool,
     },
+    DisplayName(String),
+    Picture(Picture),
 }
 
 /// Something that the user turns on or off for one conversation.
@@ -212,6 +246,12 @@ pub(crate) struct HeldShare {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_profile_has_the_position_by_which_the_client_keeps_it_quiet() {
+        let note = ProfileNote { name: String::new(), picture: None, readers: Hash::default() };
+        assert_eq!(lanternpost_wire::to_bytes(&Note::Profile(note))[0], 7);
+    }
 
     #[test]
     fn texts_and_replies_have_a_text_and_marks_have_none() {

@@ -307,15 +307,18 @@ async fn summarise(
     request: bool,
 ) -> Result<Chat, Error> {
     let ChatInfo { chat, mut title, group, mut members, left, last_at_ms, .. } = info;
+    let mut display_name = None;
     for member in &mut members {
         member.name = index.name_of(member.account, &member.name);
         if !group && member.account != me {
             title = format!("@{}", member.name);
+            display_name = index.display_name(&member.account).filter(|_| !request);
         }
     }
     let mut summary = Chat {
         chat,
         title,
+        display_name,
         group,
         members,
         left,

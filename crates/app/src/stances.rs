@@ -119,16 +119,18 @@ impl App {
     }
 
     /// Does `work`, and meanwhile tells of each setting that arrives. Whoever saved it may have been
-    /// cut short before it told the cluster. It also saves the read marks that wait.
+    /// cut short before it told the cluster. It also saves the read marks that wait, and sends the profile.
     pub(crate) async fn telling_stances<T>(&self, work: impl Future<Output = T>) -> T {
         let (mut pulse, mut gap) = (self.device.pulse(), TELLING_GAP);
         let telling = async {
             loop {
                 sleep(gap).await;
-                let news = |now: &Pulse| (now.chats, now.vault);
+                let news = |now: &Pulse| (now.chats, now.vault, now.caught_up);
                 let seen = news(&pulse.borrow_and_update());
                 let told = self.tell_stances().await.and(self.tell_wakeups().await);
-                if told.and(self.offer_marks().await).is_err() {
+                let told = told.and(self.offer_marks().await);
+                let is_caught_up = pulse.borrow().caught_up;
+                if told.is_err() || is_caught_up && self.send_profile().await.is_err() {
                     gap = MAX_TELLING_GAP.min(2 * gap);
                     continue;
                 }

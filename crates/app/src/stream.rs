@@ -88,6 +88,8 @@ impl App {
                 }
             }
             self.learn_names().await?;
+            // The next sync tries again.
+            self.send_profile().await.ok();
         }
         if matches!(caught_up, Err(Error::Held | Error::NotCurrent)) {
             ToldHeld::default().update(self.held().await?, out).await?;

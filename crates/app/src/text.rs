@@ -24,6 +24,9 @@ struct Quoted<'a>(&'a str);
 /// A message's file and text. The file stands before the colon, so that no text can pass for one.
 struct Says<'a>(&'a Option<ShownFile>, &'a str);
 
+/// A display name. It ends its line, so that one written from right to left moves nothing else.
+struct GoesBy<'a>(&'a Option<String>);
+
 struct Size(u64);
 
 /// Local time with its offset, since output may be kept, or read in another zone.
@@ -53,6 +56,12 @@ impl Display for Block<'_> {
 impl Display for Quoted<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         Safe(&lanternpost_client::GroupEvent::quote(self.0)).fmt(f)
+    }
+}
+
+impl Display for GoesBy<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|name| write!(f, "  goes by {}", Quoted(name)))
     }
 }
 
@@ -191,6 +200,11 @@ impl Display for Line {
                     )
                 })
             }
+            Self::Profile(it) => {
+                let picture = if it.picture.is_some() { "has a picture" } else { "no picture" };
+                write!(f, "@{}  {picture}{}", Safe(&it.name), GoesBy(&it.display_name))
+            }
+            Self::Picture { jpeg } => f.write_str(jpeg),
             Self::HeldShare { from, at_ms, state, share } => {
                 write!(f, "@{} gave you a share on {}; {state}", Safe(from), Time(*at_ms))?;
                 share.iter().try_for_each(|share| write!(f, ":\n\n  {}\n", Safe(share)))
@@ -332,7 +346,8 @@ impl Display for Chat {
             0 => Ok(()),
             crate::unread::MAX_UNREAD => write!(f, "  {}+ unread", self.unread - 1),
             unread => write!(f, "  {unread} unread"),
-        }
+        }?;
+        GoesBy(&self.display_name).fmt(f)
     }
 }
 
@@ -465,6 +480,7 @@ mod tests {
             id,
             chat,
             from: "pest".into(),
+            display_name: None,
             device,
             body: Body::Text("hi".into()),
             file: None,
@@ -484,6 +500,7 @@ mod tests {
         let group = true;
         let heading = Chat {
             flags: Default::default(),
+            display_name: None,
             chat,
             title,
             group,

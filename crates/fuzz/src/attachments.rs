@@ -1,10 +1,14 @@
-//! What a message says of its file, and the images that a device takes locations out of.
+//! What a message says of its file, whom it mentions, and the images that a device takes locations out of.
 
-use lanternpost_client::{Attachment, FileInfo, Secret, StoredFile, image_type, remove_location};
+use lanternpost_client::{
+    Attachment, FileInfo, Secret, StoredFile, image_type, mentions, remove_location,
+};
 use lanternpost_crypto::{FileKey, Hash};
 
 /// Any name that is accepted is harmless, and only an image is changed.
 pub fn check(input: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(input);
+    assert!(!mentions(&text, "bo") || text.to_ascii_lowercase().contains("bo"));
     let mut clean = input.to_vec();
     remove_location(&mut clean);
     assert!(image_type(input).is_some() || clean == input);

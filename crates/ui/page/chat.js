@@ -9,6 +9,7 @@ import { changeGroup, groupDetails } from "./group.js";
 import { canWriteIn, chatNamed, loadChats, model } from "./model.js";
 import { outbox } from "./outbox.js";
 import { activity } from "./receipts.js";
+import { called, face, profileOf } from "./profiles.js";
 import { Timeline } from "./timeline.js";
 import { backToList, isTouch } from "./touch.js";
 
@@ -119,14 +120,21 @@ export function chatPane(name, seq) {
   const drawHeading = () => {
     const chat = chatNamed(name);
     const { title = name.startsWith("@") ? name : "", group = false, members = [] } = chat ?? {};
-    const state = JSON.stringify([title, members.length, chat?.request, canWriteIn(name)]);
+    const profile = group || chat?.request ? undefined : profileOf(title);
+    const state = JSON.stringify([title, profile, members.length, chat?.request, canWriteIn(name)]);
     if (state === drawn) return;
     drawn = state;
     const under = group ? `Group of ${members.length}` : "End-to-end encrypted";
     fill(
       heading,
-      avatar(title, group),
-      h("div", "lines", h("h2", { dir: "auto" }, title), others.typing, h("small", "", under)),
+      profile ? face(title) : avatar(title, group),
+      h(
+        "div",
+        "lines",
+        h("h2", { dir: "auto" }, profile ? called(title, profile.display_name) : title),
+        others.typing,
+        h("small", "", under),
+      ),
     );
     fill(notice, ...noticeOf(name));
     node.classList.toggle("direct", !group);

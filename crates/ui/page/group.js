@@ -16,6 +16,7 @@ import {
   reconcile,
 } from "./dom.js";
 import { chatNamed, model, modelEvents, names } from "./model.js";
+import { called, profileOf } from "./profiles.js";
 
 /** More would make the dialog slow to draw. The search finds the rest. */
 const MOST_ROWS = 100;
@@ -54,8 +55,8 @@ function appoint(chat, name) {
   );
 }
 
-/** @param {{chat: string, name: string, admin: boolean, mayChange: boolean}} member */
-function memberNode({ chat, name, admin, mayChange }) {
+/** @param {{chat: string, name: string, admin: boolean, mayChange: boolean, displayName: string}} member */
+function memberNode({ chat, name, admin, mayChange, displayName }) {
   const [other, them] = [name !== model.me.name, { chat, people: [name] }];
   const keeps = "They keep what they have, and get nothing new.";
   const remove = confirmed(`Remove @${name}?`, "Remove", keeps, { remove: them });
@@ -66,7 +67,7 @@ function memberNode({ chat, name, admin, mayChange }) {
   return h(
     "li",
     "",
-    h("span", "grow", `@${name}`, admin && h("small", "", " admin")),
+    h("span", "grow", called(name, displayName), admin && h("small", "", " admin")),
     other && button("Verify", () => personDetails(name), "quiet"),
     mayChange && admin && button(label, demote, "quiet"),
     mayChange && !admin && button("Make admin", () => appoint(chat, name), "quiet"),
@@ -119,7 +120,11 @@ export function groupDetails(group) {
     node.ariaLabel = title;
     node.querySelector("h2")?.replaceChildren(title);
     const wanted = folded(query.value.trim().replace(/^@/, ""));
-    const found = members.filter((it) => folded(it.name).includes(wanted));
+    const named = members.map((it) => ({
+      ...it,
+      displayName: profileOf(it.name)?.display_name ?? "",
+    }));
+    const found = named.filter((it) => folded(`${it.name} ${it.displayName}`).includes(wanted));
     found.sort((a, b) => Number(b.admin) - Number(a.admin) || a.name.localeCompare(b.name));
     const rows = found.slice(0, MOST_ROWS).map((it) => ({ ...it, chat, mayChange }));
     reconcile(list, rows, memberNode);

@@ -1,7 +1,8 @@
 // Mentions: offering members' names after `@`, and marking them in a message.
 
-import { fill, h } from "./dom.js";
+import { fill, folded, h } from "./dom.js";
 import { chatNamed, model } from "./model.js";
+import { called, profileOf } from "./profiles.js";
 
 const MOST_OFFERED = 6;
 const MENTION = /(?<![\w/=@\u00c0-\u02ff])([@＠][\w.-]*\w(?![\w\u00c0-\u02ff]))/;
@@ -44,7 +45,11 @@ export function nameOffers(chat, box) {
     [names, chosen] = [offered, at];
     const options = names.map((name, at) => {
       const props = { id: `offer-${at}`, role: "option", ariaSelected: String(at === chosen) };
-      return h("div", { ...props, onclick: () => take(name) }, `@${name}`);
+      return h(
+        "div",
+        { ...props, onclick: () => take(name) },
+        called(name, profileOf(name)?.display_name),
+      );
     });
     fill(list, ...options);
     list.hidden = names.length === 0;
@@ -59,8 +64,10 @@ export function nameOffers(chat, box) {
     const typed = (begun[1] ?? "").normalize("NFKC").toLowerCase();
     const others = group.members.map((it) => it.name).filter((it) => it && it !== model.me.name);
     const fits = others.filter((name) => name.startsWith(typed));
+    const goesBy = (/** @type {string} */ name) =>
+      folded(` ${profileOf(name)?.display_name ?? ""}`).includes(` ${folded(typed)}`);
     [start, isComplete] = [begun.index, fits.length === 1 && fits[0] === begun[1]];
-    draw(fits.sort().slice(0, MOST_OFFERED));
+    draw([...new Set([...fits.sort(), ...others.filter(goesBy).sort()])].slice(0, MOST_OFFERED));
   };
 
   box.setAttribute("aria-controls", list.id);

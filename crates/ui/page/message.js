@@ -6,6 +6,7 @@ import { fileNode } from "./file.js";
 import { forward } from "./forward.js";
 import { withMentions } from "./mentions.js";
 import { model } from "./model.js";
+import { called } from "./profiles.js";
 import { isSameEmoji, linked } from "./text.js";
 import { clock, day } from "./time.js";
 import { isTouch, onLongPress } from "./touch.js";
@@ -182,7 +183,9 @@ export function messageNode(row, actions) {
   const bubble = h(
     "div",
     message.mentions_me ? "bubble mentions-me" : "bubble",
-    opens && !mine ? h("b", "from", from) : spoken(mine ? "You" : from),
+    opens && !mine
+      ? h("b", "from", message.display_name ? called(from, message.display_name) : from)
+      : spoken(mine ? "You" : from),
     message.mentions_me && spoken("mentions you"),
     quoted,
     fileNode(message),

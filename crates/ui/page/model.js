@@ -10,6 +10,8 @@ export const model = {
   chats: [],
   /** @type {string[]} As `@name`. */
   blocked: [],
+  /** @type {Map<string, import("./types").Profile>} By name. */
+  profiles: new Map(),
   /** The name of the chat that is open, or an empty one. */
   open: "",
   about: /** @type {import("./types").About} */ ({ command: "lanternpost ui" }),
@@ -24,8 +26,13 @@ export async function loadStatus() {
 }
 
 export async function loadChats() {
-  /** @type {[Chat[], import("./types").Person[]]} */
-  const [chats, people] = await Promise.all([all("chats"), all({ contact: "list" })]);
+  /** @type {[Chat[], import("./types").Person[], import("./types").Profile[]]} */
+  const [chats, people, profiles] = await Promise.all([
+    all("chats"),
+    all({ contact: "list" }),
+    all({ profile: "list" }).catch(() => [...model.profiles.values()]),
+  ]);
+  model.profiles = new Map(profiles.map((it) => [it.name, it]));
   model.chats = chats;
   model.blocked = people.filter((it) => it.standing === "blocked").map((it) => `@${it.name}`);
   modelEvents.dispatchEvent(new Event("chats"));

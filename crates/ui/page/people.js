@@ -3,9 +3,10 @@
 import { all, one } from "./api.js";
 import { backLink } from "./chat.js";
 import { exportButtons, personDetails } from "./details.js";
-import { avatar, button, coalesce, field, form, h, input, reconcile } from "./dom.js";
+import { button, coalesce, field, form, h, input, reconcile } from "./dom.js";
 import { linkTo } from "./model.js";
 import { privacySwitches } from "./receipts.js";
+import { called, editProfile, face, profileOf } from "./profiles.js";
 import { revealShare, SHARE_STATES } from "./shares.js";
 
 /**
@@ -32,12 +33,12 @@ export function section(title, ...children) {
 
 /** @param {import("./types").Person} person */
 function personNode({ name, standing }) {
-  const link = h("a", { href: linkTo(`@${name}`) }, `@${name}`);
+  const link = h("a", { href: linkTo(`@${name}`) }, called(name, profileOf(name)?.display_name));
   const text = h("span", "grow lines", link, h("small", "", standing));
   return h(
     "li",
     "",
-    avatar(name),
+    face(name),
     text,
     button("Details", () => personDetails(name), "quiet"),
   );
@@ -60,7 +61,12 @@ export function peoplePane() {
   const privacy = privacySwitches();
   const refresh = coalesce(async () => {
     privacy.refresh();
-    reconcile(people, await all({ contact: "list" }), personNode);
+    const saved = await all({ contact: "list" });
+    reconcile(
+      people,
+      saved.map((it) => ({ ...it, profile: profileOf(it.name) })),
+      personNode,
+    );
     reconcile(held, await all({ shares: "held" }), heldNode);
   });
   const add = async () => {
@@ -69,6 +75,7 @@ export function peoplePane() {
   };
   const node = page(
     "People",
+    section("You", button("Set your display name and picture", editProfile)),
     section("Contacts and blocks", people, form("Add", add, field("Add a contact", name))),
     section("Privacy", ...privacy.nodes),
     section("Shares you keep for others", held),

@@ -19,11 +19,12 @@ import { changeGroup } from "./group.js";
 import { storageWarning } from "./install.js";
 import { chatNamed, linkTo, loadChats, model, names } from "./model.js";
 import { notificationsButton } from "./notify.js";
+import { called, editProfile, face, profileOf } from "./profiles.js";
 import { when } from "./time.js";
 import { drafts, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Chat} Chat */
-/** @typedef {{href: string, title: string, group: boolean, line: string, time: string, badge: string, open: boolean, flag: string, mentioned: boolean}} Entry */
+/** @typedef {{href: string, title: string, group: boolean, line: string, time: string, badge: string, open: boolean, flag: string, mentioned: boolean, profile?: import("./types").Profile}} Entry */
 
 const RESULTS = 50;
 const FLAGS = {
@@ -35,8 +36,9 @@ const FLAGS = {
 };
 
 /** @param {Entry} entry */
-function entryNode({ href, title, group, line, time, badge, open, flag, mentioned }) {
-  const top = h("span", "line", h("bdi", "title", title), time && h("time", "", time));
+function entryNode({ href, title, group, line, time, badge, open, flag, mentioned, profile }) {
+  const name = profile ? called(title, profile.display_name) : title;
+  const top = h("span", "line", h("bdi", "title", name), time && h("time", "", time));
   const preview = h("span", "preview", flag && h("b", "danger", `${flag}: `), h("bdi", "", line));
   const sign = { className: "badge mentioned", role: "img", ariaLabel: "You are mentioned" };
   const bottom = h(
@@ -47,7 +49,12 @@ function entryNode({ href, title, group, line, time, badge, open, flag, mentione
     badge && h("span", "badge", badge, spoken(" unread")),
   );
   const props = { href, className: "entry", ariaCurrent: open ? "page" : null };
-  const node = h("a", props, avatar(title, group), h("span", "lines", top, bottom));
+  const node = h(
+    "a",
+    props,
+    profile ? face(title) : avatar(title, group),
+    h("span", "lines", top, bottom),
+  );
   node.dataset.key = href;
   // A link to the present address changes nothing, but a found message should be shown again.
   node.onclick = () =>
@@ -94,7 +101,8 @@ function chatEntry({
   const time = marks.filter(Boolean).join(" · ");
   const mentioned = Boolean(mention) && !request;
   const entry = { href, title, group, line, time, badge, open, flag: "", mentioned };
-  return { ...entry, ...unfinished(name, open) };
+  const profile = group || request ? undefined : profileOf(title);
+  return { ...entry, profile, ...unfinished(name, open) };
 }
 
 /** A first message that waits has no conversation yet, and must be in the list all the same. */
@@ -112,7 +120,9 @@ function chatEntries() {
 async function search(query, limit) {
   /** @type {import("./types").Message[]} */
   const hits = await all({ search: { words: [query], limit: limit + 1 } });
-  const titled = model.chats.filter((chat) => folded(chat.title).includes(folded(query)));
+  const titled = model.chats.filter((chat) =>
+    folded(`${chat.title} ${chat.display_name ?? ""}`).includes(folded(query)),
+  );
   const found = hits.slice(0, limit).flatMap((hit) => {
     const chat = model.chats.find((chat) => chat.chat === hit.chat);
     if (!chat) return [];
@@ -155,6 +165,11 @@ export function sidebar() {
   const none = h("p", "muted none");
   const toSign = h("span", "badge");
 
+  const own = Object.assign(button("", editProfile, "quiet own"), {
+    ariaLabel: "Your profile",
+    title: "Your profile",
+  });
+
   let limit = RESULTS;
   /** @param {number} most */
   const show = (most) => {
@@ -170,6 +185,7 @@ export function sidebar() {
   const archive = button("", turn, "quiet");
 
   const draw = coalesce(async () => {
+    reconcile(own, [profileOf(model.me.name) ?? null], () => face(model.me.name));
     const words = query.value.trim();
     const archived = model.chats.filter((chat) => chat.archived);
     isInArchive &&= archived.length > 0;
@@ -209,13 +225,7 @@ export function sidebar() {
   const node = h(
     "aside",
     "",
-    h(
-      "header",
-      "",
-      avatar(model.me.name),
-      h("h1", "grow", `@${model.me.name}`),
-      notificationsButton(),
-    ),
+    h("header", "", own, h("h1", "grow", `@${model.me.name}`), notificationsButton()),
     h(
       "div",
       "tools",

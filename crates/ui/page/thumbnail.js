@@ -5,6 +5,8 @@ import { withSource } from "./file.js";
 
 const SIDE_PIXELS = 320;
 const MAX_BYTES = 16 * 1024;
+const PICTURE_PIXELS = 128;
+const MAX_PICTURE_BYTES = 8 * 1024;
 /** A phone may load no video that the user has not started. */
 const VIDEO_WAIT_MS = 5000;
 const VIDEO_POLL_MS = 25;
@@ -35,17 +37,30 @@ async function scale(file) {
   const pixels = [image.width, image.height];
   const factor = Math.min(1, SIDE_PIXELS / Math.max(...pixels));
   const [width = 1, height = 1] = pixels.map((side) => Math.ceil(side * factor));
-  const canvas = new OffscreenCanvas(width, height);
+  const jpeg = await drawn(image, new OffscreenCanvas(width, height), MAX_BYTES);
+  return jpeg && { pixels, jpeg };
+}
+
+/**
+ * Fills `canvas` with the middle of `image`, and gives that as JPEG.
+ * @param {ImageBitmap} image
+ * @param {OffscreenCanvas} canvas
+ * @param {number} maxBytes
+ */
+async function drawn(image, canvas, maxBytes) {
+  const { width, height } = canvas;
+  const factor = Math.max(width / image.width, height / image.height);
+  const [wide, high] = [image.width * factor, image.height * factor];
   const pen = canvas.getContext("2d");
   if (!pen) return undefined;
   pen.fillStyle = "white";
   pen.fillRect(0, 0, width, height);
   pen.imageSmoothingQuality = "high";
-  pen.drawImage(image, 0, 0, width, height);
+  pen.drawImage(image, (width - wide) / 2, (height - high) / 2, wide, high);
   image.close();
   for (const quality of [0.7, 0.45, 0.2, 0.05]) {
     const jpeg = await canvas.convertToBlob({ type: "image/jpeg", quality });
-    if (jpeg.size <= MAX_BYTES) return { pixels, jpeg };
+    if (jpeg.size <= maxBytes) return jpeg;
   }
   return undefined;
 }
@@ -56,4 +71,16 @@ async function scale(file) {
  */
 export function thumbnailOf(file) {
   return scale(file).catch(() => undefined);
+}
+
+/**
+ * A profile's picture. Nothing if the browser can't draw the file.
+ * @param {Blob} file
+ */
+export function pictureOf(file) {
+  const canvas = new OffscreenCanvas(PICTURE_PIXELS, PICTURE_PIXELS);
+  return createImageBitmap(file).then(
+    (it) => drawn(it, canvas, MAX_PICTURE_BYTES),
+    () => undefined,
+  );
 }

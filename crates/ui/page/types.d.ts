@@ -48,6 +48,7 @@ export interface Message {
   file?: ShownFile;
   edited?: boolean;
   mentions_me?: boolean;
+  display_name?: string;
   excerpt?: string;
   reply_to?: Quote;
   reactions?: { from: string; emoji: string }[];
@@ -56,6 +57,7 @@ export interface Message {
 export interface Chat {
   chat: string;
   title: string;
+  display_name?: string;
   group: boolean;
   members: { name: string; admin: boolean }[];
   left: boolean;
@@ -141,6 +143,13 @@ export interface Person {
   name: string;
   standing: "stranger" | "contact" | "verified" | "blocked";
   safety_number?: string;
+}
+
+export interface Profile {
+  name: string;
+  display_name: string | null;
+  /** Its id. */
+  picture: string | null;
 }
 
 export interface Shares {

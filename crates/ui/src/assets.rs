@@ -48,6 +48,7 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "phone.css",
     "pieces.js",
     "previews.js",
+    "profiles.js",
     "qr.js",
     "qr.wasm",
     "receipts.js",

@@ -6,6 +6,7 @@
 
 mod own_chat;
 mod page;
+mod profiles;
 mod seen;
 mod settings;
 mod shares;
@@ -26,6 +27,7 @@ use tokio::sync::Mutex;
 use self::own_chat::OwnChat;
 use self::page::Said;
 pub(crate) use self::page::{Page, View};
+pub(crate) use self::profiles::{Profiles, Written};
 pub(crate) use self::seen::is_former_mark;
 pub(crate) use self::settings::{ReadMarks, Settings};
 pub(crate) use self::shares::Shares;
@@ -39,8 +41,8 @@ use crate::note::{Kept, Note, Origin, Target, place};
 use crate::{App, Quote, Shown};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
-const PREFIX: &[u8] = b"index5";
-const FORMER_PREFIXES: [&[u8]; 2] = [b"index1", b"index4"];
+const PREFIX: &[u8] = b"index6";
+const FORMER_PREFIXES: [&[u8]; 3] = [b"index1", b"index4", b"index5"];
 const BATCH: usize = 1024;
 /// How many messages may be folded in memory only: at rest, and while more are coming.
 const UNSAVED_AT_REST: usize = 256;
@@ -78,6 +80,7 @@ struct Head {
     shares: Shares,
     /// In each conversation, the account's last message from when those served as read marks.
     answered: BTreeMap<ChatId, u64>,
+    profiles: Arc<Profiles>,
 }
 
 /// What one process has folded so far.
@@ -85,6 +88,8 @@ struct Head {
 pub(crate) struct Folded {
     index: Mutex<Option<Index>>,
     own_chat: Mutex<Option<OwnChat>>,
+    /// Held while the profile is being sent, which the index shows only afterwards.
+    pub sending_profile: Mutex<()>,
 }
 
 impl App {
@@ -201,6 +206,18 @@ impl Index {
         !self.is_own(post) && post.text().is_ok_and(|text| mentions(text, &self.own_name))
     }
 
+    pub(crate) fn profiles(&self) -> &Profiles {
+        &self.head.profiles
+    }
+
+    pub(crate) fn display_name(&self, account: &AccountId) -> Option<String> {
+        let name = match *account == self.me {
+            true => &self.settings.display_name.1,
+            false => &self.profiles().received.get(account)?.display_name.1,
+        };
+        (!name.is_empty() && !self.blocks(account)).then(|| name.clone())
+    }
+
     pub(crate) fn shares(&self) -> &Shares {
         &self.head.shares
     }
@@ -270,6 +287,7 @@ impl Index {
         let mut shown = post.show(chat, called);
         shown.from = self.name_of(post.author().account, &shown.from);
         shown.mentions_me = self.mentions_me(post);
+        shown.display_name = self.display_name(&post.author().account);
         if let Some(quote) = &mut shown.reply_to {
             let to = Target { seq: quote.seq, id: quote.id };
             let to = self.locate(chat, post.at().seq, to).await?;
@@ -330,7 +348,9 @@ impl Index {
             _ => 0,
         };
         let is_own = message.account == self.me && chat == ChatId::direct(&self.me, &self.me);
-        let said = match (Note::parse(&content), content) {
+        let note = Note::parse(&content);
+        self.fold_profile(&message, note.as_ref());
+        let said = match (note, content) {
             (_, Content::Text(text)) => Some(Said::Text { text, reply_to: None }),
             (_, Content::File(it)) => {
                 let reply_to = match it.reply_to {
@@ -347,7 +367,7 @@ impl Index {
                 self.edit(chat, on.seq).await?.add_mark(&message, on, kind, value);
                 None
             }
-            (Some(Note::Setting(_) | Note::Set { .. }), _) => None,
+            (Some(Note::Setting(_) | Note::Set { .. } | Note::Profile(_)), _) => None,
             (Some(Note::Share { keeper, sealed }), _) => {
                 Some(self.fold_share(&message, keeper, sealed, None))
             }
@@ -390,6 +410,18 @@ impl Index {
             self.edit(chat, on.seq).await?.add_mark(&edit, on, kind, value);
         }
         Ok(())
+    }
+
+    fn fold_profile(&mut self, message: &Message, note: Option<&Note>) {
+        fn of(head: &mut Arc<Head>) -> &mut Profiles {
+            Arc::make_mut(&mut Arc::make_mut(head).profiles)
+        }
+        let note = if let Some(Note::Profile(note)) = note { Some(note) } else { None };
+        if message.account == self.me {
+            of(&mut self.head).note_own(message, note);
+        } else if let Some(note) = note {
+            of(&mut self.head).receive(message, note);
+        }
     }
 
     fn fold_share(

@@ -236,6 +236,7 @@ impl<'a> View<'a> {
             id: at.id,
             chat,
             from: self.author().name.clone(),
+            display_name: None,
             device: self.author().device,
             body: text.map_or_else(Body::Event, |text| Body::Text(text.to_owned())),
             file: self.file().cloned(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Seen, Version};
 use crate::Standing;
-use crate::note::{Flag, Kept, Setting, Title, place};
+use crate::note::{Flag, Kept, Picture, Setting, Title, place};
 
 /// No true label or name is longer, and all of them are kept in one row.
 const MAX_TEXT_BYTES: usize = 256;
@@ -23,6 +23,8 @@ pub(crate) struct Settings {
     labels: BTreeMap<DeviceId, (Version, String)>,
     namesakes: BTreeMap<(Title, ChatId), Version>,
     flags: BTreeMap<(Flag, ChatId), (Version, bool)>,
+    pub display_name: (Version, String),
+    pub picture: (Version, Picture),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,6 +73,14 @@ impl Settings {
                 let latest = self.flags.entry((flag, chat)).or_default();
                 *latest = (version, is_on).max(*latest);
             }
+            Setting::DisplayName(name) => {
+                let name = crate::display_name::tidy(&name).unwrap_or_default();
+                self.display_name = std::mem::take(&mut self.display_name).max((version, name));
+            }
+            Setting::Picture(picture) => {
+                let picture = picture.id().map(|_| picture).unwrap_or_default();
+                self.picture = std::mem::take(&mut self.picture).max((version, picture));
+            }
             Setting::Label { label: text, .. } | Setting::Person { name: text, .. }
                 if text.len() > MAX_TEXT_BYTES => {}
             Setting::Label { device, label } => {
@@ -97,6 +107,8 @@ impl Settings {
             Setting::Accept(chat) => self.accepted.get(chat).copied(),
             Setting::Namesake { title, chat } => self.namesakes.get(&(*title, *chat)).copied(),
             Setting::Flag { flag, chat, .. } => self.flags.get(&(*flag, *chat)).map(|it| it.0),
+            Setting::DisplayName(_) => Some(self.display_name.0),
+            Setting::Picture(_) => Some(self.picture.0),
             Setting::Entrusting { .. } => return None,
         };
         Some(version.unwrap_or_default())
@@ -104,7 +116,7 @@ impl Settings {
 
     /// The version that `setting` has to pass, both to count and to outlast a flood.
     pub(crate) fn to_pass(&self, setting: &Setting) -> Version {
-        let Self { read, accepted, people, labels, namesakes, flags } = self;
+        let Self { read, accepted, people, labels, namesakes, flags, .. } = self;
         let floods = [
             flood(read),
             flood(accepted),
@@ -148,7 +160,11 @@ impl Settings {
         let flags = self.flags.iter();
         let flags =
             flags.map(|(&(flag, chat), &(it, is_on))| (it, Setting::Flag { flag, chat, is_on }));
+        let ((named, name), (pictured, picture)) =
+            (self.display_name.clone(), self.picture.clone());
+        let profile = [(named, Setting::DisplayName(name)), (pictured, Setting::Picture(picture))];
         people
+            .chain(profile.into_iter().filter(|(version, _)| *version != Version::default()))
             .chain(flags)
             .chain(namesakes)
             .chain(accepted)
@@ -182,6 +198,11 @@ impl Settings {
     /// When `flag` was turned on, if it is.
     pub(crate) fn flagged_ms(&self, flag: Flag, chat: ChatId) -> Option<u64> {
         self.flags.get(&(flag, chat)).filter(|it| it.1).map(|it| it.0.latest_date_ms())
+    }
+
+    /// Whether a display name or a picture has ever been set.
+    pub(crate) fn has_profile(&self) -> bool {
+        self.display_name.0.max(self.picture.0) != Version::default()
     }
 
     /// What a device has called itself since it was linked.

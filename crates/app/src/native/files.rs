@@ -150,7 +150,7 @@ fn check_unused(path: &Path) -> Result<(), Error> {
         .map_or(Ok(()), |_| Err(unwritable(path)(ErrorKind::AlreadyExists.into())))
 }
 
-fn unwritable(path: &Path) -> impl Fn(io::Error) -> Error {
+pub(super) fn unwritable(path: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| match cause.kind() {
         ErrorKind::AlreadyExists => {
             invalid(format!("{} exists already; choose another name", path.display()))

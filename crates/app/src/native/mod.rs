@@ -12,6 +12,7 @@ mod key;
 mod link;
 mod overdue;
 mod owner;
+pub(crate) mod picture;
 mod protocol;
 pub(crate) mod push_keys;
 mod rendezvous;

@@ -13,13 +13,24 @@ const MAX_DECODED_BYTES: u64 = 160 << 20;
 
 /// An image's width and height as it is shown, and its thumbnail. `None` if it can't be decoded.
 pub(super) fn of(image: &[u8]) -> Option<((u32, u32), Vec<u8>)> {
+    scaled(image, Attachment::MAX_THUMBNAIL_BYTES, |whole| {
+        let side = SIDE_PIXELS.min(whole.width().max(whole.height()));
+        whole.thumbnail(side, side)
+    })
+}
+
+/// The same for any small copy. It has only pixels, and nothing else that the file held.
+pub(super) fn scaled(
+    image: &[u8],
+    max_bytes: usize,
+    scale: fn(DynamicImage) -> DynamicImage,
+) -> Option<((u32, u32), Vec<u8>)> {
     let reader = ImageReader::new(Cursor::new(image)).with_guessed_format().ok()?;
     let mut decoder =
         reader.into_decoder().ok().filter(|it| it.total_bytes() <= MAX_DECODED_BYTES)?;
     let (width, height) = decoder.dimensions();
     let orientation = decoder.orientation().unwrap_or(Orientation::NoTransforms);
-    let side = SIDE_PIXELS.min(width.max(height));
-    let mut small = DynamicImage::from_decoder(decoder).ok()?.thumbnail(side, side);
+    let mut small = scale(DynamicImage::from_decoder(decoder).ok()?);
     small.apply_orientation(orientation);
     let pixels = if orientation.to_exif() > 4 { (height, width) } else { (width, height) };
 
@@ -28,6 +39,6 @@ pub(super) fn of(image: &[u8]) -> Option<((u32, u32), Vec<u8>)> {
     [70, 45, 20, 5].into_iter().find_map(|quality| {
         let mut jpeg = Vec::new();
         JpegEncoder::new_with_quality(&mut jpeg, quality).encode_image(&opaque).ok()?;
-        (jpeg.len() <= Attachment::MAX_THUMBNAIL_BYTES).then_some((pixels, jpeg))
+        (jpeg.len() <= max_bytes).then_some((pixels, jpeg))
     })
 }

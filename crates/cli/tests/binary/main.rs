@@ -12,6 +12,7 @@ mod held;
 mod names;
 mod page;
 mod processes;
+mod profiles;
 mod proxy;
 mod reading;
 mod receipts;

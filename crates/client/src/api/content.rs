@@ -17,6 +17,8 @@ const REPLY: u8 = 0;
 const MARK: u8 = 1;
 const EDIT: u8 = 0;
 const DELETION: u8 = 2;
+/// Begins a display name and a picture there.
+const PROFILE: u8 = 7;
 /// The bits of a `seq` that are its place at the store.
 const PLACE_MASK: u64 = (1 << 40) - 1;
 /// Begins the envelope of a message that passes another's entry on. It is never shown.
@@ -24,9 +26,11 @@ pub(crate) const DISCLOSURE: [u8; 2] = [VERSION, 2];
 /// Begins that of a note to the account's own devices that groups share a title. It is never shown.
 pub(crate) const NAMESAKE: [u8; 2] = [VERSION, 3];
 
-/// Whether a message is to wake no device: it is a reaction, an edit or a deletion, or is never shown.
+/// Whether a message is to wake no device: it is a reaction, an edit, a deletion or a profile, or is
+/// never shown.
 pub(crate) fn is_quiet(envelope: &[u8]) -> bool {
     envelope.starts_with(&[VERSION, Content::FIRST_APP_KIND, MARK])
+        || envelope.starts_with(&[VERSION, Content::FIRST_APP_KIND, PROFILE])
         || envelope.starts_with(&DISCLOSURE)
 }
 

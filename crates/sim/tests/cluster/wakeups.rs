@@ -116,6 +116,12 @@ fn mutes_blocks_requests_and_reactions_wake_no_one_and_hide_no_other_message() {
         let (chat, content) =
             ("@ada".parse().unwrap(), Content::App { kind: Content::FIRST_APP_KIND, bytes });
         world.chat(bob, ChatCommand::Send { chat, content, key: None });
+        let profile =
+            Content::App { kind: Content::FIRST_APP_KIND, bytes: to_bytes(&(7u8, "Bob")) };
+        world.chat(
+            bob,
+            ChatCommand::Send { chat: "@ada".parse().unwrap(), content: profile, key: None },
+        );
     };
     noise(&mut world);
     assert_eq!(woken(&mut world, phone, 20_000), []);

@@ -1,0 +1,94 @@
+//! Display names. Anyone can choose any, so one is only ever shown beside its account's `@name`.
+
+use icu_normalizer::ComposingNormalizerBorrowed;
+use icu_properties::CodePointSetData;
+use icu_properties::props::{DefaultIgnorableCodePoint, XidContinue};
+
+use crate::unicode::fold;
+use crate::{Error, invalid};
+
+const MAX_CHARS: usize = 64;
+const MAX_TYPED_BYTES: usize = 1024;
+/// More would reach into the line above.
+const MAX_MARKS: usize = 4;
+const PUNCTUATION: &str = " .,&-'’・＝゠־׳״་،";
+/// Persian and the scripts of India are spelled with these.
+const JOINERS: [char; 2] = ['\u{200c}', '\u{200d}'];
+
+/// A name without its invisible characters and spare spaces. It may be empty.
+///
+/// No list of the signs that look like `@` or a tick would be complete, so it lists what is allowed.
+pub(crate) fn tidy(typed: &str) -> Result<String, Error> {
+    let too_long = || invalid(format!("a display name has at most {MAX_CHARS} characters"));
+    if typed.len() > MAX_TYPED_BYTES {
+        return Err(too_long());
+    }
+    let invisible = CodePointSetData::new::<DefaultIgnorableCodePoint>();
+    let visible = typed.replace(|it| invisible.contains(it) && !JOINERS.contains(&it), "");
+    let words = visible.split_whitespace().map(|word| word.trim_matches(JOINERS));
+    let name = Vec::from_iter(words.filter(|word| !word.is_empty())).join(" ");
+    let name = ComposingNormalizerBorrowed::new_nfc().normalize(&name).into_owned();
+
+    // These two letters look like the quotation mark that ends a name in a terminal.
+    let is_letter = |it| CodePointSetData::new::<XidContinue>().contains(it) && !"ʺˮ".contains(it);
+    let is_fit = |it: &char| is_letter(*it) || PUNCTUATION.contains(*it) || JOINERS.contains(it);
+    let marks = name.split(|it: char| it.is_alphanumeric() || PUNCTUATION.contains(it));
+    if let Some(sign) = name.chars().find(|it| !is_fit(it)) {
+        Err(invalid(format!(
+            "a display name can't have {sign:?}; use letters, digits, spaces and . , & - '"
+        )))
+    } else if name.chars().count() > MAX_CHARS {
+        Err(too_long())
+    } else if marks.map(|run| run.chars().count()).max() > Some(MAX_MARKS) {
+        Err(invalid(format!("a display name has at most {MAX_MARKS} accents on one letter")))
+    } else if fold(&name).contains("VERIFIED") {
+        Err(invalid("a display name can't say \"verified\""))
+    } else {
+        Ok(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn names_in_any_script_are_kept_and_what_is_pasted_with_them_is_not() {
+        let names = "José O’Neil-Åberg, Jr.|Nguyễn Thị Ánh|山田 太郎|ジョン・スミス|김민준|مُحَمَّد|علی\u{200c}رضا|\
+            ג׳ורג׳ בן־דוד|लक्ष्मी|ศรีสุข น้ำผึ้ง|བསྟན་འཛིན|ကျော်|Дарья|Kaʻiulani|ኃይሌ|ශ්\u{200d}රී";
+        for name in names.split('|') {
+            assert_eq!(fold(&tidy(name).unwrap()), fold(name));
+        }
+        assert_eq!(tidy("\u{feff} \u{202e}Jose\u{301}\u{a0}\t B\u{200f}\r\n").unwrap(), "José B");
+        assert_eq!(tidy("\u{3164}\u{200d}").unwrap(), "");
+    }
+
+    #[test]
+    fn no_name_has_an_at_sign_a_tick_or_a_control_code() {
+        let signs = "@＠﹫ⓐⒶ🅐\u{20dd}©✓✔☑✅√🗸⍻𐄂🔒\"ʺ:()\u{1b}\u{9b}\u{7}\u{e000}\u{2800}";
+        let others =
+            ["x".repeat(65), format!("x{}", "\u{30a}".repeat(9)), "Bo, Ｖeri\u{200c}fied".into()];
+        for name in signs.chars().map(|sign| format!("a{sign}bob")).chain(others) {
+            let why = tidy(&name).expect_err(&name).to_string();
+            assert!(!why.contains(crate::text::is_hazard), "{why:?}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            cases: 4096,
+            ..ProptestConfig::default()
+        })]
+
+        #[test]
+        fn a_reader_takes_any_name_as_its_writer_did(typed in "(.|[ae \u{301}\u{200d}\u{202e}]){0,6}") {
+            if let Ok(name) = tidy(&typed) {
+                prop_assert!(!name.contains(crate::text::is_hazard) && !fold(&name).contains('@'));
+                prop_assert_eq!(tidy(&name), Ok(name));
+            }
+        }
+    }
+}
