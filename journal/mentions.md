@@ -25,8 +25,13 @@ loses its entry when it must stand for others. These numbers are guesses, with n
 
 A browser with previews off had left its service worker no keys, so it could not have told whom a message mentions. It now leaves those of muted groups, sealed for that purpose, and shows no names or text.
 
+## What went wrong
+
+The test on real processes failed once in 22 runs, with a doubt where it expected a mention, and a loop showed an extra wake-up with no entry. The relay kept an entry for only one sweep, so whatever it told
+a shard's new leader again came without one. That costs an ordinary message only its preview. Mentions now keep theirs. The test also lets a wake-up repeat, as the design always did.
+
 ## What is left
 
-- A device can't judge a message of over about 1,600 bytes, one under a newer key, one in a group that was muted elsewhere while it slept, or any while it has a passphrase. It then says that there may be a mention.
+- A device can't judge a message of over about 1,600 bytes, one under a newer key, one by an author beyond the first 500, one in a group that was muted elsewhere while it slept, or any while it has a passphrase. It then says that there may be a mention.
 - A member's changed client can set the bit on every message, which is no worse than mentioning everyone. A block ends that.
 - The chat list looks for a mention only in the latest 1,000 unread messages.

@@ -55,7 +55,8 @@ impl App {
         let (muted, heard): (Vec<_>, Vec<_>) =
             welcome.partition(|it| settings.flagged_ms(Flag::Muted, it.chat).is_some());
         let muted = muted.into_iter().filter(|it| it.group).take(MAX_PREVIEWED_CHATS);
-        let chats = heard.into_iter().take(most_unmuted).chain(muted).map(|it| it.chat).collect();
+        // The keys have room for only so many authors, and a missing preview disturbs no one.
+        let chats = muted.chain(heard.into_iter().take(most_unmuted)).map(|it| it.chat).collect();
         ask_chat!(self.device, ChatCommand::PreviewKeys(chats) => PreviewKeys).await
     }
 

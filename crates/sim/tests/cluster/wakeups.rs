@@ -381,3 +381,18 @@ fn a_flood_of_mentions_is_paced_and_what_is_dropped_leaves_a_doubt() {
     let rest = mentioned(woken(&mut world, phone, 1_200_000), &keys);
     assert_eq!((rest.len(), rest[0], rest[7]), (8, None, Some(true)));
 }
+
+#[test]
+fn a_mention_that_a_new_leader_is_told_of_can_still_be_judged() {
+    for seed in 0..4 {
+        let (mut world, phone, bob, keys) = muted_club(seed);
+        let leader = home(&mut world, phone);
+        world.kill_node(leader);
+        world.say(bob, "club", "@cy");
+        assert_eq!(
+            mentioned(woken(&mut world, phone, 40_000), &keys),
+            [Some(false)],
+            "seed {seed}"
+        );
+    }
+}

@@ -116,7 +116,7 @@ impl Recipient {
         if self.is_known && self.asked.is_none() && self.sleepers.is_empty() {
             return;
         }
-        // A new leader is told the last messages again, without their entries.
+        // The last messages may be told again.
         if cause.mention.is_some() && self.messages.iter().any(|it| it.cause == *cause) {
             return;
         }

@@ -102,8 +102,10 @@ impl Relay {
                     by_node.entry(node).or_default().push(*reader);
                 }
             }
-            let entry =
-                message.entry.take().filter(|_| !by_node.is_empty()).map(|it| cbor::to_vec(&*it));
+            // Without its entry, a mention of someone else would disturb every reader.
+            let is_mention = message.cause.mention.is_some();
+            let entry = if is_mention { message.entry.clone() } else { message.entry.take() };
+            let entry = entry.filter(|_| !by_node.is_empty()).map(|it| cbor::to_vec(&*it));
             let entry = entry.filter(|it| it.len() <= MAX_CARRIED_BYTES).map(Into::into);
             let saved =
                 Saved { cause: message.cause, age_ms: now_ms.saturating_sub(message.at_ms), entry };
