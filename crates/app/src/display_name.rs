@@ -72,7 +72,7 @@ mod tests {
             ["x".repeat(65), format!("x{}", "\u{30a}".repeat(9)), "Bo, Ｖeri\u{200c}fied".into()];
         for name in signs.chars().map(|sign| format!("a{sign}bob")).chain(others) {
             let why = tidy(&name).expect_err(&name).to_string();
-            assert!(!why.contains(crate::text::is_hazard), "{why:?}");
+            assert!(!why.contains(crate::hazards::is_hazard), "{why:?}");
         }
     }
 
@@ -86,7 +86,7 @@ mod tests {
         #[test]
         fn a_reader_takes_any_name_as_its_writer_did(typed in "(.|[ae \u{301}\u{200d}\u{202e}]){0,6}") {
             if let Ok(name) = tidy(&typed) {
-                prop_assert!(!name.contains(crate::text::is_hazard) && !fold(&name).contains('@'));
+                prop_assert!(!name.contains(crate::hazards::is_hazard) && !fold(&name).contains('@'));
                 prop_assert_eq!(tidy(&name), Ok(name));
             }
         }

@@ -66,7 +66,7 @@ test("each kind of page sets a profile that the other shows, but not in a reques
   site.run("ada", ["profile", "show", "bo", "--picture-to", copy]);
   assert(readFileSync(PHOTO).includes("Exif") && !readFileSync(copy).includes("Exif"));
 
-  await fillDialog(ada, "New group", { "Group name": "@bo", Members: "bo" });
+  await fillDialog(ada, "New group", { "Group name": "bo", Members: "bo" });
   await ada.getByText("Group of 2").waitFor();
   assert.equal(await ada.locator(".heading :is([data-picture], .display-name)").count(), 0);
   await box(ada).fill("@林");
