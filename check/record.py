@@ -93,6 +93,58 @@ class Ran:
     stderr: str
     owner: str = ""
     """Names the process that ran the device from before the command to after it, if one did."""
+    call: int = 0
+
+    @property
+    def last(self) -> Line:
+        return self.lines[-1] if self.lines else {}
+
+
+@dataclass(slots=True)
+class Called:
+    """A command began. `about` says what the driver meant by it, in fields that need no parsing."""
+
+    t: float
+    call: int
+    home: str
+    args: list[str]
+    about: Line
+
+
+@dataclass(slots=True)
+class Fed:
+    """A line is about to be written to a command."""
+
+    t: float
+    call: int
+    text: str
+
+
+@dataclass(slots=True)
+class Said:
+    """A command printed a line."""
+
+    t: float
+    call: int
+    line: Line
+
+
+@dataclass(slots=True)
+class Signalled:
+    """A command is about to be sent a signal."""
+
+    t: float
+    call: int
+    signal: int
+
+
+@dataclass(slots=True)
+class Note:
+    """Anything else that a soak run did or found."""
+
+    t: float
+    what: str
+    fields: Line
 
 
 @dataclass(slots=True)
@@ -272,6 +324,11 @@ Event = (
     | Answered
     | Printed
     | Ran
+    | Called
+    | Fed
+    | Said
+    | Signalled
+    | Note
     | Membership
     | Task
     | Read
@@ -305,6 +362,13 @@ class Recorder:
         text = json.dumps({"kind": type(event).__name__, **fields})
         with self._lock:
             self._file.write(text + "\n")
+
+    def note(self, what: str, **fields: object) -> None:
+        self.add(Note(now(), what, fields))
+
+    def expect(self, promise: str, got: object, want: object) -> None:
+        outcomes = (json.dumps(outcome, sort_keys=True) for outcome in (got, want))
+        self.add(Expected(now(), promise, *outcomes))
 
     def close(self) -> None:
         with self._lock:

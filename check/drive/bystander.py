@@ -1,10 +1,8 @@
 """A person who plays scripts, each step of which says what the docs promise."""
 
-import json
-
 from check.drive.account import Account
 from check.drive.device import Device, fresh_text
-from check.record import Barred, Expected, Line, Ran, now
+from check.record import Barred, Line, Ran
 
 
 class Bystander(Account):
@@ -18,8 +16,7 @@ class Bystander(Account):
         device.id = device_id
 
     def expect(self, promise: str, got: object, want: object) -> None:
-        outcomes = (json.dumps(outcome, sort_keys=True) for outcome in (got, want))
-        self.setting.record.add(Expected(now(), promise, *outcomes))
+        self.setting.record.expect(promise, got, want)
 
     def barred(self, attempt: str, ran: Ran, cause: str) -> None:
         said = ran.stderr + "".join(line.get("reason", "") for line in ran.lines)

@@ -7,6 +7,7 @@ import socket
 import ssl
 import subprocess
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -46,6 +47,16 @@ class Operator:
     def await_whole(self) -> None:
         began, whole = now(), self.operate("wait", "--within", str(WHOLE_S)).returncode == 0
         self.record.add(Task(now(), began, "cluster wait", whole))
+
+    def await_fork(self) -> tuple[int, str | None]:
+        """The exit code of `status` and the backup's state, once that is `forked` or time is up."""
+        until = now() + WHOLE_S
+        while True:
+            ran = self.operate("status")
+            state = (json.loads(ran.stdout or "{}").get("backup") or {}).get("state")
+            if state == "forked" or now() >= until:
+                return ran.returncode, state
+            time.sleep(0.1)
 
     def survey(self, dead: list[str]) -> bool:
         with ExitStack() as stack:

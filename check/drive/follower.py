@@ -1,6 +1,5 @@
 """`cluster backup --follow`, and `cluster verify` on its folder."""
 
-import json
 import shutil
 import subprocess
 import time
@@ -9,7 +8,7 @@ from pathlib import Path
 from check.drive.cluster import Operator
 from check.drive.device import search
 from check.drive.nodes import WHOLE_S
-from check.record import Expected, Followed, Task, now
+from check.record import Followed, Task, now
 
 STOP_S = 10.0
 """Longer than the 8 s after which a backup counts as stopped."""
@@ -37,7 +36,9 @@ class Follower:
 
     def kill(self) -> None:
         if self._process:
-            self._expect("a following backup outlasts every fault", self._process.poll(), None)
+            self._record.expect(
+                "a following backup outlasts every fault", self._process.poll(), None
+            )
             self._record.add(Followed(now(), "stopping"))
             self._process.kill()
             self._process.wait()
@@ -47,23 +48,22 @@ class Follower:
     def verify(self) -> None:
         """The folder passes while it grows. A copy with one bit of its log flipped does not."""
         ran = self._operator.operate("verify", str(self.folder))
-        self._expect("a growing backup verifies", (ran.returncode, ran.stderr), (0, ""))
+        self._record.expect("a growing backup verifies", (ran.returncode, ran.stderr), (0, ""))
         copy = self.folder.with_suffix(".damaged")
         copy.mkdir()
         for path in [self.folder / "backup.json", *self.folder.glob("[ls]*-*")]:
             shutil.copy(path, copy)
-        self._expect("its copy verifies", self._operator.operate("verify", str(copy)).returncode, 0)
+        self._record.expect(
+            "its copy verifies", self._operator.operate("verify", str(copy)).returncode, 0
+        )
         log = max(copy.glob("log-*"), key=lambda path: path.stat().st_size)
         content = bytearray(log.read_bytes())
         content[len(content) // 4] ^= 1
         log.write_bytes(content)
         code = self._operator.operate("verify", str(copy)).returncode
-        self._expect("a damaged backup does not verify", code, 1)
+        self._record.expect("a damaged backup does not verify", code, 1)
         self._record.add(search("the backup", copy.iterdir()))
         shutil.rmtree(copy)
 
     def _readies(self) -> int:
         return self._log.read_text().count('"event":"ready"') if self._log.exists() else 0
-
-    def _expect(self, promise: str, got: object, want: object) -> None:
-        self._record.add(Expected(now(), promise, json.dumps(got), json.dumps(want)))

@@ -2,11 +2,9 @@
 
 import json
 import shutil
-import subprocess
 import time
 from contextlib import ExitStack, suppress
 from dataclasses import replace
-from pathlib import Path
 
 from check.drive import habits, limits, rewind
 from check.drive.account import GaveUpError
@@ -126,17 +124,7 @@ class Site:
         return f"{name}=127.0.0.1:{self._ports[name]}"
 
     def _join(self, name: str) -> Node:
-        folder, port = self._folder / name, self._ports[name]
-        join: list[str | Path] = [self._operator / f"{name}.token", "--dir", folder, "--no-run"]
-        subprocess.run([self._program, "node", "join", *join], check=True, capture_output=True)
-        entry = {
-            "name": name,
-            "addr": f"127.0.0.1:{port}",
-            "http": f"127.0.0.1:{port + 1}",
-            "data": folder / "data",
-            "argv": [self._program, "node", "run", "--dir", folder],
-        }
-        node = Node(entry, self._folder)
+        node = Node.join(self._program, self._operator, name, self._ports[name])
         node.start()
         self._running.callback(node.forget_boot)
         self._running.callback(node.kill)

@@ -1,6 +1,7 @@
 """One node's process and its disk."""
 
 import http.client
+import json
 import os
 import random
 import re
@@ -18,6 +19,8 @@ from check.record import Condition, Line, Probed, Stopped, now
 WHOLE_S = 60
 PORTS = range(16_002, 32_000, 2)
 """Above those of `dev`, and below those that the kernel hands out to connections."""
+_STDIN = "LANTERNPOST_STOP_WITH_STDIN"
+"""With this, a node reads its faults at each line of its input, and stops when that ends."""
 _claims: list[socket.socket] = []
 
 
@@ -47,6 +50,13 @@ def _listen_at(folder: Path, addr: str, http: str) -> None:
     settings.write_text(f'http = "{http}"\nlisten = "{addr}"\n{rest}')
 
 
+def _join(program: str | Path, token: Path, folder: Path, *options: str | Path) -> list[str]:
+    """Gives the command that runs the node."""
+    argv = [program, "node", "join", token, "--dir", folder, "--no-run", *options]
+    subprocess.run(argv, check=True, capture_output=True)
+    return [str(program), "node", "run", "--dir", str(folder)]
+
+
 class Node:
     def __init__(self, entry: Line, folder: Path) -> None:
         self.name: str = entry["name"]
@@ -63,8 +73,19 @@ class Node:
         self._pidfd = os.pidfd_open(self._pid) if self._pid else None
         self._child: subprocess.Popen[bytes] | None = None
 
+    @classmethod
+    def join(cls, program: Path, operator: Path, name: str, port: int) -> "Node":
+        """Sets a node up from its token, beside the operator's folder. It has not been started."""
+        folder = operator.with_name(name)
+        argv = _join(program, operator / f"{name}.token", folder)
+        addrs = {"addr": f"127.0.0.1:{port}", "http": f"127.0.0.1:{port + 1}"}
+        return cls({"name": name, **addrs, "data": folder / "data", "argv": argv}, folder.parent)
+
+    def is_running(self) -> bool:
+        return self._pidfd is not None and not select.select([self._pidfd], [], [], 0)[0]
+
     def signal(self, number: int) -> None:
-        if self._pidfd is not None and not select.select([self._pidfd], [], [], 0)[0]:
+        if self._pidfd is not None and self.is_running():
             signal.pidfd_send_signal(self._pidfd, number)
 
     def kill(self) -> None:
@@ -76,6 +97,8 @@ class Node:
             self._pidfd = None
         if self._child:
             self._child.wait()
+            if self._child.stdin:
+                self._child.stdin.close()
 
     def stop(self) -> Stopped:
         self.find_counter()
@@ -103,7 +126,10 @@ class Node:
     def start(self) -> None:
         with self.log.open("ab") as log:
             env = {**os.environ, **self._env}
-            self._child = subprocess.Popen(self._argv, stdout=log, stderr=log, env=env)
+            stdin = subprocess.PIPE if _STDIN in env else None
+            self._child = subprocess.Popen(
+                self._argv, stdin=stdin, stdout=log, stderr=log, env=env, bufsize=0
+            )
         self._pid = self._child.pid
         self._pidfd = os.pidfd_open(self._pid)
 
@@ -125,13 +151,30 @@ class Node:
         self.forget_boot()
 
     def find_counter(self) -> None:
-        if self._counter or self._pidfd is None or select.select([self._pidfd], [], [], 0)[0]:
+        if self._counter or not self.is_running():
             return
         with suppress(OSError):
             for fd in Path(f"/proc/{self._pid}/fd").iterdir():
                 with suppress(OSError):
                     if (path := fd.readlink()).parent == Path("/dev/shm"):
                         self._counter = path
+
+    def allow_faults(self) -> None:
+        """From its next start, `set_faults` works."""
+        _listen_at(self.data.parent, self.addr, self._http)
+        settings = self.data.with_name("node.toml")
+        settings.write_text(f'faults = "faults.json"\n{settings.read_text()}')
+        self._env[_STDIN] = "1"
+
+    def set_faults(self, **faults: object) -> None:
+        """Cuts links or moves the clock. With no arguments, it ends all such faults."""
+        none = {"deaf_to": [], "no_devices": False, "wall_offset_ms": 0, "timer_offset_ms": 0}
+        draft = self.data.with_name("faults.new")
+        draft.write_text(json.dumps(none | faults))
+        draft.replace(draft.with_suffix(".json"))
+        if self._child and self._child.stdin and self.is_running():
+            with suppress(BrokenPipeError):
+                self._child.stdin.write(b"\n")
 
     def preload(self, library: Path) -> None:
         """From its next start, `stall` works."""
@@ -161,11 +204,12 @@ class Node:
         """Becomes a node of a restored cluster, in a new folder but on the old ports."""
         self.forget_boot()
         self._counter = None
-        program, folder = self._argv[0], Path(f"{self.data.parent}-restored")
-        join: list[str | Path] = ["join", token, "--dir", folder, "--backup", backup, "--no-run"]
-        subprocess.run([program, "node", *join], check=True, capture_output=True)
+        folder = Path(f"{self.data.parent}-restored")
+        self._argv = _join(self._argv[0], token, folder, "--backup", backup)
+        self.data = folder / "data"
         _listen_at(folder, self.addr, self._http)
-        self.data, self._argv = folder / "data", [program, "node", "run", "--dir", str(folder)]
+        if _STDIN in self._env:
+            self.allow_faults()
 
     def copy_disk(self) -> None:
         self._copy(self.data, self._old)

@@ -1,5 +1,6 @@
 """Starts `lanternpost` commands on one home, and records how each ends."""
 
+import itertools
 import json
 import os
 import subprocess
@@ -16,6 +17,7 @@ from check.record import Line, Ran, Recorder, now
 HANG_S = 90.0
 """A command that has all its input and takes this long has hung."""
 KEY = "a key for throwaway homes, and for no others"
+_numbers = itertools.count(1)
 
 
 @dataclass(frozen=True)
@@ -43,7 +45,7 @@ class Command:
 
     def __init__(self, setting: Setting, home: str, args: Sequence[str]) -> None:
         self._record, self._home, self._args = setting.record, home, list(args)
-        self._began = now()
+        self.number, self._began = next(_numbers), now()
         self._lock_file = setting.path_of(home) / "owner"
         self._first_owner = self.owner()
         self._stderr = tempfile.TemporaryFile()  # noqa: SIM115 (closed by `finish`)
@@ -62,7 +64,7 @@ class Command:
     def write(self, text: str) -> None:
         assert self.process.stdin
         with suppress(BrokenPipeError):
-            self.process.stdin.write(text.encode() + b"\n")
+            self.process.stdin.write(text.encode(errors="surrogateescape") + b"\n")
 
     def expect_end(self) -> None:
         """Ends its input, and starts the wait after which it has hung."""
@@ -84,7 +86,9 @@ class Command:
             stderr = file.read().decode(errors="replace")[-2000:]
         outcome = None if self._hung else code
         owner = self._first_owner if self.owner() == self._first_owner else ""
-        ran = Ran(now(), self._began, self._home, self._args, outcome, lines, stderr, owner)
+        ran = Ran(
+            now(), self._began, self._home, self._args, outcome, lines, stderr, owner, self.number
+        )
         self._record.add(ran)
         return ran
 

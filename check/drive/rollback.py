@@ -1,14 +1,11 @@
 """Every machine is rebooted onto an old disk, just after changes that a following backup has."""
 
-import json
 import secrets
-import time
 
 from check.drive.bystander import Bystander
 from check.drive.cluster import Cluster, kill_together
 from check.drive.follower import Follower
-from check.drive.nodes import WHOLE_S
-from check.record import Line, now
+from check.record import now
 
 
 def beside_a_follower(ann: Bystander, bob: Bystander, cluster: Cluster) -> None:
@@ -66,15 +63,8 @@ class Rollback:
 
     def _expect_a_stop(self) -> None:
         self._expect_both_out("on the old disks", must_save=False)
-        until = now() + WHOLE_S
-        while (told := self._status())[1].get("state") != "forked" and now() < until:
-            time.sleep(0.1)
-        got = told[0], told[1].get("state")
+        got = self._cluster.await_fork()
         self._people[0].expect("`cluster status` fails for a fork", got, (4, "forked"))
-
-    def _status(self) -> tuple[int, Line]:
-        ran = self._cluster.operate("status")
-        return ran.returncode, json.loads(ran.stdout or "{}").get("backup") or {}
 
     def _expect_both_out(self, when: str, must_save: bool) -> None:
         ann, bob, cat = self._people

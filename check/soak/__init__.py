@@ -1,0 +1,1 @@
+"""The soak run: every fault in turn, under a load that uses every feature."""

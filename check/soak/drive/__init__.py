@@ -1,0 +1,1 @@
+"""The soak run's load and faults. It judges nothing."""
