@@ -142,3 +142,19 @@ reaches a second out device fetches every later one's cut together. After leavin
 
 Those calls take two round trips (`a_group_that_was_left_many_devices_ago_is_proved_in_two_round_trips`). One more is needed for each device on the way that wrote a further cut, for one that
 was linked before the device that it cut, and for every 128 devices. Four groups are proved at a time.
+
+## A first send to a name
+[A broken run of the check](promise-checks.md#the-rolling-restart-traced) led here. A rebuilt device's first `send @name` looks the name up and reads the account's settings before it queues anything.
+Old history did not stand aside for those steps, so each of about eight waited behind a batch of 4,096 entries.
+
+These are five interleaved runs of a development build, from an empty cache to `saved`, with 37,000 messages in six groups and a load average near 110. A starved process was stopped for nine tenths of the time.
+
+| Option | Median | Starved: median, worst | CPU |
+|---|---|---|---|
+| Before, in two sets | 0.35, 0.42 s | 2.7 and 1.9 s, 3.1 s | 0.30 to 0.34 s |
+| Small batches while a lookup or the settings are awaited | 0.39 s | 3.0 s, 3.8 s | 0.32 s |
+| Small batches always, which a plain `sync` would pay for | 0.23 s | 1.8 s, 2.1 s | 0.16 s |
+| Chosen: from a name's lookup until the send, only the settings' history is read | 0.09 s | 0.46 s, 0.70 s | 0.04 s |
+
+The first option was the first guess. It gained nothing, since most of the waiting was between the caller's questions, when none was open. The pause lasts a second at most, and ends with the first second after connecting.
+A cold `sync` and a cold `history @name` took 0.44 to 0.52 s either way. The figures are from before the pause got its own end, when each reconnect renewed it.

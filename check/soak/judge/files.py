@@ -23,7 +23,9 @@ def downloads(model: Model, v: Verdicts) -> None:
         got = written[call.n]
         if (got or call.code == 0) and not v.holds("F1", got == send.file.get("sha256")):
             v.broken("F1", f"{call} wrote other bytes than those of {send}")
-        is_out = call.start > device.confirmed_out or model.entitled(device.account, send) is False
+        # A device that has an empty file's message has nothing left to fetch.
+        is_removed = call.start > device.confirmed_out and send.file.get("bytes")
+        is_out = is_removed or model.entitled(device.account, send) is False
         if is_out and not v.holds("F3", not got and call.code != 0):
             v.broken("F3", f"{call} had no right to the file of {send}")
 

@@ -58,6 +58,7 @@ use self::common::timing::Alarm;
 use self::common::watchers::Topic;
 pub use self::keys::{cipher, statement};
 use self::schedule::Scheduler;
+use self::schedule::agenda::Priority;
 use self::signals::hearing::Hearing;
 use self::signals::telling::{Subject, Telling};
 use self::sync::moved::Heads;
@@ -91,6 +92,8 @@ pub(crate) struct Chats {
     hearing: Hearing,
     /// When the device last connected.
     online_ms: u64,
+    /// Until when a caller who has looked a name up is taken to be about to send.
+    expects_send_until_ms: u64,
     /// Whether the present suspension of the account has been reported.
     has_told_suspension: bool,
     /// Whether the conversations have been told that the device is shut out.
@@ -111,6 +114,7 @@ impl Chats {
             telling: Telling::default(),
             hearing: Hearing::default(),
             online_ms: 0,
+            expects_send_until_ms: 0,
             has_told_suspension: false,
             is_shut_out: false,
             alarm: Alarm::default(),
@@ -238,6 +242,11 @@ impl Chats {
             }
             _ => {}
         }
+        if !self.scheduler.shared.has_caught_up
+            && matches!(command, ChatCommand::Info(ChatRef::Name(_)))
+        {
+            self.expects_send_until_ms = cx.now_ms + BACKFILL_YIELDS_MS;
+        }
         // The push that brings the group may still be on its way.
         if commands::title_of(&command).is_some_and(|it| self.scheduler.titled(cx, it).is_empty()) {
             self.heads.begin_round();
@@ -349,8 +358,8 @@ impl Chats {
         } else if cx.online() && *doubt == Some(u64::MAX) {
             *doubt = Some(cx.now_ms + KEYS_DOUBTED_MS);
         }
-        let last_lane = self.last_lane(cx);
-        self.scheduler.receive(cx, last_lane);
+        let last_priority = self.last_priority(cx);
+        self.scheduler.receive(cx, last_priority);
         self.retry_commands(cx);
         self.open_gates(cx);
         self.telling.step(cx, &mut self.scheduler, &mut self.alarm);
@@ -358,7 +367,7 @@ impl Chats {
         let is_owed = cx.session.is_in_line() || self.heads.are_asked() && cx.session.rest_ms() > 0;
         let may_ask = !is_owed || self.own_sends.needs_backlog || self.own_chat.is_awaited();
         self.scheduler.step_due(cx, may_ask);
-        let last_lane = self.last_lane(cx);
+        let last_priority = self.last_priority(cx);
         if cx.online() {
             self.heads.ask(cx, &mut self.scheduler, &mut self.alarm);
             self.renewal.step(cx, &mut self.scheduler, &mut self.alarm);
@@ -366,7 +375,7 @@ impl Chats {
                 || self.scheduler.load().outboxes == 0
                 || self.alarm.is_due(cx, self.online_ms + HEAD_START_MS);
             if may_ask {
-                self.scheduler.start_reads(cx, last_lane, allows_long);
+                self.scheduler.start_reads(cx, last_priority, allows_long);
             }
         }
         if self.is_caught_up() {
@@ -377,8 +386,10 @@ impl Chats {
         }
         self.own_chat.step(cx, &mut self.scheduler, &mut self.alarm);
         self.hearing.step(cx, &mut self.scheduler, &mut self.alarm);
-        let wakes =
-            [self.scheduler.next_wake_ms(cx.now_ms, last_lane), self.commands.next_deadline_ms()];
+        let wakes = [
+            self.scheduler.next_wake_ms(cx.now_ms, last_priority),
+            self.commands.next_deadline_ms(),
+        ];
         wakes.into_iter().flatten().for_each(|at_ms| self.alarm.set(at_ms));
         self.scheduler.save(&mut cx.db);
     }
@@ -410,12 +421,21 @@ impl Chats {
         }
     }
 
-    /// The last of the lanes that are being read.
-    fn last_lane(&mut self, cx: &Ctx) -> Lane {
-        let yields = self.scheduler.load().callers > 0
+    /// The least urgent of what is being read.
+    fn last_priority(&mut self, cx: &Ctx) -> Priority {
+        let has_caller = self.scheduler.load().callers > 0;
+        if has_caller {
+            self.expects_send_until_ms = 0;
+        }
+        let expects_send = !self.alarm.is_due(cx, self.expects_send_until_ms);
+        let yields = (has_caller || expects_send)
             && !self.own_sends.needs_backlog
             && !self.alarm.is_due(cx, self.online_ms + BACKFILL_YIELDS_MS);
-        if yields { Lane::Live } else { Lane::Backfill }
+        match yields {
+            true if expects_send || self.own_chat.is_awaited() => Priority::Settings,
+            true => Priority::Live,
+            false => Priority::History,
+        }
     }
 
     fn names(&self) -> NameState<'static> {

@@ -193,6 +193,20 @@ fn old_history_stands_aside_for_a_cold_send_but_not_for_long() {
     assert_eq!(held, [64, 2_200]);
 }
 
+#[test]
+fn only_the_settings_history_is_read_between_a_names_lookup_and_a_cold_send() {
+    let (mut world, [ada, bob]) = people(7);
+    say_all(&mut world, ada, "@ada", &numbered(2_200));
+    say_all(&mut world, bob, "@ada", &numbered(2_200));
+    world.rebuild(ada);
+    world.start(ada, Command::Chat(ChatCommand::Info(ChatRef::Name("bob".into()))));
+    let held = [700, 700].map(|ms| {
+        world.run_for(ms);
+        ["@ada", "@bob"].map(|chat| world.history(ada, chat).len())
+    });
+    assert_eq!(held, [[2_200, 64], [2_200, 2_200]]);
+}
+
 /// Ada has sent 300 messages under the keys 0 to 299, after a long history of bob's.
 fn after_many_keyed_sends() -> (World, Who, Vec<Sent>) {
     let (mut world, [ada, bob]) = people(4);

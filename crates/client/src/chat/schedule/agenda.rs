@@ -12,8 +12,18 @@ use crate::Ctx;
 use crate::calls::Lane;
 use crate::chat::conversation::Conversation;
 
-/// The live lane goes before old history, and a recent conversation before an older one.
-type Rank = (Lane, Reverse<u64>, ChatId);
+/// What there is to read, the most urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    Live,
+    /// The history of the account's own conversation. Settings are kept there, and what is read
+    /// elsewhere can't be shown until they are known.
+    Settings,
+    History,
+}
+
+/// At each priority, a recent conversation goes before an older one.
+type Rank = (Priority, Reverse<u64>, ChatId);
 
 /// Entries that are at hand, and wait to be taken in.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +60,7 @@ pub struct Work {
     pub load: Load,
     /// How many entries it has yet to read.
     pub backlog: u64,
-    intake: Option<(Lane, Intake, Rank)>,
+    intake: Option<(Priority, Intake, Rank)>,
     /// Whether its next read is long, and that read's rank.
     read: Option<(bool, Rank)>,
     wants_probe: bool,
@@ -64,7 +74,7 @@ pub struct Agenda {
     /// Those to which something has happened since their last step.
     due: BTreeSet<ChatId>,
     timers: BTreeSet<(u64, ChatId)>,
-    intakes: BTreeSet<(Lane, Intake, Rank)>,
+    intakes: BTreeSet<(Priority, Intake, Rank)>,
     /// Those that want to start a short read, and those that want a long one.
     readers: [BTreeSet<Rank>; 2],
     probers: BTreeSet<ChatId>,
@@ -124,14 +134,22 @@ impl Work {
             messages: outbox.is_some_and(|it| it.has_messages()).into(),
             callers: has_caller.into(),
         };
-        // Settings are kept there, and what is read elsewhere can't be shown until they are known.
-        let is_own = log.backlog() > 0
-            && cx.member().is_some_and(|me| *chat == ChatId::direct(&me.account, &me.account));
-        let rank = |lane| (lane, Reverse(if is_own { u64::MAX } else { log.at_ms }), *chat);
+        let is_own =
+            || cx.member().is_some_and(|me| *chat == ChatId::direct(&me.account, &me.account));
+        let rank = |lane| {
+            let priority = match lane {
+                Lane::Live => Priority::Live,
+                Lane::Backfill if is_own() => Priority::Settings,
+                Lane::Backfill => Priority::History,
+            };
+            let is_first = log.backlog() > 0 && is_own();
+            (priority, Reverse(if is_first { u64::MAX } else { log.at_ms }), *chat)
+        };
         let intake = Lane::BOTH.into_iter().find_map(|lane| {
             let parked = holds.first_ready(lane).map(|_| Intake::Parked);
             let intake = parked.or(fetch.has_page(lane).then_some(Intake::Page))?;
-            Some((lane, intake, rank(lane)))
+            let rank = rank(lane);
+            Some((rank.0, intake, rank))
         });
         let read = fetch.next_read(log, cx.now_ms).map(|read| (read.is_long(), rank(read.lane())));
         let (wants_probe, wake_ms) = (holds.wants_probe, conversation.alarm.0);
@@ -199,17 +217,18 @@ impl Agenda {
         self.timers.first().map(|(at_ms, _)| *at_ms)
     }
 
-    /// What is to be taken in next, of the lanes up to `last`.
-    pub fn next_intake(&self, last: Lane) -> Option<(ChatId, Lane, Intake)> {
-        let &(lane, intake, (_, _, chat)) = self.intakes.first()?;
-        (lane <= last).then_some((chat, lane, intake))
+    /// What is to be taken in next, of the priorities up to `last`.
+    pub fn next_intake(&self, last: Priority) -> Option<(ChatId, Lane, Intake)> {
+        let &(priority, intake, (_, _, chat)) = self.intakes.first()?;
+        let lane = if priority == Priority::Live { Lane::Live } else { Lane::Backfill };
+        (priority <= last).then_some((chat, lane, intake))
     }
 
-    /// Who is to start a read next, in the lanes up to `last`.
-    pub fn next_reader(&self, last: Lane, allows_long: bool) -> Option<ChatId> {
+    /// Who is to start a read next, of the priorities up to `last`.
+    pub fn next_reader(&self, last: Priority, allows_long: bool) -> Option<ChatId> {
         let lists = &self.readers[..if allows_long { 2 } else { 1 }];
-        let &(lane, _, chat) = lists.iter().filter_map(BTreeSet::first).min()?;
-        (lane <= last).then_some(chat)
+        let &(priority, _, chat) = lists.iter().filter_map(BTreeSet::first).min()?;
+        (priority <= last).then_some(chat)
     }
 
     pub fn next_prober(&self) -> Option<ChatId> {

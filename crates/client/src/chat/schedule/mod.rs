@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_wire::ChatId;
 
-use self::agenda::{Agenda, Intake, Load, Work};
+use self::agenda::{Agenda, Intake, Load, Priority, Work};
 use self::directory::Directory;
 use crate::Ctx;
 use crate::calls::Lane;
@@ -189,8 +189,8 @@ impl Scheduler {
         }
     }
 
-    /// Takes in the entries that are at hand in the lanes up to `last`, as many as suit one commit.
-    pub fn receive(&mut self, cx: &mut Ctx, last: Lane) {
+    /// Takes in the entries that are at hand, up to the priority `last`, as many as suit one commit.
+    pub fn receive(&mut self, cx: &mut Ctx, last: Priority) {
         let mut budget =
             if self.load().outboxes == 0 { BATCH_ENTRIES } else { HURRIED_BATCH_ENTRIES };
         loop {
@@ -228,8 +228,8 @@ impl Scheduler {
         }
     }
 
-    /// Starts as many reads as there is room for, in the lanes up to `last`.
-    pub fn start_reads(&mut self, cx: &mut Ctx, last: Lane, allows_long: bool) {
+    /// Starts as many reads as there is room for, up to the priority `last`.
+    pub fn start_reads(&mut self, cx: &mut Ctx, last: Priority, allows_long: bool) {
         while let Load { reads: ..MAX_READS, long_reads, .. } = self.load()
             && let Some(chat) =
                 self.agenda.next_reader(last, allows_long && long_reads < MAX_LONG_READS)
@@ -238,8 +238,8 @@ impl Scheduler {
         }
     }
 
-    /// When there is work again, if only the lanes up to `last` are taken in.
-    pub fn next_wake_ms(&self, now_ms: u64, last: Lane) -> Option<u64> {
+    /// When there is work again, if only the priorities up to `last` are taken in.
+    pub fn next_wake_ms(&self, now_ms: u64, last: Priority) -> Option<u64> {
         let has_work = self.agenda.has_due()
             || self.shared.watchers.has_woken()
             || self.agenda.next_intake(last).is_some();
