@@ -34,6 +34,8 @@ mod storage;
 pub use api::attachment::{Attachment, FileInfo, StoredFile};
 pub use api::chat::*;
 pub use api::*;
+#[cfg(feature = "testing")]
+pub use chat::fuzzing::check_plaintext;
 pub use chat::{Preview, cipher, statement};
 pub use config::{Config, Failover};
 pub use confirm::WithBackup;

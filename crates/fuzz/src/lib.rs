@@ -7,10 +7,14 @@
 //! ```
 
 pub mod attachments;
+pub mod commands;
 pub mod device;
 pub mod entries;
 pub mod facts;
 pub mod frames;
+pub mod groups;
+pub mod links;
+pub mod messages;
 pub mod pieces;
 pub mod signals;
 
@@ -29,7 +33,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: &[Target] = &[
     Target { name: "attachments", check: attachments::check, seeds: attachments::seeds },
     Target { name: "frames", check: frames::check, seeds: frames::seeds },
     Target { name: "pieces", check: pieces::check, seeds: pieces::seeds },
@@ -37,6 +41,10 @@ pub const TARGETS: [Target; 9] = [
     Target { name: "facts", check: facts::check, seeds: facts::seeds },
     Target { name: "entries", check: entries::check, seeds: entries::seeds },
     Target { name: "device", check: device::check, seeds: device::seeds },
+    Target { name: "commands", check: commands::check, seeds: commands::seeds },
+    Target { name: "groups", check: groups::check, seeds: groups::seeds },
+    Target { name: "links", check: links::check, seeds: links::seeds },
+    Target { name: "messages", check: messages::check, seeds: messages::seeds },
     Target { name: "history", check: fuzzing::check_history, seeds: fuzzing::history_seeds },
     Target { name: "peers", check: fuzzing::check_peers, seeds: fuzzing::peers_seeds },
 ];

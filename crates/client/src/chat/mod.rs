@@ -24,6 +24,7 @@
 //! | `schedule` | Whose turn it is |
 //! | `sync`, `commands` | Work that spans conversations, and what callers ask for |
 //! | `signals` | Receipts and typing |
+//! | `fuzzing` | A way in for a fuzz target |
 
 mod calls;
 mod chains;
@@ -31,6 +32,8 @@ mod checkpoints;
 mod commands;
 mod common;
 mod conversation;
+#[cfg(feature = "testing")]
+pub(crate) mod fuzzing;
 mod history;
 mod keys;
 mod log;
@@ -65,7 +68,7 @@ use self::sync::moved::Heads;
 use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
-use crate::api::chat::{ChatCommand, SendStatus, Sent};
+use crate::api::chat::{ChatCommand, ChatRef, SendStatus, Sent};
 pub(crate) use crate::calls::Tag;
 use crate::calls::{Lane, Purpose};
 use crate::signal::NotedHead;
