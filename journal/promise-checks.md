@@ -1,8 +1,8 @@
 # Checking the promises from outside
 
 This is the log of every run of an outside check against [the list of promises](../check/promises.md), failing runs too. A model that had not
-read the code wrote the check for 0.2.0, and another that wrote none of the code ran it here. It is a separate program from
-[`check/`](independent-check.md), and is not in this repository.
+read the code wrote the check for 0.2.0, and another that wrote none of the code ran it here. It was a separate program from
+[`check/`](independent-check.md), until [a copy became the soak run](soak-run.md).
 
 ## The method
 
@@ -421,4 +421,23 @@ It gave *all* the threads allowed, eight for cores and four for shards, or a *ch
 | The failed chaos run again, to tell the machine's load from the code | `efa6b5e8` | Changing | Devices agreed within 6.6 s, with no violation in 554,307 shows. That points to the load, but does not prove it. |
 | Chaos with `--spread`, three nodes, 240 s, seed 110812 | `72eef7fb` | All | Devices agreed within 6.7 s, with no violation in 307,126 shows. |
 | The usual faults, three nodes, seed 110813 | `72eef7fb` | Changing | 49 promises held, in 28,533 saved messages. P9, A3 and O3 were not exercised. |
-| All faults, three nodes, seed 110803 | `efa6b5e8` | Changing | 50 promises held, in 81,444 saved messages, and **O4 broke**: 78 of 369 sends failed in a rolling restart, on a very busy machine. All were one device's. The check had deleted its cache just before them, and 5.6 s later it paused that device's processes, apparently until their 10 s were over. Its next sends were saved. Why none was saved in those 5.6 s of rebuilding was not traced. P9 was not exercised. |
+| All faults, three nodes, seed 110803 | `efa6b5e8` | Changing | 50 promises held, in 81,444 saved messages, and **O4 broke**: 78 of 369 sends failed in a rolling restart, on a very busy machine. All were one device's. The check had deleted its cache just before them, and 5.6 s later it paused that device's processes, apparently until their 10 s were over. Its next sends were saved. Why none was saved in those 5.6 s of rebuilding is [traced below](#the-rolling-restart-traced). P9 was not exercised. |
+
+## The rolling restart, traced
+
+The record of seed 110803 was read again. The device's cache was deleted at 557.8 s, the check froze all its processes at 563.5 s, and they woke at about 567.9 s, as their sends' 10 s ended. Its next sends were saved 1.7 s later.
+In those seconds other devices' median send took 0.1 to 0.6 s, where it took 5 ms late in the run. The run's other rebuilt devices needed 0.3 to 11.6 s for their first send, mostly with no fault in force.
+
+The first guess was a call that a restarting node had lost. To test it, a device was rebuilt again and again under the check's own load, with `watch` and two sends, on a release build from just before `1697420c`. The load average was 100 to 125. Every send was saved.
+
+| Its share of the time | Nodes | Runs | To a group's id | To a name |
+|---|---|---|---|---|
+| All | Calm | 8 | 0.2 to 1.9 s | 0.5 to 2.0 s |
+| All | Restarting without a pause | 20 | 0.2 to 1.7 s | 0.3 to 1.6 s |
+| A tenth | Calm | 8 | 0.8 to 4.3 s | 2.4 to 4.5 s |
+| A tenth | Restarting without a pause | 20 | 1.4 to 6.4 s | 3.5 to 9.9 s |
+
+So restarts alone cost nothing, and nothing stalled. The rows were run in that order while history grew, so the last also had the most to read. The time went to CPU, on history that the send did not need, and
+[a send to a name no longer waits for that](catching-up.md#a-first-send-to-a-name). A starved device that has been connected for over a second still shares its time between history and a send.
+
+The judgement was left as it is. It can still break through no fault of the nodes, if the check freezes a starved device for half of a send's timeout.

@@ -26,6 +26,8 @@ def send(world: World, home: Home, chat: str, size: int, patience_s: int = 0) ->
         ran = succeed(lambda: home.run(*args, chat=chat, key=key, text=text, file=file), patience_s)
     if ran.code == 0:
         world.files.append((home.account, ran.last["chat"], ran.last["id"]))
+        if person := world.people.get(home.account):
+            person.recent.append((chat, ran.last["id"], text))
     return ran
 
 

@@ -14,6 +14,7 @@ def listings(model: Model, v: Verdicts) -> None:
 
 def downloads(model: Model, v: Verdicts) -> None:
     written = {note["call"]: note["sha256"] for note in model.record.noted("fetched")}
+    deletions = [s for s in model.sends.values() if s.verb == "delete" and not s.lossy]
     for call in (call for call in model.calls if call.n in written):
         send, device = model.by_id.get(call.about["target"]), model.devices[call.home]
         if call.about["listed"] and not v.holds("F2", call.code == 0):
@@ -26,6 +27,9 @@ def downloads(model: Model, v: Verdicts) -> None:
         # A device that has an empty file's message has nothing left to fetch.
         is_removed = call.start > device.confirmed_out and send.file.get("bytes")
         is_out = is_removed or model.entitled(device.account, send) is False
+        for deletion in (s for s in deletions if s.target == send.id and s.saved < call.start):
+            is_current = "warning" not in call.errors and call.end < device.asked_out
+            is_out = is_out or (is_current and model.entitled(device.account, deletion))
         if is_out and not v.holds("F3", not got and call.code != 0):
             v.broken("F3", f"{call} had no right to the file of {send}")
 

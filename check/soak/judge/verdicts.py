@@ -43,7 +43,7 @@ TITLES = {
     "G5": "all members list the same name, members and admins",
     "F1": "a file is what was sent",
     "F2": "a saved file can be fetched",
-    "F3": "no outsider or removed device fetches a file",
+    "F3": "no file is fetched by one who is out, or once it is deleted",
     "A1": "edits and deletions",
     "A2": "reactions",
     "A3": "a block hides",
