@@ -3,9 +3,9 @@
 use lanternpost_crypto::Secret;
 use lanternpost_wire::{ChatId, MessageId, cbor};
 
-use super::keys::cipher::{Channel, Ratchet};
-use super::repair::missed::Disclosure;
 use crate::api::content::{Amendment, Content, DISCLOSURE, has_mention, is_quiet};
+use crate::chat::keys::cipher::{Channel, Ratchet};
+use crate::chat::repair::missed::Disclosure;
 
 /// Gives a message's plaintext to every parser that meets one. Panics if they disagree, and says
 /// whether any accepted it.
