@@ -80,13 +80,15 @@ impl FromStr for JoinLink {
         let (app, terms) = text.split_once('#').unwrap_or((&text, ""));
         let term = |name: &str| {
             let mut terms = form_urlencoded::parse(terms.as_bytes());
-            // A browser's address bar has escaped whatever came along with the link.
-            terms.find(|(key, _)| key == name).map(|(_, value)| cleaned(&value))
+            let (_, value) = terms.find(|(key, _)| key == name)?;
+            Some(value.split_whitespace().collect::<String>())
         };
         let address = |text: &str| text.parse::<WebAddress>().map_err(|_| JoinLinkError::Address);
         // Messengers add tracking terms to the links that pass through them.
         let app = address(app.split('?').next().unwrap_or_default())?;
         let front = term("front").map_or(Ok(app.clone()), |it| address(&it))?;
+        // The other terms can end a link, and an address bar has escaped whatever came after it.
+        let term = |name| term(name).map(|it| cleaned(&it));
         let key = term("key").and_then(|it| it.parse().ok()).ok_or(JoinLinkError::Key)?;
         Ok(Self { app, front, key, invitation: term("invitation") })
     }
@@ -159,6 +161,13 @@ mod tests {
             let passed = format!("{head}{gap}{tail}{end}");
             assert_eq!(passed.parse().as_ref(), Ok(&link), "{passed}");
         }
+    }
+
+    #[test]
+    fn a_front_keeps_the_bracket_of_its_ipv6_address() {
+        let front = "https://[2001:db8::1]".parse().unwrap();
+        let link = JoinLink { front, ..link("https://app.example.net") };
+        assert_eq!(link.to_string().parse(), Ok(link));
     }
 
     #[test]
