@@ -37,3 +37,17 @@ At `011045b`, eight minutes on six cores each, from the seed corpus, gave 396, 4
 
 `device` manages only about 380 inputs a second, so its search is shallow, and it can't encrypt new messages. Not fuzzed at
 all: frames between nodes, files on disk, the opening of a fact's seals and links, and the app's notes inside a message.
+
+## The parsers added since 0.3.0
+A model went through the changes since `ed98e36` for parsers, by searching for their usual names and calls. Four kinds had no target.
+
+| Target | What it parses | What it asserts |
+|---|---|---|
+| `groups` | A group's facts and title, and runs of changes that cross | Members have an admin, and another order gives the same state. |
+| `links` | Links, fronts' addresses, invitations and a front's preamble | Each link and address means the same once written again. |
+| `messages` | A message's plaintext: its sequel, content, amendment, disclosure and mentions | The parsers agree with each other. |
+| `commands` | A shard's commands, also in the formats of 0.2.0 and 0.3.0 | Little more than that none panics |
+
+`links` found a bug within two minutes. The punctuation that people put around a link was also trimmed from its front, so `https://[2001:db8::1]` lost its bracket, and the link was refused. Only the terms that can end a link are trimmed now.
+
+Some parsers still have no target. They are derived by serde or minicbor, or are one call of a library: the app's notes, rows on a device's or node's own disk, a backup's files, and `X-Forwarded-For`. The one exception is the checksummed record of fixed size in a backup's list of pieces.

@@ -18,7 +18,7 @@ The check that found most of the wrong answers in [the promise runs](promise-che
 ## What was added
 Ten judgements cover admins, files, fronts, upgrades and old disks beside a follower: G4, G5, F1 to F3, R1, R2, U1, U2 and B7. Each has a planted fault.
 
-CI plays four stories with no load. Each of their steps is repeated until it is done, or is expected to fail, and none of their judgements has a tight limit on time. CI also demands that eight of the new planted faults are caught.
+CI plays four stories with no load. A step that they need is repeated until it is done. Their tightest limit on time is that an idle follower has a message within 5 s. CI also demands that eight of the new planted faults are caught.
 
 ## Changes to what was copied
 

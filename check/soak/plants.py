@@ -10,6 +10,7 @@ import dataclasses
 import itertools
 import multiprocessing
 from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 
 from check.record import Line
 from check.soak import judge
@@ -480,14 +481,11 @@ def save_at(f: Forgery, send: Send, at: float) -> None:
 @plant("B7")
 def an_old_disk_saves_a_message(f: Forgery) -> None:
     fork = f.note("forked")
-    lost = f.send(
-        lambda s: (
-            f.model.devices[s.home].role == "staged"
-            and s.begin > fork["copied"]
-            and s.saved < NEVER
-        )
+    sends = f.model.sends.values()
+    lost = {s.chat for s in sends if fork["copied"] < s.begin and s.saved < fork["since"]}
+    send = f.send(
+        lambda s: s.chat in lost and fork["until"] < s.begin < fork["t"] and s.attempts[0].answer
     )
-    send = f.send(lambda s: s.chat == lost.chat and s.begin > fork["until"])
     save_at(f, send, send.begin)
 
 
@@ -532,8 +530,8 @@ def try_plant(promise: str) -> tuple[bool | None, str]:
 def prove(model: Model, verdicts: Verdicts, named: list[str]) -> list[str]:
     """Gives the promises whose planted fault went unnoticed, or that were named and got none."""
     TRUTH[:], missed, promises = [(model, verdicts)], [], named or list(TITLES)
-    with multiprocessing.get_context("fork").Pool(4) as pool:
-        for promise, (caught, text) in zip(promises, pool.imap(try_plant, promises), strict=True):
+    with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as pool:
+        for promise, (caught, text) in zip(promises, pool.map(try_plant, promises), strict=True):
             outcome = {True: "caught", False: "MISSED", None: "not planted"}[caught]
             print(f"plant {promise:4} {outcome:12} {text}", flush=True)
             missed += [promise] if caught is False or (named and not caught) else []

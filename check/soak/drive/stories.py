@@ -16,7 +16,7 @@ from check.soak.drive import files, groups, people
 from check.soak.drive.cluster import SetupError
 from check.soak.drive.faults import Fault, harm, some, tell
 from check.soak.drive.home import Home
-from check.soak.drive.world import Person, World, each, succeed
+from check.soak.drive.world import Person, World, each, must, succeed
 
 FOLLOWER_LAG_S = 5
 """A following backup may lack 2 s. Three more are allowed for a busy machine."""
@@ -104,8 +104,8 @@ def late_removal(world: World, dice: random.Random, name: str, rolls_back: bool)
     with backed_up(world, name, follow=True) as lose_and_restore:
         if rolls_back:
             copied = copy_disks(world)
-            write(10)
-        files.send(world, bo.homes[0], group, files.PIECE + 1)
+            must(lambda: bo.homes[0].send(f"@{ada.name}", world.text()))
+        must(lambda: files.send(world, bo.homes[0], group, files.PIECE + 1))
         time.sleep(FOLLOWER_LAG_S + 1)
         groups.act(ada.homes[0], "remove", group, cy.name)
         people.change(ada.homes, "device", "remove", stolen.id, removes=[stolen.name])
