@@ -70,7 +70,7 @@ use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
 use crate::api::chat::{ChatCommand, ChatRef, SendStatus, Sent};
 pub(crate) use crate::calls::Tag;
-use crate::calls::{Lane, Purpose};
+use crate::calls::Purpose;
 use crate::signal::NotedHead;
 use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
 
