@@ -102,6 +102,8 @@ pub(crate) enum PeerMessage {
     /// For a replica of the shard to remember.
     #[n(131)]
     Receipt(#[n(0)] ShardId, #[n(1)] KeptReceipt),
+    #[n(135)]
+    Detour(#[n(0)] crate::detour::Packet),
 }
 
 /// A signal on its way to one gateway.
@@ -125,8 +127,6 @@ pub(crate) struct KeptReceipt {
     /// Where its conversation's log ended then. No one who joins later is given it.
     #[n(2)]
     pub seq: u64,
-    #[n(135)]
-    Detour(#[n(0)] crate::detour::Packet),
 }
 
 /// Whether a message is worth a packet of its own.

@@ -581,14 +581,11 @@ impl Node {
                 }
                 self.shards(|it, cx| it.hear_wakeup(cx, from, word));
             }
-<<<<<<< HEAD
             PeerMessage::Signal(relayed, _) => self.cores.relay(&self.post, relayed.into()),
             PeerMessage::Receipt(shard, receipt) => {
                 self.tell_shard(shard, move |it, _| it.keep_receipt(shard, receipt))
             }
-=======
             PeerMessage::Detour(packet) => self.take_packet(from, packet),
->>>>>>> 252f7c69 (Reach a leader through a third node when cut links hide it)
             PeerMessage::Backup(word) => self.backups(|it, cx| it.hear(cx, word)),
         }
     }
