@@ -15,7 +15,7 @@ use crate::held::despite_held;
 use crate::index::settings_in;
 use crate::index::{HeldShare, Index};
 use crate::note::{Note, Origin, Setting};
-use crate::{App, Entrusted, Event, Line, Out, Outcome, ShareState, Standing, invalid};
+use crate::{App, ContactStatus, Entrusted, Event, Line, Out, Outcome, ShareState, invalid};
 
 /// How many messages are read at once.
 const BATCH: usize = 512;
@@ -189,7 +189,7 @@ impl App {
         let mut has_asked = false;
         for (account, person) in &index.settings().people {
             let is_meant = only.is_none_or(|name| person.name.eq_ignore_ascii_case(name));
-            if self.syncs && is_meant && person.standing == Standing::Blocked {
+            if self.syncs && is_meant && person.standing == ContactStatus::Blocked {
                 let read = ChatCommand::ReadMuted(ChatId::direct(&me, account));
                 has_asked |= ask_chat!(self.device, read => Unread).await?;
             }

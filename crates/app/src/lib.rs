@@ -241,7 +241,7 @@ impl App {
             }
             Command::Profile(command) => self.manage_profiles(command, out).await,
             Command::Contact(command) => self.manage_contacts(command, out).await,
-            Command::Block { name } => self.set_standing(&name, Standing::Blocked, out).await,
+            Command::Block { name } => self.set_standing(&name, ContactStatus::Blocked, out).await,
             Command::Unblock { name } => self.unblock(&name, out).await,
             Command::Safety { name, verify } => self.safety(&name, verify, out).await,
         }

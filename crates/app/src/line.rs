@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use lanternpost_client::{
-    Attachment, ChatId, ChatMember, FileInfo, GroupAct, GroupStanding, HeldFor, MessageId, Preview,
-    PreviewKeys, Wakeup,
+    Attachment, ChatId, ChatMember, FileInfo, GroupAct, GroupEventStatus, HeldFor, MessageId,
+    Preview, PreviewKeys, Wakeup,
 };
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, ProposalId};
@@ -106,7 +106,7 @@ pub enum Line {
     Person {
         name: String,
         account: AccountId,
-        standing: Standing,
+        standing: ContactStatus,
         #[serde(skip_serializing_if = "Option::is_none")]
         safety_number: Option<String>,
     },
@@ -266,7 +266,7 @@ pub struct GroupChange {
     pub by: Option<String>,
     pub act: GroupAct,
     pub at_ms: u64,
-    pub standing: GroupStanding,
+    pub standing: GroupEventStatus,
     pub remedy: Option<String>,
 }
 
@@ -533,7 +533,7 @@ pub struct Flags {
 /// What an account thinks of another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum ContactStatus {
     #[default]
     Stranger,
     Contact,

@@ -13,7 +13,7 @@ use crate::device::ask_chat;
 use crate::held::despite_held;
 use crate::index::{Row, Settings, Walk};
 use crate::unicode::fold;
-use crate::{App, Standing};
+use crate::{App, ContactStatus};
 
 const BACKLOG_POLL: Duration = Duration::from_millis(25);
 
@@ -56,8 +56,8 @@ impl<'a> Circle<'a> {
     /// The names of the user's contacts, and of those whom the user has written to.
     fn names(&self, all: &'a [ChatInfo]) -> impl Iterator<Item = &str> {
         let people = self.settings.people.values();
-        let contacts =
-            people.filter(|it| matches!(it.standing, Standing::Contact | Standing::Verified));
+        let contacts = people
+            .filter(|it| matches!(it.standing, ContactStatus::Contact | ContactStatus::Verified));
         let members = all.iter().flat_map(|info| &info.members);
         let written_to = members.filter(|it| self.written_to.contains(&it.account));
         contacts.map(|it| it.name.as_str()).chain(written_to.map(|it| it.name.as_str()))
@@ -83,8 +83,8 @@ impl<'a> Circle<'a> {
         let host = if info.group { info.added_by } else { other() };
         let of_host = |account| match self.settings.standing(&account) {
             _ if account == self.me => Welcome::Chosen,
-            Standing::Blocked => Welcome::Blocked,
-            Standing::Stranger if !self.written_to.contains(&account) => Welcome::Request,
+            ContactStatus::Blocked => Welcome::Blocked,
+            ContactStatus::Stranger if !self.written_to.contains(&account) => Welcome::Request,
             _ => Welcome::Known,
         };
         match host.map_or(Welcome::Known, of_host) {

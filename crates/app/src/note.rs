@@ -8,7 +8,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
-use crate::Standing;
+use crate::ContactStatus;
 use crate::unicode::fold;
 
 const KIND: u8 = Content::FIRST_APP_KIND;
@@ -146,7 +146,7 @@ pub(crate) enum Setting {
     Person {
         account: AccountId,
         name: String,
-        standing: Standing,
+        standing: ContactStatus,
     },
     Label {
         device: DeviceId,

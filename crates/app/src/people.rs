@@ -8,7 +8,7 @@ use crate::device::{ask, ask_chat};
 use crate::index::{Index, Settings, settings_in};
 use crate::names::{Purpose, not_the_saved_one, plain};
 use crate::note::{Kept, Note, Setting};
-use crate::{App, ContactCommand, Line, Out, Outcome, Progress, Standing};
+use crate::{App, ContactCommand, ContactStatus, Line, Out, Outcome, Progress};
 
 const BATCH: usize = 1024;
 
@@ -19,15 +19,18 @@ impl App {
         out: &Out,
     ) -> Result<Outcome, Error> {
         match command {
-            ContactCommand::Add { name } => self.set_standing(&name, Standing::Contact, out).await,
+            ContactCommand::Add { name } => {
+                self.set_standing(&name, ContactStatus::Contact, out).await
+            }
             ContactCommand::Remove { name } => {
-                let change = |now| if now == Standing::Blocked { now } else { Standing::Stranger };
+                let change =
+                    |now| if now == ContactStatus::Blocked { now } else { ContactStatus::Stranger };
                 self.forget(&name, change, out).await
             }
             ContactCommand::List => {
                 let index = self.current_index(out).await?;
                 let mut people: Vec<_> = index.settings().people.clone().into_iter().collect();
-                people.retain(|(_, person)| person.standing != Standing::Stranger);
+                people.retain(|(_, person)| person.standing != ContactStatus::Stranger);
                 people.sort_by(|(_, a), (_, b)| a.name.cmp(&b.name));
                 let lines = people.into_iter().map(|(account, it)| Line::Person {
                     name: it.name,
@@ -43,20 +46,20 @@ impl App {
     pub(crate) async fn set_standing(
         &self,
         name: &str,
-        standing: Standing,
+        standing: ContactStatus,
         out: &Out,
     ) -> Result<Outcome, Error> {
         let (index, is_current) = self.current_settings(out).await?;
         let Contact { name, account, .. } = self.look_up(name, &index).await?;
         let now = index.settings().standing(&account);
         let wanted = match (now, standing) {
-            (Standing::Verified, Standing::Contact) => now,
+            (ContactStatus::Verified, ContactStatus::Contact) => now,
             _ => standing,
         };
         // A block replaces whatever there is, so it alone needs no knowledge of that.
         let now = match is_current {
             true => Some(now),
-            false if standing == Standing::Blocked => None,
+            false if standing == ContactStatus::Blocked => None,
             false => return Err(self.why_settings_lag().await?),
         };
         let standing = self.restand((account, &name), now, wanted).await?;
@@ -65,7 +68,8 @@ impl App {
     }
 
     pub(crate) async fn unblock(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
-        let change = |now| if now == Standing::Blocked { Standing::Stranger } else { now };
+        let change =
+            |now| if now == ContactStatus::Blocked { ContactStatus::Stranger } else { now };
         self.forget(name, change, out).await
     }
 
@@ -74,7 +78,7 @@ impl App {
     async fn forget(
         &self,
         name: &str,
-        change: impl Fn(Standing) -> Standing,
+        change: impl Fn(ContactStatus) -> ContactStatus,
         out: &Out,
     ) -> Result<Outcome, Error> {
         let (index, true) = self.current_settings(out).await? else {
@@ -94,7 +98,7 @@ impl App {
         for account in accounts {
             let now = index.settings().standing(&account);
             let standing = self.restand((account, &name), Some(now), change(now)).await?;
-            if standing == Standing::Blocked {
+            if standing == ContactStatus::Blocked {
                 self.forget_under_block(account, index.settings()).await.map_err(after_acting)?;
             }
             let name = name.clone();
@@ -108,7 +112,7 @@ impl App {
     /// that the block had `before`, so it follows all that the block covered, and never lifts it.
     async fn forget_under_block(&self, account: AccountId, before: &Settings) -> Result<(), Error> {
         let Some(block) = before.people.get(&account) else { return Ok(()) };
-        let (name, standing) = (block.name.clone(), Standing::Stranger);
+        let (name, standing) = (block.name.clone(), ContactStatus::Stranger);
         let setting = Setting::Person { account, name, standing };
         self.note_to_self(Note::Kept(vec![Kept::Versioned {
             version: block.version.shared(),
@@ -131,10 +135,10 @@ impl App {
         let standing = match index.settings().standing(&account) {
             _ if !may_go_on => return Err(self.why_settings_lag().await?),
             now if !verify => now,
-            Standing::Blocked => {
+            ContactStatus::Blocked => {
                 return Err(Error::Invalid("they are blocked; unblock them first".into()));
             }
-            now => self.restand((account, &name), Some(now), Standing::Verified).await?,
+            now => self.restand((account, &name), Some(now), ContactStatus::Verified).await?,
         };
         let safety_number = Some(safety_number);
         let line = Line::Person { name, account, standing, safety_number };
@@ -145,7 +149,7 @@ impl App {
         self.current_index(out).await?;
         let info = self.find_chat(chat, Purpose::Accept).await?;
         if !info.group {
-            return self.set_standing(&info.title, Standing::Contact, out).await;
+            return self.set_standing(&info.title, ContactStatus::Contact, out).await;
         }
         self.store(Setting::Accept(info.chat)).await?;
         self.tell_stances().await.map_err(after_acting)?;
@@ -191,29 +195,29 @@ impl App {
     async fn restand(
         &self,
         (account, name): (AccountId, &str),
-        now: Option<Standing>,
-        mut standing: Standing,
-    ) -> Result<Standing, Error> {
+        now: Option<ContactStatus>,
+        mut standing: ContactStatus,
+    ) -> Result<ContactStatus, Error> {
         if account == self.me().await?.account {
             let is_so = now == Some(standing);
             return is_so.then_some(standing).ok_or(Error::Invalid("that is your own name".into()));
         }
-        if now == Some(Standing::Blocked) && standing != Standing::Blocked {
+        if now == Some(ContactStatus::Blocked) && standing != ContactStatus::Blocked {
             let before = self.standing_under_block(account).await?;
-            if standing == Standing::Stranger || before == Standing::Verified {
+            if standing == ContactStatus::Stranger || before == ContactStatus::Verified {
                 standing = before;
             }
         }
         self.store(Setting::Person { account, name: name.to_owned(), standing }).await?;
         match self.tell_stances().await {
             // The devices hide what is blocked, and a later sync tells the cluster.
-            Err(Error::Held) if standing == Standing::Blocked => Ok(standing),
+            Err(Error::Held) if standing == ContactStatus::Blocked => Ok(standing),
             told => told.map(|()| standing).map_err(after_acting),
         }
     }
 
     /// The standing that the account would have if it had never been blocked.
-    async fn standing_under_block(&self, account: AccountId) -> Result<Standing, Error> {
+    async fn standing_under_block(&self, account: AccountId) -> Result<ContactStatus, Error> {
         let (me, mut settings, mut after) = (self.me().await?.account, Settings::default(), 0);
         // Settings that wait for their turn count too, and are not in history yet.
         let mut messages = self.read_settings().await?.early;
@@ -221,7 +225,7 @@ impl App {
             for (version, setting) in
                 messages.iter().filter(|it| it.account == me).flat_map(settings_in)
             {
-                if !matches!(setting, Setting::Person { standing: Standing::Blocked, .. }) {
+                if !matches!(setting, Setting::Person { standing: ContactStatus::Blocked, .. }) {
                     settings.apply((version, 0), setting);
                 }
             }

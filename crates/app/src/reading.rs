@@ -390,7 +390,7 @@ mod tests {
     use lanternpost_client::{ChatMember, ChatReply, Content, Message, MessageId, Reply};
 
     use super::*;
-    use crate::Standing;
+    use crate::ContactStatus;
     use crate::device::Device;
     use crate::note::{Note, Setting};
 
@@ -433,7 +433,7 @@ mod tests {
     async fn an_export_has_ones_own_messages_to_a_blocked_account_and_none_of_theirs() {
         let [me, bob, pest] = [1, 2, 3].map(|byte| AccountId([byte; 32]));
         let block = |account| {
-            let (name, standing) = (String::new(), Standing::Blocked);
+            let (name, standing) = (String::new(), ContactStatus::Blocked);
             (me, me, Content::from(Note::Setting(Setting::Person { account, name, standing })))
         };
         let said = [(me, bob, "mine"), (bob, bob, "his"), (pest, pest, "spam")];

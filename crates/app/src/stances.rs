@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{Pulse, ask, ask_chat};
 use crate::index::{Row, Settings, Version};
-use crate::{App, Standing};
+use crate::{App, ContactStatus};
 
 const TOLD: &[u8] = b"told1";
 const CHECKED: &[u8] = b"checked1";
@@ -77,11 +77,11 @@ impl Told {
     }
 }
 
-fn stance(standing: Standing) -> Stance {
+fn stance(standing: ContactStatus) -> Stance {
     match standing {
-        Standing::Stranger => Stance::Stranger,
-        Standing::Contact | Standing::Verified => Stance::Known,
-        Standing::Blocked => Stance::Blocked,
+        ContactStatus::Stranger => Stance::Stranger,
+        ContactStatus::Contact | ContactStatus::Verified => Stance::Known,
+        ContactStatus::Blocked => Stance::Blocked,
     }
 }
 

@@ -8,8 +8,8 @@ use lanternpost_client::MessageId;
 
 use crate::hazards::is_hazard;
 use crate::{
-    Body, Chat, Event, Line, Named, Placeholder, Progress, Proposal, SendStatus, Sent, ShareState,
-    Shown, ShownFile, Standing, Status, UnsentStatus,
+    Body, Chat, ContactStatus, Event, Line, Named, Placeholder, Progress, Proposal, SendStatus,
+    Sent, ShareState, Shown, ShownFile, Status, UnsentStatus,
 };
 
 /// Text from anyone, made harmless for a terminal. It stays on one line.
@@ -438,7 +438,7 @@ impl Display for UnsentStatus {
     }
 }
 
-impl Display for Standing {
+impl Display for ContactStatus {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Stranger => "not a contact",

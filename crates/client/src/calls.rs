@@ -49,18 +49,18 @@ pub struct ProofStep {
     /// The entry to be proved: the last that is held of a chain, or a change of members.
     pub held: Tip,
     pub(crate) account: AccountId,
-    /// The entry to be shown to lead to its device's cut: `held`, or a cut by an out device.
+    /// The entry to be shown to lead to its device's chain end: `held`, or a chain end by an out device.
     pub(crate) device: DeviceId,
     pub(crate) from: Tip,
     pub(crate) depth: u32,
-    /// The earliest entry that has been shown to lead to that cut, and the tip that the cut names.
+    /// The earliest entry that has been shown to lead to that chain end, and the tip that the chain end names.
     pub(crate) reached: Option<(ChainPlace, Tip)>,
 }
 
 #[derive(Debug)]
 pub enum Tag {
     /// Which conversations have grown? `resets` counts the times that the cursor was dropped.
-    Moved { resets: u64 },
+    ChangesSince { resets: u64 },
     /// Where is this device's latest message in that conversation? `losses` dates the question.
     LatestSend { chat: ChatId, losses: u64 },
     /// The signals of these conversations, for a command.
@@ -113,13 +113,13 @@ pub enum Purpose {
         serial: u64,
     },
     /// To learn the last entries of the history that ends there.
-    Rungs(Checkpoint),
+    HistoryCheckpoints(Checkpoint),
     Register,
     GroupFacts,
     /// To give back so many of a group's facts.
     ReturnFacts(usize),
     Append(SentCopy),
-    Fence,
+    CancelAttempts,
     /// To see what a message of this device's says.
     OwnText,
     /// To find the ids that this device has used, up to this `seq`.

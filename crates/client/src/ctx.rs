@@ -1,7 +1,7 @@
 //! What the parts of a device share: time, randomness, storage, the connection and the journals.
 
 mod contacts;
-mod runs;
+mod sender_sessions;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
@@ -11,7 +11,7 @@ use lanternpost_identity::{AccountId, DeviceId, Keyring};
 use lanternpost_wire::{ChatId, Request};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use runs::Runs;
+use sender_sessions::SenderSessions;
 
 use crate::confirm::Confirmations;
 use crate::contacts::{Contacts, Lookup};
@@ -27,7 +27,7 @@ pub(crate) enum Tag {
     Account(calls::AccountTag),
     Contact(Lookup),
     Chat(calls::Tag),
-    Run,
+    SenderSession,
     Foreground,
 }
 
@@ -47,7 +47,7 @@ pub(crate) struct Ctx {
     pub(crate) db: Db,
     pub(crate) session: Session<Tag>,
     pub(crate) contacts: Contacts,
-    pub(crate) runs: Runs,
+    pub(crate) sender_sessions: SenderSessions,
     pub(crate) foreground: Foreground,
     pub(crate) signers: Signers,
     pub(crate) signals: VecDeque<Signal>,
@@ -55,16 +55,16 @@ pub(crate) struct Ctx {
     pub(crate) confirmations: Confirmations,
     /// Groups whose confirmation waits until any facts that the store has lost are back.
     pub(crate) awaited_groups: BTreeSet<ChatId>,
-    pub(crate) standing: Standing,
+    pub(crate) session_state: SessionState,
     /// As of the latest flush or command.
     pub(crate) chats_are_current: bool,
     /// If this device is out, the conversations in which it has unconfirmed sends to ask about.
-    pub(crate) unfenced: Vec<ChatId>,
+    pub(crate) uncancelled: Vec<ChatId>,
 }
 
 /// What the account's part of the device has found out, for the other parts to read.
 #[derive(Default)]
-pub(crate) struct Standing {
+pub(crate) struct SessionState {
     pub(crate) me: Option<Me>,
     pub(crate) online: bool,
     /// By the facts, this device is out.
@@ -102,27 +102,27 @@ impl Ctx {
             config,
             db,
             contacts: Contacts::default(),
-            runs: Runs::default(),
+            sender_sessions: SenderSessions::default(),
             foreground: Foreground::default(),
             signers: Signers::default(),
             signals: VecDeque::new(),
             open_commands: BTreeSet::new(),
             confirmations: Confirmations::default(),
             awaited_groups: BTreeSet::new(),
-            standing: Standing::default(),
+            session_state: SessionState::default(),
             chats_are_current: false,
-            unfenced: Vec::new(),
+            uncancelled: Vec::new(),
         }
     }
 
     /// Drops all that was derived from storage, after a failed commit.
     pub(crate) fn forget(&mut self) {
-        (self.contacts, self.signals, self.standing) = Default::default();
+        (self.contacts, self.signals, self.session_state) = Default::default();
         self.session.happenings.clear();
     }
 
     pub(crate) fn member(&self) -> Option<&Me> {
-        self.standing.me.as_ref()
+        self.session_state.me.as_ref()
     }
 
     pub(crate) fn me(&self) -> &Me {
@@ -134,27 +134,30 @@ impl Ctx {
     }
 
     pub(crate) fn online(&self) -> bool {
-        self.standing.online
+        self.session_state.online
     }
 
     /// Whether this device is out, and honest enough to act on it.
     pub(crate) fn removed(&self) -> bool {
-        self.standing.out && !self.config.plays_thief()
+        self.session_state.out && !self.config.plays_thief()
     }
 
     /// Why waiting for the cluster is of no use, although this device is a member.
     pub(crate) fn shut_out(&self) -> Option<Error> {
-        self.standing.barred_by.map(|by| Error::Barred { by }).or(self.standing.lost.clone())
+        self.session_state
+            .barred_by
+            .map(|by| Error::Barred { by })
+            .or(self.session_state.lost.clone())
     }
 
     /// Rises when the cluster is restored from a backup, or is found to have lost facts.
     pub(crate) fn era(&self) -> u64 {
-        self.standing.era
+        self.session_state.era
     }
 
     /// How often the cluster says that it has been restored.
     pub(crate) fn restores(&self) -> u64 {
-        self.standing.cluster_era >> lanternpost_wire::ERA_SHIFT
+        self.session_state.cluster_era >> lanternpost_wire::ERA_SHIFT
     }
 
     /// Makes a call for a conversation. Like every output, it leaves only after the commit.

@@ -80,7 +80,7 @@ impl Device {
         if let Some(cluster) = cluster {
             account.use_cluster(&mut cx, cluster)?;
         }
-        cx.load_runs();
+        cx.load_sender_sessions();
         let chats = Chats::open(&mut cx);
         cx.db.commit()?;
         let ready = VecDeque::new();
@@ -166,7 +166,7 @@ impl Device {
     /// until it has heard from the shard of every conversation.
     pub fn stop(&mut self, now_ms: u64) {
         self.set_online(now_ms, false);
-        self.cx.end_run();
+        self.cx.end_sender_session();
     }
 
     /// Tells the device that its connections are dead, and that it is worth dialling at once.
@@ -185,7 +185,7 @@ impl Device {
             self.account.next_wake_ms(),
             self.chats.next_wake_ms(),
             self.files.as_ref().and_then(|files| files.next_wake_ms()),
-            self.cx.runs.next_wake_ms(self.cx.now_ms),
+            self.cx.sender_sessions.next_wake_ms(self.cx.now_ms),
             self.cx.foreground.next_wake_ms(self.cx.now_ms),
             self.announcer.next_wake_ms(),
             self.paused_until_ms,
@@ -281,12 +281,12 @@ impl Device {
         let Self { cx, account, chats, .. } = self;
         match happening {
             Happening::Up | Happening::Down => {
-                cx.runs.on_link_changed();
+                cx.sender_sessions.on_link_changed();
                 account.on_link_changed(cx)
             }
             Happening::Answer(Tag::Chat(tag), answer) => chats.on_answer(cx, tag, answer),
             Happening::Answer(Tag::Account(tag), answer) => account.on_answer(cx, tag, answer),
-            Happening::Answer(Tag::Run, answer) => cx.on_run_answer(answer),
+            Happening::Answer(Tag::SenderSession, answer) => cx.on_sender_session_answer(answer),
             Happening::Answer(Tag::Foreground, Ok(_)) => {}
             Happening::Answer(Tag::Foreground, Err(_)) => cx.foreground.on_failure(cx.now_ms),
             Happening::Answer(Tag::Contact(lookup), answer) => cx.on_lookup(lookup, answer),
@@ -312,7 +312,7 @@ impl Device {
             Signal::Offline => chats.on_offline(),
             Signal::Refresh => chats.refresh(cx),
             Signal::Journal(of) => chats.on_journal(cx, of),
-            Signal::Cuts(cuts) => chats.write_cuts(cx, cuts),
+            Signal::ChainEnds(cuts) => chats.write_chain_ends(cx, cuts),
             Signal::LastEntries(chat, state) => chats.on_last_entries(cx, chat, &state),
             Signal::SharesReplaced => chats.renew_keys(cx),
             Signal::Boundary(heads) => chats.set_history_boundary(cx, heads),
@@ -327,7 +327,7 @@ impl Device {
             let Self { cx, account, chats, .. } = self;
             if cx.member().is_some() {
                 chats.flush(cx);
-                cx.unfenced = if cx.removed() { chats.unfenced() } else { Vec::new() };
+                cx.uncancelled = if cx.removed() { chats.uncancelled() } else { Vec::new() };
                 let mut groups = std::mem::take(&mut cx.awaited_groups);
                 groups.retain(|chat| chats.may_lack_changes(cx, *chat));
                 cx.awaited_groups = groups;
@@ -396,7 +396,7 @@ impl Device {
             Ok(account) => self.account = account,
             Err(error) => self.cx.db.fail(error),
         }
-        self.cx.load_runs();
+        self.cx.load_sender_sessions();
         self.chats = Chats::open(&mut self.cx);
         let events = [Event::Offline, Event::Warning(Warning::Failed(error.clone()))];
         self.ready.extend(events.map(Output::Event));

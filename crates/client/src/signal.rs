@@ -1,7 +1,7 @@
 //! Messages between the parts of a device.
 
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{ChatId, ChatState, MissingCut};
+use lanternpost_wire::{ChatId, ChatState, MissingChainEnd};
 
 use crate::{Command, CommandId, Error};
 
@@ -13,8 +13,8 @@ pub struct NotedHead {
     pub hash: Option<lanternpost_wire::LogHash>,
     /// A time of the store's that is no earlier than that entry, or zero in a note of version 0.2.0.
     pub by_ms: u64,
-    /// Whether it is among those that get rungs, and the note may lack some.
-    pub lacks_rungs: bool,
+    /// Whether it is among those that get history checkpoints, and the note may lack some.
+    pub lacks_history_checkpoints: bool,
 }
 
 /// A word from one part of the device to another, delivered once the speaker has returned.
@@ -28,8 +28,8 @@ pub(crate) enum Signal {
     Journal(AccountId),
     /// A name was looked up.
     Name(String, Result<AccountId, Error>),
-    /// A removal waits for these cuts.
-    Cuts(Vec<MissingCut>),
+    /// A removal waits for these chain ends.
+    ChainEnds(Vec<MissingChainEnd>),
     /// Every shard knows of new shares, and the keys that the old ones open are to be replaced.
     SharesReplaced,
     /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.

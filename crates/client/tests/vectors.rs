@@ -4,8 +4,8 @@ use lanternpost_client::cipher::{self, Channel, Ratchet};
 use lanternpost_crypto::{Hash, KemSecret, Secret, Signature, SigningKey};
 use lanternpost_identity::{AccountId, DeviceId, FactId};
 use lanternpost_wire::{
-    Append, Audience, Body, Call, ChatId, Entry, Hint, KeyRecord, MessageId, Origin, Request, Seat,
-    Target, encode, to_bytes,
+    Append, Audience, Body, Call, ChatId, Entry, Hint, KeyRecord, MessageId, Origin, Request,
+    RosterEntry, Target, encode, to_bytes,
 };
 use rand::SeedableRng;
 use serde_json::{Value, json};
@@ -24,8 +24,8 @@ fn vectors(version: u8) -> Value {
         (AccountId([5; 32]), AccountId([6; 32]), FactId([7; 32]), Hash([8; 32]));
     let (device, chat) = (DeviceId(signing.public().0), ChatId::direct(&account, &other));
     let roster = vec![
-        Seat { account, epoch, admin: false },
-        Seat { account: other, epoch: FactId([9; 32]), admin: false },
+        RosterEntry { account, epoch, admin: false },
+        RosterEntry { account: other, epoch: FactId([9; 32]), admin: false },
     ];
 
     let channel = Channel { chat, generation: 2 };

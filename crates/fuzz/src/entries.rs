@@ -7,11 +7,11 @@ use lanternpost_crypto::{Hash, Seal, Signature};
 use lanternpost_identity::{AccountId, DeviceId, FactId};
 use lanternpost_replica::{Kv, Machine};
 use lanternpost_store::{
-    Caller, Change, Command, Config, Outcome, Query, SavedEntry, Shard, Standing,
+    Caller, Change, Command, Config, DeviceSet, Outcome, Query, SavedEntry, Shard,
 };
 use lanternpost_wire::{
     Answer, Append, Audience, Body, ChatId, End, Entry, Filter, Hint, KeyRecord, MessageId, Origin,
-    Read, Seat, Tip, next, to_bytes,
+    Read, RosterEntry, Tip, next, to_bytes,
 };
 
 const ACCOUNTS: [AccountId; 3] = [AccountId([1; 32]), AccountId([2; 32]), AccountId([3; 32])];
@@ -27,15 +27,21 @@ fn chat() -> ChatId {
 pub fn check(mut input: &[u8]) -> bool {
     let (config, mut kv) = (Config::default(), Kv::in_memory());
     let mut shard = Shard::open(&config, 0, 0, &kv);
-    let standing = |account: &AccountId| Standing {
+    let device_set = |account: &AccountId| DeviceSet {
         index: 1,
         epoch: EPOCH,
         devices: vec![DeviceId(account.0)],
     };
-    let standings = ACCOUNTS.iter().map(|account| (*account, standing(account))).collect();
+    let device_sets = ACCOUNTS.iter().map(|account| (*account, device_set(account))).collect();
     shard.apply(
         1,
-        &Command::SetStandings { runs: Vec::new(), bars: Vec::new(), shard: 0, standings }.encode(),
+        &Command::SetDeviceSets {
+            sender_sessions: Vec::new(),
+            bars: Vec::new(),
+            shard: 0,
+            device_sets,
+        }
+        .encode(),
         &mut kv,
     );
 
@@ -126,7 +132,7 @@ pub(crate) fn script() -> Vec<Append> {
             origin: Origin::Group { creator: a, nonce: NONCE },
             roster: roster
                 .iter()
-                .map(|&account| Seat { account, epoch: EPOCH, admin: account == roster[0] })
+                .map(|&account| RosterEntry { account, epoch: EPOCH, admin: account == roster[0] })
                 .collect(),
             added: added.to_vec(),
             removed: removed.to_vec(),
@@ -160,7 +166,7 @@ pub(crate) fn script() -> Vec<Append> {
             Body::GroupKeyRepair { group: chat(), generation: 2, account: c, epoch: EPOCH },
             vec![c],
         ),
-        (b, Body::Cut { device: DeviceId(a.0), tip: Tip::default(), last_fact: None }, vec![]),
+        (b, Body::ChainEnd { device: DeviceId(a.0), tip: Tip::default(), last_fact: None }, vec![]),
     ];
     let append =
         |(id, (account, body, sealed_to)): (u8, (AccountId, Body, Vec<AccountId>))| Append {

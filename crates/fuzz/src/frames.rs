@@ -88,7 +88,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Request::StoreFile { chat, pieces: vec![lanternpost_wire::Piece::of(b"piece")] },
         Request::PutPiece { chat, file: Default::default(), index: 0, ciphertext: "piece".into() },
         Request::Register { chat, accounts: vec![account] },
-        Request::Moved {
+        Request::ChangesSince {
             cursor: vec![1, 2, 3].into(),
             backlog: Some(lanternpost_wire::WantedBacklog::after(4)),
         },

@@ -3,7 +3,7 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
-use lanternpost_wire::{ChatId, Origin, Seat, cbor};
+use lanternpost_wire::{ChatId, Origin, RosterEntry, cbor};
 use minicbor::{Decode, Encode};
 
 use crate::{Change, Effect, Event, Fact, FactId, Invalid, Kind};
@@ -125,7 +125,7 @@ impl State {
 
     /// Whether `author` may seal a key to `roster`. A roster lists members in their order, and leaves
     /// out those whose accounts the store has lost.
-    pub fn may_seal(&self, author: &AccountId, roster: &[Seat]) -> bool {
+    pub fn may_seal(&self, author: &AccountId, roster: &[RosterEntry]) -> bool {
         let mut members = self.members();
         roster.iter().all(|seat| members.any(|it| it == seat.account))
             && roster.iter().any(|seat| seat.account == *author)

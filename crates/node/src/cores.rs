@@ -201,7 +201,7 @@ impl Core {
         self.bulletin.moment = self.bulletin.moment.run_on(now);
         self.now_ms = self.now_ms.max(self.bulletin.moment.at.steady_ms);
         self.gateway.set_others_load(self.bulletin.load.combine(self.load, usize::wrapping_sub));
-        self.gateway.set_rounds_busy(self.bulletin.are_rounds_busy);
+        self.gateway.set_read_index_batches_busy(self.bulletin.are_read_index_batches_busy);
     }
 
     fn hear(&mut self, mail: ToCore) {
@@ -213,7 +213,9 @@ impl Core {
             ToCore::Signal(reader, relayed) => {
                 self.gateway(|it, cx| it.push_signal(cx, &reader, &relayed))
             }
-            ToCore::Round(leaders) => self.gateway(|it, cx| it.round_ended(cx, &leaders)),
+            ToCore::ReadIndexBatch(leaders) => {
+                self.gateway(|it, cx| it.read_index_batch_ended(cx, &leaders))
+            }
             ToCore::Sweep => {
                 self.progress.sweeps += 1;
                 self.gateway(Gateway::sweep_shards);
@@ -261,8 +263,11 @@ impl Core {
         let Self { gateway, links, to_hub, progress, post, .. } = self;
         to_hub.extend(std::iter::from_fn(|| links.next_own()).map(ToHub::Message));
         to_hub.extend(links.take_frames().map(ToHub::Frames));
-        to_hub
-            .extend(gateway.ask_for_round().map(|calls| ToHub::Round { core: self.index, calls }));
+        to_hub.extend(
+            gateway
+                .ask_for_read_index_batch()
+                .map(|calls| ToHub::ReadIndexBatch { core: self.index, calls }),
+        );
         while let Some((errand, has_succeeded)) = gateway.next_ended_errand() {
             to_hub.push(ToHub::ErrandEnded(errand, has_succeeded));
         }

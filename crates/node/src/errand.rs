@@ -1,7 +1,7 @@
 //! Work that a shard's leader has for other shards. The gateway takes it there, as it does a call.
 
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Caller, Command, Leap, Times, WakeupChange, WakeupQuery};
+use lanternpost_store::{Caller, Command, IndexJump, Times, WakeupChange, WakeupQuery};
 
 /// A shard, and one that it owes.
 pub(crate) type Debt = (ShardId, ShardId);
@@ -13,10 +13,10 @@ pub(crate) enum Errand {
     WhomToWake(WakeupQuery, u64),
     /// Records what a push service has answered.
     Woken(Caller, WakeupChange),
-    /// Checks a shard's standings and claims with the other shards, after a leap.
-    Check { shard: ShardId, shards: u16, leap: Leap },
+    /// Checks a shard's device sets and claims with the other shards, after a jump.
+    Check { shard: ShardId, shards: u16, index_jump: IndexJump },
     /// Ends a shard's doubt, once all others have been checked.
-    Assure { shard: ShardId, shards: u16, leap: Leap },
+    Assure { shard: ShardId, shards: u16, index_jump: IndexJump },
     /// Tells a shard the time.
     Tick { shard: ShardId, times: Times },
     /// Ends a shard's uploads that are overdue, and refunds them.

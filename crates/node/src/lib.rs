@@ -41,7 +41,7 @@ mod wakeup;
 
 pub use api::{Channel, Config, ConnId, Host, Limits, Output, Stats, Time};
 pub use cores::{Core, Departure};
-pub use gateway::{Checked, Door, Gate, Inquiry, Parsed, Visit};
+pub use gateway::{Checked, Gate, Inquiry, LoadShedder, Parsed, Visit};
 pub use invitation::{Invitation, InvitationKeys};
 pub use lanternpost_replica::Priority;
 pub use lanternpost_store::AccountLimits;

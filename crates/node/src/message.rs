@@ -4,11 +4,11 @@ use bytes::Bytes;
 use lanternpost_cbor as cbor;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{Fate, Refusal, ShardId, Terms};
-use lanternpost_store::{AccountChange, Commit, Query, Quota, Reply, SavedEntry, Standing};
+use lanternpost_store::{AccountChange, Commit, DeviceSet, Query, Quota, Reply, SavedEntry};
 use lanternpost_wire::{NodeId, Signal};
 use minicbor::{Decode, Encode};
 
-use crate::{backup::Word, summary::Update};
+use crate::{backup::BackupMessage, summary::Update};
 
 /// Names one stretch of following a shard, so that what an earlier one left in flight is ignored.
 pub(crate) type FollowId = u32;
@@ -48,9 +48,9 @@ pub(crate) enum PeerMessage {
         id: FollowId,
         #[n(2)]
         since: Option<u64>,
-        /// How far the shard had leapt in the history that `since` is from.
+        /// How far the shard had jumped in the history that `since` is from.
         #[n(3)]
-        leap: u64,
+        index_jump: u64,
         /// The last entry that the sender's summary covers.
         #[cbor(n(4), with = "cbor::option")]
         heard: Option<Commit>,
@@ -72,12 +72,12 @@ pub(crate) enum PeerMessage {
     #[n(6)]
     Clock(#[n(0)] Reading),
     #[n(8)]
-    Backup(#[n(0)] Word),
-    /// Begins a round. Answering it answers all earlier ones.
+    Backup(#[n(0)] BackupMessage),
+    /// Begins a ReadIndex batch. Answering it answers all earlier ones.
     #[n(9)]
     AskTerms {
         #[n(0)]
-        round: u64,
+        read_index_batch: u64,
         #[n(1)]
         haste: Haste,
     },
@@ -85,7 +85,7 @@ pub(crate) enum PeerMessage {
     #[n(10)]
     Terms {
         #[n(0)]
-        round: u64,
+        read_index_batch: u64,
         #[n(1)]
         haste: Haste,
         #[n(2)]
@@ -95,7 +95,7 @@ pub(crate) enum PeerMessage {
     #[n(11)]
     RunningTime(#[n(0)] Count),
     #[n(120)]
-    Wakeup(#[n(0)] crate::wakeup::Word),
+    Wakeup(#[n(0)] crate::wakeup::WakeupMessage),
     /// For those of these accounts' devices that watch its conversation.
     #[n(130)]
     Signal(#[n(0)] Box<Relayed>, #[n(1)] Haste),
@@ -144,7 +144,7 @@ impl PeerMessage {
             Self::AskTerms { haste, .. } | Self::Terms { haste, .. } => *haste,
             Self::Ask { work, .. } => work.haste(),
             Self::Signal(_, haste) => *haste,
-            Self::Wakeup(crate::wakeup::Word::Watch(..)) => Haste::Urgent,
+            Self::Wakeup(crate::wakeup::WakeupMessage::Watch(..)) => Haste::Urgent,
             // These matter only to what follows them on the link, or can wait.
             Self::Presence { .. }
             | Self::Clock(_)
@@ -177,7 +177,7 @@ pub(crate) enum News {
         #[n(0)]
         index: u64,
         #[n(1)]
-        leap: u64,
+        index_jump: u64,
     },
     /// The sender has no replica to feed from.
     #[n(3)]
@@ -231,7 +231,7 @@ pub(crate) enum Barrier {
     /// Any replica answers.
     #[n(1)]
     Without,
-    /// A round has stood in for it. A replica answers if it has applied this index.
+    /// A ReadIndex batch has stood in for it. A replica answers if it has applied this index.
     #[n(2)]
     Passed(#[n(0)] u64, #[n(1)] Haste),
 }
@@ -269,7 +269,7 @@ pub(crate) enum Delivery {
     #[n(3)]
     Restricted(#[n(0)] AccountId, #[n(1)] Box<Quota>),
     #[n(4)]
-    Standings(#[n(0)] Vec<(AccountId, Standing)>),
+    DeviceSets(#[n(0)] Vec<(AccountId, DeviceSet)>),
     #[n(80)]
     Closed(#[n(0)] AccountId),
     #[n(81)]
@@ -287,7 +287,7 @@ impl Delivery {
             | Self::Registered(account)
             | Self::Restricted(account, _)
             | Self::Closed(account) => visit(account),
-            Self::Standings(all) => all.iter().for_each(|(account, _)| visit(account)),
+            Self::DeviceSets(all) => all.iter().for_each(|(account, _)| visit(account)),
             Self::Several(all) => all.iter().for_each(|it| it.for_each_account(visit)),
         }
     }

@@ -20,10 +20,10 @@ use crate::{
     shard::{self, Backups, ShardSet, ShardShare, Shards},
     time::{Moment, Timekeeper},
     view::{ClusterView, Snapshot},
-    wakeup::{Addressee, WakeupFate, Word},
+    wakeup::{Addressee, WakeupFate, WakeupMessage},
 };
 
-/// The gap between rounds of housekeeping.
+/// The gap between ReadIndex batches of housekeeping.
 const SWEEP_MS: u64 = 100;
 
 /// One storage node, but for its [`Core`]s.
@@ -167,7 +167,7 @@ impl Node {
 
     /// Takes the result of an [`Output::Wakeup`].
     pub fn wakeup_done(&mut self, to: Addressee, fate: WakeupFate) {
-        self.links.send(self.links.me, PeerMessage::Wakeup(Word::Ended(to.into(), fate)));
+        self.links.send(self.links.me, PeerMessage::Wakeup(WakeupMessage::Ended(to.into(), fate)));
     }
 
     /// Takes the result of an [`Output::Job`].
@@ -206,7 +206,7 @@ impl Node {
         loop {
             self.shards(ShardSet::advance_host);
             self.take_events();
-            self.shards(ShardSet::answer_rounds);
+            self.shards(ShardSet::answer_read_index_batches);
             if !self.settle(at_hand) || self.shards.is_out() {
                 break;
             }
@@ -248,7 +248,7 @@ impl Node {
     pub fn wake_at_ms(&self) -> u64 {
         let due_ms = if self.shards.must_recall() { 0 } else { self.sweep_at_ms };
         let due_ms = self.host.wake_at_ms().min(due_ms);
-        self.relay.rounds.wake_at_ms().map_or(due_ms, |at_ms| at_ms.min(due_ms))
+        self.relay.read_index_batches.wake_at_ms().map_or(due_ms, |at_ms| at_ms.min(due_ms))
     }
 
     /// Hands over leadership and sends devices elsewhere, before a stop.
@@ -322,10 +322,10 @@ impl Node {
     }
 
     /// As [`Host::is_acting_on_trust`](lanternpost_replica::Host::is_acting_on_trust), or a shard
-    /// that this node leads has yet to leap.
+    /// that this node leads has yet to jump.
     pub fn is_acting_on_trust(&mut self) -> bool {
         let mut is_acting = self.host.is_acting_on_trust();
-        self.shards(|set, cx| set.each(cx, |it, cx| is_acting |= it.must_leap(cx)));
+        self.shards(|set, cx| set.each(cx, |it, cx| is_acting |= it.must_jump(cx)));
         is_acting
     }
 
@@ -385,7 +385,7 @@ impl Node {
         let moment = self.time.moment(&self.host);
         let mut bulletin = lock(&self.post.bulletin);
         (bulletin.snapshot, bulletin.moment) = (self.snapshot.clone(), moment);
-        bulletin.are_rounds_busy = self.relay.rounds.is_busy(self.now_ms());
+        bulletin.are_read_index_batches_busy = self.relay.read_index_batches.is_busy(self.now_ms());
     }
 
     /// Returns whether there was any mail.
@@ -471,7 +471,7 @@ impl Node {
             self.start_errands();
             self.run_cores(at_hand);
             self.take_mail();
-            self.relay.rounds.begin(self.time.now.steady_ms, &mut self.links);
+            self.relay.read_index_batches.begin(self.time.now.steady_ms, &mut self.links);
             let mut quiet = true;
             while let Some(message) = self.links.next_own() {
                 quiet = false;
@@ -487,12 +487,14 @@ impl Node {
     fn advance_relay(&mut self) {
         let now_ms = self.now_ms();
         if let Some(nodes) = self.relay(|it, cluster, links| it.review(links.me, now_ms, cluster)) {
-            self.cores.tell_all(move |it, cx| it.shun(cx, nodes));
+            self.cores.tell_all(move |it, cx| it.avoid(cx, nodes));
         }
-        while let Some((cores, leaders)) =
-            self.relay(|it, cluster, links| it.rounds.next_ended(now_ms, cluster, links))
+        while let Some((cores, leaders)) = self
+            .relay(|it, cluster, links| it.read_index_batches.next_ended(now_ms, cluster, links))
         {
-            cores.into_iter().for_each(|it| self.cores.0[it].push(ToCore::Round(leaders.clone())));
+            cores
+                .into_iter()
+                .for_each(|it| self.cores.0[it].push(ToCore::ReadIndexBatch(leaders.clone())));
         }
     }
 
@@ -517,8 +519,8 @@ impl Node {
                 }
                 ToHub::Message(message) => self.links.send(self.links.me, message),
                 ToHub::Frames(frames) => self.links.absorb(frames),
-                ToHub::Round { core, calls } => {
-                    self.relay.rounds.join(core, calls, now_ms, &self.links)
+                ToHub::ReadIndexBatch { core, calls } => {
+                    self.relay.read_index_batches.join(core, calls, now_ms, &self.links)
                 }
                 ToHub::ErrandEnded(errand, has_succeeded) => {
                     if let Some(shard) = errand.sender() {
@@ -545,8 +547,8 @@ impl Node {
                 self.shards(|it, cx| it.ask(cx, (from, ticket), shard, work))
             }
             PeerMessage::Presence { prefix, online } => self.shards.presence(from, prefix, online),
-            PeerMessage::Follow { shard, id, since, leap, heard } => {
-                let since = since.map(|index| (leap, index));
+            PeerMessage::Follow { shard, id, since, index_jump, heard } => {
+                let since = since.map(|index| (index_jump, index));
                 self.tell_shard(shard, move |it, cx| {
                     it.follow(cx, (from, id), shard, since, heard)
                 });
@@ -554,14 +556,16 @@ impl Node {
             PeerMessage::Unfollow { shard } => {
                 self.tell_shard(shard, move |it, _| it.unfollow(from, shard))
             }
-            PeerMessage::AskTerms { round, haste } => self.shards.hear_round(from, round, haste),
+            PeerMessage::AskTerms { read_index_batch, haste } => {
+                self.shards.hear_read_index_batch(from, read_index_batch, haste)
+            }
 
             PeerMessage::Answer { ticket, ended } => {
                 let core = gateway::asking_core(ticket, self.cores.0.len());
                 self.cores.0[core].push(ToCore::Answer { from, ticket, ended });
             }
-            PeerMessage::Terms { round, terms, .. } => {
-                self.relay.rounds.hear_answer(from, round, terms)
+            PeerMessage::Terms { read_index_batch, terms, .. } => {
+                self.relay.read_index_batches.hear_answer(from, read_index_batch, terms)
             }
             PeerMessage::Feed { shard, id, news } => {
                 match self.relay.follower().hear(from, shard, id, news) {
@@ -576,7 +580,7 @@ impl Node {
             PeerMessage::Clock(reading) => self.time.hear_clock(from, reading, &mut self.links),
             PeerMessage::RunningTime(count) => self.time.running.hear(count),
             PeerMessage::Wakeup(word) => {
-                if let Word::Watch(shard, is_on) = word {
+                if let WakeupMessage::Watch(shard, is_on) = word {
                     self.cores.tell_all(move |it, _| it.watch_devices(shard, from, is_on));
                 }
                 self.shards(|it, cx| it.hear_wakeup(cx, from, word));
@@ -638,7 +642,7 @@ impl Node {
             Event::MapChanged => {
                 self.time.map_changed(&self.host);
                 self.cores.tell_all(Gateway::update_addresses);
-                // A node that waited for its first map has been telling devices to shun it.
+                // A node that waited for its first map has been telling devices to avoid it.
                 self.relay.fitness.is_due = true;
                 self.outputs.push_back(Output::MapChanged);
             }

@@ -32,7 +32,7 @@ pub(crate) enum ToCore {
     Delivery((ShardId, u64), Arc<Delivery>),
     Signal(AccountId, Arc<Relayed>),
     /// Answers the core's oldest [`ToHub::Round`].
-    Round(Leaders),
+    ReadIndexBatch(Leaders),
     /// Housekeeping is due. A core has no timer for that, so that an idle one never wakes by itself.
     Sweep,
     ReportUsage,
@@ -44,8 +44,8 @@ pub(crate) enum ToHub {
     Message(PeerMessage),
     /// For a peer.
     Frames(Frames),
-    /// So many calls wait for a round that begins after this.
-    Round { core: usize, calls: usize },
+    /// So many calls wait for a ReadIndex batch that begins after this.
+    ReadIndexBatch { core: usize, calls: usize },
     /// With whether it succeeded.
     ErrandEnded(ErrandId, bool),
 }
@@ -56,7 +56,7 @@ pub(crate) enum ToHub {
 pub(crate) struct Bulletin {
     pub snapshot: Arc<Snapshot>,
     pub moment: Moment,
-    pub are_rounds_busy: bool,
+    pub are_read_index_batches_busy: bool,
     /// The sum over all cores, which they keep themselves.
     pub load: Load,
 }
@@ -88,7 +88,8 @@ impl Post {
     pub fn new(cores: usize, snapshot: Arc<Snapshot>) -> Self {
         let (moment, load) = Default::default();
         Self {
-            bulletin: Bulletin { snapshot, moment, are_rounds_busy: false, load }.into(),
+            bulletin: Bulletin { snapshot, moment, are_read_index_batches_busy: false, load }
+                .into(),
             hub: Mutex::default(),
             cores: (0..cores).map(|_| Pigeonhole::default()).collect(),
         }

@@ -6,6 +6,6 @@ const FIRST_OF_ERAS: u64 = 1 << 47;
 pub(crate) const CHANGE_BITS: u32 = 14;
 
 /// An era's first date. The low half of an era is its time, which differs between any two words.
-pub(crate) fn date_of_word(era: u64) -> u64 {
+pub(crate) fn date_of_recovery(era: u64) -> u64 {
     FIRST_OF_ERAS | u64::from(era as u32) << CHANGE_BITS
 }

@@ -9,7 +9,7 @@ use minicbor::{Decode, Encode};
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::incarnation::{Fences, Incarnation};
+use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::kv::{Damage, KeyRead, Lent};
 use crate::speed::{Stamp, Vote};
 use crate::stored::{Charter, Checkpoint, Mark, Members, Position, ReplicaId};
@@ -32,7 +32,7 @@ pub(crate) struct Header {
     pub incarnation: Incarnation,
     /// What the sender knows of other nodes' incarnations, on a new link and after each change.
     #[cbor(n(5), with = "cbor::option")]
-    pub fences: Option<Fences>,
+    pub incarnation_table: Option<IncarnationTable>,
     /// A frame that may wait for a later one has none.
     #[cbor(n(6), with = "cbor::option")]
     pub stamp: Option<Stamp>,
@@ -44,7 +44,7 @@ pub(crate) struct Header {
 #[derive(Encode, Decode)]
 pub(crate) enum Item {
     #[n(0)]
-    Beat(#[n(0)] Beat),
+    Heartbeat(#[n(0)] Heartbeat),
     #[n(1)]
     Raft(#[n(0)] ShardId, #[n(1)] RaftMessage),
     /// The sender has no such replica. If that is another node's, an operator has given it up.
@@ -106,8 +106,8 @@ pub(crate) struct Briefing {
     #[n(0)]
     pub cluster: Option<u32>,
     #[n(1)]
-    pub fences: Fences,
-    /// The members of its groups that have leapt.
+    pub incarnation_table: IncarnationTable,
+    /// The members of its groups that have jumped.
     #[n(2)]
     pub lists: Vec<(ShardId, Members)>,
     #[n(3)]
@@ -118,7 +118,7 @@ pub(crate) struct Briefing {
 
 /// One node's heartbeat to another, for all groups at once.
 #[derive(Clone, Default, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct Beat {
+pub(crate) struct Heartbeat {
     /// The receiver's run, if the sender hears it.
     #[n(0)]
     pub hears: Option<u32>,
@@ -181,7 +181,7 @@ pub(crate) struct Beat {
     pub lacking: Vec<ShardId>,
     /// The shards whose replicas on the sender are damaged, and kept for their votes, in order.
     #[n(21)]
-    pub limping: Vec<ShardId>,
+    pub voting_damaged: Vec<ShardId>,
     /// The copies that the sender has begun. It finishes them even if another node comes to lead.
     #[cbor(n(22), default)]
     pub copying: Vec<Copying>,
@@ -228,7 +228,7 @@ pub(crate) struct Claim {
 #[derive(Clone, Encode, Decode)]
 pub(crate) enum Answer {
     #[n(0)]
-    Stands(#[n(0)] Standing),
+    Stands(#[n(0)] ReplicaStatus),
     /// Its replica is set aside, and may come back for its vote.
     #[n(1)]
     Damaged,
@@ -237,14 +237,14 @@ pub(crate) enum Answer {
 }
 
 impl Answer {
-    pub(crate) fn standing(&self) -> Option<&Standing> {
-        if let Self::Stands(standing) = self { Some(standing) } else { None }
+    pub(crate) fn replica_status(&self) -> Option<&ReplicaStatus> {
+        if let Self::Stands(replica_status) = self { Some(replica_status) } else { None }
     }
 }
 
 /// Where a replica stands.
 #[derive(Clone, Encode, Decode)]
-pub(crate) struct Standing {
+pub(crate) struct ReplicaStatus {
     #[n(0)]
     pub id: ReplicaId,
     #[n(1)]

@@ -59,7 +59,7 @@ impl Incarnation {
 }
 
 /// The latest incarnation of each node.
-pub(crate) type Fences = BTreeMap<NodeId, Incarnation>;
+pub(crate) type IncarnationTable = BTreeMap<NodeId, Incarnation>;
 
 /// What a node stores of incarnations.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -67,7 +67,7 @@ pub(crate) struct Incarnations {
     pub own: Incarnation,
     /// The disk is known to lack writes that were made before the incarnation of this number.
     pub old_before: u64,
-    pub others: Fences,
+    pub others: IncarnationTable,
 }
 
 impl Incarnations {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::disk::{
-    LogOp, RUN_BYTES, Records, Regrouped, Slot, Snapshot, Space, StateStore, StateWrite, Steps,
+    EXTENT_BYTES, LogOp, Records, Regrouped, Slot, Snapshot, Space, StateStore, StateWrite, Steps,
     Tiers,
 };
 use crate::kv::{Damage, Load, Loaded, Pinned};
@@ -196,7 +196,7 @@ impl Job {
                 Outcome::Answer(copy, summary.answer_up_to_damage(&state))
             }
             Work::Supply { to, shard, asked, history } => {
-                let records = history.records(asked.log, asked.positions.clone(), RUN_BYTES);
+                let records = history.records(asked.log, asked.positions.clone(), EXTENT_BYTES);
                 // One that is behind says nothing, as a useless answer counts towards a rebuild.
                 let rest = asked.positions.end.saturating_sub(1)..u64::MAX;
                 let has_come_so_far =

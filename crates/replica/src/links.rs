@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::frame::{Beat, Item};
+use crate::frame::{Heartbeat, Item};
 use crate::incarnation::Incarnation;
 use crate::patience::Patience;
 use crate::stored::Mark;
@@ -42,16 +42,16 @@ pub(crate) struct Peer {
     /// For how long a working cluster has been without it, and when that was last added to.
     pub missed_ms: u64,
     missed_at_ms: u64,
-    pub beat: Beat,
+    pub heartbeat: Heartbeat,
     /// A heartbeat has news for it, and should go at once.
-    pub beat_due: bool,
+    pub heartbeat_due: bool,
     /// It has been sent a frame since the last round of heartbeats, which is as good as one.
     pub spoken_to: bool,
     /// Its latest run, and how many writes its earlier runs reached in its last few incarnations.
     pub latest: Option<(Incarnation, Mark)>,
     pub earlier: Vec<(Incarnation, u64)>,
     /// It has been sent all that this node knows of incarnations.
-    pub has_fences: bool,
+    pub has_incarnation_table: bool,
 }
 
 impl Links {
@@ -70,12 +70,12 @@ impl Links {
             has_caught_up: false,
             missed_ms: 0,
             missed_at_ms: now_ms,
-            beat: Beat::default(),
-            beat_due: false,
+            heartbeat: Heartbeat::default(),
+            heartbeat_due: false,
             spoken_to: false,
             latest: None,
             earlier: Vec::new(),
-            has_fences: false,
+            has_incarnation_table: false,
         })
     }
 
@@ -85,15 +85,15 @@ impl Links {
     }
 
     /// Sends the next heartbeats at once.
-    pub(crate) fn beat_soon(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.beat_due = true);
+    pub(crate) fn heartbeat_soon(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.heartbeat_due = true);
     }
 }
 
 impl Peer {
     /// Notes a frame, and says whether it is the first of a new run.
     pub(crate) fn hear(&mut self, incarnation: Incarnation, mark: Mark, now_ms: u64) -> bool {
-        self.beat_due |= self.heard_ms.replace(now_ms).is_none();
+        self.heartbeat_due |= self.heard_ms.replace(now_ms).is_none();
         if let Some(heard_ms) = self.given_up.take() {
             self.patience.learn(self.limit_ms, now_ms - heard_ms);
         }
@@ -105,15 +105,15 @@ impl Peer {
                 self.earlier.truncate(INCARNATIONS - 1);
                 self.earlier.insert(0, (incarnation, mark.writes));
             }
-            self.beat = Beat::default();
-            self.beat_due = true;
+            self.heartbeat = Heartbeat::default();
+            self.heartbeat_due = true;
         }
         restarted
     }
 
     /// Whether it is up, and its disk takes writes.
     pub(crate) fn is_working(&self) -> bool {
-        self.liveness == Liveness::Up && !self.beat.disk_hung
+        self.liveness == Liveness::Up && !self.heartbeat.disk_hung
     }
 
     /// Adds the time since the last call to its absence, if that time `counts`.
@@ -126,8 +126,9 @@ impl Peer {
     /// Whether it has raised no false alarm of late, and is no shorter of time than this node,
     /// which allows `usual_ms` of silence in calm and `own_ms` now.
     pub(crate) fn is_steady(&self, usual_ms: u64, own_ms: u64) -> bool {
-        let calm_ms = usual_ms.max(self.beat.usual_silence_ms);
-        self.patience.limit_ms(usual_ms) <= calm_ms && self.beat.silence_ms <= calm_ms.max(own_ms)
+        let calm_ms = usual_ms.max(self.heartbeat.usual_silence_ms);
+        self.patience.limit_ms(usual_ms) <= calm_ms
+            && self.heartbeat.silence_ms <= calm_ms.max(own_ms)
     }
 
     pub(crate) fn close(&mut self) {
@@ -139,27 +140,29 @@ impl Peer {
     pub(crate) fn dismiss(&mut self) {
         self.given_up = None;
         self.heard_ms = None;
-        self.beat.hears = None;
+        self.heartbeat.hears = None;
     }
 
     /// Counts it as silent from now on, if it was heard.
     pub(crate) fn give_up(&mut self) {
         if let Some(heard_ms) = self.heard_ms.take() {
-            (self.given_up, self.beat.hears, self.beat_due) = (Some(heard_ms), None, true);
+            (self.given_up, self.heartbeat.hears, self.heartbeat_due) =
+                (Some(heard_ms), None, true);
         }
     }
 
     /// Works out its liveness, as seen by this node's `run`, which itself allows `own_ms` of silence.
     pub(crate) fn judge(&mut self, run: u32, now_ms: u64, usual_ms: u64, own_ms: u64) -> Liveness {
         if let Some(heard_ms) = self.heard_ms {
-            self.limit_ms = self.patience.limit_ms(usual_ms).max(own_ms).max(self.beat.silence_ms);
+            self.limit_ms =
+                self.patience.limit_ms(usual_ms).max(own_ms).max(self.heartbeat.silence_ms);
             if now_ms - heard_ms >= self.limit_ms {
                 self.give_up();
             }
         }
         match self.linked {
             false => Liveness::Down,
-            true if self.beat.hears == Some(run) => Liveness::Up,
+            true if self.heartbeat.hears == Some(run) => Liveness::Up,
             true => Liveness::Silent,
         }
     }

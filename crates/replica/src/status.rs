@@ -28,7 +28,7 @@ pub struct Status {
     pub any_degraded: bool,
     /// The nodes that should keep the map, as far as this node knows.
     pub map_voters: Vec<NodeId>,
-    /// Whether this node has just the part in the map group that it should, among whole fellows.
+    /// Whether this node has just the part in the map group that it should, among whole peer replicas.
     pub map_is_whole: bool,
     /// Whether this node still has a replica of the map group.
     pub keeps_map: bool,

@@ -165,7 +165,7 @@ pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
 /// A group's replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Members {
-    /// The index of the entry that made the list, until the group leaps. From then on it is past
+    /// The index of the entry that made the list, until the group jumps. From then on it is past
     /// every index, and grows by one with each change.
     #[n(0)]
     pub date: u64,
@@ -224,7 +224,7 @@ pub(crate) struct ReplicaRecord {
     pub vote: ReplicaId,
     pub commit: u64,
     /// Set while the replica may have forgotten something, even within one incarnation.
-    pub doubted: bool,
+    pub recovering: bool,
     /// The last entry that the log no longer holds.
     pub trimmed: Position,
     /// The state that the replica was created with.
@@ -240,7 +240,7 @@ impl ReplicaRecord {
             term: base.at.term,
             vote: id,
             commit: base.at.index,
-            doubted: true,
+            recovering: true,
             trimmed: base.at,
             base,
         }

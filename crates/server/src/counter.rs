@@ -27,7 +27,7 @@ const JOINED: &str = "joined";
 const SHELVED: &str = "counter";
 const JOINED_TEXT: &str =
     "This node has been in a cluster, so it founds no other, even with an empty data folder.\n";
-const FELLOWS_TEXT: &str =
+const PEER_REPLICAS_TEXT: &str =
     "It has met other nodes, so a data folder that knows of none is an old one.\n";
 /// More than the counts of all the disks that a counter remembers take.
 const COUNT_BYTES: usize = 512;
@@ -68,7 +68,7 @@ impl Counter for SharedMemory {
 
     fn note_meetings(&self, meetings: u32) {
         if self.meetings.fetch_max(meetings, Ordering::Relaxed) < meetings {
-            self.note(&format!("{JOINED_TEXT}{FELLOWS_TEXT}{meetings}\n"));
+            self.note(&format!("{JOINED_TEXT}{PEER_REPLICAS_TEXT}{meetings}\n"));
         }
     }
 }
@@ -76,7 +76,7 @@ impl Counter for SharedMemory {
 /// Version 0.3.0 wrote no number after the text.
 fn meetings_in(joined: &Path) -> u32 {
     let text = fs::read_to_string(joined).unwrap_or_default();
-    text.split_once(FELLOWS_TEXT).map_or(0, |(_, number)| number.trim().parse().unwrap_or(1))
+    text.split_once(PEER_REPLICAS_TEXT).map_or(0, |(_, number)| number.trim().parse().unwrap_or(1))
 }
 
 /// Takes the counter of the node in `dir`. A process that was just killed has `patience` to let go.

@@ -104,7 +104,7 @@ pub struct Weather {
     pub lost: f64,
     /// The chance that a connection breaks, with this frame lost or still on its way.
     pub broken: f64,
-    /// The chance that some shards answer a `Moved` much later than the others.
+    /// The chance that some shards answer a `ChangesSince` much later than the others.
     pub torn: f64,
 }
 

@@ -16,11 +16,11 @@ use lanternpost_crypto::{Hash, Seal, Signature};
 use lanternpost_identity::{AccountId, DeviceId, FactId};
 use lanternpost_replica::{Disk, Event, Host, Kv, Lane, Machine, NodeInfo, ShardId, Tuning};
 use lanternpost_store::{
-    Applied, Command, Config, Outcome, Placed, Query, Shard, ShardCursor, Standing,
+    Applied, Command, Config, DeviceSet, Outcome, Placed, Query, Shard, ShardCursor,
 };
 use lanternpost_wire::{
     Answer, Append, Audience, Body, ChatId, ENTRY_VERSION, End, Entry, Filter, Hint, KeyRecord,
-    MessageId, Origin, Read, Seat, Target, Tip,
+    MessageId, Origin, Read, RosterEntry, Target, Tip,
 };
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -169,18 +169,19 @@ impl Bench {
 
     fn found(&mut self, accounts: [AccountId; 2]) -> Result<Chat> {
         let id = ChatId::direct(&accounts[0], &accounts[1]);
-        let standing = |account: AccountId| {
+        let device_set = |account: AccountId| {
             let devices = vec![device(&account, 0), device(&account, 1)];
-            (account, Standing { index: 1, epoch: FactId(account.0), devices })
+            (account, DeviceSet { index: 1, epoch: FactId(account.0), devices })
         };
-        let (shard, standings) = (id.shard(SHARDS), accounts.map(standing).into());
-        self.propose(Command::SetStandings {
-            runs: Vec::new(),
+        let (shard, device_sets) = (id.shard(SHARDS), accounts.map(device_set).into());
+        self.propose(Command::SetDeviceSets {
+            sender_sessions: Vec::new(),
             bars: Vec::new(),
             shard,
-            standings,
+            device_sets,
         })?;
-        let seat = |account: AccountId| Seat { account, epoch: FactId(account.0), admin: false };
+        let seat =
+            |account: AccountId| RosterEntry { account, epoch: FactId(account.0), admin: false };
         let record = KeyRecord {
             generation: 1,
             origin: Origin::Direct,
@@ -219,8 +220,9 @@ impl Bench {
             let work = self.host.read(query.shard(SHARDS), |shard, kv| shard.0.query(&query, kv));
             let asked = Instant::now();
             match work.context("no replica")?.finish()?? {
-                Outcome::Moved { heads, .. } => {
-                    let all = matches!(query, Query::Moved { cursor, .. } if !cursor.has_listed());
+                Outcome::ChangesSince { heads, .. } => {
+                    let all =
+                        matches!(query, Query::ChangesSince { cursor, .. } if !cursor.has_listed());
                     ensure!(!all || !heads.is_empty(), "nothing moved");
                 }
                 Outcome::Answer(Answer::Page(page)) => ensure!(page.until == page.head, "too few"),
@@ -277,7 +279,7 @@ fn main() -> Result<()> {
     println!("a message: apply {apply:.2} µs, write-back {flush:.2} µs, to disk {write:.2} µs");
     println!("stored: {} B beyond the plaintext", stored.saturating_sub(PLAINTEXT_BYTES));
 
-    let moved = |chat: &Chat, cursor| Query::Moved {
+    let moved = |chat: &Chat, cursor| Query::ChangesSince {
         asker: Default::default(),
         backlog: None,
         shard: chat.id.shard(SHARDS),
@@ -288,7 +290,7 @@ fn main() -> Result<()> {
     for chat in &chats {
         let query = moved(chat, ShardCursor::default());
         let work = bench.host.read(query.shard(SHARDS), |shard, kv| shard.0.query(&query, kv));
-        if let Outcome::Moved { cursor, .. } = work.context("no replica")?.finish()?? {
+        if let Outcome::ChangesSince { cursor, .. } = work.context("no replica")?.finish()?? {
             cursors.insert(chat.id, cursor);
         }
     }

@@ -9,15 +9,16 @@ use lanternpost_crypto::{Hash, PublicKey};
 use lanternpost_identity::{AccountId, DeviceId, Fact, FactSecrets, Proposal, ProposalId};
 use lanternpost_replica::ShardId;
 use lanternpost_wire::{
-    Append, Cast, ChatId, HeldBallot, Limit, OfferId, Run, Taken, Version, Vote, encode_as, next,
+    Append, Cast, ChatId, HeldBallot, Limit, OfferId, SenderSession, Taken, Version, Vote,
+    encode_as, next,
 };
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::caller::{Caller, Origin, Times};
 use crate::{
-    AccountLimits, Bar, Claim, Closure, GroupRequest, HeldStanding, Placed, Restriction, Standing,
-    Usage,
+    AccountLimits, Bar, Claim, Closure, DeviceSet, GroupRequest, HeldDeviceSet, Placed,
+    Restriction, Usage,
 };
 
 /// A change to one shard. Unless stated, it is answered `Answer::Done`.
@@ -48,7 +49,7 @@ pub enum Command {
     },
     /// Raises a device's attempt number. Answered `Chat`, even if the conversation has no entry.
     #[n(1)]
-    Fence {
+    CancelAttempts {
         #[n(0)]
         chat: ChatId,
         #[n(1)]
@@ -113,8 +114,8 @@ pub enum Command {
         #[cbor(n(1), with = "cbor::bytes")]
         ciphertext: Bytes,
     },
-    /// Has `account` tell shard `at` of every later standing. One registration serves all of the
-    /// account's conversations there. Answered [`Outcome::Standing`](crate::Outcome::Standing).
+    /// Has `account` tell shard `at` of every later device set. One registration serves all of the
+    /// account's conversations there. Answered [`Outcome::DeviceSet`](crate::Outcome::DeviceSet).
     #[n(8)]
     Register {
         #[n(0)]
@@ -122,21 +123,21 @@ pub enum Command {
         #[n(1)]
         at: ShardId,
     },
-    /// Applies each standing that is newer than the one held, with its account's `bars`. Each must come from a `Register` for
+    /// Applies each device set that is newer than the one held, with its account's `bars`. Each must come from a `Register` for
     /// this shard or from an outbox. Answered `Published`, with the epochs now held.
     #[n(9)]
-    SetStandings {
+    SetDeviceSets {
         #[n(0)]
         shard: ShardId,
         #[n(1)]
-        standings: Vec<(AccountId, Standing)>,
+        device_sets: Vec<(AccountId, DeviceSet)>,
         #[n(2)]
         bars: Vec<Bar>,
-        /// Each device's latest run, which ends its earlier ones here.
+        /// Each device's latest sender session, which ends its earlier ones here.
         #[n(3)]
-        runs: Vec<(Caller, u64)>,
+        sender_sessions: Vec<(Caller, u64)>,
     },
-    /// Clears the outbox of `shard`: `at` has each account's standing of that index.
+    /// Clears the outbox of `shard`: `at` has each account's device set of that index.
     #[n(10)]
     Told {
         #[n(0)]
@@ -176,15 +177,15 @@ pub enum Command {
         #[n(1)]
         by: AccountId,
     },
-    /// Makes `run` the device's latest, if `after` is. Answered `Run`.
+    /// Makes `run` the device's latest, if `after` is. Answered `SenderSession`.
     #[n(15)]
-    BeginRun {
+    BeginSenderSession {
         #[n(0)]
         caller: Caller,
         #[n(1)]
-        after: Run,
+        after: SenderSession,
         #[n(2)]
-        run: Run,
+        run: SenderSession,
     },
     /// Adds facts, all or none. Answered `Done`, `Missed` or `Pending`.
     #[n(16)]
@@ -282,16 +283,16 @@ pub enum Command {
         #[n(0)]
         account: AccountId,
     },
-    /// Has `shard` [leap](crate::Leap), since it or another may have lost the end of its log.
+    /// Has `shard` [jump](crate::IndexJump), since it or another may have lost the end of its log.
     /// `word` stands for the operator's `trust-disk`, and is higher for a later one.
     #[n(25)]
-    Leap {
+    IndexJump {
         #[n(0)]
         shard: ShardId,
         #[n(1)]
-        word: u64,
+        recovery_id: u64,
     },
-    /// Shard `at` holds this standing of the account, and is to be told of all later ones.
+    /// Shard `at` holds this device set of the account, and is to be told of all later ones.
     #[n(26)]
     Reconcile {
         #[n(0)]
@@ -299,9 +300,9 @@ pub enum Command {
         #[n(1)]
         at: ShardId,
         #[n(2)]
-        held: HeldStanding,
+        held: HeldDeviceSet,
     },
-    /// The standings at `shard` have been reconciled since it leapt `by` so much.
+    /// The device sets at `shard` have been reconciled since it jumped `by` so much.
     #[n(27)]
     Reconciled {
         #[n(0)]
@@ -344,7 +345,7 @@ pub enum Command {
         #[n(1)]
         account: AccountId,
     },
-    /// Every shard has been reconciled since `shard` leapt `by` so much.
+    /// Every shard has been reconciled since `shard` jumped `by` so much.
     #[n(32)]
     Assured {
         #[n(0)]
@@ -362,7 +363,7 @@ pub enum Command {
     },
     /// Has `shard` refuse the device's messages of runs with numbers below `before`.
     #[n(34)]
-    EndRuns {
+    EndSenderSessions {
         #[n(0)]
         shard: ShardId,
         #[n(1)]
@@ -494,18 +495,18 @@ impl Placed for Command {
             Self::Append { append, .. } | Self::ChangeGroup { append, .. } => {
                 append.entry.chat.shard(shards)
             }
-            Self::Fence { chat, .. } => chat.shard(shards),
+            Self::CancelAttempts { chat, .. } => chat.shard(shards),
             Self::File(command) => command.shard(shards),
             Self::Cast { cast, .. } => cast.signed.ballot.account.shard(shards),
-            Self::BeginRun { caller, .. }
+            Self::BeginSenderSession { caller, .. }
             | Self::Wakeups(caller, _)
             | Self::ReturnBallots { caller, .. }
             | Self::HoldFacts { caller, .. } => caller.account.shard(shards),
-            Self::GiveUpLink(word) => word.account.shard(shards),
-            Self::EndRuns { shard, .. } | Self::Close { shard, .. } => *shard,
+            Self::GiveUpLink(withdrawal) => withdrawal.account.shard(shards),
+            Self::EndSenderSessions { shard, .. } | Self::Close { shard, .. } => *shard,
             Self::Consent { chat, .. } | Self::ReturnFacts { chat, .. } => chat.shard(shards),
             Self::Charge { shard, .. }
-            | Self::Leap { shard, .. }
+            | Self::IndexJump { shard, .. }
             | Self::Reconciled { shard, .. }
             | Self::Assured { shard, .. }
             | Self::Tick { shard, .. } => *shard,
@@ -518,7 +519,7 @@ impl Placed for Command {
             | Self::Reclaim { claim, .. }
             | Self::Release { claim, .. } => claim.shard(shards),
             Self::PutOffer { id, .. } | Self::ReserveOffer { id, .. } => id.shard(shards),
-            Self::SetStandings { shard, .. } | Self::Told { shard, .. } => *shard,
+            Self::SetDeviceSets { shard, .. } | Self::Told { shard, .. } => *shard,
             Self::Create { account, .. }
             | Self::Submit { account, .. }
             | Self::Admit { account, .. }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// What conversations need to know of an account (S3).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Standing {
+pub struct DeviceSet {
     /// As [`Session::index`]. Only a higher one applies.
     #[n(0)]
     pub index: u64,
@@ -19,7 +19,7 @@ pub struct Standing {
     pub devices: Vec<DeviceId>,
 }
 
-impl Standing {
+impl DeviceSet {
     /// Whether a device that was a member at index `voucher` is known to be out.
     pub fn bars(&self, device: &DeviceId, voucher: u64) -> bool {
         voucher <= self.index && !self.devices.contains(device)
@@ -58,7 +58,7 @@ pub struct Bar {
     /// The device that barred it.
     #[n(2)]
     pub by: DeviceId,
-    /// As [`Standing::index`](crate::Standing::index).
+    /// As [`DeviceSet::index`](crate::DeviceSet::index).
     #[n(3)]
     pub index: u64,
 }

@@ -27,10 +27,10 @@ pub(crate) enum Space {
     Journal = 5,
     /// Account: its waiting proposals.
     Proposals = 6,
-    /// Nothing: the standings that other shards have not acknowledged.
+    /// Nothing: the device sets that other shards have not acknowledged.
     Outbox = 7,
-    /// Account: its standing, as this shard's conversations know it.
-    Standing = 8,
+    /// Account: its device set, as this shard's conversations know it.
+    DeviceSet = 8,
     /// Conversation: the end of its log.
     Log = 9,
     /// Conversation: its members.
@@ -41,16 +41,16 @@ pub(crate) enum Space {
     Writer = 12,
     /// Account, device, conversation: the voucher of a writer that is not barred.
     Unbarred = 13,
-    /// Account, device, conversation: nothing. The writer is barred and has no cut.
+    /// Account, device, conversation: nothing. The writer is barred and has no chain end.
     Uncut = 14,
     /// Account: how many conversations it has here, and which if they are few.
     Listing = 15,
     /// Account: true. Its sign-up was overtaken, and it can never be created.
     Abandoned = 16,
-    /// Account, device: the device's latest run.
-    Run = 20,
-    /// Account, device: the lowest number of a run whose messages this shard takes.
-    LeastRun = 70,
+    /// Account, device: the device's latest sender session.
+    SenderSession = 20,
+    /// Account, device: the lowest number of a sender session whose messages this shard takes.
+    LeastSenderSession = 70,
     /// Nothing: the shard's last entry.
     LastEntry = 21,
     /// Account: the offer id that it last asked for here in vain.
@@ -87,8 +87,8 @@ pub(crate) enum Space {
     LogHash = 50,
     /// Account: the shards that had registered with it before a restore lost it whole.
     Awaiting = 51,
-    /// Nothing: how far the shard has leapt.
-    Leap = 60,
+    /// Nothing: how far the shard has jumped.
+    IndexJump = 60,
     /// Account: the invitation that it was made with.
     Invitation = 61,
     /// A number of commands, divided by 256: part of the running hash after each of those.
@@ -123,9 +123,9 @@ pub(crate) enum Space {
     FileCharge = 105,
     /// Account, group, device: the last fact that it has signed there as an admin.
     LastFact = 180,
-    /// Group, device: a cut of it that the log has lost, and that has been given back.
-    LostCut = 181,
-    /// By group, account and device: who last cut that device, and the fact that the cut names.
+    /// Group, device: a chain end of it that the log has lost, and that has been given back.
+    LostChainEnd = 181,
+    /// By group, account and device: who last chain end that device, and the fact that the chain end names.
     NamingCut = 183,
 }
 

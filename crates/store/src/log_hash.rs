@@ -29,7 +29,7 @@ pub struct Moment {
 }
 
 /// Four bytes of the running hash after every command. The log is trimmed, and this is not, so a
-/// backup can learn at any later time whether the shard has been through its last cut.
+/// backup can learn at any later time whether the shard has been through its last chain end.
 ///
 /// Zeros at the end of a page are left out, so commands of version 1 store nothing.
 pub(crate) struct Trail {

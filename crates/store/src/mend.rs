@@ -25,8 +25,11 @@ impl Mend {
         let dropped = |is_dropped| Self { is_dropped, causes: Vec::new() };
         match command {
             // Unless it is registered, no later removal would reach this shard.
-            Command::SetStandings { shard: at, standings, .. } => after(
-                standings.iter().map(|&(account, _)| Command::Reregister { account, at }).collect(),
+            Command::SetDeviceSets { shard: at, device_sets, .. } => after(
+                device_sets
+                    .iter()
+                    .map(|&(account, _)| Command::Reregister { account, at })
+                    .collect(),
             ),
             Command::Create { account, fact, .. } => {
                 let name = fact.name().map(|name| Claim::Name(name.to_owned()));
@@ -53,9 +56,9 @@ impl Mend {
             | Command::Echo { .. }
             | Command::ChangeGroup { .. }
             | Command::ReturnFacts { .. }
-            | Command::Fence { .. }
-            | Command::BeginRun { .. }
-            | Command::EndRuns { .. }
+            | Command::CancelAttempts { .. }
+            | Command::BeginSenderSession { .. }
+            | Command::EndSenderSessions { .. }
             | Command::Claim { .. }
             | Command::Propose { .. }
             | Command::Vote { .. }
@@ -71,7 +74,7 @@ impl Mend {
             | Command::Abandon { .. }
             | Command::Revive { .. }
             | Command::Invited { .. }
-            | Command::Leap { .. }
+            | Command::IndexJump { .. }
             | Command::Reclaim { .. }
             | Command::Tick { .. }
             | Command::Reconcile { .. }

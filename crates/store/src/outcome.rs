@@ -9,13 +9,13 @@ use lanternpost_crypto::{Hash, PublicKey, Seal};
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_replica::{HistoryError, ShardId};
 use lanternpost_wire::{
-    Answer, ChatId, Denial, EncodedFacts, Entry, Head, Hint, LogHash, MissingCut, Role, Run,
-    Stored, hints_for,
+    Answer, ChatId, Denial, EncodedFacts, Entry, Head, Hint, LogHash, MissingChainEnd, Role,
+    SenderSession, Stored, hints_for,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::device_set::{AccountChange, Standing};
-use crate::{Bar, Closure, Command, HeldStanding, Leap, Quota, ShardCursor, Verdict};
+use crate::device_set::{AccountChange, DeviceSet};
+use crate::{Bar, Closure, Command, HeldDeviceSet, IndexJump, Quota, ShardCursor, Verdict};
 
 /// A shard's answer to a gateway.
 pub type Reply = Result<Outcome, Denial>;
@@ -35,10 +35,10 @@ pub enum Outcome {
     /// What a key may do.
     #[n(3)]
     Session(#[n(0)] Session),
-    /// An account's standing, bars and latest runs, to be set at the shard that it has just registered.
+    /// An account's device set, bars and latest sender sessions, to be set at the shard that it has just registered.
     #[n(4)]
-    Standing(#[n(0)] Standing, #[n(1)] Vec<Bar>, #[n(2)] Vec<(crate::Caller, u64)>),
-    /// These accounts have no standing at the shard.
+    DeviceSet(#[n(0)] DeviceSet, #[n(1)] Vec<Bar>, #[n(2)] Vec<(crate::Caller, u64)>),
+    /// These accounts have no device set at the shard.
     #[n(5)]
     Unregistered(#[n(0)] Vec<AccountId>),
     /// The shards that may hold an account's conversations, in rising order.
@@ -49,10 +49,10 @@ pub enum Outcome {
     Progress(#[n(0)] Progress),
     /// Missing cuts at one shard: all of them, or as many as make a round of work.
     #[n(8)]
-    Cuts(#[n(0)] Vec<MissingCut>),
+    ChainEnds(#[n(0)] Vec<MissingChainEnd>),
     /// An account's conversations at one shard that have grown.
     #[n(9)]
-    Moved {
+    ChangesSince {
         /// Least recently changed first.
         #[n(0)]
         heads: Vec<Head>,
@@ -62,7 +62,7 @@ pub enum Outcome {
         /// Whether `heads` was cut short.
         #[n(2)]
         more: bool,
-        /// As in [`Moved`](lanternpost_wire::Moved).
+        /// As in [`ChangesSince`](lanternpost_wire::ChangesSince).
         #[n(3)]
         backlog: lanternpost_wire::EncodedBacklog,
         /// The same.
@@ -75,13 +75,13 @@ pub enum Outcome {
     /// What accounts have used and may use.
     #[n(11)]
     Quotas(#[n(0)] Vec<(AccountId, Quota)>),
-    /// Accounts, in rising order, each with the index of its standing.
+    /// Accounts, in rising order, each with the index of its device set.
     #[n(12)]
-    Standings(#[n(0)] Vec<(AccountId, HeldStanding)>),
-    /// How far the shard has leapt.
+    DeviceSets(#[n(0)] Vec<(AccountId, HeldDeviceSet)>),
+    /// How far the shard has jumped.
     #[n(13)]
-    Leap(#[n(0)] Leap),
-    /// No one has the claim, but the shard [may have lost it](Leap::is_in_doubt). Nothing was changed.
+    IndexJump(#[n(0)] IndexJump),
+    /// No one has the claim, but the shard [may have lost it](IndexJump::is_in_doubt). Nothing was changed.
     #[n(14)]
     InDoubt,
     /// An operator has changed the account since the asker looked. Nothing was changed.
@@ -185,9 +185,9 @@ pub struct Session {
     /// Whether a removal is not yet confirmed.
     #[n(6)]
     pub removing: bool,
-    /// The key's latest run.
+    /// The key's latest sender session.
     #[n(7)]
-    pub run: Run,
+    pub run: SenderSession,
     /// As [`Outcome::Shards`].
     #[n(8)]
     pub shards: Vec<ShardId>,
@@ -217,8 +217,8 @@ pub struct Progress {
     /// Whether the account has no sending epoch.
     #[n(4)]
     pub unsettled: bool,
-    /// How many shards have not acknowledged its last standing. During a removal, one more stands for
-    /// any whose registration [may have been lost](Leap::is_in_doubt).
+    /// How many shards have not acknowledged its last device set. During a removal, one more stands for
+    /// any whose registration [may have been lost](IndexJump::is_in_doubt).
     #[n(5)]
     pub untold: u32,
     /// As [`Outcome::Shards`].
@@ -226,7 +226,7 @@ pub struct Progress {
     pub shards: Vec<ShardId>,
 }
 
-/// Standings that one shard owes another.
+/// Device sets that one shard owes another.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Telling {
     /// The shard to be told.
@@ -303,8 +303,8 @@ pub enum Change {
     Registered(AccountId),
     /// An operator has changed what the account may do.
     Restricted(AccountId, Box<Quota>),
-    /// This shard has been told these standings, which a gateway may not have heard from their accounts.
-    Standings(Vec<(AccountId, Standing)>),
+    /// This shard has been told these device sets, which a gateway may not have heard from their accounts.
+    DeviceSets(Vec<(AccountId, DeviceSet)>),
     /// How the account's devices are woken has changed. No device is told.
     Subscribers(AccountId),
     /// An operator has closed the account.

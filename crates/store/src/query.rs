@@ -7,7 +7,7 @@ use lanternpost_replica::ShardId;
 use lanternpost_wire::{ChainPlace, ChatId, Checkpoint, FactCursor, GroupFactId, OfferId, Read};
 use minicbor::{Decode, Encode};
 
-use crate::{Asker, Caller, Claim, GroupRequest, HeldStanding, Placed, ShardCursor, Times};
+use crate::{Asker, Caller, Claim, GroupRequest, HeldDeviceSet, Placed, ShardCursor, Times};
 
 /// A question for one replica. How current the answer is depends on the caller's read barrier.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -95,7 +95,7 @@ pub enum Query {
         #[n(0)]
         account: AccountId,
     },
-    /// Answered `Published` if `shard` holds a standing of each account, and else
+    /// Answered `Published` if `shard` holds a device set of each account, and else
     /// [`Outcome::Unregistered`](crate::Outcome::Unregistered). It needs no barrier.
     #[n(10)]
     Published {
@@ -104,18 +104,18 @@ pub enum Query {
         #[n(1)]
         accounts: Vec<AccountId>,
     },
-    /// Answered [`Outcome::Cuts`](crate::Outcome::Cuts). Ask only after `Progress` has answered.
+    /// Answered [`Outcome::ChainEnds`](crate::Outcome::ChainEnds). Ask only after `Progress` has answered.
     #[n(11)]
-    MissingCuts {
+    MissingChainEnds {
         #[n(0)]
         shard: ShardId,
         #[n(1)]
         caller: Caller,
     },
     /// The account's conversations here that have grown since `cursor`. Answered
-    /// [`Outcome::Moved`](crate::Outcome::Moved) or [`Outcome::Forked`](crate::Outcome::Forked).
+    /// [`Outcome::ChangesSince`](crate::Outcome::ChangesSince) or [`Outcome::Forked`](crate::Outcome::Forked).
     #[n(12)]
-    Moved {
+    ChangesSince {
         #[n(0)]
         shard: ShardId,
         #[n(1)]
@@ -199,15 +199,15 @@ pub enum Query {
         #[n(1)]
         after: Option<AccountId>,
     },
-    /// The next few standings that `shard` holds. Answered [`Outcome::Standings`](crate::Outcome::Standings).
+    /// The next few device sets that `shard` holds. Answered [`Outcome::DeviceSets`](crate::Outcome::DeviceSets).
     #[n(19)]
-    Standings {
+    DeviceSets {
         #[n(0)]
         shard: ShardId,
         #[n(1)]
         after: Option<AccountId>,
     },
-    /// Which of these standings, held at `at`, need a `Reconcile`. Answered likewise.
+    /// Which of these device sets, held at `at`, need a `Reconcile`. Answered likewise.
     #[n(20)]
     Astray {
         #[n(0)]
@@ -215,7 +215,7 @@ pub enum Query {
         #[n(1)]
         at: ShardId,
         #[n(2)]
-        held: Vec<(AccountId, HeldStanding)>,
+        held: Vec<(AccountId, HeldDeviceSet)>,
     },
     /// Answered [`Outcome::Profile`](crate::Outcome::Profile).
     #[n(21)]
@@ -242,9 +242,9 @@ pub enum Query {
         #[n(1)]
         after: Option<AccountId>,
     },
-    /// Answered [`Outcome::Leap`](crate::Outcome::Leap).
+    /// Answered [`Outcome::IndexJump`](crate::Outcome::IndexJump).
     #[n(25)]
-    Leap {
+    IndexJump {
         #[n(0)]
         shard: ShardId,
     },
@@ -354,7 +354,7 @@ impl Query {
             Self::Signal { signal, voucher, .. } => {
                 Some((&signal.account, Asker { device: signal.device, voucher: *voucher }))
             }
-            Self::Moved { account, asker, .. }
+            Self::ChangesSince { account, asker, .. }
             | Self::Receipts { account, asker, .. }
             | Self::MayRead { account, asker, .. }
             | Self::Check { account, asker, .. }
@@ -375,9 +375,9 @@ impl Placed for Query {
             Self::Find(claim) => claim.shard(shards),
             Self::Wakeups(query) => query.shard,
             Self::Quotas { shard, .. }
-            | Self::Leap { shard }
+            | Self::IndexJump { shard }
             | Self::LastFacts { shard, .. }
-            | Self::Standings { shard, .. }
+            | Self::DeviceSets { shard, .. }
             | Self::Astray { shard, .. } => *shard,
             Self::Profile { account } => account.shard(shards),
             Self::GroupRequest(request) => request.account.shard(shards),
@@ -390,9 +390,9 @@ impl Placed for Query {
             Self::FileLog { shard, .. } => *shard,
             Self::GetOffer { id } => id.shard(shards),
             Self::Published { shard, .. }
-            | Self::MissingCuts { shard, .. }
+            | Self::MissingChainEnds { shard, .. }
             | Self::MayRead { shard, .. }
-            | Self::Moved { shard, .. } => *shard,
+            | Self::ChangesSince { shard, .. } => *shard,
             Self::Open { chat, .. } | Self::Proof { chat, .. } | Self::Check { chat, .. } => {
                 chat.shard(shards)
             }

@@ -12,9 +12,9 @@ use crate::keys::Space;
 use crate::log_hash::Trail;
 use crate::served::{Served, Watch};
 use crate::{
-    Applied, Asker, Change, Claim, Closure, Command, Commit, HeldStanding, Leap, Moment, Offered,
-    Outcome, Query, Telling, Times, Work, closure, directory, hash_command, offers, quota,
-    reconcile, runs, strangers,
+    Applied, Asker, Change, Claim, Closure, Command, Commit, HeldDeviceSet, IndexJump, Moment,
+    Offered, Outcome, Query, Telling, Times, Work, closure, directory, hash_command, offers, quota,
+    reconcile, sender_sessions, strangers,
 };
 
 /// The version of the layout of keys, values and history records.
@@ -38,11 +38,11 @@ pub struct Shard {
     id: ShardId,
     applied: u64,
     log_hash: LogHash,
-    leap: Leap,
+    index_jump: IndexJump,
     watch: Watch,
     files: Files,
     /// Those five, as of the last command that can't be undone.
-    kept: (u64, LogHash, Leap, Watch, Files),
+    kept: (u64, LogHash, IndexJump, Watch, Files),
     flushed_hash: LogHash,
     trail: Trail,
     has_subscribers: bool,
@@ -59,15 +59,16 @@ impl Machine for Shard {
         assert!(format == FORMAT, "shard {id} is stored in format {format}: upgrade this node");
         let chats = Chats::new(config.cache_bytes, kv);
         let log_hash = Space::LogHash.key().get(kv).unwrap_or_default();
-        let (leap, watch, files) = (Leap::load(kv), Served::load(kv).watch, Files::load(kv));
+        let (index_jump, watch, files) =
+            (IndexJump::load(kv), Served::load(kv).watch, Files::load(kv));
         Self {
             id,
             applied,
             log_hash,
-            leap,
+            index_jump,
             watch,
             files,
-            kept: (applied, log_hash, leap, watch, files),
+            kept: (applied, log_hash, index_jump, watch, files),
             flushed_hash: log_hash,
             trail: Trail::open(applied, kv),
             has_subscribers: wakeups::has_subscribers(kv),
@@ -105,13 +106,13 @@ impl Machine for Shard {
     }
 
     fn keep(&mut self, kv: &mut Kv) {
-        self.kept = (self.applied, self.log_hash, self.leap, self.watch, self.files);
+        self.kept = (self.applied, self.log_hash, self.index_jump, self.watch, self.files);
         self.accounts.keep();
         self.chats.keep(kv);
     }
 
     fn undo(&mut self) {
-        (self.applied, self.log_hash, self.leap, self.watch, self.files) = self.kept;
+        (self.applied, self.log_hash, self.index_jump, self.watch, self.files) = self.kept;
         self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
@@ -171,9 +172,9 @@ impl Shard {
         self.has_subscribers
     }
 
-    /// How far it has leapt.
-    pub fn leap(&self) -> Leap {
-        self.leap
+    /// How far it has jumped.
+    pub fn index_jump(&self) -> IndexJump {
+        self.index_jump
     }
 
     /// For how long it wants to be told the time.
@@ -195,7 +196,7 @@ impl Shard {
 
     /// The index as accounts know it.
     fn account_index(&self) -> u64 {
-        self.leap.raise(self.applied)
+        self.index_jump.raise(self.applied)
     }
 
     /// The last entry of any conversation, which names this replica's history. The default is none.
@@ -231,7 +232,7 @@ impl Shard {
             | Command::Cast { times, .. }
             | Command::ReturnBallots { times, .. }
             | Command::Tick { times, .. }
-                if self.leap.outdates(times, index) =>
+                if self.index_jump.outdates(times, index) =>
             {
                 return Ok((Work::Ready(Ok(Outcome::InDoubt)), None));
             }
@@ -253,28 +254,29 @@ impl Shard {
                 let lost = chat::LostSigners { credentials, unproven };
                 let occasion = Occasion { index, restores, era, at_ms };
                 let marker = chats.return_facts(chat, facts, lost, occasion, kv);
-                cuts.iter().for_each(|cut| chat::keep_lost_cut(&chat, cut, kv));
+                cuts.iter().for_each(|cut| chat::keep_lost_chain_end(&chat, cut, kv));
                 (Answer::Done, marker)
             }
             Command::Close { closures, era, .. } => (Answer::Done, self.close(&closures, era, kv)),
-            Command::Fence { chat, caller, voucher, attempt } => {
+            Command::CancelAttempts { chat, caller, voucher, attempt } => {
                 chats.bars.check(
                     &caller.account,
                     Asker { device: caller.device, voucher },
                     index,
                 )?;
-                chats.fence(&chat, &caller, voucher, attempt, kv)?;
-                return Ok((Work::Job(chats.fenced(&chat, &caller, kv)), None));
+                chats.cancel_attempts(&chat, &caller, voucher, attempt, kv)?;
+                return Ok((Work::Job(chats.cancelled(&chat, &caller, kv)), None));
             }
-            Command::EndRuns { caller, before, .. } => {
-                runs::end(&caller, before, kv);
+            Command::EndSenderSessions { caller, before, .. } => {
+                sender_sessions::end(&caller, before, kv);
                 (Answer::Done, None)
             }
-            Command::BeginRun { caller, after, run } => {
-                (Answer::Run(accounts.begin_run(&caller, after, run, kv)), None)
-            }
+            Command::BeginSenderSession { caller, after, run } => (
+                Answer::SenderSession(accounts.begin_sender_session(&caller, after, run, kv)),
+                None,
+            ),
             Command::Claim { claim: claim @ Claim::Name(_), .. }
-                if self.leap.doubts(&claim, kv) =>
+                if self.index_jump.doubts(&claim, kv) =>
             {
                 return Ok((Work::Ready(Ok(Outcome::InDoubt)), None));
             }
@@ -323,7 +325,7 @@ impl Shard {
                 self.has_subscribers |= matches!(change, crate::WakeupChange::Subscribe(Some(_)));
                 (Answer::Done, accounts.change_wakeups(caller, change, account_index, kv)?)
             }
-            Command::GiveUpLink(word) => accounts.give_up_link(word, kv)?,
+            Command::GiveUpLink(withdrawal) => accounts.give_up_link(withdrawal, kv)?,
             Command::Tick { times, .. } => {
                 self.watch = Served::note(times, 0, kv);
                 (Answer::Done, None)
@@ -343,32 +345,38 @@ impl Shard {
                 (Answer::Done, None)
             }
             Command::Register { account, at } => {
-                let (standing, change) = accounts.register(&account, at, kv)?;
-                let bars = account::bars(&account, &standing, kv);
-                let runs = runs::numbers(account, &standing.devices, kv);
-                return Ok((Work::Ready(Ok(Outcome::Standing(standing, bars, runs))), change));
+                let (device_set, change) = accounts.register(&account, at, kv)?;
+                let bars = account::bars(&account, &device_set, kv);
+                let sender_sessions = sender_sessions::numbers(account, &device_set.devices, kv);
+                return Ok((
+                    Work::Ready(Ok(Outcome::DeviceSet(device_set, bars, sender_sessions))),
+                    change,
+                ));
             }
             Command::Reregister { account, at } => {
                 accounts.reregister(&account, at, kv);
                 (Answer::Done, None)
             }
             Command::Assured { by, .. } => {
-                self.leap.assured(by, kv);
+                self.index_jump.assured(by, kv);
                 (Answer::Done, None)
             }
-            Command::Leap { word, .. } => {
-                self.leap.obey(word, kv);
+            Command::IndexJump { recovery_id, .. } => {
+                self.index_jump.obey(recovery_id, kv);
                 (Answer::Done, None)
             }
             Command::Reconcile { account, at, held } => {
-                // The shard has lost a leap of version 0.3.0, which began no era.
+                // The shard has lost a jump of version 0.3.0, which began no era.
                 if held.index > account_index {
-                    self.leap.further(held.index - account_index + self.leap.by, kv);
+                    self.index_jump.further(held.index - account_index + self.index_jump.by, kv);
                 }
-                (Answer::Done, accounts.reconcile(&account, (at, held), self.leap.raise(index), kv))
+                (
+                    Answer::Done,
+                    accounts.reconcile(&account, (at, held), self.index_jump.raise(index), kv),
+                )
             }
             Command::Reconciled { by, .. } => {
-                self.leap.reconciled(by, kv);
+                self.index_jump.reconciled(by, kv);
                 (Answer::Done, None)
             }
             Command::Invited { account, code } => {
@@ -379,16 +387,18 @@ impl Shard {
                 account::revive(&account, kv);
                 (Answer::Done, None)
             }
-            Command::SetStandings { standings, bars, runs, .. } => {
-                runs.iter().for_each(|(who, before)| runs::end(who, *before, kv));
+            Command::SetDeviceSets { device_sets, bars, sender_sessions, .. } => {
+                sender_sessions
+                    .iter()
+                    .for_each(|(who, before)| sender_sessions::end(who, *before, kv));
                 let mut outdated = Vec::new();
                 let set = |(id, new): &(_, _)| {
-                    (*id, chats.set_standing(id, new, &bars, &mut outdated, kv))
+                    (*id, chats.set_device_set(id, new, &bars, &mut outdated, kv))
                 };
-                let published = standings.iter().map(set).collect();
+                let published = device_sets.iter().map(set).collect();
                 outdated.retain(|_| version > 3);
                 let markers = chats.mark_stale(outdated, (index, restores), kv);
-                let mut change = Change::Standings(standings);
+                let mut change = Change::DeviceSets(device_sets);
                 if !markers.is_empty() {
                     change = Change::Several([change].into_iter().chain(markers).collect());
                 }
@@ -484,18 +494,18 @@ impl Shard {
             Query::Receipts { account, chat, .. } => {
                 Outcome::Listeners(chats.heard_by(account, chat, kv))
             }
-            Query::Leap { .. } => Outcome::Leap(self.leap),
-            Query::Find(claim) if self.leap.doubts(claim, kv) => Outcome::InDoubt,
+            Query::IndexJump { .. } => Outcome::IndexJump(self.index_jump),
+            Query::Find(claim) if self.index_jump.doubts(claim, kv) => Outcome::InDoubt,
             Query::Find(claim) => Outcome::Answer(Answer::Account(directory::find(claim, kv)?)),
             Query::Quotas { after, .. } => Outcome::Quotas(quota::page(after.as_ref(), kv)),
-            Query::Standings { after, .. } => {
-                Outcome::Standings(reconcile::standings(after.as_ref(), kv))
+            Query::DeviceSets { after, .. } => {
+                Outcome::DeviceSets(reconcile::device_sets(after.as_ref(), kv))
             }
             Query::Astray { at, held, .. } => {
-                let is_astray = |(id, held): &(_, HeldStanding)| {
+                let is_astray = |(id, held): &(_, HeldDeviceSet)| {
                     Accounts::is_astray(id, (*at, held.index), account_index, kv)
                 };
-                Outcome::Standings(held.iter().copied().filter(is_astray).collect())
+                Outcome::DeviceSets(held.iter().copied().filter(is_astray).collect())
             }
             Query::Profile { account } => accounts.profile(account, kv)?,
             Query::GroupRequest(request) => accounts.judge(request, kv)?,
@@ -519,8 +529,10 @@ impl Shard {
             Query::Shards { account } => Outcome::Shards(Accounts::shards(account, kv)?),
             Query::Progress { account } => Outcome::Progress(accounts.progress(account, kv)?),
             Query::Published { accounts, .. } => chat::published(accounts, kv),
-            Query::MissingCuts { caller, .. } => Outcome::Cuts(chats.missing_cuts(caller, kv)),
-            Query::Moved { account, cursor, backlog, .. } => {
+            Query::MissingChainEnds { caller, .. } => {
+                Outcome::ChainEnds(chats.missing_chain_ends(caller, kv))
+            }
+            Query::ChangesSince { account, cursor, backlog, .. } => {
                 return Ok(chats.moved(account, *cursor, backlog.as_ref(), kv));
             }
             Query::Check { account, chat, checkpoints, .. } => {

@@ -11,8 +11,8 @@ use crate::cbor::Error;
 use crate::cbor::open::known;
 use crate::request::ChainPlace;
 use crate::{
-    ChatId, Checkpoint, Failure, GroupFacts, LogHash, MessageId, NodeId, NodeList, Pending,
-    Receipt, Run, Rung, Seat, Stored, Tip, Version,
+    ChatId, Checkpoint, Failure, GroupFacts, HistoryCheckpoint, LogHash, MessageId, NodeId,
+    NodeList, Pending, Receipt, RosterEntry, SenderSession, Stored, Tip, Version,
 };
 
 /// A frame from a node.
@@ -49,13 +49,13 @@ pub enum Notice {
     /// This session's key is out. It may still read its account's facts, to see why.
     #[n(2)]
     Out,
-    /// Pushes may have been missed: ask `Moved`, and for the account's facts.
+    /// Pushes may have been missed: ask `ChangesSince`, and for the account's facts.
     #[n(3)]
     Resync,
     /// These nodes are silent, slow or cut off: leave them, and dial others first. The list
     /// replaces this node's last one, and may name the node itself.
     #[n(4)]
-    Shun(#[n(0)] Vec<NodeId>),
+    Avoid(#[n(0)] Vec<NodeId>),
     /// This node is stopping, or has too many of the account's devices: use another.
     #[n(5)]
     GoAway,
@@ -148,16 +148,16 @@ pub enum Answer {
     Proof(#[n(0)] Box<Proof>),
     /// Conversations that have grown.
     #[n(15)]
-    Moved(#[n(0)] Moved),
+    ChangesSince(#[n(0)] ChangesSince),
     /// Whether a following backup holds a conversation.
     #[n(16)]
     BackedUp(#[n(0)] BackedUp),
     /// Which checkpoints a log has.
     #[n(17)]
     Checked(#[n(0)] Checked),
-    /// The device's latest run.
+    /// The device's latest sender session.
     #[n(18)]
-    Run(#[n(0)] Run),
+    SenderSession(#[n(0)] SenderSession),
     /// What waits at the account. In answer to facts, it means that none was added.
     #[n(19)]
     Pending(#[n(0)] Pending),
@@ -172,7 +172,7 @@ pub enum Answer {
     Turn(#[n(0)] u64),
     /// What a page of that conversation would hold, in rising order.
     #[n(23)]
-    Rungs(#[n(0)] ChatId, #[n(1)] Vec<Rung>),
+    HistoryCheckpoints(#[n(0)] ChatId, #[n(1)] Vec<HistoryCheckpoint>),
     /// Some of a group's facts.
     #[n(40)]
     GroupFacts(#[n(0)] GroupFacts),
@@ -251,9 +251,9 @@ pub struct Welcome {
     /// Whether a removal is not yet confirmed.
     #[n(10)]
     pub removing: bool,
-    /// The device's latest run.
+    /// The device's latest sender session.
     #[n(11)]
-    pub run: Run,
+    pub run: SenderSession,
     /// The time by which this node dates entries, in Unix milliseconds.
     #[n(12)]
     pub now_ms: u64,
@@ -265,7 +265,7 @@ pub struct Welcome {
     pub ballots: Option<Hash>,
 }
 
-/// A run of an account's facts.
+/// A sender session of an account's facts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Facts {
     /// Parents first.
@@ -302,7 +302,7 @@ pub struct Removal {
     pub untold: u32,
     /// Cuts for a member device to append.
     #[n(4)]
-    pub cuts: Vec<MissingCut>,
+    pub cuts: Vec<MissingChainEnd>,
     /// Once nothing is left: whether a following backup holds the removals.
     #[n(5)]
     pub backed_up: BackedUp,
@@ -330,9 +330,9 @@ impl Removal {
     }
 }
 
-/// A barred device's chain that no cut ends yet.
+/// A barred device's chain that no chain end ends yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct MissingCut {
+pub struct MissingChainEnd {
     /// The conversation.
     #[n(0)]
     pub chat: ChatId,
@@ -342,7 +342,7 @@ pub struct MissingCut {
     /// The end of its chain.
     #[n(2)]
     pub tip: Tip,
-    /// The end of the caller's own chain there, which the cut follows.
+    /// The end of the caller's own chain there, which the chain end follows.
     #[n(3)]
     pub own_tip: Tip,
     /// The caller's attempt number there.
@@ -407,7 +407,7 @@ pub enum StaleReason {
     Unregistered(#[n(0)] Vec<AccountId>),
     /// The caller is to write a key record with these seats.
     #[n(4)]
-    Roster(#[n(0)] Vec<Seat>),
+    Roster(#[n(0)] Vec<RosterEntry>),
     /// Another sender has been asked to write the key record.
     #[n(5)]
     Wait {
@@ -415,9 +415,9 @@ pub enum StaleReason {
         #[n(0)]
         retry_ms: u32,
     },
-    /// A cut's device is not barred yet, or its tip is another, or it has a cut already.
+    /// A chain end's device is not barred yet, or its tip is another, or it has a chain end already.
     #[n(6)]
-    Cut,
+    ChainEnd,
     /// A key record that changes no member must wait: its account has replaced the key too often, or
     /// the admin is changing the members.
     #[n(7)]
@@ -426,9 +426,9 @@ pub enum StaleReason {
         #[n(0)]
         retry_ms: u32,
     },
-    /// Another copy of the home has ended the message's run.
+    /// Another copy of the home has ended the message's sender session.
     #[n(8)]
-    Run {
+    SenderSession {
         /// The lowest number that is still taken.
         #[n(0)]
         least: u64,
@@ -461,7 +461,7 @@ pub struct ChatState {
     pub key: Option<Stored>,
     /// The current members at their published epochs, if they differ from that record's roster.
     #[cbor(n(6), with = "cbor::option")]
-    pub reseat: Option<Vec<Seat>>,
+    pub reseat: Option<Vec<RosterEntry>>,
 }
 
 /// Every entry with `after < seq <= until` that matches the filter and that the account may read.
@@ -496,13 +496,13 @@ pub struct Checked {
     pub held: Vec<bool>,
 }
 
-/// Shows that the entries of an out device that a reader holds lead to its cut.
+/// Shows that the entries of an out device that a reader holds lead to its chain end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Proof {
     /// The digest of each later entry of that device, in order. Of a long chain, only the last.
     #[n(0)]
     pub digests: Vec<Hash>,
-    /// The cut, once it is written. For a device of the caller's own account that is not barred,
+    /// The chain end, once it is written. For a device of the caller's own account that is not barred,
     /// its latest message, if that is later than the entries held.
     #[cbor(n(1), with = "cbor::option")]
     pub cut: Option<Stored>,
@@ -513,7 +513,7 @@ pub struct Proof {
 
 /// Conversations that have grown since a cursor.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Moved {
+pub struct ChangesSince {
     /// Each one, most recently active first.
     #[n(0)]
     pub heads: Vec<Head>,

@@ -1,10 +1,10 @@
-//! The entries that come with the answer to `Moved`: what a device asks for, and how they travel.
+//! The entries that come with the answer to `ChangesSince`: what a device asks for, and how they travel.
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode, Encoder};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, FromNode, Moved, Stored, cbor, encode};
+use crate::{Answer, ChangesSince, FromNode, Stored, cbor, encode};
 
 const USUAL_ENTRY_BYTES: usize = 640;
 
@@ -31,10 +31,10 @@ impl EncodedBacklog {
     }
 
     /// The frame that answers call `id` with `moved`, whose backlog is all of `parts`.
-    pub fn frame(id: u64, moved: Moved, parts: &[Self]) -> Bytes {
+    pub fn frame(id: u64, moved: ChangesSince, parts: &[Self]) -> Bytes {
         let muted_bytes = cbor::encoded_len(&moved.muted);
-        let moved = Moved { backlog: Vec::new(), ..moved };
-        let bare = encode(&FromNode::Answer { id, result: Ok(Answer::Moved(moved)) });
+        let moved = ChangesSince { backlog: Vec::new(), ..moved };
+        let bare = encode(&FromNode::Answer { id, result: Ok(Answer::ChangesSince(moved)) });
         // The muted heads end the frame, and the byte before them is the empty list.
         let (before, after) = bare.split_at(bare.len() - muted_bytes);
         let mut frame =

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use v1_records::RecordFields;
 
 use self::v2_hints::HintRest;
-use crate::fork::{Checkpoint, Rung};
+use crate::fork::{Checkpoint, HistoryCheckpoint};
 use crate::{ChatId, GroupFactId, LogHash, MessageId, account_prefix};
 
 /// The version of [`Entry`] that this build writes. New things to say are new kinds of [`Body`].
@@ -77,7 +77,7 @@ pub enum Body {
     Leave,
     /// The last entry here of an out device of the author's account.
     #[n(3)]
-    Cut {
+    ChainEnd {
         /// The out device.
         #[n(0)]
         device: DeviceId,
@@ -292,7 +292,7 @@ pub struct KeyRecord {
     pub origin: Origin,
     /// Every member after this record, longest-standing first.
     #[n(2)]
-    pub roster: Vec<Seat>,
+    pub roster: Vec<RosterEntry>,
     /// Accounts that join. In generation 1, all of them.
     #[n(3)]
     pub added: Vec<AccountId>,
@@ -338,7 +338,7 @@ pub enum Origin {
 
 /// One account's place in a roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Seat {
+pub struct RosterEntry {
     /// The account.
     #[n(0)]
     pub account: AccountId,
@@ -498,10 +498,10 @@ pub fn hints_for(hints: &[Hint], author: &AccountId, reader: &AccountId) -> Vec<
 }
 
 impl Stored {
-    /// Its rung.
-    pub fn rung(&self) -> Rung {
+    /// Its history checkpoint.
+    pub fn history_checkpoint(&self) -> HistoryCheckpoint {
         let name = Hash::of("lanternpost 1 rung", &[&self.entry.device.0, &self.entry.id.0]);
-        Rung { at: self.checkpoint(), name: LogHash::of(&name).0 }
+        HistoryCheckpoint { at: self.checkpoint(), name: LogHash::of(&name).0 }
     }
 }
 

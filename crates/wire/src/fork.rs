@@ -38,7 +38,7 @@ pub struct Checkpoint {
 
 /// An entry of a device's history, as far as it is needed to tell that entry from news.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Rung {
+pub struct HistoryCheckpoint {
     /// Where the log has it.
     #[n(0)]
     pub at: Checkpoint,
@@ -49,8 +49,8 @@ pub struct Rung {
 
 /// One stretch in which a device sent messages, from a start of its process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct Run {
-    /// One more than that of the run before it. Zero until the device has had a run.
+pub struct SenderSession {
+    /// One more than that of the sender session before it. Zero until the device has had a sender session.
     #[n(0)]
     pub number: u64,
     /// Random, so that two copies of a home never begin the same run.

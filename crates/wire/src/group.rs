@@ -50,10 +50,10 @@ impl FactCursor {
     }
 }
 
-/// A run of a group's facts.
+/// A sender session of a group's facts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct GroupFacts {
-    /// Whether the run begins at the start, as it does if the store has lost the cursor's place.
+    /// Whether the sender session begins at the start, as it does if the store has lost the cursor's place.
     #[n(0)]
     pub from_start: bool,
     /// Parents first.

@@ -25,7 +25,7 @@ pub const MAX_NEW_GROUP_FACTS: usize = 16;
 /// The most facts of a group that one call gives back.
 pub const MAX_RETURNED_FACTS: usize = 256;
 /// The most cuts that one call gives back to a group.
-pub const MAX_RETURNED_CUTS: usize = 64;
+pub const MAX_RETURNED_CHAIN_ENDS: usize = 64;
 /// The most facts of accounts that may come with those, as their signers' credentials.
 pub const MAX_CREDENTIALS: usize = 256;
 /// Their size in all.

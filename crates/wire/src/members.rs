@@ -6,7 +6,7 @@ use lanternpost_identity::AccountId;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChatId, Denial, KeyRecord, Origin, Seat, limits::MAX_GROUP_ACCOUNTS};
+use crate::{ChatId, Denial, KeyRecord, Origin, RosterEntry, limits::MAX_GROUP_ACCOUNTS};
 
 /// An account in a conversation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -47,7 +47,7 @@ impl Members {
         if id != *chat || distinct.len() != record.roster.len() {
             return Err(Denial::BadRoster);
         }
-        let member = |seat: &Seat| Member { account: seat.account, admin: seat.admin };
+        let member = |seat: &RosterEntry| Member { account: seat.account, admin: seat.admin };
         Ok(Self { origin: record.origin, list: record.roster.iter().map(member).collect() })
     }
 

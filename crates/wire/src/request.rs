@@ -14,7 +14,7 @@ use crate::limits::MAX_BACKLOG_PLACES;
 use crate::pending::GiveUpLink;
 use crate::{
     Cast, ChatId, Checkpoint, Entry, FactCursor, HeldBallot, HeldFact, Hint, LogHash, LostFact,
-    NodeId, OfferId, Position, Run, Stance, Tip,
+    NodeId, OfferId, Position, SenderSession, Stance, Tip,
 };
 
 /// A frame from a device.
@@ -106,7 +106,7 @@ pub enum Request {
     /// Raises the device's attempt number to at least `attempt`, which ends every unsaved entry
     /// with a lower one. Answered `Chat`.
     #[n(16)]
-    Fence {
+    CancelAttempts {
         /// The conversation.
         #[n(0)]
         chat: ChatId,
@@ -121,7 +121,7 @@ pub enum Request {
     /// Answered `Page`.
     #[n(18)]
     Read(#[n(0)] Read),
-    /// The rest of an out device's chain up to its cut, for a reader that left before the cut was
+    /// The rest of an out device's chain up to its chain end, for a reader that left before the chain end was
     /// written. A device that names itself gets its latest message instead. Answered `Proof`.
     #[n(19)]
     Proof {
@@ -134,14 +134,14 @@ pub enum Request {
         /// The last `n` of that device that the reader holds.
         #[n(2)]
         after_n: u64,
-        /// Where the page is to end, if not at the cut: the `rest` of the page before.
+        /// Where the page is to end, if not at the chain end: the `rest` of the page before.
         #[cbor(n(3), with = "cbor::option")]
         until: Option<ChainPlace>,
     },
     /// Which of the account's conversations have grown since `cursor`; all of them if it is
-    /// empty. Entries saved after the answer are pushed. Answered `Moved`.
+    /// empty. Entries saved after the answer are pushed. Answered `ChangesSince`.
     #[n(20)]
-    Moved {
+    ChangesSince {
         /// From an earlier answer.
         #[cbor(n(0), with = "cbor::bytes")]
         cursor: Bytes,
@@ -149,8 +149,8 @@ pub enum Request {
         #[n(1)]
         backlog: Option<WantedBacklog>,
     },
-    /// Asks to be told at once if that node should be shunned. It is open to guests, and answered
-    /// `Done`, behind any notice of nodes to shun.
+    /// Asks to be told at once if that node should be avoided. It is open to guests, and answered
+    /// `Done`, behind any notice of nodes to avoid.
     #[n(21)]
     Standby(#[n(0)] NodeId),
     /// Waits until a following backup holds all that is saved in the conversation, or has stopped.
@@ -167,16 +167,16 @@ pub enum Request {
         #[n(1)]
         checkpoints: Vec<Checkpoint>,
     },
-    /// Makes `run` the device's latest, if `after` is. Safe to repeat. Answered `Run`, with the one
+    /// Makes `run` the device's latest, if `after` is. Safe to repeat. Answered `SenderSession`, with the one
     /// that is the latest then.
     #[n(24)]
-    BeginRun {
-        /// The latest run, as far as the device knows.
+    BeginSenderSession {
+        /// The latest sender session, as far as the device knows.
         #[n(0)]
-        after: Run,
+        after: SenderSession,
         /// The new one.
         #[n(1)]
-        run: Run,
+        run: SenderSession,
     },
 
     /// The account's pending removals and ballots. Answered `Pending`.
@@ -230,8 +230,8 @@ pub enum Request {
     /// Has every shard of the account refuse the device's messages of runs with lower numbers. Safe
     /// to repeat. Answered `Done`.
     #[n(34)]
-    EndRuns {
-        /// The number of the caller's own run.
+    EndSenderSessions {
+        /// The number of the caller's own sender session.
         #[n(0)]
         before: u64,
     },
@@ -299,7 +299,7 @@ pub enum Request {
     /// one or an hour has passed. Answered `Done`.
     #[n(53)]
     HoldFacts,
-    /// From a device that is out: its entries before one that a `Fence` or this call has listed.
+    /// From a device that is out: its entries before one that a `CancelAttempts` or this call has listed.
     /// Answered `Chat`, with only `recent` set.
     #[n(54)]
     EarlierEntries(#[n(0)] crate::Position),
@@ -446,7 +446,7 @@ pub struct Append {
     /// follows. After a loss of data another record may have its generation. Zero is not checked.
     #[n(4)]
     pub key_record: LogHash,
-    /// Beside a message, the number of the run that chose its hints. `None` is not checked.
+    /// Beside a message, the number of the sender session that chose its hints. `None` is not checked.
     #[n(5)]
     pub run: Option<u64>,
     /// `Some(true)` beside a message that is to wake no one, such as a reaction. `Some(false)` beside
@@ -495,7 +495,7 @@ impl Read {
     /// Whether a live message may be waiting for it: it is of key records, or fills a small gap.
     pub fn is_short(&self) -> bool {
         const GAP_ENTRIES: u64 = 4;
-        !matches!(self.filter, Filter::All | Filter::Rungs)
+        !matches!(self.filter, Filter::All | Filter::HistoryCheckpoints)
             || self.until.saturating_sub(self.after) <= GAP_ENTRIES
     }
 }
@@ -525,10 +525,10 @@ pub enum Filter {
     /// They are read oldest first, and `limit` does not apply.
     #[n(2)]
     Succession,
-    /// Everything, but only a [`Rung`](crate::Rung) of each entry, from a replica that is current.
-    /// Answered `Rungs`.
+    /// Everything, but only a [`HistoryCheckpoint`](crate::HistoryCheckpoint) of each entry, from a replica that is current.
+    /// Answered `HistoryCheckpoints`.
     #[n(3)]
-    Rungs,
+    HistoryCheckpoints,
 }
 
 /// An entry of a device's chain, and where the log has it.

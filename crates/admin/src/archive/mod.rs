@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternpost_files::PieceName;
-use lanternpost_node::backup::{Catalog, Cut, Point, Stretch};
+use lanternpost_node::backup::{Catalog, ConsistentCut, Point, Stretch};
 use lanternpost_replica::{Chunks, DiskError, ShardId};
 use lanternpost_wire::ERA_SHIFT;
 use lanternpost_wire::next::version_from_env;
@@ -135,7 +135,7 @@ impl Manifest {
 pub(crate) struct Backup {
     dir: PathBuf,
     manifest: Manifest,
-    pub cut: Cut,
+    pub cut: ConsistentCut,
     /// Names this cut and no other.
     pub id: String,
 }

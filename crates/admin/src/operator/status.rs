@@ -180,7 +180,7 @@ pub(super) fn leaders<'a>(
     claims.into_iter().map(|claim| (claim.1.shard, claim)).collect()
 }
 
-/// The shards whose leaders answer their peers but not the operator, as a fellow replica sees them.
+/// The shards whose leaders answer their peers but not the operator, as a peer replica replica sees them.
 fn out_of_reach(nodes: &BTreeMap<NodeId, NodeStatus>) -> Vec<(ShardId, (NodeId, ShardStatus))> {
     let statuses = nodes.values().filter_map(|node| Some(&node.report.as_ref()?.status));
     let replicas =

@@ -271,8 +271,10 @@ impl Index {
         target: Target,
     ) -> Result<Target, Error> {
         let (shift, now) = (Message::RELAPSE_SHIFT, from_seq >> Message::RELAPSE_SHIFT);
-        let after =
-            |relapses| Target { seq: (relapses << shift) | (target.seq % (1 << shift)), ..target };
+        let after = |rollbacks| Target {
+            seq: (rollbacks << shift) | (target.seq % (1 << shift)),
+            ..target
+        };
         for held in (0..=now).map(after).filter(|_| now > 0) {
             if self.page(chat, held.seq).await?.post(held).is_some() {
                 return Ok(held);

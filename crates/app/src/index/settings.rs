@@ -7,7 +7,7 @@ use lanternpost_identity::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use super::{Seen, Version};
-use crate::Standing;
+use crate::ContactStatus;
 use crate::note::{Flag, Kept, Picture, Setting, Title, place};
 
 /// No true label or name is longer, and all of them are kept in one row.
@@ -30,7 +30,7 @@ pub(crate) struct Settings {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Person {
     pub name: String,
-    pub standing: Standing,
+    pub standing: ContactStatus,
     pub version: Version,
 }
 
@@ -210,23 +210,23 @@ impl Settings {
         self.labels.get(device).map(|(_, label)| label)
     }
 
-    pub(crate) fn standing(&self, account: &AccountId) -> Standing {
+    pub(crate) fn standing(&self, account: &AccountId) -> ContactStatus {
         self.people.get(account).map(|person| person.standing).unwrap_or_default()
     }
 
     /// The contacts and blocked accounts that are saved under `name`.
     pub(crate) fn named(&self, name: &str) -> impl Iterator<Item = AccountId> {
-        let saved = self.people.iter().filter(|(_, it)| it.standing != Standing::Stranger);
+        let saved = self.people.iter().filter(|(_, it)| it.standing != ContactStatus::Stranger);
         saved.filter(move |(_, it)| it.name == name).map(|(account, _)| *account)
     }
 
     pub(crate) fn blocks_name(&self, name: &str) -> bool {
-        let mut blocked = self.people.values().filter(|it| it.standing == Standing::Blocked);
+        let mut blocked = self.people.values().filter(|it| it.standing == ContactStatus::Blocked);
         blocked.any(|person| person.name.eq_ignore_ascii_case(name))
     }
 
     pub(crate) fn blocks(&self, account: &AccountId) -> bool {
-        self.standing(account) == Standing::Blocked
+        self.standing(account) == ContactStatus::Blocked
     }
 }
 

@@ -5,7 +5,7 @@ use lanternpost_crypto::Secret;
 
 use super::*;
 use crate::note::{MarkKind, Setting};
-use crate::{App, Placeholder, Protection, Standing};
+use crate::{App, ContactStatus, Placeholder, Protection};
 
 fn message(seq: u64, content: Content) -> Message {
     Message {
@@ -92,7 +92,7 @@ fn set(own_chat: &OwnChat, seq: u64, setting: Setting) -> [Message; 1] {
     [own(seq, Note::Set { replaces: own_chat.settings.to_pass(&setting), setting })]
 }
 
-fn bob(standing: Standing) -> Setting {
+fn bob(standing: ContactStatus) -> Setting {
     Setting::Person { account: BOB, name: "bob".into(), standing }
 }
 
@@ -119,7 +119,7 @@ async fn a_flood_of_settings_stops_growing_the_index_and_later_ones_still_count(
     let ((_, mut own_chat), mut counts, mut flood) =
         (empty_own_chat().await, Vec::new(), Vec::new());
     for seq in 1..=2 * FLOOD {
-        let ((account, chat), standing) = (ids(seq), Standing::Blocked);
+        let ((account, chat), standing) = (ids(seq), ContactStatus::Blocked);
         let person = Setting::Person { account, name: "x".into(), standing };
         let all = [person, Setting::Accept(chat), Setting::Read { chat, seq: 1 }];
         if seq % FLOOD != 0 {
@@ -139,7 +139,7 @@ async fn a_flood_of_settings_stops_growing_the_index_and_later_ones_still_count(
 
 #[tokio::test]
 async fn a_setting_replaces_a_thiefs_highest_one_an_old_releases_and_one_from_a_fast_clock() {
-    let setting = || bob(Standing::Blocked);
+    let setting = || bob(ContactStatus::Blocked);
     for before in [
         own(1, Note::Set { replaces: highest(), setting: setting() }),
         own(1, Note::Kept(vec![Kept::Versioned { version: highest(), setting: setting() }])),
@@ -148,7 +148,7 @@ async fn a_setting_replaces_a_thiefs_highest_one_an_old_releases_and_one_from_a_
     ] {
         let (_, mut own_chat) = empty_own_chat().await;
         assert!(own_chat.fold([&before]) && own_chat.settings.blocks(&BOB));
-        own_chat.fold(&set(&own_chat, 2, bob(Standing::Stranger)));
+        own_chat.fold(&set(&own_chat, 2, bob(ContactStatus::Stranger)));
         assert!(!own_chat.fold([&before]) && !own_chat.settings.blocks(&BOB));
     }
 }
@@ -157,7 +157,7 @@ async fn a_setting_replaces_a_thiefs_highest_one_an_old_releases_and_one_from_a_
 async fn a_block_that_waits_for_its_turn_counts_for_every_process_until_a_later_setting() {
     let (device, mut own_chat) = empty_own_chat().await;
     let [contact, block, unblock] =
-        [(4, Standing::Contact), (5, Standing::Blocked), (6, Standing::Stranger)]
+        [(4, ContactStatus::Contact), (5, ContactStatus::Blocked), (6, ContactStatus::Stranger)]
             .map(|(seq, standing)| set(&own_chat, seq, bob(standing)));
     own_chat.refresh(&device, &block).await.unwrap();
 

@@ -13,8 +13,8 @@ use crate::names::plain;
 use crate::native::picture;
 use crate::note::{Note, Picture, ProfileNote, Setting};
 use crate::{
-    App, Error, Line, NewProfile, Out, Outcome, Profile, ProfileCommand, Standing, display_name,
-    invalid,
+    App, ContactStatus, Error, Line, NewProfile, Out, Outcome, Profile, ProfileCommand,
+    display_name, invalid,
 };
 
 impl App {
@@ -59,8 +59,10 @@ impl App {
     async fn profiles(&self, index: &Index) -> Result<Vec<Profile>, Error> {
         let (me, settings, known) = (self.me().await?, index.settings(), index.profiles());
         let is_known = |account| match settings.standing(account) {
-            Standing::Stranger => known.written.contains_key(&ChatId::direct(&me.account, account)),
-            standing => standing != Standing::Blocked,
+            ContactStatus::Stranger => {
+                known.written.contains_key(&ChatId::direct(&me.account, account))
+            }
+            standing => standing != ContactStatus::Blocked,
         };
         let others = known
             .received

@@ -56,7 +56,7 @@ struct Model {
     /// What the cluster has saved and holds back from this device, once it does so.
     withheld: Option<Vec<Message>>,
     /// Another device saves this standing for bob, once this one has sent so many more messages.
-    crossing: Option<(usize, Standing)>,
+    crossing: Option<(usize, ContactStatus)>,
     /// Is handed the next `SetStance`, which stays on its way until it is let go.
     gate: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
@@ -240,10 +240,10 @@ impl Home {
     }
 
     /// Runs `block`, `unblock` or `contact add` for bob.
-    async fn set(&self, standing: Standing) {
+    async fn set(&self, standing: ContactStatus) {
         let (app, (out, _lines)) = (self.process(), Out::channel());
         match standing {
-            Standing::Stranger => app.unblock("bob", &out).await,
+            ContactStatus::Stranger => app.unblock("bob", &out).await,
             _ => app.set_standing("bob", standing, &out).await,
         }
         .unwrap();
@@ -272,12 +272,12 @@ impl Home {
     }
 
     /// Bob's standing as another device has saved it.
-    fn setting(&self, standing: Standing) -> Message {
+    fn setting(&self, standing: ContactStatus) -> Message {
         self.model().next_message(of_bob(standing))
     }
 }
 
-fn of_bob(standing: Standing) -> Content {
+fn of_bob(standing: ContactStatus) -> Content {
     let setting = Setting::Person { account: BOB, name: "bob".into(), standing };
     Note::Set { replaces: Version::default(), setting }.into()
 }
@@ -285,7 +285,7 @@ fn of_bob(standing: Standing) -> Content {
 #[tokio::test]
 async fn the_check_after_a_removal_ends_no_block_that_is_held_back() {
     let home = Home::default();
-    let block = home.setting(Standing::Blocked);
+    let block = home.setting(ContactStatus::Blocked);
     home.model().stances.insert(BOB, Stance::Blocked);
     home.model().removed = 1;
     home.model().is_held = true;
@@ -303,7 +303,7 @@ async fn the_check_after_a_removal_ends_no_block_that_is_held_back() {
 
 #[tokio::test]
 async fn the_check_after_a_removal_undoes_no_change_by_another_process() {
-    use Standing::{Blocked, Contact, Stranger};
+    use ContactStatus::{Blocked, Contact, Stranger};
     for (before, after) in [(Contact, Blocked), (Blocked, Stranger)] {
         let home = Home::default();
         home.set(before).await;
@@ -315,13 +315,13 @@ async fn the_check_after_a_removal_undoes_no_change_by_another_process() {
 
 #[tokio::test]
 async fn an_unblock_brings_back_a_standing_that_waits_for_its_turn() {
-    for under in [Standing::Contact, Standing::Verified] {
+    for under in [ContactStatus::Contact, ContactStatus::Verified] {
         let home = Home::default();
-        for standing in [under, Standing::Blocked] {
+        for standing in [under, ContactStatus::Blocked] {
             let setting = home.setting(standing);
             home.model().early.push(setting);
         }
-        home.set(Standing::Stranger).await;
+        home.set(ContactStatus::Stranger).await;
         let app = home.process();
         app.read_settings().await.unwrap();
         assert_eq!(app.index().await.unwrap().settings().standing(&BOB), under);
@@ -330,7 +330,7 @@ async fn an_unblock_brings_back_a_standing_that_waits_for_its_turn() {
 
 #[tokio::test]
 async fn of_two_changes_at_once_the_cluster_keeps_the_later() {
-    use Standing::{Blocked, Contact, Stranger};
+    use ContactStatus::{Blocked, Contact, Stranger};
     for (first, second) in [(Blocked, Stranger), (Contact, Blocked), (Blocked, Contact)] {
         let home = Home::default();
         home.overtake(home.set(first), home.set(second)).await;
@@ -343,10 +343,10 @@ async fn a_change_that_is_overtaken_and_then_killed_leaves_the_later_stance() {
     let (home, (gate, reached)) = (Home::default(), oneshot::channel());
     home.model().gate = Some(gate);
     let go = tokio::select! {
-        () = home.set(Standing::Blocked) => unreachable!("it waits at the gate"),
+        () = home.set(ContactStatus::Blocked) => unreachable!("it waits at the gate"),
         go = reached => go.unwrap(),
     };
-    home.set(Standing::Stranger).await;
+    home.set(ContactStatus::Stranger).await;
     let calls = home.model().calls;
     go.send(()).unwrap();
     while home.model().calls == calls {
@@ -359,7 +359,7 @@ async fn a_change_that_is_overtaken_and_then_killed_leaves_the_later_stance() {
 async fn a_device_whose_own_chat_is_held_tells_no_block_that_may_have_ended() {
     let home = Home::default();
     // Another device has blocked bob, ended the block, and told both. This one can read only the first.
-    let block = home.setting(Standing::Blocked);
+    let block = home.setting(ContactStatus::Blocked);
     home.model().history.push(block);
     home.model().is_held = true;
     let told = home.process().tell_stances().await;
@@ -370,7 +370,7 @@ async fn a_device_whose_own_chat_is_held_tells_no_block_that_may_have_ended() {
 async fn a_block_is_made_while_the_own_chat_is_held_and_told_afterwards() {
     let home = Home::default();
     home.model().is_held = true;
-    home.set(Standing::Blocked).await;
+    home.set(ContactStatus::Blocked).await;
     home.model().is_held = false;
     home.sync().await;
     assert_eq!(home.bob_at_the_cluster(), Stance::Blocked);
@@ -404,11 +404,11 @@ async fn watch_is_not_ready_while_a_message_waits_for_the_blocks_and_another_cha
 #[tokio::test]
 async fn a_running_watch_tells_of_an_unblock_that_was_cut_short_elsewhere() {
     let home = Home::default();
-    home.set(Standing::Blocked).await;
+    home.set(ContactStatus::Blocked).await;
     let (app, (out, mut lines)) = (home.process(), Out::channel());
     let told = async {
         while serde_json::to_value(lines.recv().await).unwrap()["event"] != "ready" {}
-        let unblock = home.setting(Standing::Stranger);
+        let unblock = home.setting(ContactStatus::Stranger);
         home.model().history.push(unblock);
         let (gate, reached) = oneshot::channel();
         home.model().gate = Some(gate);
@@ -433,7 +433,7 @@ async fn a_sync_that_ends_a_muting_is_not_done_until_that_conversation_is_read()
             if is_by_thief {
                 home.model().removed = 1;
             } else {
-                let unblock = home.setting(Standing::Stranger);
+                let unblock = home.setting(ContactStatus::Stranger);
                 home.model().history.push(unblock);
             }
             home.model().error_once_told = error.clone();
@@ -488,7 +488,7 @@ async fn printed_without_the_settings(home: Home) -> Vec<serde_json::Value> {
 
 #[tokio::test]
 async fn while_the_own_chat_is_away_messages_are_judged_by_the_blocks_at_the_accounts_shard() {
-    use Standing::{Blocked, Contact};
+    use ContactStatus::{Blocked, Contact};
     for (here, is_told, there, printed) in [
         (Contact, true, Stance::Known, &["bob", "cy"][..]),
         (Blocked, true, Stance::Blocked, &["cy"]),

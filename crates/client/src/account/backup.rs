@@ -39,10 +39,10 @@ fn ask(
     chat: ChatId,
     then: impl FnOnce(&mut Env<'_>, ChangeStatus) -> Flow + Send + 'static,
 ) -> Flow {
-    let era = env.cx.standing.cluster_era;
+    let era = env.cx.session_state.cluster_era;
     call(Request::BackedUp(chat), move |env, answer| match answer {
         // A restore has come in between, and may have lost the change.
-        Answer::BackedUp(_) if env.cx.standing.cluster_era != era => Err(Error::Unconfirmed),
+        Answer::BackedUp(_) if env.cx.session_state.cluster_era != era => Err(Error::Unconfirmed),
         Answer::BackedUp(backed_up) => then(env, backed_up.into()),
         _ => Err(unexpected()),
     })
@@ -52,16 +52,16 @@ fn ask(
 pub(super) fn report_pending(env: &mut Env<'_>, proposal: ProposalId) -> Flow {
     let pending = Reply::Change(ChangeStatus::Pending(proposal));
     // A device that is barred or out may not ask, and its vote bars no one.
-    if env.cx.standing.out || env.cx.standing.barred_by.is_some() {
+    if env.cx.session_state.out || env.cx.session_state.barred_by.is_some() {
         return done(pending);
     }
     *env.at_deadline = Err(Error::Unconfirmed);
-    let (account, era) = (env.cx.me().account, env.cx.standing.cluster_era);
+    let (account, era) = (env.cx.me().account, env.cx.session_state.cluster_era);
     // Ids are placed by their first bytes, so this one stands for the account's shard.
     let beside = ChatId(std::array::from_fn(|at| account.0[at]));
     try_call(Request::BackedUp(beside), move |env, answer| {
         match answer {
-            _ if env.cx.standing.cluster_era != era => return Err(Error::Unconfirmed),
+            _ if env.cx.session_state.cluster_era != era => return Err(Error::Unconfirmed),
             Ok(Answer::BackedUp(BackedUp::No)) => {
                 let why = "the cluster's backup has stopped, so a restore could lift these bars until this device next connects; tell the operator";
                 env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));

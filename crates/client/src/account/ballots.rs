@@ -161,7 +161,7 @@ fn renew(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
 fn draft(env: &Env<'_>) -> Result<Ballot, Error> {
     let (mut ballot, journal) = (own(env.cx), env.journal()?);
     // The time puts it above a ballot that both the cluster and this home have lost.
-    ballot.number = ballot.number.saturating_add(1).max(env.cx.standing.signed_in_ms);
+    ballot.number = ballot.number.saturating_add(1).max(env.cx.session_state.signed_in_ms);
     ballot.forget(|device| journal.is_out(*device));
     Ok(ballot)
 }
@@ -196,9 +196,9 @@ pub(super) fn after_returning(
     env: &mut Env<'_>,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    let Some(word) = next_lost(env.cx) else { return then(env) };
-    try_call(Request::GiveUpLink(word.clone()), move |env, _| {
-        given_up::keep(env.cx, &[word]);
+    let Some(withdrawal) = next_lost(env.cx) else { return then(env) };
+    try_call(Request::GiveUpLink(withdrawal.clone()), move |env, _| {
+        given_up::keep(env.cx, &[withdrawal]);
         after_returning(env, then)
     })
 }
@@ -215,7 +215,7 @@ pub(super) fn forget_old_votes(env: &mut Env<'_>, pending: &Pending) {
     }
     let [votes, ..] = keys();
     for (device, (era, _)) in env.cx.db.get::<Notes<bool>>(&votes).unwrap_or_default() {
-        if era != env.cx.standing.cluster_era
+        if era != env.cx.session_state.cluster_era
             && env.journal().is_ok_and(|journal| journal.is_member(device))
             && !has_voted(env, pending, &[device])
         {
@@ -230,9 +230,9 @@ pub(super) fn forget_old_votes(env: &mut Env<'_>, pending: &Pending) {
 
 /// Keeps `devices` until the cluster next lists this device's votes, and has it asked for that.
 pub(super) fn note_unanswered(cx: &mut Ctx, own: &mut Own, devices: &BTreeSet<DeviceId>) {
-    let Some(me) = cx.standing.me.as_ref().map(|me| me.device) else { return };
+    let Some(me) = cx.session_state.me.as_ref().map(|me| me.device) else { return };
     let (mut all, era, ballot) =
-        (unanswered::load(cx), cx.standing.cluster_era, held_ballots::own(cx).number);
+        (unanswered::load(cx), cx.session_state.cluster_era, held_ballots::own(cx).number);
     all.retain(|it| !devices.contains(&it.device));
     let others = devices.iter().filter(|device| **device != me);
     all.extend(others.map(|&device| Unanswered { device, era, ballot }));

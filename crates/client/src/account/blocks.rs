@@ -16,7 +16,7 @@ type Then = fn(&mut Env<'_>) -> Flow;
 pub(super) fn review(env: &mut Env<'_>, then: Then) -> Flow {
     let out = env.journal().map_or(0, |journal| journal.out_devices().len() as u64);
     let occasion = (env.cx.era(), out);
-    let is_needless = out == 0 || env.cx.config.keeps_stances || env.cx.standing.out;
+    let is_needless = out == 0 || env.cx.config.keeps_stances || env.cx.session_state.out;
     if is_needless || env.cx.db.get(&Table::StancesReviewed.key()) == Some(occasion) {
         return then(env);
     }

@@ -76,7 +76,7 @@ fn remove_known(env: &mut Env<'_>, devices: Vec<DeviceId>) -> Flow {
 }
 
 fn remove_now(env: &mut Env<'_>, devices: Vec<DeviceId>) -> Flow {
-    match env.cx.standing.out {
+    match env.cx.session_state.out {
         false => make(env, Change::remove(devices), String::new(), 0),
         true if devices == [env.cx.me().device] => changed(ChangeStatus::Done),
         true => pending::answer(devices),
@@ -101,7 +101,7 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
         // policy is written again. Other devices are asked to sign that only if there is cause to fear one.
         ballots::fetch(move |env, pending| {
             let cx = &mut *env.cx;
-            let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+            let me = cx.session_state.me.as_ref().ok_or(Error::NoAccount)?;
             let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
             let own = me.keyring.propose(&cx.db, journal, change.clone(), &[], &mut cx.rng);
             let is_guarded = pending.grants_wait_ms.is_some();
@@ -113,7 +113,7 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
                     && !journal.has_policy_beside(fact.parents())
             };
             let is_written = is_alone
-                || journal.restored_ms() < restored_ms(cx.standing.cluster_era)
+                || journal.restored_ms() < restored_ms(cx.session_state.cluster_era)
                 || cx.db.scan(&Table::WholeFacts.key(), &[], usize::MAX).iter().any(may_arrive);
             match is_written {
                 true => make(env, change, String::new(), 0),
@@ -176,7 +176,7 @@ fn is_spent(env: &Env<'_>, proposal: &Proposal) -> bool {
 pub(super) fn list_proposals(env: &mut Env<'_>) -> Flow {
     let reply = |_: &mut Env<'_>, waiting| done(Reply::Proposals(waiting));
     let both = vec![Request::Pending, Request::Proposals];
-    let can_ask = !env.cx.standing.out && both.iter().all(|it| env.own.can_ask(env.cx, it));
+    let can_ask = !env.cx.session_state.out && both.iter().all(|it| env.own.can_ask(env.cx, it));
     if !can_ask || super::given_up::next_lost(env.cx).is_some() {
         return list_waiting(reply);
     }
@@ -224,7 +224,7 @@ fn describe_waiting(
 pub(super) fn all_waiting(
     then: impl FnOnce(&mut Env<'_>, Vec<Proposal>, Pending) -> Flow + Send + 'static,
 ) -> Flow {
-    ballots::fetch(|env, pending| match env.cx.standing.out {
+    ballots::fetch(|env, pending| match env.cx.session_state.out {
         true => then(env, Vec::new(), pending),
         false => live_proposals(|env, proposals| then(env, proposals, pending)),
     })
@@ -232,7 +232,7 @@ pub(super) fn all_waiting(
 
 pub(super) fn preview_removal(devices: Vec<DeviceId>) -> Flow {
     // A device that is out only votes, and is given no proposals.
-    synced_facts(|env| match env.cx.standing.out {
+    synced_facts(|env| match env.cx.session_state.out {
         true => done(Reply::RemovalPreview(RemovalPreview::default())),
         false => pending::check_leaving(env, &devices.clone(), |_| preview(devices)),
     })
@@ -290,11 +290,11 @@ fn check_targets(env: &Env<'_>, devices: &[DeviceId]) -> Result<(), Error> {
 /// Makes `change` on today's heads: alone if the policy allows, or else by signing the waiting
 /// proposal for it, or by leaving one. What has already happened is not done again.
 pub(super) fn make(env: &mut Env<'_>, mut change: Change, label: String, remakes: u32) -> Flow {
-    if env.cx.standing.out {
+    if env.cx.session_state.out {
         return Err(env.denied(Denial::Removed));
     }
     let cx = &mut *env.cx;
-    let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+    let me = cx.session_state.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     if journal.needs_upgrade() {
         return Err(Error::Upgrade);
@@ -401,10 +401,10 @@ fn author_now(
     remakes: Option<u32>,
 ) -> Flow {
     let cx = &mut *env.cx;
-    let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+    let me = cx.session_state.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     let bytes = note.encode_with_ends(cx.now_ms, &ends);
-    let restored = restored_ms(cx.standing.cluster_era);
+    let restored = restored_ms(cx.session_state.cluster_era);
     let full =
         me.keyring.author_after(restored, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
@@ -436,7 +436,7 @@ fn author_now(
             (_, Some(remakes)) if moved && remakes < MAX_REMAKES => {
                 make(env, proposal.change, note.label, remakes + 1)
             }
-            _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
+            _ if env.cx.session_state.out => Err(env.denied(Denial::Removed)),
             (Verdict::Denied(denial), _) => Err(env.denied(denial)),
         }
     })

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use data_encoding::{Encoding, Specification};
 use lanternpost_crypto::{CryptoRng, Hash, RecoverySecret, Secret};
 use lanternpost_identity::{AccountId, Enrolment, FactId};
-use lanternpost_wire::{ChatId, LogHash, OfferId, Rung};
+use lanternpost_wire::{ChatId, HistoryCheckpoint, LogHash, OfferId};
 use serde::{Deserialize, Serialize};
 
 use super::payload;
-use crate::chat::rungs::are_few;
+use crate::chat::history_checkpoints::are_few;
 use crate::signal::NotedHead;
 use crate::{Error, Quorum};
 
@@ -63,7 +63,7 @@ pub(super) struct Details {
     pub(super) quorum: Option<Quorum>,
 }
 
-type Rungs = BTreeMap<ChatId, Vec<Rung>>;
+type HistoryCheckpoints = BTreeMap<ChatId, Vec<HistoryCheckpoint>>;
 
 /// What follows the [`Details`] of a link, or of a fact that holds a part of a link's heads.
 #[derive(Default, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ pub(super) struct Ends {
     /// The running hash at each of the note's heads. A first head may have none.
     pub(super) hashes: Vec<Option<LogHash>>,
     /// The last entries of some conversations.
-    pub(super) rungs: Rungs,
+    pub(super) history_checkpoints: HistoryCheckpoints,
     /// The facts whose notes have the heads for which this one had no room.
     pub(super) parts: Vec<FactId>,
     /// When the store took the latest of all the link's heads.
@@ -158,12 +158,13 @@ impl Note {
         Self::decode_with_details(bytes).0
     }
 
-    /// The heads of the note of `link` and of its parts, with their hashes and rungs.
+    /// The heads of the note of `link` and of its parts, with their hashes and history checkpoints.
     pub(super) fn decode_heads(
         link: FactId,
         note_of: impl Fn(FactId) -> Option<Vec<u8>>,
-    ) -> Option<(Vec<NotedHead>, Rungs)> {
-        let (note, _, Ends { hashes, rungs, parts, latest_ms }) = Self::decode_whole(note_of(link));
+    ) -> Option<(Vec<NotedHead>, HistoryCheckpoints)> {
+        let (note, _, Ends { hashes, history_checkpoints, parts, latest_ms }) =
+            Self::decode_whole(note_of(link));
         let listed = |heads: Vec<_>, hashes: Vec<_>| {
             heads.into_iter().zip(hashes.into_iter().chain(std::iter::repeat(None)))
         };
@@ -183,9 +184,9 @@ impl Note {
             seq,
             hash,
             by_ms: latest_ms,
-            lacks_rungs: rungs.get(&chat).is_some_and(|it| are_few(it)),
+            lacks_history_checkpoints: history_checkpoints.get(&chat).is_some_and(|it| are_few(it)),
         };
-        Some((all.into_iter().map(noted).collect(), rungs))
+        Some((all.into_iter().map(noted).collect(), history_checkpoints))
     }
 
     pub(super) fn decode_with_details(bytes: Option<Vec<u8>>) -> (Self, Details) {

@@ -26,7 +26,7 @@ pub(super) fn finish_all(
 }
 
 fn finish_untried(env: &mut Env<'_>, mut tried: Vec<Change>, then: Then) -> Flow {
-    if !env.own.waiting || env.cx.standing.out {
+    if !env.own.waiting || env.cx.session_state.out {
         return then(env);
     }
     let declines = env.own.spared.len();
@@ -90,7 +90,8 @@ fn can_sign_alone(env: &Env<'_>, link: &Proposal) -> bool {
 fn stands(cx: &Ctx, link: &Proposal) -> bool {
     let open_round = held_ballots::all(cx).open_round(link.id(), &link.change);
     let approval = held_ballots::own(cx).approval(link.id()).copied();
-    approval.is_some_and(|it| it.round.number >= open_round && it.era == cx.standing.cluster_era)
+    approval
+        .is_some_and(|it| it.round.number >= open_round && it.era == cx.session_state.cluster_era)
         && !is_declining(cx, link.id())
 }
 

@@ -128,7 +128,7 @@ pub(super) fn synced(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -
 
 /// As [`synced`], but does not wait for a backlog of the facts' secrets.
 pub(super) fn synced_facts(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
-    sleep(0, |env| with_facts_of(env.own.want_urgent_round(), then))
+    sleep(0, |env| with_facts_of(env.own.want_urgent_sync_pass(), then))
 }
 
 /// As [`synced_facts`], for a round that has been asked for.
@@ -137,7 +137,7 @@ pub(super) fn with_facts_of(
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
     when(
-        move |env| env.has_facts_of(round) || env.cx.standing.lost.is_some(),
+        move |env| env.has_facts_of(round) || env.cx.session_state.lost.is_some(),
         move |env| if env.has_facts_of(round) { then(env) } else { synced(then) },
     )
 }
@@ -196,7 +196,7 @@ impl Env<'_> {
     pub(super) fn has_facts_of(&self, round: u64) -> bool {
         (self.own.has_synced(round) && self.own.has_all_secrets(self.cx))
             || self.own.is_backlogged_since(round)
-            || self.cx.standing.out
+            || self.cx.session_state.out
     }
 
     pub(super) fn denied(&self, denial: Denial) -> Error {
@@ -260,7 +260,7 @@ impl Running {
         let env = &mut Env { cx, own, chats, at_deadline: &mut self.at_deadline };
         let expired = env.cx.now_ms >= self.deadline_ms;
         let mut next = match (wake, self.wait.take()) {
-            (Wake::Start(first), _) => Next::Run(first(env, ())),
+            (Wake::Start(first), _) => Next::SenderSession(first(env, ())),
             (Wake::Answer(answer), Some(Wait::Call(call))) => {
                 if call.has_acted(&answer) {
                     self.has_acted = true;
@@ -273,24 +273,24 @@ impl Running {
                 Wait::Answers(count, answers, then).check(env, id, expired)
             }
             (Wake::Name(found), Some(Wait::Name(_, then))) => {
-                Next::Run(found.and_then(|account| then(env, account)))
+                Next::SenderSession(found.and_then(|account| then(env, account)))
             }
             (_, wait) => wait?.check(env, id, expired),
         };
         let wait = loop {
             next = match next {
-                Next::Run(Ok(Step::Both(first, then))) => {
+                Next::SenderSession(Ok(Step::Both(first, then))) => {
                     self.rest = Some((then, env.at_deadline.clone()));
-                    Next::Run(first(env, ()))
+                    Next::SenderSession(first(env, ()))
                 }
-                Next::Run(Ok(Step::Done(_)) | Err(_))
+                Next::SenderSession(Ok(Step::Done(_)) | Err(_))
                     if let Some((then, at_deadline)) = self.rest.take() =>
                 {
                     (*env.at_deadline, self.has_acted) = (at_deadline, false);
-                    Next::Run(then(env, ()))
+                    Next::SenderSession(then(env, ()))
                 }
-                Next::Run(Err(error)) => return Some(Err(error)),
-                Next::Run(Ok(step)) => match Wait::begin(env, step) {
+                Next::SenderSession(Err(error)) => return Some(Err(error)),
+                Next::SenderSession(Ok(step)) => match Wait::begin(env, step) {
                     Ok(wait) => wait.check(env, id, expired),
                     Err(reply) => return Some(Ok(*reply)),
                 },
@@ -299,7 +299,7 @@ impl Running {
         };
         // A recovery can bring back more than this device can.
         if let (Purpose::Command(_), Wait::Round(_, None, _), Some(lost)) =
-            (self.purpose, &wait, &env.cx.standing.lost)
+            (self.purpose, &wait, &env.cx.session_state.lost)
         {
             return Some(Err(lost.clone()));
         }
@@ -329,7 +329,7 @@ impl Running {
 }
 
 enum Next {
-    Run(Flow),
+    SenderSession(Flow),
     Wait(Wait),
 }
 
@@ -346,7 +346,7 @@ impl Wait {
             Step::Both(..) => unreachable!("the runner takes this step itself"),
             Step::Sleep(pause_ms, then) => Self::Until(now_ms + pause_ms, then),
             Step::Sync { must, then } => {
-                Self::Round(env.own.want_round(), (!must).then_some(now_ms + GIVE_UP_MS), then)
+                Self::Round(env.own.want_sync_pass(), (!must).then_some(now_ms + GIVE_UP_MS), then)
             }
             Step::When(condition, patience_ms, then) => {
                 Self::When(condition, patience_ms.map(|ms| now_ms + ms), then)
@@ -363,19 +363,19 @@ impl Wait {
         let is_stuck = env.own.looks_unreachable(env.cx) || env.own.is_far_behind;
         let gives_up = |give_up_ms| expired || (now_ms >= give_up_ms && is_stuck);
         match self {
-            Self::Until(at_ms, then) if at_ms <= now_ms => Next::Run(then(env, ())),
+            Self::Until(at_ms, then) if at_ms <= now_ms => Next::SenderSession(then(env, ())),
             Self::Round(round, give_up_ms, then)
                 if (env.own.has_synced(round) && env.own.has_all_secrets(env.cx))
-                    || env.cx.standing.out
+                    || env.cx.session_state.out
                     || give_up_ms.is_some_and(gives_up) =>
             {
-                Next::Run(then(env, ()))
+                Next::SenderSession(then(env, ()))
             }
             Self::When(condition, give_up_ms, then)
                 if env.cx.signals.is_empty() && condition(env)
                     || give_up_ms.is_some_and(|at_ms| expired || now_ms >= at_ms) =>
             {
-                Next::Run(then(env, ()))
+                Next::SenderSession(then(env, ()))
             }
             Self::Call(mut call) => {
                 let due = call.send_ms.is_some_and(|send_ms| send_ms <= now_ms) && !expired;
@@ -399,7 +399,7 @@ impl Wait {
                 wait.check(env, id, expired)
             }
             Self::Answers(count, answers, then) if answers.len() == count => {
-                Next::Run(then(env, answers))
+                Next::SenderSession(then(env, answers))
             }
             wait => Next::Wait(wait),
         }
@@ -409,8 +409,10 @@ impl Wait {
 impl Call {
     fn answered(mut self, env: &mut Env<'_>, answer: Result<Answer, Lost>) -> Next {
         match answer {
-            Ok(answer) => Next::Run((self.then)(env, Ok(answer))),
-            Err(Lost::Failed(Failure::Denied(denial))) => Next::Run((self.then)(env, Err(denial))),
+            Ok(answer) => Next::SenderSession((self.then)(env, Ok(answer))),
+            Err(Lost::Failed(Failure::Denied(denial))) => {
+                Next::SenderSession((self.then)(env, Err(denial)))
+            }
             Err(lost) => {
                 // Someone is waiting, and the flow's deadline bounds the retries.
                 let pause_ms =

@@ -59,10 +59,10 @@ pub(super) fn with_invitation(
     let first = FactId(env.cx.me().account.0);
     let whole = invitation.as_ref().and_then(|_| first_fact(env.cx, env.journal().ok()?));
     let Some(FullFact { fact, secrets }) = whole else { return synced(|env| then(env, false)) };
-    let round = env.own.want_round();
-    let has_synced = move |env: &Env<'_>| env.own.has_synced(round) || env.cx.standing.out;
+    let round = env.own.want_sync_pass();
+    let has_synced = move |env: &Env<'_>| env.own.has_synced(round) || env.cx.session_state.out;
     let give_back = move |env: &mut Env<'_>| {
-        if env.cx.standing.lost.is_none() {
+        if env.cx.session_state.lost.is_none() {
             return synced(|env| then(env, false));
         }
         let request = Request::SignUp(Box::new(SignUp { fact, secrets, invitation }));
@@ -71,11 +71,11 @@ pub(super) fn with_invitation(
             env.cx.keep_receipt(first, receipt);
             env.own.hurry();
             // The sign-in ends the loss, once the facts that added this device are back too.
-            let is_back = |env: &Env<'_>| env.cx.standing.lost.is_none();
+            let is_back = |env: &Env<'_>| env.cx.session_state.lost.is_none();
             when(is_back, |_| synced(|env| then(env, true)))
         })
     };
-    when(move |env| has_synced(env) || env.cx.standing.lost.is_some(), give_back)
+    when(move |env| has_synced(env) || env.cx.session_state.lost.is_some(), give_back)
 }
 
 /// A fact with as much as this device has of its secrets.
@@ -122,7 +122,7 @@ pub(super) fn after_resubmitting(
     env: &mut Env<'_>,
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
-    if env.cx.standing.out {
+    if env.cx.session_state.out {
         return resubmit_replacement(env, then);
     }
     if !env.own.holds_lost_facts(env.cx) && !must_refill(env.cx) {
@@ -242,7 +242,7 @@ fn report_loss(env: &mut Env<'_>, lost: Error) {
     if env.own.is_signed_in() {
         return;
     }
-    if env.cx.standing.lost.replace(lost.clone()).is_none() {
+    if env.cx.session_state.lost.replace(lost.clone()).is_none() {
         env.cx.emit(Event::Warning(Warning::Failed(lost)));
     }
 }

@@ -16,12 +16,12 @@ fn load(cx: &Ctx) -> Vec<(GiveUpLink, u64)> {
 }
 
 /// Notes that the cluster has these, or has no more use for them.
-pub(super) fn keep(cx: &mut Ctx, words: &[GiveUpLink]) {
+pub(super) fn keep(cx: &mut Ctx, withdrawals: &[GiveUpLink]) {
     let (mut all, era) = (load(cx), cx.era());
-    for word in words {
-        if !all.contains(&(word.clone(), era)) && word.is_signed() {
-            all.retain(|(it, _)| it != word);
-            all.push((word.clone(), era));
+    for withdrawal in withdrawals {
+        if !all.contains(&(withdrawal.clone(), era)) && withdrawal.is_signed() {
+            all.retain(|(it, _)| it != withdrawal);
+            all.push((withdrawal.clone(), era));
             cx.db.put(Table::GivenUp.key(), &&all[all.len().saturating_sub(MOST)..]);
         }
     }
@@ -29,5 +29,5 @@ pub(super) fn keep(cx: &mut Ctx, words: &[GiveUpLink]) {
 
 /// One that the cluster may have lost.
 pub(super) fn next_lost(cx: &Ctx) -> Option<GiveUpLink> {
-    load(cx).into_iter().find(|(_, era)| *era != cx.era()).map(|(word, _)| word)
+    load(cx).into_iter().find(|(_, era)| *era != cx.era()).map(|(withdrawal, _)| withdrawal)
 }

@@ -9,13 +9,13 @@ use lanternpost_wire::{Answer, ChatId, Failure, Head, LogHash, Request};
 use super::code::{Ends, Note};
 use super::flow::{Env, Flow, call, call_each, sleep, unexpected};
 use super::submit::{Verdict, submit};
-use crate::chat::rungs;
+use crate::chat::history_checkpoints;
 use crate::{Error, Lost};
 
 /// How many answers in a row may lack a shard before a link is given up, if its time has not run out.
 const MAX_SILENT_CALLS: u32 = 600;
-/// How often it asks again for rungs, before it leaves them to the new device.
-const RUNG_RETRIES: u32 = 2;
+/// How often it asks again for history checkpoints, before it leaves them to the new device.
+const HISTORY_CHECKPOINT_RETRIES: u32 = 2;
 const PAUSE_MS: u64 = 100;
 /// Room in a note for its time and its encryption.
 const NOTE_MARGIN_BYTES: usize = 128;
@@ -28,10 +28,10 @@ type Then = Box<dyn FnOnce(Note, Ends) -> Flow + Send>;
 pub(super) fn write(label: String, then: impl FnOnce(Note, Ends) -> Flow + Send + 'static) -> Flow {
     find_heads(Heads::default(), Bytes::new(), 0, move |first, second| {
         let (note, mut ends) = list(label, &first, &second);
-        let heads = rungs::pick(second);
-        ends.rungs.extend(heads.iter().map(|head| (head.chat, Vec::new())));
-        let count = rungs::share(&heads);
-        find_rungs((heads, count), 0, (note, ends), Box::new(then))
+        let heads = history_checkpoints::pick(second);
+        ends.history_checkpoints.extend(heads.iter().map(|head| (head.chat, Vec::new())));
+        let count = history_checkpoints::share(&heads);
+        find_history_checkpoints((heads, count), 0, (note, ends), Box::new(then))
     })
 }
 
@@ -53,8 +53,8 @@ fn find_heads(
     silent_calls: u32,
     then: impl FnOnce(BTreeMap<ChatId, Head>, Vec<Head>) -> Flow + Send + 'static,
 ) -> Flow {
-    call(Request::Moved { cursor, backlog: None }, move |env, answer| {
-        let Answer::Moved(moved) = answer else { return Err(unexpected()) };
+    call(Request::ChangesSince { cursor, backlog: None }, move |env, answer| {
+        let Answer::ChangesSince(moved) = answer else { return Err(unexpected()) };
         *env.at_deadline = Err(if moved.complete { Error::Unreachable } else { out_of_reach() });
         let pause_ms = if moved.heads.is_empty() && !moved.complete { PAUSE_MS } else { 0 };
         // New messages in conversations that are listed already bring the end no nearer.
@@ -87,33 +87,33 @@ fn list(label: String, first: &BTreeMap<ChatId, Head>, second: &[Head]) -> (Note
     (Note { label, heads: Some(heads) }, Ends { hashes, latest_ms, ..Ends::default() })
 }
 
-/// Asks for `count` rungs below all of `heads` at once, and again for those that got no answer.
-fn find_rungs(
+/// Asks for `count` history checkpoints below all of `heads` at once, and again for those that got no answer.
+fn find_history_checkpoints(
     (mut heads, count): (Vec<Head>, usize),
     retries: u32,
     (note, mut ends): (Note, Ends),
     then: Then,
 ) -> Flow {
     call_each(
-        heads.iter().map(|head| rungs::request(head, count)).collect(),
+        heads.iter().map(|head| history_checkpoints::request(head, count)).collect(),
         move |env, answers| {
             let mut is_due = false;
             for answer in answers {
                 match answer {
-                    Ok(Answer::Rungs(chat, mut found))
+                    Ok(Answer::HistoryCheckpoints(chat, mut found))
                         if heads.iter().any(|it| it.chat == chat) =>
                     {
                         heads.retain(|head| head.chat != chat);
                         found.truncate(count);
-                        ends.rungs.insert(chat, found);
+                        ends.history_checkpoints.insert(chat, found);
                     }
                     Ok(_) | Err(Lost::Failed(Failure::Denied(_))) => {}
                     Err(_) => is_due = true,
                 }
             }
-            if is_due && retries < RUNG_RETRIES {
+            if is_due && retries < HISTORY_CHECKPOINT_RETRIES {
                 return sleep(PAUSE_MS, move |_| {
-                    find_rungs((heads, count), retries + 1, (note, ends), then)
+                    find_history_checkpoints((heads, count), retries + 1, (note, ends), then)
                 });
             }
             write_parts(env, (note, ends), then)
@@ -127,7 +127,7 @@ fn write_parts(env: &mut Env<'_>, (mut note, mut ends): (Note, Ends), then: Then
         return then(note, ends);
     };
     let cx = &mut *env.cx;
-    let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+    let me = cx.session_state.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     let full =
         me.keyring.author_alone(&cx.db, journal, Change::EpochRotated, &part, &mut cx.rng)?;
@@ -158,21 +158,25 @@ fn out_of_reach() -> Error {
 mod tests {
     use lanternpost_identity::FactId;
     use lanternpost_wire::Checkpoint;
-    use lanternpost_wire::Rung;
+    use lanternpost_wire::HistoryCheckpoint;
 
     use super::*;
 
     const LINK: FactId = FactId([0; _]);
 
-    /// The notes of a link and its parts, with the longest numbers and all the rungs there can be.
+    /// The notes of a link and its parts, with the longest numbers and all the history checkpoints there can be.
     fn notes(chats: u128) -> BTreeMap<FactId, Vec<u8>> {
         let (seq, hash) = (u64::MAX, LogHash([1; _]));
         let head = |at: u128| Head { chat: ChatId(at.to_le_bytes()), seq, hash, at_ms: 0 };
         let second = Vec::from_iter((0..chats).map(head));
         let first = second.iter().map(|head| (head.chat, *head)).collect();
         let (mut note, mut ends) = list("phone".into(), &first, &second);
-        let all = vec![Rung { at: Checkpoint { seq, hash }, name: [1; _] }; rungs::RUNG_ENTRIES];
-        ends.rungs.extend(rungs::pick(second).iter().map(|head| (head.chat, all.clone())));
+        let all = vec![
+            HistoryCheckpoint { at: Checkpoint { seq, hash }, name: [1; _] };
+            history_checkpoints::HISTORY_CHECKPOINT_ENTRIES
+        ];
+        ends.history_checkpoints
+            .extend(history_checkpoints::pick(second).iter().map(|head| (head.chat, all.clone())));
         let mut notes = BTreeMap::new();
         while let Some(part) = split_part(&mut note, &mut ends, u64::MAX) {
             ends.parts.push(FactId([notes.len() as u8 + 1; _]));
@@ -186,11 +190,12 @@ mod tests {
     fn a_link_tells_where_history_ends_in_twenty_thousand_conversations() {
         let notes = notes(20_000);
         assert!(notes.values().all(|note| note.len() <= MAX_NOTE_BYTES - NOTE_MARGIN_BYTES / 2));
-        let (heads, rungs) = Note::decode_heads(LINK, |fact| notes.get(&fact).cloned()).unwrap();
+        let (heads, history_checkpoints) =
+            Note::decode_heads(LINK, |fact| notes.get(&fact).cloned()).unwrap();
         let ends = heads.iter().filter(|head| head.seq == u64::MAX && head.hash.is_some());
         let chats = std::collections::BTreeSet::from_iter(ends.map(|head| head.chat));
         assert_eq!((chats.len(), heads.len()), (20_000, 20_000));
-        assert_eq!(rungs.len(), 32);
+        assert_eq!(history_checkpoints.len(), 32);
     }
 
     #[test]

@@ -86,7 +86,7 @@ pub(crate) struct Account {
 impl Account {
     pub(crate) fn open(cx: &mut Ctx) -> Result<Self, Error> {
         let (own, flows, parked) = (Own::open(cx)?, BTreeMap::new(), Vec::new());
-        let is_member = cx.member().is_some() && !cx.standing.out;
+        let is_member = cx.member().is_some() && !cx.session_state.out;
         if is_member && cx.db.get::<Vec<String>>(&Table::Unshown.key()).is_some() {
             cx.emit(Event::Warning(Warning::SharesNotShown));
         }
@@ -177,7 +177,7 @@ impl Account {
                 });
             }
             command if joining && !matches!(command, Command::LocalStatus) => {
-                let (round, account) = (self.own.want_round(), self.own.profile.account());
+                let (round, account) = (self.own.want_sync_pass(), self.own.profile.account());
                 self.parked.push(Parked { id, deadline_ms, round, account, command });
                 self.own.hurry();
             }
@@ -229,7 +229,7 @@ impl Account {
             }
             Notice::Entry(_)
             | Notice::Signal(_)
-            | Notice::Shun(_)
+            | Notice::Avoid(_)
             | Notice::Queued { .. }
             | Notice::Home(_)
             | Notice::Closing(_)
@@ -246,7 +246,7 @@ impl Account {
     }
 
     pub(crate) fn want_facts(&mut self) {
-        self.own.want_round();
+        self.own.want_sync_pass();
     }
 
     /// Does whatever has become possible.
@@ -295,7 +295,7 @@ impl Account {
     }
 
     fn start_upkeep(&mut self, cx: &mut Ctx) {
-        if cx.standing.out {
+        if cx.session_state.out {
             self.flows.retain(|_, flow| {
                 matches!(
                     flow.purpose,
@@ -307,8 +307,8 @@ impl Account {
                 )
             });
             let is_settling = self.flows.values().any(|it| it.purpose == Purpose::SettleSends);
-            if !is_settling && !cx.unfenced.is_empty() {
-                let begin = |env: &mut Env<'_>| upkeep::settle_sends(env.cx.unfenced.clone());
+            if !is_settling && !cx.uncancelled.is_empty() {
+                let begin = |env: &mut Env<'_>| upkeep::settle_sends(env.cx.uncancelled.clone());
                 self.start(cx, Purpose::SettleSends, u64::MAX, begin);
             }
             if self.flows.values().all(|it| it.purpose != Purpose::KeepVote)
@@ -343,7 +343,9 @@ impl Account {
                 // A device can be barred before it has finished joining.
                 Purpose::Proposals if cx.member().is_none() => false,
                 // A lost fact may be what lifts a bar.
-                Purpose::Resubmit | Purpose::Proposals if cx.standing.barred_by.is_some() => true,
+                Purpose::Resubmit | Purpose::Proposals if cx.session_state.barred_by.is_some() => {
+                    true
+                }
                 _ => cx.online(),
             };
             if may_run
@@ -425,7 +427,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::Decline(proposal) => change::decline(proposal),
         Command::AwaitBackup(chat) => backup::await_backup(env, chat),
         Command::Sync if env.cx.removed() => syncing::sync_when_out(env),
-        _ if env.cx.standing.out => Err(env.denied(Denial::Removed)),
+        _ if env.cx.session_state.out => Err(env.denied(Denial::Removed)),
         Command::Joined => {
             let me = env.cx.me();
             done(Reply::Joined(Membership {

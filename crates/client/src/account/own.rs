@@ -40,7 +40,7 @@ struct LastSession {
     era: u64,
     home: Option<NodeId>,
     /// How often the cluster was found to have lost facts with no new era to say so.
-    relapses: u64,
+    rollbacks: u64,
 }
 
 /// Present in the cache once it has been told where history ends.
@@ -133,7 +133,8 @@ impl Own {
     pub(super) fn open(cx: &mut Ctx) -> Result<Self, Error> {
         let profile = Profile::open(cx)?;
         let last: LastSession = cx.db.get(&Table::Session.key()).unwrap_or_default();
-        (cx.standing.era, cx.standing.cluster_era) = (last.era + last.relapses, last.era);
+        (cx.session_state.era, cx.session_state.cluster_era) =
+            (last.era + last.rollbacks, last.era);
         cx.session.set_home(last.home);
         cx.session
             .set_nodes(profile.cluster.iter().flat_map(|cluster| cluster.nodes.clone()).collect());
@@ -198,7 +199,9 @@ impl Own {
     }
 
     pub(super) fn removed_by(&self, cx: &Ctx) -> Vec<Signer> {
-        let Some(journal) = self.journal(cx).filter(|_| cx.standing.out) else { return Vec::new() };
+        let Some(journal) = self.journal(cx).filter(|_| cx.session_state.out) else {
+            return Vec::new();
+        };
         match journal.device(self.profile.keys.id()).map(|device| device.state) {
             Some(DeviceState::Removed { fact, .. }) => journal
                 .fact(&cx.db, fact)
@@ -209,14 +212,14 @@ impl Own {
     }
 
     /// Asks for a round that begins after now, and returns its number.
-    pub(super) fn want_round(&mut self) -> u64 {
+    pub(super) fn want_sync_pass(&mut self) -> u64 {
         self.wanted = self.begun + 1;
         self.wanted
     }
 
-    /// As [`want_round`](Self::want_round), without waiting for a backlog of secrets to end.
-    pub(super) fn want_urgent_round(&mut self) -> u64 {
-        self.urgent = self.want_round();
+    /// As [`want_sync_pass`](Self::want_sync_pass), without waiting for a backlog of secrets to end.
+    pub(super) fn want_urgent_sync_pass(&mut self) -> u64 {
+        self.urgent = self.want_sync_pass();
         self.urgent
     }
 
@@ -244,7 +247,7 @@ impl Own {
     pub(super) fn on_journal_shortened(&mut self, cx: &mut Ctx, len: usize) {
         self.progress.secrets = len;
         self.save_progress(cx);
-        self.want_round();
+        self.want_sync_pass();
     }
 
     /// Whether the keys in use get no more secrets.
@@ -266,7 +269,7 @@ impl Own {
 
     /// Whether the cluster takes this device for a member, although its own facts put it out.
     pub(super) fn is_out_only_here(&self, cx: &Ctx) -> bool {
-        cx.standing.out && self.role.is_some_and(|role| role != Role::Out)
+        cx.session_state.out && self.role.is_some_and(|role| role != Role::Out)
     }
 
     pub(super) fn is_signed_in(&self) -> bool {
@@ -296,7 +299,7 @@ impl Own {
     pub(super) fn sign_out(&mut self, cx: &mut Ctx) {
         self.turn += 1;
         (self.role, self.asking, self.current, self.retry_ms) = (None, false, false, 0);
-        if std::mem::take(&mut cx.standing.online) {
+        if std::mem::take(&mut cx.session_state.online) {
             cx.signals.push_back(Signal::Offline);
             cx.emit(Event::Offline);
         }
@@ -399,7 +402,7 @@ impl Own {
             // It keeps trying, since the operator may open the account again.
             Err(Lost::Failed(Failure::Denied(denial @ Denial::Closed))) => {
                 let closed = Error::refused(denial);
-                if cx.standing.lost.replace(closed.clone()).is_none() {
+                if cx.session_state.lost.replace(closed.clone()).is_none() {
                     cx.emit(Event::Warning(Warning::Failed(closed)));
                 }
                 self.fail(cx, 0);
@@ -409,7 +412,7 @@ impl Own {
                     && cx.member().is_some()
                     && matches!(denial, Denial::NotAMember | Denial::NoSuchAccount);
                 self.due.rejoin = self.forgotten;
-                if self.failures == SIGN_INS_PER_NODE && cx.standing.lost.is_none() {
+                if self.failures == SIGN_INS_PER_NODE && cx.session_state.lost.is_none() {
                     cx.emit(Event::Warning(Warning::Failed(Error::refused(denial))));
                 }
                 self.fail(cx, 0);
@@ -426,7 +429,7 @@ impl Own {
         cx.rewind_facts(account);
         self.returned.clear();
         cx.db.put(Table::Refill.key(), &true);
-        self.want_round();
+        self.want_sync_pass();
         cx.emit(Event::Warning(Warning::StoreRestored));
     }
 
@@ -446,8 +449,8 @@ impl Own {
         let (account, keys) = (*account, &self.profile.keys);
         let (device, signing, keyring) =
             (keys.id(), keys.signing().clone(), Keyring::new(account, keys.clone()));
-        cx.standing.me = Some(Me { account, device, name: name.clone(), signing, keyring });
-        cx.standing.out = cx.journal(&account).is_some_and(|journal| journal.is_out(device));
+        cx.session_state.me = Some(Me { account, device, name: name.clone(), signing, keyring });
+        cx.session_state.out = cx.journal(&account).is_some_and(|journal| journal.is_out(device));
         Some(Membership { account, device, name: name.clone() })
     }
 
@@ -463,7 +466,7 @@ impl Own {
     }
 
     fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
-        (self.role, cx.standing.signed_in_ms) = (Some(welcome.role), welcome.now_ms);
+        (self.role, cx.session_state.signed_in_ms) = (Some(welcome.role), welcome.now_ms);
         (self.forgotten, self.due.rejoin, self.rejoins) = (false, false, 0);
         // A replica that may be behind can't say that nothing is open, so the device asks.
         let is_stale = !welcome.current;
@@ -494,12 +497,13 @@ impl Own {
         };
         let behind = welcome.current
             && (welcome.facts < fetched || cx.journal(&account).is_some_and(is_other));
-        let relapses = was.relapses + u64::from(behind);
-        let this = LastSession { era: welcome.era, home: welcome.home.or(was.home), relapses };
+        let rollbacks = was.rollbacks + u64::from(behind);
+        let this = LastSession { era: welcome.era, home: welcome.home.or(was.home), rollbacks };
         if last != Some(this) {
             cx.db.put(Table::Session.key(), &this);
         }
-        (cx.standing.era, cx.standing.cluster_era) = (this.era + this.relapses, this.era);
+        (cx.session_state.era, cx.session_state.cluster_era) =
+            (this.era + this.rollbacks, this.era);
         if behind || was.era != this.era {
             self.on_store_behind(cx);
         }
@@ -507,7 +511,7 @@ impl Own {
             (self.reviews_ballots, self.due.proposals) = (true, true);
         }
         if welcome.role == Role::Member && welcome.current {
-            cx.on_latest_run(welcome.run);
+            cx.on_latest_sender_session(welcome.run);
         }
         if welcome.role == Role::Member {
             cx.session.signed_in(cx.now_ms, welcome.home);
@@ -525,9 +529,9 @@ impl Own {
     }
 
     fn take_role(cx: &mut Ctx, role: Role) {
-        cx.standing.lost = None;
+        cx.session_state.lost = None;
         let barred_by = if let Role::Barred { by } = role { Some(by) } else { None };
-        if std::mem::replace(&mut cx.standing.barred_by, barred_by) != barred_by {
+        if std::mem::replace(&mut cx.session_state.barred_by, barred_by) != barred_by {
             cx.emit(Event::Barred { by: barred_by });
         }
     }
@@ -544,7 +548,7 @@ impl Own {
         }
         self.is_far_behind = more;
         let out_before = cx.journal(&account).map_or(0, |journal| journal.out_devices().len());
-        // A removal that the cluster has got back is no news here, but its cuts may be lost.
+        // A removal that the cluster has got back is no news here, but its chain ends may be lost.
         let removes = |fact: &Fact| fact.change().is_some_and(|it| !it.removed().is_empty());
         let has_new_removal = page.next > self.welcomed && page.facts.iter().any(removes);
         let taken = cx.take_facts(account, page, None);
@@ -570,7 +574,9 @@ impl Own {
 
     fn ask_secrets(&mut self, cx: &mut Ctx, account: AccountId) {
         match self.lacking(cx) {
-            lacking if lacking.is_empty() || self.is_shut_out(cx) => self.end_round(cx, account),
+            lacking if lacking.is_empty() || self.is_shut_out(cx) => {
+                self.end_sync_pass(cx, account)
+            }
             lacking => self.ask(cx, Request::Secrets(lacking)),
         }
     }
@@ -650,7 +656,7 @@ impl Own {
         self.ask_secrets(cx, account);
     }
 
-    fn end_round(&mut self, cx: &mut Ctx, account: AccountId) {
+    fn end_sync_pass(&mut self, cx: &mut Ctx, account: AccountId) {
         let Some(journal) = cx.journal(&account) else { return self.fail(cx, 0) };
         let (device, keyring) = (self.profile.keys.id(), self.keyring(account));
         let (member, out) = (journal.is_member(device), journal.is_out(device));
@@ -664,7 +670,7 @@ impl Own {
             && !journal.needs_upgrade();
         self.due.resubmit |= out && super::losses::lost_replacement(cx, journal).is_some();
         self.vouched &= self.role != Some(Role::Out) || journal.is_out(keyring.id());
-        let mut was_out = cx.standing.out;
+        let mut was_out = cx.session_state.out;
         if let Stage::Joining { code, .. } = &self.profile.stage
             && self.recovery.is_none()
             && (member || out)
@@ -685,10 +691,10 @@ impl Own {
             return;
         }
         self.waiting |= !super::held_ballots::crowded_out(cx).is_empty();
-        cx.standing.out = out;
-        cx.standing.barred_by.take_if(|_| out);
-        cx.standing.unvouched = !self.vouched;
-        cx.standing.facts_opened = self.progress.secrets;
+        cx.session_state.out = out;
+        cx.session_state.barred_by.take_if(|_| out);
+        cx.session_state.unvouched = !self.vouched;
+        cx.session_state.facts_opened = self.progress.secrets;
         if out && !was_out {
             cx.emit(Event::Removed { by: self.removed_by(cx) });
         }
@@ -702,7 +708,7 @@ impl Own {
             cx.session.link().filter(|_| admitted && !cx.online() && !cx.removed())
         {
             cx.emit(Event::Online { node: node.to_owned() });
-            cx.standing.online = true;
+            cx.session_state.online = true;
             cx.signals.push_back(Signal::Online);
         }
     }

@@ -124,7 +124,7 @@ fn report_once_barred(
         });
     }
     let journal = env.journal()?;
-    if !env.cx.standing.out && devices.iter().all(|device| journal.is_out(*device)) {
+    if !env.cx.session_state.out && devices.iter().all(|device| journal.is_out(*device)) {
         return conclude(env, true);
     }
     let is_asked = |info: &ProposalInfo| matches!(&info.change, ChangeInfo::Remove(its) if its.iter().any(|it| devices.contains(it)));
@@ -138,7 +138,7 @@ fn report_once_barred(
             report_pending(env, id_of(account, asked.removed()))
         }
         Some(info) => report_pending(env, info.proposal),
-        None if env.cx.standing.out => Err(env.denied(Denial::Removed)),
+        None if env.cx.session_state.out => Err(env.denied(Denial::Removed)),
         None => {
             Err(Error::refused("the account changed meanwhile; list its devices, and try again"))
         }

@@ -21,7 +21,7 @@ const MAX_FACTS: u32 = 8;
 
 pub(super) fn recover(env: &mut Env<'_>, shares: &[String], label: &str) -> Flow {
     let (keys, label) = (recovery_keys(shares)?, checked_label(label)?);
-    if env.cx.standing.out {
+    if env.cx.session_state.out {
         return Err(env.denied(Denial::Removed));
     }
     after_sign_up(env, |_| find_account(keys, label))
@@ -62,7 +62,10 @@ fn begin(env: &mut Env<'_>, keyring: Keyring, label: String) -> Flow {
 /// recovery key (S8).
 fn give_back_and_take_over(env: &mut Env<'_>, keyring: Keyring, label: String) -> Flow {
     let go_on = |env: &mut Env<'_>| {
-        if env.own.recovery.is_some() || env.cx.standing.out || !env.own.holds_lost_facts(env.cx) {
+        if env.own.recovery.is_some()
+            || env.cx.session_state.out
+            || !env.own.holds_lost_facts(env.cx)
+        {
             return take_over(env, keyring, label, 0);
         }
         check_holder(env, &keyring)?;
@@ -103,10 +106,12 @@ fn signed_in(env: &mut Env<'_>, then: impl FnOnce(&mut Env<'_>) -> Flow + Send +
 /// the recovery key stops that first.
 fn with_facts_held(then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static) -> Flow {
     sleep(0, |env| {
-        let round = env.own.want_urgent_round();
+        let round = env.own.want_urgent_sync_pass();
         let must_hold = |env: &Env<'_>| env.own.is_far_behind && env.own.recovery.is_some();
         when(
-            move |env| env.has_facts_of(round) || env.cx.standing.lost.is_some() || must_hold(env),
+            move |env| {
+                env.has_facts_of(round) || env.cx.session_state.lost.is_some() || must_hold(env)
+            },
             move |env| match must_hold(env) {
                 true => try_call(Request::HoldFacts, move |_, _| with_facts_of(round, then)),
                 false => with_facts_of(round, then),

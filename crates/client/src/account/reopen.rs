@@ -20,7 +20,7 @@ pub(super) fn synced_with(
 ) -> Flow {
     synced(move |env| {
         let journal = env.journal()?;
-        if env.cx.standing.out || journal.recovery_key() != Some(recovery.id()) {
+        if env.cx.session_state.out || journal.recovery_key() != Some(recovery.id()) {
             return then(env);
         }
         let (keyring, epochs) =

@@ -52,7 +52,8 @@ fn hand_over(
         _ => {
             *env.at_deadline = Ok(Reply::Done);
             let is_settled = |env: &Env<'_>| {
-                env.cx.standing.out || env.journal().is_ok_and(|it| it.sending_epoch().is_some())
+                env.cx.session_state.out
+                    || env.journal().is_ok_and(|it| it.sending_epoch().is_some())
             };
             when(is_settled, confirm)
         }
@@ -72,7 +73,7 @@ fn confirm(env: &mut Env<'_>) -> Flow {
 /// The renewal that follows any rotation may have been another process's, or too early for a shard.
 fn renew_keys() -> Flow {
     let is_idle =
-        |env: &Env<'_>| env.chats.renewed && env.cx.signals.is_empty() || env.cx.standing.out;
+        |env: &Env<'_>| env.chats.renewed && env.cx.signals.is_empty() || env.cx.session_state.out;
     when(is_idle, move |env| {
         env.cx.signals.push_back(Signal::SharesReplaced);
         when(is_idle, |_| done(Reply::Done))
@@ -80,7 +81,7 @@ fn renew_keys() -> Flow {
 }
 
 pub(super) fn describe(env: &Env<'_>) -> Flow {
-    let unshown = unshown(env).filter(|it| !env.cx.standing.out && is_in_force(env, it));
+    let unshown = unshown(env).filter(|it| !env.cx.session_state.out && is_in_force(env, it));
     let unshown = unshown.unwrap_or_default();
     let (quorum, key) = (noted(env)?.quorum, env.journal()?.recovery_key());
     done(Reply::SharesInfo(SharesInfo { quorum, key, unshown }))
@@ -98,7 +99,7 @@ pub(super) fn forget(env: &mut Env<'_>, shown: &[String]) -> Flow {
 
 /// A device that is out hands out no shares, since it may be a thief's.
 pub(super) fn check_not_out(env: &Env<'_>) -> Result<(), Error> {
-    if env.cx.standing.out { Err(env.denied(Denial::Removed)) } else { Ok(()) }
+    if env.cx.session_state.out { Err(env.denied(Denial::Removed)) } else { Ok(()) }
 }
 
 /// One share can't give the recovery key, so it is compared with the digest noted beside that key.

@@ -18,11 +18,11 @@ pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
         grant: policy.grant,
         revoke: policy.revoke,
         // Being out is final, so there is nothing left to catch up with.
-        current: env.own.is_current(cx) && cx.chats_are_current || cx.standing.out,
-        account_current: env.own.is_current(cx) || cx.standing.out,
-        removed: cx.standing.out,
+        current: env.own.is_current(cx) && cx.chats_are_current || cx.session_state.out,
+        account_current: env.own.is_current(cx) || cx.session_state.out,
+        removed: cx.session_state.out,
         removed_by: env.own.removed_by(cx),
-        barred_by: cx.standing.barred_by,
-        removing: env.own.removals == Removals::Unconfirmed && !cx.standing.out,
+        barred_by: cx.session_state.barred_by,
+        removing: env.own.removals == Removals::Unconfirmed && !cx.session_state.out,
     })
 }

@@ -77,7 +77,7 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
     let must_merge =
         (new.is_some() || submission.attempts > 0) && full.fact.parents() != journal.heads();
     // The old recovery key knows the epoch that replaces it, so the next must come with that one.
-    if must_merge || (replaces && env.cx.standing.barred_by.is_none()) {
+    if must_merge || (replaces && env.cx.session_state.barred_by.is_none()) {
         let merger: Keyring = env.own.keyring(account);
         let view = View::new(&mut env.cx.db, &mut env.own.recovery);
         batch.push(merger.merge_after(&view, journal, full, &mut env.cx.rng)?);
@@ -99,14 +99,14 @@ fn attempt(env: &mut Env<'_>, mut submission: Submission) -> Flow {
                 "another device keeps changing the account; remove that device, then try again",
             )),
             Ok(Answer::Pending(pending)) => (submission.then)(env, Verdict::Pending(pending)),
-            Ok(_) if env.cx.standing.out => Err(env.denied(Denial::Removed)),
+            Ok(_) if env.cx.session_state.out => Err(env.denied(Denial::Removed)),
             Ok(_) => Err(Error::Unconfirmed),
             Err(denial) => (submission.then)(env, Verdict::Denied(denial)),
         })
     })
 }
 
-/// S6: waits until every removal among the facts held is confirmed, writing the cuts that are
+/// S6: waits until every removal among the facts held is confirmed, writing the chain ends that are
 /// missing. `then` gets `Removing` only if this device is itself out, and so can't find out.
 pub(super) fn confirm_removals(
     then: impl FnOnce(&mut Env<'_>, ChangeStatus) -> Flow + Send + 'static,
@@ -117,7 +117,7 @@ pub(super) fn confirm_removals(
 type Confirmed = Box<dyn FnOnce(&mut Env<'_>, ChangeStatus) -> Flow + Send>;
 
 fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
-    if env.cx.standing.out {
+    if env.cx.session_state.out {
         return then(env, ChangeStatus::Removing);
     }
     call(Request::Removal, move |env, answer| {
@@ -131,11 +131,11 @@ fn poll_removal(env: &mut Env<'_>, pause_ms: u64, then: Confirmed) -> Flow {
         }
         env.own.removals = Removals::Unconfirmed;
         if removal.unsettled || !is_same || removal.facts > held {
-            env.own.want_round();
+            env.own.want_sync_pass();
         }
-        // A cut names an epoch that follows the removal, so it waits for the facts.
+        // A chain end names an epoch that follows the removal, so it waits for the facts.
         if !removal.cuts.is_empty() && removal.facts <= held {
-            env.cx.signals.push_back(Signal::Cuts(removal.cuts));
+            env.cx.signals.push_back(Signal::ChainEnds(removal.cuts));
         }
         sleep(pause_ms, move |env| poll_removal(env, (pause_ms * 3 / 2).min(LAST_POLL_MS), then))
     })

@@ -59,12 +59,12 @@ fn settle_and_end() -> Flow {
     // A device that has just been opened lists those sends at its first flush.
     sleep(1, move |env| {
         *env.at_deadline = Err(env.denied(Denial::Removed));
-        when_if_soon(|env| env.cx.unfenced.is_empty(), removed)
+        when_if_soon(|env| env.cx.uncancelled.is_empty(), removed)
     })
 }
 
 fn warn_of_lost_facts(env: &mut Env<'_>) {
-    if env.own.holds_lost_facts(env.cx) && !env.cx.standing.out {
+    if env.own.holds_lost_facts(env.cx) && !env.cx.session_state.out {
         let why = "the cluster lost a change to this account in a restore, and has not taken it back; if that was a removal, repeat it on another device, or recover with your shares; if grant has been raised since the restore, set it back until this device has synced";
         env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
     }
@@ -99,14 +99,14 @@ fn refresh_chats(env: &mut Env<'_>) {
 }
 
 fn has_caught_up(env: &Env<'_>) -> bool {
-    env.cx.standing.out
+    env.cx.session_state.out
         || env.cx.shut_out().is_some()
         || env.cx.session.is_suspended
         || env.cx.online() && env.chats.caught_up
 }
 
 fn check_admitted(env: &Env<'_>) -> Result<(), Error> {
-    match env.cx.standing.out {
+    match env.cx.session_state.out {
         true => return Err(env.denied(Denial::Removed)),
         false => env.cx.shut_out().map_or(Ok(()), Err)?,
     }

@@ -29,7 +29,7 @@ pub(super) fn lost(cx: &Ctx) -> Vec<DeviceId> {
     let is_member = |device| cx.journal(&cx.me().account).is_some_and(|it| it.is_member(device));
     let ballot = held_ballots::own(cx);
     let is_lost = |it: &Unanswered| {
-        it.era != cx.standing.cluster_era
+        it.era != cx.session_state.cluster_era
             && it.ballot == ballot.number
             && !ballot.against.iter().chain(&ballot.spares).any(|device| *device == it.device)
             && is_member(it.device)

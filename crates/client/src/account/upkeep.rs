@@ -23,7 +23,7 @@ pub(super) fn settle(env: &mut Env<'_>) -> Flow {
     sleep(env.cx.rng.random_range(0..=SETTLE_SPREAD_MS), |_| {
         synced(|env| {
             let cx = &mut *env.cx;
-            let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+            let me = cx.session_state.me.as_ref().ok_or(Error::NoAccount)?;
             let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
             if !me.keyring.must_rotate(&cx.db, journal) && !losses::is_unsealed(cx, journal) {
                 return done(Reply::Done);
@@ -86,7 +86,7 @@ pub(super) fn finish_waiting(env: &mut Env<'_>) -> Flow {
 /// D6, for a device that is out. Its removal does what a fence would, so it raises no attempt.
 pub(super) fn settle_sends(mut chats: Vec<ChatId>) -> Flow {
     let Some(chat) = chats.pop() else { return sleep(RESUBMIT_PAUSE_MS, |_| done(Reply::Done)) };
-    try_call(Request::Fence { chat, attempt: 0 }, move |env, answer| match answer {
+    try_call(Request::CancelAttempts { chat, attempt: 0 }, move |env, answer| match answer {
         Ok(Answer::Chat(state)) => list_entries(env, (chat, state), 0, chats),
         _ => settle_sends(chats),
     })
@@ -105,7 +105,7 @@ fn list_entries(
         told = state.recent.len();
         env.cx.signals.push_back(Signal::LastEntries(chat, state.clone()));
     }
-    let Some(first) = first.filter(|_| env.cx.unfenced.contains(&chat)) else {
+    let Some(first) = first.filter(|_| env.cx.uncancelled.contains(&chat)) else {
         return settle_sends(chats);
     };
     try_call(Request::EarlierEntries(Position { chat, seq: first.seq }), move |env, answer| {

@@ -24,6 +24,6 @@ pub(super) fn lost_declines(cx: &Ctx) -> Vec<DeviceId> {
     let [_, declines, _] = keys();
     let mut declines: Notes<u64> = cx.db.get(&declines).unwrap_or_default();
     let is_member = |device| cx.journal(&cx.me().account).is_some_and(|it| it.is_member(device));
-    declines.retain(|device, (era, _)| *era != cx.standing.cluster_era && is_member(*device));
+    declines.retain(|device, (era, _)| *era != cx.session_state.cluster_era && is_member(*device));
     declines.into_keys().collect()
 }

@@ -13,7 +13,7 @@ use crate::Error;
 
 pub use crate::api::activity::{Activity, MessageReceipt};
 pub use crate::api::content::Content;
-pub use crate::api::group_event::{GroupAct, GroupEvent, GroupStanding, MemberChange, Named};
+pub use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, MemberChange, Named};
 
 /// A way to name a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

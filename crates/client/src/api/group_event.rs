@@ -17,7 +17,7 @@ pub struct GroupEvent {
     /// What was done.
     pub act: GroupAct,
     /// Whether it holds.
-    pub standing: GroupStanding,
+    pub standing: GroupEventStatus,
 }
 
 /// An account, with its name.
@@ -58,7 +58,7 @@ pub enum GroupAct {
 /// Whether a [`GroupEvent`] holds. Only a cluster that has lost data, or lies, causes the last two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum GroupStanding {
+pub enum GroupEventStatus {
     /// It holds.
     Counts,
     /// It would have given a seat or a post, but it crossed its author's loss of the post, or
@@ -82,7 +82,7 @@ pub struct MemberChange {
 impl GroupEvent {
     /// A title in quotes, such that no part of it can pass for the text around it.
     pub fn quote(title: &str) -> String {
-        // A run of spaces could push the rest onto a line of its own.
+        // A sender session of spaces could push the rest onto a line of its own.
         let words: Vec<_> = title.split_whitespace().collect();
         format!("\"{}\"", words.join(" ").replace('\\', "\\\\").replace('"', "\\\""))
     }
@@ -90,14 +90,14 @@ impl GroupEvent {
     /// Who gave the group of this `log` its present title.
     pub fn last_to_name(log: &[Self]) -> Option<AccountId> {
         let names = |it: &&Self| matches!(it.act, GroupAct::Created | GroupAct::Renamed(_));
-        let last = log.iter().filter(names).rfind(|it| it.standing != GroupStanding::Void)?;
+        let last = log.iter().filter(names).rfind(|it| it.standing != GroupEventStatus::Void)?;
         last.by.as_ref().map(|by| by.account)
     }
 
     /// Who came or went by it, if anyone did.
     pub fn member_change(&self) -> Option<MemberChange> {
         let (who, added_by) = match &self.act {
-            _ if self.standing == GroupStanding::Void => return None,
+            _ if self.standing == GroupEventStatus::Void => return None,
             GroupAct::Added(who) => (who, self.by.as_ref().map(|by| by.name.clone())),
             GroupAct::Removed(who) | GroupAct::Closed(who) | GroupAct::Departed(who) => (who, None),
             GroupAct::Left => (self.by.as_ref()?, None),
@@ -120,12 +120,12 @@ impl GroupEvent {
     /// What went wrong and how to mend it, unless it simply counts.
     pub fn remedy(&self) -> Option<String> {
         let cause = match self.standing {
-            GroupStanding::Counts => return None,
-            GroupStanding::Void => {
+            GroupEventStatus::Counts => return None,
+            GroupEventStatus::Void => {
                 "this does not count, since it crossed a change that the cluster had lost"
                     .to_owned()
             }
-            GroupStanding::ByPastAdmin => {
+            GroupEventStatus::ByPastAdmin => {
                 format!(
                     "this counts, although {} may no longer have been an admin",
                     self.by.as_ref()?
@@ -184,7 +184,7 @@ mod tests {
     fn a_title_cannot_forge_a_line_of_the_log() {
         let by = Some(Named { account: AccountId::default(), name: "ada".into() });
         let act = GroupAct::Renamed(Some("x\"      @bob left".into()));
-        let event = GroupEvent { seq: 1, at_ms: 1, by, act, standing: GroupStanding::Counts };
+        let event = GroupEvent { seq: 1, at_ms: 1, by, act, standing: GroupEventStatus::Counts };
         assert_eq!(event.to_string(), r#"@ada renamed the group to "x\" @bob left""#);
     }
 }

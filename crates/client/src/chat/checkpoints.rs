@@ -30,9 +30,9 @@ pub struct Checkpoints {
     is_doubted_anew: bool,
     #[serde(skip)]
     recent: VecDeque<Checkpoint>,
-    /// While a fork is being narrowed down, the rungs that may be the last to stand, lowest first.
+    /// While a fork is being narrowed down, the history checkpoints that may be the last to stand, lowest first.
     #[serde(skip)]
-    rungs: Option<Vec<Checkpoint>>,
+    history_checkpoints: Option<Vec<Checkpoint>>,
 }
 
 /// The store's word on [`Checkpoints::question`].
@@ -151,13 +151,16 @@ impl Checkpoints {
     pub fn question(&mut self) -> Vec<Checkpoint> {
         self.is_doubted_anew = false;
         let all = [self.last, self.first].into_iter().chain(self.loose.keys().copied());
-        let rungs = self.rungs.as_deref().unwrap_or_default();
+        let history_checkpoints = self.history_checkpoints.as_deref().unwrap_or_default();
         let room = MAX_LOOSE - self.loose.len();
-        let rungs = rungs.iter().step_by(rungs.len().div_ceil(room.max(1)).max(1)).take(room);
-        all.chain(rungs.copied()).filter(|it| it.seq > 0).collect()
+        let history_checkpoints = history_checkpoints
+            .iter()
+            .step_by(history_checkpoints.len().div_ceil(room.max(1)).max(1))
+            .take(room);
+        all.chain(history_checkpoints.copied()).filter(|it| it.seq > 0).collect()
     }
 
-    /// After a fork, says whether to ask again, since a rung above `common` may stand. Rungs are
+    /// After a fork, says whether to ask again, since a history checkpoint above `common` may stand. Rungs are
     /// checkpoints in history that the device may never have read, and `noted` gives them.
     pub fn narrow(
         &mut self,
@@ -167,10 +170,11 @@ impl Checkpoints {
     ) -> bool {
         let lost = answers(question, checked).filter(|(_, held)| !held).map(|(it, _)| it.seq);
         let lost = lost.filter(|seq| *seq > common).min().unwrap_or(0);
-        let rungs = self.rungs.get_or_insert_with(noted);
-        rungs.retain(|it| (common..lost).contains(&it.seq));
+        let history_checkpoints = self.history_checkpoints.get_or_insert_with(noted);
+        history_checkpoints.retain(|it| (common..lost).contains(&it.seq));
         // With room for two, every answer leaves fewer.
-        let is_open = rungs.iter().any(|it| it.seq > common) && self.loose.len() + 2 <= MAX_LOOSE;
+        let is_open = history_checkpoints.iter().any(|it| it.seq > common)
+            && self.loose.len() + 2 <= MAX_LOOSE;
         if is_open {
             self.doubt();
         }
@@ -184,15 +188,20 @@ impl Checkpoints {
             && !broken(Rule::D10)
         {
             // A loose one that stands may be from after the fork.
-            let is_rung = |it| self.rungs.iter().flatten().any(|rung| *rung == it);
-            let stands =
-                answers.filter(|(it, held)| *held && (!self.is_loose(*it) || is_rung(*it)));
+            let is_history_checkpoint = |it| {
+                self.history_checkpoints
+                    .iter()
+                    .flatten()
+                    .any(|history_checkpoint| *history_checkpoint == it)
+            };
+            let stands = answers
+                .filter(|(it, held)| *held && (!self.is_loose(*it) || is_history_checkpoint(*it)));
             return Verdict::Forked {
                 common: stands.map(|(it, _)| it.seq).max().unwrap_or(0),
                 lost,
             };
         }
-        (self.is_doubted, self.rungs) = (self.is_doubted_anew, None);
+        (self.is_doubted, self.history_checkpoints) = (self.is_doubted_anew, None);
         if self.last.seq == 0 || question.contains(&self.last) {
             let mut all = [question, &[checked.head]].concat();
             all.sort_unstable();

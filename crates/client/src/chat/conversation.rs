@@ -16,13 +16,13 @@ use crate::chat::log::Log;
 use crate::chat::membership::{MemberState, Repeat};
 
 use crate::calls::{Lane, Purpose};
+use crate::chat::history_checkpoints;
 use crate::chat::receiving::check::Check;
 use crate::chat::receiving::fetch::Fetch;
 use crate::chat::receiving::holds::Holds;
 use crate::chat::receiving::{Others, Receiver};
 use crate::chat::repair::Repair;
 use crate::chat::repair::keys::{KeyChore, Route};
-use crate::chat::rungs;
 use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Outbox;
 use crate::chat::sending::own_ids::IdSearch;
@@ -104,7 +104,7 @@ impl Conversation {
         }
     }
 
-    /// Takes up the [`UNFINISHED_WORK`] of an earlier run.
+    /// Takes up the [`UNFINISHED_WORK`] of an earlier sender session.
     pub fn resume(&mut self, cx: &mut Ctx) {
         self.holds.resume(&cx.db, self.chat);
         self.unsettled.resume(&cx.db, self.chat);
@@ -208,7 +208,7 @@ impl Conversation {
                 Purpose::Page { .. }
                 | Purpose::Control { .. }
                 | Purpose::Probe(..)
-                | Purpose::Rungs(_)
+                | Purpose::HistoryCheckpoints(_)
                 | Purpose::GroupFacts
                 | Purpose::ReturnFacts(_)
                 | Purpose::OwnIds { .. } => {
@@ -221,7 +221,10 @@ impl Conversation {
                 | Purpose::HintedEntry { .. } => {
                     answer = Err(Lost::NotSent);
                 }
-                Purpose::Open { .. } | Purpose::Register | Purpose::Append(_) | Purpose::Fence => {}
+                Purpose::Open { .. }
+                | Purpose::Register
+                | Purpose::Append(_)
+                | Purpose::CancelAttempts => {}
             }
         } else if let Purpose::Open { head, tip_n, .. } = purpose {
             self.compare(&answer, head, tip_n);
@@ -263,9 +266,9 @@ impl Conversation {
                     }
                 }
             }
-            Purpose::Rungs(end) => {
-                if let Ok(Answer::Rungs(_, found)) = answer {
-                    rungs::keep(&mut cx.db, self.chat, end, found);
+            Purpose::HistoryCheckpoints(end) => {
+                if let Ok(Answer::HistoryCheckpoints(_, found)) = answer {
+                    history_checkpoints::keep(&mut cx.db, self.chat, end, found);
                 }
             }
             Purpose::GroupFacts => self.receiver(around).on_group_facts(cx, answer),
@@ -280,7 +283,7 @@ impl Conversation {
                 }
             }
             Purpose::OwnText => self.sender(around).on_own_text(cx, answer),
-            Purpose::Fence => self.sender(around).on_fence(cx, answer),
+            Purpose::CancelAttempts => self.sender(around).on_cancelled(cx, answer),
             Purpose::OwnIds { until } => self.sender(around).on_own_ids(cx, until, answer),
         }
     }
@@ -326,7 +329,7 @@ impl Conversation {
         }
     }
 
-    /// Takes the head that `Moved` has listed. The log was known to reach `seen` when that was asked.
+    /// Takes the head that `ChangesSince` has listed. The log was known to reach `seen` when that was asked.
     pub fn on_listed(&mut self, cx: &mut Ctx, shared: &mut Shared, head: &Head, seen: u64) {
         // The device that linked this one said where history ends, and the store has lost that.
         // No checkpoint would show it, unless this device has seen the log reach that far.
@@ -405,7 +408,7 @@ impl Conversation {
         };
         if its_head < head || its_tip.n < tip_n {
             self.log.checkpoints.doubt();
-            // No checkpoint covers a cut that this device wrote after its account had left.
+            // No checkpoint covers a chain end that this device wrote after its account had left.
             self.log.tip = its_tip;
         }
     }
@@ -445,8 +448,15 @@ impl Conversation {
         let is_rollback = lost.is_some() && restores >= cx.restores();
         self.save(&mut cx.db);
         let is_line_lost = self.log.boundary > Some(common);
-        let ends_at_rung = rungs::on_fork(&mut cx.db, self.chat, common) && is_line_lost;
-        self.repair.overtaken.keep(&mut cx.db, self.chat, restores, is_rollback, ends_at_rung);
+        let ends_at_history_checkpoint =
+            history_checkpoints::on_fork(&mut cx.db, self.chat, common) && is_line_lost;
+        self.repair.overtaken.keep(
+            &mut cx.db,
+            self.chat,
+            restores,
+            is_rollback,
+            ends_at_history_checkpoint,
+        );
         self.members.read_title(cx, &mut self.keys);
         self.members.rewind(cx, &mut self.chains);
         self.repair.keys.rewind(&mut cx.db);
@@ -459,7 +469,7 @@ impl Conversation {
         let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();
         if lost.is_none() {
             self.log.checkpoints.doubt();
-        } else if ends_at_rung || is_rollback && is_line_lost {
+        } else if ends_at_history_checkpoint || is_rollback && is_line_lost {
             self.log.reset_boundary(&mut cx.db, Some(common));
         } else if is_rollback || has_time || !was_split {
             self.log.doubt_history(&mut cx.db, common);
@@ -499,8 +509,8 @@ impl Conversation {
             return;
         }
         let (me, over) = (cx.me().account, self.members.roster.generation);
-        if std::mem::take(&mut self.members.exchange.wants_cuts) {
-            self.sender(around).repeat_cuts(cx);
+        if std::mem::take(&mut self.members.exchange.wants_chain_ends) {
+            self.sender(around).repeat_chain_ends(cx);
         }
         if self.members.must_leave_again(&cx.db, &self.log) {
             self.sender(around).add_chore(cx, Task::Change(Wish::Leave));

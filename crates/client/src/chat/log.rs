@@ -41,7 +41,7 @@ pub struct Log {
     pub last_message: u64,
     pub answered: bool,
     pub checkpoints: Checkpoints,
-    /// The `seq` up to which the device's `Moved` cursor covers it.
+    /// The `seq` up to which the device's `ChangesSince` cursor covers it.
     pub listed: u64,
     /// How often it has been rewound. An answer from before a rewind is void.
     pub rewinds: u64,
@@ -265,7 +265,7 @@ impl Log {
         }
     }
 
-    /// Whether more has been seen of it than the `Moved` cursor covers.
+    /// Whether more has been seen of it than the `ChangesSince` cursor covers.
     pub fn is_unlisted(&self) -> bool {
         self.checkpoints.reach() > self.listed
     }

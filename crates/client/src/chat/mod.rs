@@ -11,8 +11,8 @@
 //! | `common` | Tables, timers, and questions to account journals |
 //! | `checkpoints` | Whether all that was seen of a log is one log |
 //! | `log` | How far the store's log has been read |
-//! | `rungs` | How much of a new device's history a fork has left |
-//! | `chains` | Each sender's hash chain, its signatures, and its cut |
+//! | `history_checkpoints` | How much of a new device's history a fork has left |
+//! | `chains` | Each sender's hash chain, its signatures, and its chain end |
 //! | `wait`, `calls` | Why an entry waits, and why a call was made |
 //! | `keys` | Key records, and opening their keys |
 //! | `membership` | Verifying who is in |
@@ -35,12 +35,12 @@ mod conversation;
 #[cfg(feature = "testing")]
 pub(crate) mod fuzzing;
 mod history;
+pub(crate) mod history_checkpoints;
 mod keys;
 mod log;
 mod membership;
 mod receiving;
 mod repair;
-pub(crate) mod rungs;
 mod schedule;
 mod sending;
 mod shared;
@@ -51,7 +51,8 @@ mod wait;
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{
-    Answer, ChatId, ChatState, Denial, ERA_SHIFT, Failure, Limit, MessageId, MissingCut, Stored,
+    Answer, ChatId, ChatState, Denial, ERA_SHIFT, Failure, Limit, MessageId, MissingChainEnd,
+    Stored,
 };
 
 pub(crate) use self::chains::signed::preverify;
@@ -64,13 +65,13 @@ use self::schedule::Scheduler;
 use self::schedule::agenda::Priority;
 use self::signals::hearing::Hearing;
 use self::signals::telling::{Subject, Telling};
-use self::sync::moved::Heads;
+use self::sync::changes::Heads;
 use self::sync::own_chat::OwnChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
 use crate::api::chat::{ChatCommand, ChatRef, SendStatus, Sent};
-pub(crate) use crate::calls::Tag;
 use crate::calls::Purpose;
+pub(crate) use crate::calls::Tag;
 use crate::signal::NotedHead;
 use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
 
@@ -132,7 +133,7 @@ impl Chats {
     /// Whether all that the store had has been read, and then either shown or reported as held.
     pub(crate) fn is_caught_up(&self) -> bool {
         self.heads.are_known()
-            && self.heads.awaited_rungs == 0
+            && self.heads.awaited_history_checkpoints == 0
             && self.scheduler.load().unfinished == 0
     }
 
@@ -175,7 +176,7 @@ impl Chats {
     }
 
     /// The conversations that have an unconfirmed send which the store must be asked about.
-    pub(crate) fn unfenced(&self) -> Vec<ChatId> {
+    pub(crate) fn uncancelled(&self) -> Vec<ChatId> {
         let open = self.scheduler.active().filter(|(it, _)| it.unsettled.has_unfenced());
         open.map(|(it, _)| it.chat).collect()
     }
@@ -252,7 +253,7 @@ impl Chats {
         }
         // The push that brings the group may still be on its way.
         if commands::title_of(&command).is_some_and(|it| self.scheduler.titled(cx, it).is_empty()) {
-            self.heads.begin_round();
+            self.heads.begin_sync_pass();
         }
         let (names, open) = (self.names(), OpenCommand { id, deadline_ms, command });
         self.commands.attempt(cx, &mut self.scheduler, names, open);
@@ -265,11 +266,11 @@ impl Chats {
     }
 
     /// Ends the chains of this account's barred devices (S6).
-    pub(crate) fn write_cuts(&mut self, cx: &mut Ctx, cuts: Vec<MissingCut>) {
+    pub(crate) fn write_chain_ends(&mut self, cx: &mut Ctx, cuts: Vec<MissingChainEnd>) {
         self.renewal.postpone(cx.now_ms);
         for cut in cuts {
             self.scheduler
-                .update(cx, cut.chat, |cx, it, around| it.sender(around).add_cut(cx, cut));
+                .update(cx, cut.chat, |cx, it, around| it.sender(around).add_chain_end(cx, cut));
         }
     }
 
@@ -288,7 +289,7 @@ impl Chats {
         self.scheduler.update(cx, stored.entry.chat, |cx, conversation, around| {
             // This process has not sent it, so another copy of the home may be running.
             if stored.entry.device == cx.me().device && !conversation.has_sent(&stored.entry) {
-                cx.runs.doubt();
+                cx.sender_sessions.doubt();
             }
             conversation.receiver(around).on_push(cx, stored);
         });
@@ -317,8 +318,8 @@ impl Chats {
             });
         }
         match tag {
-            Tag::Moved { resets } => {
-                self.heads.on_moved(cx, &mut self.scheduler, resets, answer);
+            Tag::ChangesSince { resets } => {
+                self.heads.on_changes(cx, &mut self.scheduler, resets, answer);
                 if self.heads.are_known() {
                     (cx.session.is_suspended, self.has_told_suspension) = (false, false);
                 }
@@ -330,13 +331,14 @@ impl Chats {
                 self.own_chat.on_answer(cx, &mut self.scheduler, (purpose, rewinds), answer)
             }
             Tag::Conversation { chat, rewinds, purpose } => {
-                if matches!(purpose, Purpose::Rungs(_)) {
-                    self.heads.awaited_rungs = self.heads.awaited_rungs.saturating_sub(1);
+                if matches!(purpose, Purpose::HistoryCheckpoints(_)) {
+                    self.heads.awaited_history_checkpoints =
+                        self.heads.awaited_history_checkpoints.saturating_sub(1);
                 }
                 let is_answered =
                     matches!(answer, Ok(Answer::Chat(_))) || calls::denial(&answer).is_some();
                 if matches!(purpose, Purpose::Open { for_outbox: false, .. }) && !is_answered {
-                    self.heads.begin_round();
+                    self.heads.begin_sync_pass();
                 }
                 self.scheduler.update(cx, chat, |cx, conversation, around| {
                     conversation.on_answer(cx, around, (purpose, rewinds), answer);
@@ -409,7 +411,7 @@ impl Chats {
     /// Tells the conversations what the device as a whole has come to know.
     fn open_gates(&mut self, cx: &mut Ctx) {
         if std::mem::take(&mut self.scheduler.shared.wants_heads) {
-            self.heads.begin_round();
+            self.heads.begin_sync_pass();
         }
         let knew_heads =
             std::mem::replace(&mut self.scheduler.shared.knows_heads, self.heads.are_known());

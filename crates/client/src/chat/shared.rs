@@ -130,6 +130,6 @@ impl Shared {
     pub fn rewind(&mut self, cx: &mut Ctx, chat: ChatId) {
         self.last_sent.forget(&mut cx.db, chat, 0);
         self.void_hints.retain(|(_, target, _)| target.chat != chat);
-        cx.runs.forget(&mut cx.db);
+        cx.sender_sessions.forget(&mut cx.db);
     }
 }

@@ -19,16 +19,16 @@ pub enum Wait {
     GroupFacts,
     /// The line of admins before a joiner's record.
     Succession,
-    /// A proof that an entry leads to its author's cut: the one that put this account out, or an edit
+    /// A proof that an entry leads to its author's chain end: the one that put this account out, or an edit
     /// that was made while it was out.
     Departure { account: AccountId, device: DeviceId, at: Tip },
     /// A version of the program that knows the entry that has stopped the conversation.
     Update,
     /// A repair of its key, until this time.
     Key { until_ms: u64 },
-    /// This out device's cut, or an entry on the way to it. Those may lie where this account
+    /// This out device's chain end, or an entry on the way to it. Those may lie where this account
     /// can't read, if it has ever left, and the store is then asked for a proof instead.
-    Cut { of: Author, by_proof: bool },
+    ChainEnd { of: Author, by_proof: bool },
     /// A message of this device in another conversation.
     Hint { device: DeviceId, target: Target },
 }

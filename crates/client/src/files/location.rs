@@ -75,7 +75,7 @@ pub fn is_video(start: &[u8]) -> bool {
 }
 
 /// Removes the position from any stretch of a video. A record may be missed within
-/// [`VIDEO_MARGIN_BYTES`] of a cut, so give it that much more on either side.
+/// [`VIDEO_MARGIN_BYTES`] of a chain end, so give it that much more on either side.
 pub fn remove_video_location(bytes: &mut [u8]) {
     // Phones write it as ISO 6709 has it: `+48.8584+002.2945/`, perhaps with a height.
     let mut end = 0;

@@ -321,7 +321,7 @@ impl Driver {
     }
 }
 
-/// Whether it is a push or a send's receipt. A run of those stays well within [`BATCH_TIME`].
+/// Whether it is a push or a send's receipt. A sender session of those stays well within [`BATCH_TIME`].
 fn is_quick(input: &Input) -> bool {
     matches!(
         input,

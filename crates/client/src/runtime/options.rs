@@ -27,7 +27,7 @@ pub struct Options {
     pub shaping: crate::Shaping,
     /// Whether to connect at once, or wait for [`Client::set_online`](crate::Client::set_online).
     pub online: bool,
-    // It makes a run repeatable, which has no figure. It is off because whoever knows the seed has
+    // It makes a sender session repeatable, which has no figure. It is off because whoever knows the seed has
     // the keys. Set it only in tests. See journal/simulator.md.
     /// Seeds every random choice, **private keys included**.
     #[cfg(feature = "testing")]

@@ -155,7 +155,7 @@ impl<T> Session<T> {
             line: Line::new(),
             pinged_ms: None,
             watch: Watch::Unasked,
-            shunned: Vec::new(),
+            avoided: Vec::new(),
         });
         self.due(now_ms, now_ms + DEAD_MS);
     }
@@ -170,7 +170,7 @@ impl<T> Session<T> {
             let link = self.spares.remove(skimmed.unwrap_or(at));
             self.outputs.push_back(Output::Close(link.id));
             match skimmed {
-                Some(_) => self.nodes.shun(now_ms, link.node.id),
+                Some(_) => self.nodes.avoid(now_ms, link.node.id),
                 None => self.nodes.set_swept(link.node.id, false),
             }
         }
@@ -180,7 +180,7 @@ impl<T> Session<T> {
         let link = self.spares.remove(at);
         self.outputs.push_back(Output::Close(link.id));
         self.rest_until_ms = 0;
-        self.nodes.shun(now_ms, link.node.id);
+        self.nodes.avoid(now_ms, link.node.id);
         let queued = link.progress_ms.is_some_and(|reached_ms| now_ms >= reached_ms + CROWDED_MS);
         if queued && link.binding.is_none() && now_ms >= link.dialled_ms + DEAD_MS {
             self.silent.extend(self.active.is_none().then_some(link.node.id));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_wire::{Answer, Call, End, Failure, Filter, Moved, Page, Request};
+use lanternpost_wire::{Answer, Call, ChangesSince, End, Failure, Filter, Page, Request};
 
 /// What a new link may have on its way. TCP needs several round trips to send this much anyway.
 const FIRST_WINDOW_BYTES: u64 = 128 << 10;
@@ -28,7 +28,7 @@ impl Line {
         let mut limits = Vec::new();
         for Call { id, request } in calls {
             limits.push(match request {
-                Request::Moved { backlog: Some(backlog), .. } => &mut backlog.bytes,
+                Request::ChangesSince { backlog: Some(backlog), .. } => &mut backlog.bytes,
                 Request::Read(read)
                     if (read.filter, read.from) == (Filter::All, End::Oldest)
                         && !read.is_short() =>
@@ -55,7 +55,8 @@ impl Line {
     ) {
         let Some(asked) = self.open.remove(&id) else { return };
         if let Ok(
-            Answer::Page(Page { entries, .. }) | Answer::Moved(Moved { backlog: entries, .. }),
+            Answer::Page(Page { entries, .. })
+            | Answer::ChangesSince(ChangesSince { backlog: entries, .. }),
         ) = result
             && !entries.is_empty()
         {

@@ -90,8 +90,8 @@ struct Link {
     /// When a ping left that nothing has followed yet.
     pinged_ms: Option<u64>,
     watch: Watch,
-    /// The nodes that its node last said to shun.
-    shunned: Vec<NodeId>,
+    /// The nodes that its node last said to avoid.
+    avoided: Vec<NodeId>,
 }
 
 impl Link {
@@ -314,8 +314,8 @@ impl<T> Session<T> {
                 let answer = |tag| Happening::Answer(tag, result.map_err(Lost::Failed));
                 self.happenings.extend(tag.map(answer));
             }
-            Input::Frame(_, FromNode::Notice(Notice::Shun(nodes))) => {
-                self.shun_as_told(now_ms, nodes)
+            Input::Frame(_, FromNode::Notice(Notice::Avoid(nodes))) => {
+                self.avoid_as_told(now_ms, nodes)
             }
             Input::Frame(_, FromNode::Notice(Notice::Home(home))) => self.go_home(home),
             Input::Frame(_, FromNode::Notice(Notice::Queued { call })) => {
@@ -336,9 +336,9 @@ impl<T> Session<T> {
             Input::Connected(_, binding) => {
                 (link.binding, link.handshake_ms) = (Some(binding), now_ms - link.dialled_ms)
             }
-            Input::Frame(_, FromNode::Notice(Notice::Shun(nodes))) => {
+            Input::Frame(_, FromNode::Notice(Notice::Avoid(nodes))) => {
                 self.nodes.hear(now_ms, link.node.id, &nodes);
-                link.shunned = nodes;
+                link.avoided = nodes;
                 // With no other link, even a node that is cut off can say that a send is refused.
                 if link.is_unfit() && self.active.is_some() {
                     self.fail_spare(now_ms, at);

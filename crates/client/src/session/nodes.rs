@@ -11,8 +11,8 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 
 /// How long a node that failed is passed over while others remain.
-const SHUN_MS: u64 = 3_000;
-/// How long other nodes are preferred to one that a node has said to shun.
+const AVOID_MS: u64 = 3_000;
+/// How long other nodes are preferred to one that a node has said to avoid.
 const REPORTED_MS: u64 = 30_000;
 /// This many links in a row may fail before the device starts to wait between them.
 const FREE_FAILURES: u32 = 2;
@@ -39,8 +39,8 @@ pub(super) struct Nodes {
     pub(super) zones: Vec<Vec<NodeId>>,
     /// The node that led the account's shard when last heard.
     pub(super) home: Option<NodeId>,
-    shunned_until_ms: BTreeMap<NodeId, u64>,
-    /// Nodes that another has said to shun: which one, and until when that counts.
+    avoided_until_ms: BTreeMap<NodeId, u64>,
+    /// Nodes that another has said to avoid: which one, and until when that counts.
     reported: BTreeMap<NodeId, (NodeId, u64)>,
     /// The nodes that the sweep under way has dialled, and how many the last one did.
     swept: BTreeSet<NodeId>,
@@ -58,7 +58,7 @@ impl Nodes {
             zones: Vec::new(),
             reported: BTreeMap::new(),
             home: None,
-            shunned_until_ms: BTreeMap::new(),
+            avoided_until_ms: BTreeMap::new(),
             swept: BTreeSet::new(),
             last_swept: 0,
             failures: 0,
@@ -78,9 +78,9 @@ impl Nodes {
     ) -> Option<NodeAddress> {
         let desperate = need == Need::Any;
         self.reported.retain(|_, (_, until_ms)| now_ms < *until_ms);
-        self.shunned_until_ms.retain(|id, _| self.list.iter().any(|node| node.id == *id));
+        self.avoided_until_ms.retain(|id, _| self.list.iter().any(|node| node.id == *id));
         let until_ms =
-            |node: &NodeAddress| self.shunned_until_ms.get(&node.id).copied().unwrap_or(0);
+            |node: &NodeAddress| self.avoided_until_ms.get(&node.id).copied().unwrap_or(0);
         let is_free = |id: &NodeId| !taken.contains(id) && !self.swept.contains(id);
         let free = self.list.iter().filter(|node| is_free(&node.id));
         let least_ms = free.clone().map(until_ms).min().filter(|ms| desperate || *ms <= now_ms)?;
@@ -103,7 +103,7 @@ impl Nodes {
         fit.filter(|node| rank(node) == best).choose(&mut self.rng).cloned()
     }
 
-    /// Takes the nodes that `from` says to shun, in place of those that it named before.
+    /// Takes the nodes that `from` says to avoid, in place of those that it named before.
     pub(super) fn hear(&mut self, now_ms: u64, from: NodeId, nodes: &[NodeId]) {
         self.reported.retain(|node, (by, _)| *by != from && *node != from);
         self.reported.extend(nodes.iter().map(|node| (*node, (from, now_ms + REPORTED_MS))));
@@ -114,8 +114,8 @@ impl Nodes {
         self.reported.retain(|node, _| !is_sound(*node));
     }
 
-    pub(super) fn shun(&mut self, now_ms: u64, node: NodeId) {
-        self.shunned_until_ms.insert(node, now_ms + SHUN_MS);
+    pub(super) fn avoid(&mut self, now_ms: u64, node: NodeId) {
+        self.avoided_until_ms.insert(node, now_ms + AVOID_MS);
     }
 
     /// Counts `node` as dialled in this sweep, or takes that back.
@@ -141,7 +141,7 @@ impl Nodes {
 
     /// A connection has failed after taking up a node's time. That ends the sweep.
     pub(super) fn failed(&mut self, now_ms: u64, node: NodeId) {
-        self.shun(now_ms, node);
+        self.avoid(now_ms, node);
         self.pause(now_ms);
     }
 

@@ -30,10 +30,10 @@ impl Lane {
     /// Changes to the account, and cuts, have none: they always go.
     pub(super) fn of(request: &Request) -> Option<Self> {
         match request {
-            Request::Append(append) if matches!(append.entry.body, Body::Cut { .. }) => None,
+            Request::Append(append) if matches!(append.entry.body, Body::ChainEnd { .. }) => None,
             Request::Append(_) | Request::Open(_) => Some(Self::Live),
             Request::Read(read) if read.is_short() => Some(Self::Live),
-            Request::Read(_) | Request::Moved { .. } => Some(Self::CatchUp),
+            Request::Read(_) | Request::ChangesSince { .. } => Some(Self::CatchUp),
             _ => None,
         }
     }

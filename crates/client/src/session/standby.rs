@@ -33,19 +33,19 @@ pub(super) enum Watch {
     Unasked,
     /// By the call with this id.
     Asked(u64),
-    /// Its node has answered, and so has said whom to shun.
+    /// Its node has answered, and so has said whom to avoid.
     Watching,
 }
 
 impl Link {
-    /// Whether this link's node said last that `node` should be shunned.
-    fn shuns(&self, node: NodeId) -> bool {
-        self.shunned.contains(&node)
+    /// Whether this link's node said last that `node` should be avoided.
+    fn avoids(&self, node: NodeId) -> bool {
+        self.avoided.contains(&node)
     }
 
     /// Whether its node says that it is itself of no use.
     pub(super) fn is_unfit(&self) -> bool {
-        self.shuns(self.node.id)
+        self.avoids(self.node.id)
     }
 
     /// Whether it is a standby whose node has nothing against itself.
@@ -87,21 +87,21 @@ impl<T> Session<T> {
     /// Whether the active link's node has asked devices to leave, or the standby's says to.
     pub(super) fn is_leaving(&self) -> bool {
         self.active.as_ref().is_some_and(|active| {
-            let accuses = |spare: &Link| spare.shuns(active.node.id) && !spare.is_unfit();
+            let accuses = |spare: &Link| spare.avoids(active.node.id) && !spare.is_unfit();
             self.sent_away || active.is_unfit() || self.spares.iter().any(accuses)
         })
     }
 
-    /// Takes the active link's list of nodes to shun.
-    pub(super) fn shun_as_told(&mut self, now_ms: u64, nodes: Vec<NodeId>) {
+    /// Takes the active link's list of nodes to avoid.
+    pub(super) fn avoid_as_told(&mut self, now_ms: u64, nodes: Vec<NodeId>) {
         let Some(link) = &mut self.active else { return };
         self.nodes.hear(now_ms, link.node.id, &nodes);
         let was_unfit = link.is_unfit();
-        link.shunned = nodes;
+        link.avoided = nodes;
         if link.is_unfit() && !was_unfit {
             self.happenings.push_back(Happening::Notice(Notice::GoAway));
         }
-        let lost = |spare: &Link| link.shuns(spare.node.id);
+        let lost = |spare: &Link| link.avoids(spare.node.id);
         if let Some(at) = self.spares.iter().position(lost) {
             self.fail_spare(now_ms, at);
         }
@@ -150,7 +150,7 @@ impl<T> Session<T> {
         self.misplaced_standbys += u32::from(keep_ms < LAST_REPLACE_MS);
         // A node that the device has left can't take its report back, so the present links decide.
         let links = || self.active.iter().chain(&self.spares);
-        self.nodes.acquit(|node| !links().any(|link| link.shuns(node)));
+        self.nodes.acquit(|node| !links().any(|link| link.avoids(node)));
         self.fail_spare(now_ms, 0);
     }
 
@@ -159,7 +159,7 @@ impl<T> Session<T> {
         let (Some(active), [spare]) = (&self.active, &self.spares[..]) else { return false };
         let is_shared =
             |zone: &&Vec<NodeId>| [active, spare].iter().all(|it| zone.contains(&it.node.id));
-        let is_sound = |node: &NodeId| !active.shuns(*node) && !spare.shuns(*node);
+        let is_sound = |node: &NodeId| !active.avoids(*node) && !spare.avoids(*node);
         let mut others = self.nodes.zones.iter().filter(|zone| !is_shared(zone)).flatten();
         spare.watch == Watch::Watching
             && !self.is_homeward()

@@ -223,7 +223,7 @@ fn a_link_is_kept_while_a_long_answer_trickles_in() {
 fn a_refusal_to_catch_up_holds_up_no_live_call_but_a_live_refusal_holds_up_both() {
     let (live, moved) = (
         Request::Open(ChatId([0; _])),
-        Request::Moved { cursor: [].as_slice().into(), backlog: None },
+        Request::ChangesSince { cursor: [].as_slice().into(), backlog: None },
     );
     let sent_after_refusal_of = |refused: &Request| {
         let mut bench = Bench::new(0, vec![Behind::Mute]);

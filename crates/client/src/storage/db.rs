@@ -90,8 +90,8 @@ pub(crate) enum Table {
     Unscrubbed = 14,
     /// The offer that this device has left, while it waits to be approved.
     Offer = 15,
-    /// One row: the device's latest run, and whether this home knows how it ended.
-    Runs = 20,
+    /// One row: the device's latest sender session, and whether this home knows how it ended.
+    SenderSessions = 20,
     /// The conversations that the user has accepted on this device.
     Accepted = 21,
     /// One row or none: when the blocks of removed devices were last ended.
@@ -119,7 +119,7 @@ impl Table {
             Self::Profile
                 | Self::Offer
                 | Self::Pins
-                | Self::Runs
+                | Self::SenderSessions
                 | Self::Accepted
                 | Self::Unshown
                 | Self::Unscrubbed

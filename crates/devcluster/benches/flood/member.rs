@@ -80,8 +80,11 @@ pub async fn found(dialler: &Dialler, group: usize, dues: Vec<Dues>) -> Vec<Memb
     let (creator, nonce) = (accounts[0], [0; 16]);
     let chat = ChatId::group(&creator, &nonce);
     members.iter_mut().for_each(|member| member.chat = chat);
-    let seat =
-        |member: &Member| Seat { account: member.account, epoch: member.epoch, admin: false };
+    let seat = |member: &Member| RosterEntry {
+        account: member.account,
+        epoch: member.epoch,
+        admin: false,
+    };
     let (root, founder) = (Fact::create(creator, nonce), &members[0]);
     let signer = Signer { account: creator, device: founder.keys.id(), epoch: founder.epoch };
     let (parents, change) = (vec![root.id()], Change::Add(accounts[1..].into()));

@@ -1,4 +1,4 @@
-//! Nodes that start twice, on the wrong data, on none, or without their fellows.
+//! Nodes that start twice, on the wrong data, on none, or without their peer replicas.
 
 use std::process::Command;
 

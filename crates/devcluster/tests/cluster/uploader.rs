@@ -5,7 +5,7 @@ use lanternpost_client::Probe;
 use lanternpost_identity::{AccountId, EpochId, FullFact, HolderKeys, Policy, create_account};
 use lanternpost_wire::{
     Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, Failure, FileId, KeyRecord, MessageId,
-    Origin, Outage, Piece, Request, Seat, SignUp, Tip,
+    Origin, Outage, Piece, Request, RosterEntry, SignUp, Tip,
 };
 use rand::Rng;
 use tokio::runtime::Runtime;
@@ -36,7 +36,7 @@ impl Uploader {
         let record = KeyRecord {
             generation: 1,
             origin: Origin::Direct,
-            roster: vec![Seat { account, epoch, admin: false }],
+            roster: vec![RosterEntry { account, epoch, admin: false }],
             added: vec![account],
             removed: Vec::new(),
             restated: Vec::new(),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lanternpost_crypto::SigningKey;
 use lanternpost_group::{Change, Effect, Fact, FactId, Group, Kind, Signer};
 use lanternpost_identity::AccountId;
-use lanternpost_wire::Seat;
+use lanternpost_wire::RosterEntry;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -58,7 +58,8 @@ fn attack(real: &Group, keys: &[(Signer, SigningKey)], rng: &mut ChaCha8Rng) -> 
 /// Whether a member's device would send under a key that `author` has sealed to itself and `reader`.
 fn takes_key(group: &Group, author: AccountId, reader: AccountId) -> bool {
     [[author, reader], [reader, author]].iter().any(|pair| {
-        let roster = pair.map(|account| Seat { account, epoch: Default::default(), admin: false });
+        let roster =
+            pair.map(|account| RosterEntry { account, epoch: Default::default(), admin: false });
         group.state().may_seal(&author, &roster)
     })
 }

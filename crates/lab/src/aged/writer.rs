@@ -9,10 +9,10 @@ use lanternpost_client::cipher::{self, Channel, Ratchet};
 use lanternpost_crypto::{Hash, KemPublic, Seal, Secret, Signature};
 use lanternpost_identity::{AccountId, DeviceId, EpochId, FactId, epoch_kem};
 use lanternpost_replica::Preloading;
-use lanternpost_store::{Caller, Command, Outcome, Placed, Shard, Standing};
+use lanternpost_store::{Caller, Command, DeviceSet, Outcome, Placed, Shard};
 use lanternpost_wire::{
     Answer, Append, Body, ChatId, ChatState, ENTRY_VERSION, Entry, KeyRecord, Members, MessageId,
-    Origin, Seat, Tip,
+    Origin, RosterEntry, Tip,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -76,18 +76,23 @@ impl Conversation {
         });
         let accounts = pens.each_ref().map(|pen| pen.caller.account);
         let chat = ChatId::direct(&accounts[0], &accounts[1]);
-        let standing = |pen: &Pen| {
+        let device_set = |pen: &Pen| {
             let devices = vec![pen.caller.device];
-            (pen.caller.account, Standing { index: pen.voucher, epoch: pen.epoch, devices })
+            (pen.caller.account, DeviceSet { index: pen.voucher, epoch: pen.epoch, devices })
         };
         let shard = chat.shard(replicas.len() as u16);
-        let standings = pens.iter().map(standing).collect();
+        let device_sets = pens.iter().map(device_set).collect();
         replicas[usize::from(shard)].apply(
-            &Command::SetStandings { runs: Vec::new(), bars: Vec::new(), shard, standings }
-                .encode(),
+            &Command::SetDeviceSets {
+                sender_sessions: Vec::new(),
+                bars: Vec::new(),
+                shard,
+                device_sets,
+            }
+            .encode(),
         );
         let members = Members::founded(Origin::Direct, &accounts[0], &accounts)?.list;
-        let roster = members.iter().map(|member| Seat {
+        let roster = members.iter().map(|member| RosterEntry {
             account: member.account,
             epoch: pens[usize::from(member.account != accounts[0])].epoch,
             admin: member.admin,

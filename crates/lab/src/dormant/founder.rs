@@ -12,7 +12,7 @@ use lanternpost_identity::{
 };
 use lanternpost_wire::{
     Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, GroupFactId, KeyRecord, MessageId, Origin,
-    Request, Run, Seat, SignUp, Tip,
+    Request, RosterEntry, SenderSession, SignUp, Tip,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -20,7 +20,7 @@ use rand_chacha::ChaCha20Rng;
 use super::line::{Caller, Line};
 
 /// A device that the lab only pretends to have is never restarted, so it has one run.
-pub(crate) const RUN: Run = Run { number: 1, tag: [1; 8] };
+pub(crate) const RUN: SenderSession = SenderSession { number: 1, tag: [1; 8] };
 
 /// What is kept of an account after its enrolment.
 pub(crate) struct Founder {
@@ -38,7 +38,7 @@ pub(crate) struct Founder {
 
 /// A seat, and the key of its epoch.
 pub(crate) struct Reader {
-    pub seat: Seat,
+    pub seat: RosterEntry,
     pub key: KemPublic,
 }
 
@@ -46,7 +46,7 @@ pub(crate) struct Reader {
 pub(crate) struct Registered {
     pub chat: ChatId,
     origin: Origin,
-    pub seats: Vec<Seat>,
+    pub seats: Vec<RosterEntry>,
 }
 
 /// What a key record is to say.
@@ -79,7 +79,7 @@ impl Founder {
             ensure!(answer == Answer::Done, "new devices were answered {answer:?}");
         }
         for key in founder.devices.iter().rev() {
-            let request = Request::BeginRun { after: Run::default(), run: RUN };
+            let request = Request::BeginSenderSession { after: SenderSession::default(), run: RUN };
             line.call(Some((founder.account, key)), request).await?;
         }
         Ok(founder)
@@ -130,7 +130,7 @@ impl Founder {
     }
 
     pub fn reader(&self) -> Reader {
-        let seat = Seat { account: self.account, epoch: self.published.id, admin: false };
+        let seat = RosterEntry { account: self.account, epoch: self.published.id, admin: false };
         Reader { seat, key: self.published.key.clone() }
     }
 
@@ -148,7 +148,7 @@ impl Founder {
         };
         let answer = line.call(self.caller(), Request::Register { chat, accounts }).await?;
         let Answer::Published(epochs) = answer else { bail!("members were answered {answer:?}") };
-        let seat = |(account, epoch)| Seat { account, epoch, admin: false };
+        let seat = |(account, epoch)| RosterEntry { account, epoch, admin: false };
         Ok(Registered { chat, origin, seats: epochs.into_iter().map(seat).collect() })
     }
 

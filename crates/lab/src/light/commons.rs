@@ -12,8 +12,8 @@ use lanternpost_crypto::{Hash, KemPublic, Secret};
 use lanternpost_group::Title;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::{
-    ChatId, ENTRY_CONTEXT, Entry, Facts, GroupFactId, KeyRecord, LogHash, Origin, Seat, Stored,
-    account_prefix, to_bytes,
+    ChatId, ENTRY_CONTEXT, Entry, Facts, GroupFactId, KeyRecord, LogHash, Origin, RosterEntry,
+    Stored, account_prefix, to_bytes,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -78,7 +78,7 @@ impl Accounts {
         count > 0 && (self.light.contains_key(&account) || is_among())
     }
 
-    pub(super) fn reader(&self, seat: Seat) -> Option<Reader> {
+    pub(super) fn reader(&self, seat: RosterEntry) -> Option<Reader> {
         match self.light.get(&seat.account) {
             Some(founder) => Some(founder.reader()),
             None => Some(Reader { seat, key: self.epochs.read().get(&seat.epoch)?.1.clone() }),

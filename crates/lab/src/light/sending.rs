@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lanternpost_client::cipher::{Channel, Ratchet};
 use lanternpost_client::{Content, bare};
 use lanternpost_wire::{
-    Answer, Append, Audience, Body, Denial, Entry, Hint, Request, Saved, Seat, Stale, StaleReason,
-    Stored, Target, Tip, account_prefix,
+    Answer, Append, Audience, Body, Denial, Entry, Hint, Request, RosterEntry, Saved, Stale,
+    StaleReason, Stored, Target, Tip, account_prefix,
 };
 
 use super::commons::Generation;
@@ -45,7 +45,7 @@ pub(super) struct Offer {
     /// The store's generation, which the device must have read before it tries again.
     awaited: u64,
     /// The seats of the key record that must come first.
-    seats: Option<Vec<Seat>>,
+    seats: Option<Vec<RosterEntry>>,
     /// The last copy that left.
     copy: Option<(Arc<Entry>, Tip)>,
 }
@@ -123,14 +123,17 @@ impl Visit<'_> {
         let (nth, after) = (self.device.nth, *row(&mut self.device.outbox.tips, number));
         let seats = offer.seats.as_ref().filter(|_| current.number == offer.awaited);
         let (append, tip) = if let Some(seats) = seats {
-            let mut knows = |it: &Seat| self.inbox.knows(&mut self.device, it.account, it.epoch);
+            let mut knows =
+                |it: &RosterEntry| self.inbox.knows(&mut self.device, it.account, it.epoch);
             if seats.iter().filter(|seat| !knows(seat)).count() > 0 {
                 return None;
             }
-            let readers =
-                seats.iter().map(|&seat| ledger.accounts.reader(Seat { admin: false, ..seat }));
-            let stays =
-                |it: &Seat| current.readers.binary_search(&account_prefix(&it.account)).is_ok();
+            let readers = seats
+                .iter()
+                .map(|&seat| ledger.accounts.reader(RosterEntry { admin: false, ..seat }));
+            let stays = |it: &RosterEntry| {
+                current.readers.binary_search(&account_prefix(&it.account)).is_ok()
+            };
             let seating = Seating {
                 origin: current.origin,
                 readers: &readers.collect::<Option<Vec<_>>>()?,

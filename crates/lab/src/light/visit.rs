@@ -7,7 +7,9 @@ use lanternpost_client::Shaping;
 use lanternpost_client::bare::{Connection, Heard};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::limits::PAGE_ENTRIES;
-use lanternpost_wire::{Answer, End, Failure, Filter, Moved, Notice, Read, Request, WantedBacklog};
+use lanternpost_wire::{
+    Answer, ChangesSince, End, Failure, Filter, Notice, Read, Request, WantedBacklog,
+};
 
 use super::commons::Commons;
 use super::device::Device;
@@ -25,7 +27,7 @@ const SIGN_INS_PER_NODE: u32 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Purpose {
     SignIn,
-    Moved,
+    ChangesSince,
     Read(ChatNo),
     Facts(AccountId),
     GroupFacts(ChatNo),
@@ -39,7 +41,7 @@ impl Purpose {
     fn patience(self) -> (u32, Micros) {
         match self {
             Self::Send(_) => (1, 400_000),
-            Self::Moved => (1, 2_000_000),
+            Self::ChangesSince => (1, 2_000_000),
             Self::GroupFacts(_) => (1, 1_000_000),
             _ => (0, 1_000_000),
         }
@@ -92,7 +94,7 @@ impl<'a> Visit<'a> {
     }
 
     pub fn knows_heads(&self) -> bool {
-        !self.doubts_heads && !self.open.contains(&Purpose::Moved)
+        !self.doubts_heads && !self.open.contains(&Purpose::ChangesSince)
     }
 
     pub fn is_current(&self) -> bool {
@@ -176,10 +178,10 @@ impl<'a> Visit<'a> {
     }
 
     fn fetch(&mut self) {
-        if self.doubts_heads && self.may_call(Purpose::Moved) {
+        if self.doubts_heads && self.may_call(Purpose::ChangesSince) {
             self.doubts_heads = false;
             let (cursor, backlog) = (self.device.known.cursor.clone(), Some(self.wanted_backlog()));
-            self.call(Purpose::Moved, Request::Moved { cursor, backlog });
+            self.call(Purpose::ChangesSince, Request::ChangesSince { cursor, backlog });
         }
         for want in std::mem::take(&mut self.inbox.wants) {
             let (purpose, request) = match want {
@@ -239,11 +241,11 @@ impl<'a> Visit<'a> {
         tracing::debug!(self.device.log.device, ?purpose, %failure, "a call is retried");
         let least_us = match (purpose, failure) {
             (Purpose::Send(chat), Failure::Denied(denial)) => self.refuse(chat, &denial),
-            (Purpose::Moved | Purpose::Read(_) | Purpose::GroupFacts(_), _) => 0,
+            (Purpose::ChangesSince | Purpose::Read(_) | Purpose::GroupFacts(_), _) => 0,
             (_, Failure::Unavailable { retry_ms, .. }) => Micros::from(retry_ms) * 1_000,
             _ => 0,
         };
-        self.doubts_heads |= purpose == Purpose::Moved;
+        self.doubts_heads |= purpose == Purpose::ChangesSince;
         self.back_off(purpose, least_us);
         if purpose == Purpose::SignIn && self.retries[&purpose].0.is_multiple_of(SIGN_INS_PER_NODE)
         {
@@ -258,7 +260,7 @@ impl<'a> Visit<'a> {
                 self.is_signed_in = true;
                 true
             }
-            (_, Answer::Moved(moved)) => self.on_moved(moved),
+            (_, Answer::ChangesSince(moved)) => self.on_changes(moved),
             (Purpose::Read(chat), Answer::Page(page)) => {
                 let has_helped = page.until.min(page.head) > page.after;
                 self.inbox.take_page(&mut self.device, chat, page);
@@ -279,7 +281,10 @@ impl<'a> Visit<'a> {
         self.retries.remove(&purpose);
     }
 
-    fn on_moved(&mut self, Moved { heads, cursor, complete, backlog, .. }: Moved) -> bool {
+    fn on_changes(
+        &mut self,
+        ChangesSince { heads, cursor, complete, backlog, .. }: ChangesSince,
+    ) -> bool {
         for head in &heads {
             if let Some(&chat) = self.commons.ledger.chats.get(&head.chat) {
                 self.inbox.raise(chat, head.seq, 0).read_us = -NEVER;

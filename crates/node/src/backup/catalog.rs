@@ -7,7 +7,7 @@ use lanternpost_store::Moment;
 use lanternpost_wire::{LogHash, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Cut, Pin, Point, hash_commands};
+use super::{ConsistentCut, Pin, Point, hash_commands};
 
 /// What a backup's folder holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct Catalog {
     /// The size of all commands ever added to the log.
     pub(super) log_bytes: u64,
     /// What a restore would give.
-    pub cut: Option<Cut>,
+    pub cut: Option<ConsistentCut>,
     /// The highest active version that a node has named. Nothing in the cut is newer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub active_version: Option<Version>,
@@ -127,7 +127,7 @@ impl Catalog {
     }
 
     /// Keeps `cut`, and gives up the copies that are older than its own.
-    pub(super) fn set_cut(&mut self, cut: Cut) {
+    pub(super) fn set_cut(&mut self, cut: ConsistentCut) {
         for (heads, point) in self.heads.iter_mut().zip(&cut.points) {
             heads.retain(|head| head.copy >= point.copy);
         }

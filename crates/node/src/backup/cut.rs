@@ -22,7 +22,7 @@ pub struct Stretch {
 
 /// A state of the whole cluster that can be restored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cut {
+pub struct ConsistentCut {
     /// One for each shard.
     pub points: Vec<Point>,
     /// The shards that had no leader, so that their last entries may be missing.
@@ -55,7 +55,7 @@ impl Point {
     }
 }
 
-impl Cut {
+impl ConsistentCut {
     /// Applies `log` up to this cut, on top of the copies that `restore` has loaded. It finishes with
     /// the operator's `closures`, in the new `era`.
     pub fn replay(

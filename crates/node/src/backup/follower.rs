@@ -12,8 +12,8 @@ use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Ask, Catalog, Commit, Cut, Fetch, Fetched, Fork, Head, LogLimit, Marker, Note, Pin,
-    Point, Reader, Saved, Stretch, Want,
+    Answer, Ask, Catalog, Commit, ConsistentCut, Fetch, Fetched, Fork, Head, LogLimit, Marker,
+    Note, Pin, Point, Reader, Saved, Stretch, Want,
 };
 
 /// The gap between the starts of two rounds.
@@ -583,7 +583,7 @@ impl Follower {
     }
 
     /// The cut of this round, if the backup holds it. `ends` are the leaders' notes.
-    fn cut(&self, shards: &[Replicas], ends: &[Option<u64>], now_ms: u64) -> Option<Cut> {
+    fn cut(&self, shards: &[Replicas], ends: &[Option<u64>], now_ms: u64) -> Option<ConsistentCut> {
         let behind = self.leaderless.clone();
         let may_go_on = self.goal == Goal::Follow
             && behind.len() < ends.len()
@@ -615,7 +615,7 @@ impl Follower {
         let heads = self.catalog.heads.iter().enumerate();
         let newest = heads.map(|(shard, heads)| heads.iter().rev().find_map(|it| point(shard, it)));
         let points = newest.collect::<Option<_>>()?;
-        Some(Cut { points, behind })
+        Some(ConsistentCut { points, behind })
     }
 
     fn by_shard<'a>(

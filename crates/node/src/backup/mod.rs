@@ -18,7 +18,7 @@ use bytes::Bytes;
 pub use catalog::{Catalog, Head, LogLimit};
 pub(crate) use coverage::{Coverage, Wait};
 pub use coverage::{Lag, STOPPED_MS};
-pub use cut::{Cut, Point, Stretch};
+pub use cut::{ConsistentCut, Point, Stretch};
 pub(crate) use follower::ROUND_MS;
 pub use follower::{Action, Follower, Goal, answer_limit_ms};
 use lanternpost_cbor as cbor;
@@ -78,7 +78,7 @@ pub struct Marker {
 
 /// What nodes tell each other of backups. It is acted on ahead of whatever follows it on the link.
 #[derive(Debug, Encode, Decode)]
-pub(crate) enum Word {
+pub(crate) enum BackupMessage {
     #[n(0)]
     Marker(#[n(0)] Marker),
     /// A backup follows this cluster, or once did. Without a cut, it has stopped after so long.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::ShardId;
-use lanternpost_store::{AccountChange, Bar, Placed, SavedEntry, Standing};
+use lanternpost_store::{AccountChange, Bar, DeviceSet, Placed, SavedEntry};
 use lanternpost_wire::{Checkpoint, FromNode, Notice, Role, Stored, cbor, encode};
 
 use crate::{
@@ -25,7 +25,7 @@ const COPIES_PER_S: u32 = 1_000;
 const COPIES_SLACK_MS: u64 = 2_000;
 
 impl User {
-    /// A sign-in's answer may still be on its way: what comes before it is covered by `Moved`.
+    /// A sign-in's answer may still be on its way: what comes before it is covered by `ChangesSince`.
     pub(crate) fn takes_pushes(&self) -> bool {
         self.role == Some(Role::Member)
     }
@@ -62,7 +62,9 @@ impl Gateway {
                 self.lose_track();
                 self.push_entry(cx, at, saved, readers, *answered)
             }
-            Delivery::Standings(all) => all.iter().for_each(|(id, it)| self.heed_standing(id, it)),
+            Delivery::DeviceSets(all) => {
+                all.iter().for_each(|(id, it)| self.heed_device_set(id, it))
+            }
             Delivery::Closed(account) => self.shut_out(cx, account),
             Delivery::Several(all) => all.iter().for_each(|it| self.deliver(cx, at, it)),
             Delivery::Account(change) => self.push_account(cx, change),
@@ -71,7 +73,7 @@ impl Gateway {
                 let told = self.sessions.of(account).filter(|(_, user)| user.expects_pushes);
                 self.resyncs.extend(told.map(|(conn, _)| conn));
                 // Reconciling may have opened a removal again.
-                if self.common.follower().has_leapt() {
+                if self.common.follower().has_jumped() {
                     let conns = Vec::from_iter(self.sessions.of(account).map(|(conn, _)| conn));
                     conns.into_iter().for_each(|conn| self.check_role(cx, conn));
                 }
@@ -120,10 +122,10 @@ impl Gateway {
     }
 
     /// A conversation's shard may know of a removal that this node has not heard of from the account's.
-    fn heed_standing(&mut self, account: &AccountId, standing: &Standing) {
+    fn heed_device_set(&mut self, account: &AccountId, device_set: &DeviceSet) {
         let is_out = |(_, user): &(_, &User)| {
             !matches!(user.role, Some(Role::Out | Role::Recovery))
-                && standing.bars(&user.asker().device, user.voucher)
+                && device_set.bars(&user.asker().device, user.voucher)
         };
         let conns: Vec<_> = self.sessions.of(account).filter(is_out).map(|it| it.0).collect();
         conns.into_iter().for_each(|conn| self.doubt(conn));

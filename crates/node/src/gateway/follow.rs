@@ -24,8 +24,8 @@ struct Following {
     id: FollowId,
     /// Every change up to here has been passed on.
     cursor: Option<u64>,
-    /// How far the shard had leapt by then.
-    leap: u64,
+    /// How far the shard had jumped by then.
+    index_jump: u64,
     summary: Summary,
     /// Sweeps since the source was chosen, or last brought something new.
     quiet_sweeps: u32,
@@ -67,7 +67,7 @@ impl Follower {
         Self { shards: Vec::new(), summary_bytes }
     }
 
-    /// The shard's summary, if it comes from the leader that a round has confirmed, and is no older.
+    /// The shard's summary, if it comes from the leader that a ReadIndex batch has confirmed, and is no older.
     pub fn summary(&self, shard: ShardId, confirmed: Confirmed) -> Option<&Summary> {
         let Following { source, summary, .. } = self.shards.get(usize::from(shard))?;
         let is_current = summary.index() >= Some(confirmed.index);
@@ -75,8 +75,8 @@ impl Follower {
     }
 
     /// Whether the cluster has been through a `trust-disk`.
-    pub fn has_leapt(&self) -> bool {
-        self.shards.iter().any(|following| following.leap > 0)
+    pub fn has_jumped(&self) -> bool {
+        self.shards.iter().any(|following| following.index_jump > 0)
     }
 
     pub fn sweep(&mut self, cluster: ClusterView, links: &mut Links) {
@@ -115,7 +115,10 @@ impl Follower {
         (following.passed_over, following.quiet_sweeps) = (None, 0);
         following.id = following.id.wrapping_add(1);
         let (id, since, heard) = (following.id, following.cursor, following.summary.interrupt());
-        links.send(best, PeerMessage::Follow { shard, id, since, leap: following.leap, heard });
+        links.send(
+            best,
+            PeerMessage::Follow { shard, id, since, index_jump: following.index_jump, heard },
+        );
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
@@ -135,8 +138,8 @@ impl Follower {
             News::Change { index, delivery } => (index, Heard::Delivery(index, delivery)),
             News::Progress(index) => (index, Heard::Nothing),
             // The shard may have lost the end of its log, so the cursor can go back.
-            News::Gap { index, leap } => {
-                (following.cursor, following.leap) = (None, leap);
+            News::Gap { index, index_jump } => {
+                (following.cursor, following.index_jump) = (None, index_jump);
                 (index, Heard::Gap)
             }
             News::Summary(update) => {

@@ -114,7 +114,7 @@ impl Gate {
         match request {
             Request::SignIn(proof) if !proof.is_signed(&self.binding) => Err(Denial::BadSignature),
             Request::SignUp(sign_up) => well_signed(&sign_up.fact),
-            Request::GiveUpLink(word) if !word.is_signed() => Err(Denial::BadSignature),
+            Request::GiveUpLink(withdrawal) if !withdrawal.is_signed() => Err(Denial::BadSignature),
             Request::Cast(cast) if let Act::Ask(devices) = &cast.act => {
                 Denial::check_limit("the number of devices", devices.len(), MAX_MEMBERS)
             }
@@ -144,7 +144,7 @@ impl Gate {
             Request::Secrets(epochs) | Request::SecretsFor { epochs, .. } => {
                 Denial::check_limit("the number of epochs", epochs.len(), MAX_SECRETS_ASKED)
             }
-            Request::Moved { backlog: Some(backlog), .. } => Denial::check_limit(
+            Request::ChangesSince { backlog: Some(backlog), .. } => Denial::check_limit(
                 "the number of places",
                 backlog.places.len(),
                 MAX_BACKLOG_PLACES,
@@ -166,7 +166,7 @@ impl Gate {
                 Err(Denial::GroupFull)
             }
             Request::ReturnFacts { facts, cuts, .. } => {
-                Denial::check_limit("the number of cuts", cuts.len(), MAX_RETURNED_CUTS)?;
+                Denial::check_limit("the number of cuts", cuts.len(), MAX_RETURNED_CHAIN_ENDS)?;
                 let credentials = facts.iter().flat_map(|it| &it.credentials);
                 let bytes = credentials.clone().map(|it| it.bytes().len()).sum();
                 Denial::check_limit(
@@ -256,7 +256,7 @@ impl Parsed {
             self.call.request = Err(Denial::BadSignature);
         }
         if let Ok(Request::ReturnFacts { cuts, .. }) = &self.call.request
-            && !cuts.iter().all(is_signed_cut)
+            && !cuts.iter().all(is_signed_chain_end)
         {
             self.call.request = Err(Denial::BadSignature);
         }
@@ -278,8 +278,8 @@ fn well_signed(fact: &Fact) -> Result<(), Denial> {
 }
 
 /// One with fields that this version lacks could be of any size.
-fn is_signed_cut(cut: &lanternpost_wire::Entry) -> bool {
-    matches!(cut.body, Body::Cut { .. })
+fn is_signed_chain_end(cut: &lanternpost_wire::Entry) -> bool {
+    matches!(cut.body, Body::ChainEnd { .. })
         && cut.original.is_none()
         && cut.device.key().verify(ENTRY_CONTEXT, &cut.hash().0, &cut.signature)
 }
@@ -353,7 +353,7 @@ fn append_within_limits(Append { entry, seals, hints, .. }: &Append) -> Result<(
         Body::Leave
         | Body::LeaveAt { .. }
         | Body::GivenBack { .. }
-        | Body::Cut { .. }
+        | Body::ChainEnd { .. }
         | Body::Group { .. }
         | Body::KeyRequest { .. }
         | Body::GroupKeyRequest { .. } => 0,

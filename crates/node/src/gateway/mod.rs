@@ -8,6 +8,7 @@
 mod addresses;
 mod admission;
 mod allowance;
+mod avoid;
 mod calls;
 mod deliver;
 mod fitness;
@@ -17,12 +18,11 @@ mod homes;
 mod operate;
 mod plan;
 mod rate;
+mod read_index_batches;
 mod receipt;
 mod relay;
-mod rounds;
 mod router;
 mod sessions;
-mod shun;
 mod summary;
 mod told;
 mod wakeups;
@@ -38,26 +38,26 @@ pub(crate) use self::{
     admission::Load,
     calls::WAITING_BYTES,
     follow::Heard,
+    read_index_batches::Leaders,
     relay::{Common, Relay},
-    rounds::Leaders,
     router::asking_core,
     sessions::Session,
 };
 pub use self::{
-    admission::{Door, Visit},
+    admission::{LoadShedder, Visit},
     gate::{Checked, Gate, Parsed},
     operate::Inquiry,
 };
 use self::{
+    avoid::Avoid,
     calls::{
-        AfterRound, AwaitingBackup, Journals, Lanes, Meter, Owner, Returns, Running, Waiter,
-        Withheld,
+        AfterReadIndexBatch, AwaitingBackup, Journals, Lanes, Meter, Owner, Returns, Running,
+        Waiter, Withheld,
     },
     homes::Homes,
-    rounds::Waiters,
+    read_index_batches::Waiters,
     router::Router,
     sessions::Sessions,
-    shun::Shun,
     told::Told,
 };
 use crate::{
@@ -86,9 +86,9 @@ pub(crate) struct Gateway {
     addresses: Addresses,
     router: Router<Waiter>,
     common: Arc<Common>,
-    rounds: Waiters<AfterRound>,
+    read_index_batches: Waiters<AfterReadIndexBatch>,
     sessions: Sessions,
-    shun: Shun,
+    avoid: Avoid,
     homes: Homes,
     meter: Meter,
     lanes: Lanes,
@@ -127,9 +127,9 @@ impl Gateway {
             addresses: Addresses::of(cluster.map()),
             router: Router::new(config.limits.open_calls, place),
             common,
-            rounds: Waiters::new(),
+            read_index_batches: Waiters::new(),
             sessions: Sessions::default(),
-            shun: Shun::new(),
+            avoid: Avoid::new(),
             homes: Homes::new(place),
             meter: Meter::default(),
             lanes: Lanes::default(),
@@ -160,9 +160,9 @@ impl Gateway {
 
     /// Takes on a session that has no user and no open call.
     pub fn adopt(&mut self, cx: &mut Context, conn: ConnId, session: Session) {
-        // Each core numbers its lists of nodes to shun by itself.
-        let shun_version = if session.shun_version == 0 { 0 } else { u64::MAX };
-        let session = Session { last_call_ms: cx.now_ms, shun_version, ..session };
+        // Each core numbers its lists of nodes to avoid by itself.
+        let avoid_version = if session.avoid_version == 0 { 0 } else { u64::MAX };
+        let session = Session { last_call_ms: cx.now_ms, avoid_version, ..session };
         self.sessions.by_conn.insert(conn, session);
         if self.stopping {
             self.notify(cx, conn, Notice::GoAway);
@@ -247,13 +247,13 @@ impl Gateway {
         }
     }
 
-    /// How many calls have begun to wait for a round, if any have.
-    pub fn ask_for_round(&mut self) -> Option<usize> {
-        self.rounds.ask()
+    /// How many calls have begun to wait for a ReadIndex batch, if any have.
+    pub fn ask_for_read_index_batch(&mut self) -> Option<usize> {
+        self.read_index_batches.ask()
     }
 
-    pub fn set_rounds_busy(&mut self, is_busy: bool) {
-        self.rounds.is_busy = is_busy;
+    pub fn set_read_index_batches_busy(&mut self, is_busy: bool) {
+        self.read_index_batches.is_busy = is_busy;
     }
 
     pub fn set_others_load(&mut self, load: Load) {
@@ -287,7 +287,8 @@ impl Gateway {
         let scheduler = &self.router.scheduler;
         Stats {
             connections: self.sessions.by_conn.len() as u64,
-            open_calls: (scheduler.open() + scheduler.waiting() + self.rounds.waiting()) as u64,
+            open_calls: (scheduler.open() + scheduler.waiting() + self.read_index_batches.waiting())
+                as u64,
             in_line: self.returns.turns.waiting() as u64,
             ..self.stats
         }
@@ -308,7 +309,7 @@ impl Gateway {
         self.tell_addresses(cx);
         self.announce_version(cx);
         self.close_idle_guests(cx);
-        self.sweep_shunned(cx);
+        self.sweep_avoided(cx);
         self.sweep_homes(cx);
         self.tell_new_watchers(cx);
     }

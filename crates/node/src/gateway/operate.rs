@@ -121,7 +121,7 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
             return Ok(Plan::AwaitBackup(shards, Box::new(|it| finally(then(it), reply))));
         }
         Ok(
-            Plan::AwaitRound(_)
+            Plan::AwaitReadIndexBatch(_)
             | Plan::Consult(_)
             | Plan::Charge(..)
             | Plan::Frame(_)

@@ -1,12 +1,14 @@
-//! What a node does once for the gateways of all its cores: presence, following, rounds, and judging
-//! which nodes devices should shun. So peers see one gateway, however many cores there are.
+//! What a node does once for the gateways of all its cores: presence, following, ReadIndex batches, and judging
+//! which nodes devices should avoid. So peers see one gateway, however many cores there are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use lanternpost_wire::NodeId;
 
-use super::{allowance::Allowances, fitness::Fitness, follow::Follower, rounds::Rounds};
+use super::{
+    allowance::Allowances, fitness::Fitness, follow::Follower, read_index_batches::ReadIndexBatches,
+};
 use crate::{Limits, links::Links, message::PeerMessage, view::ClusterView};
 
 /// What the gateways of one node share.
@@ -30,7 +32,7 @@ impl Common {
 pub(crate) struct Relay {
     pub common: Arc<Common>,
     /// Each waiter is a core.
-    pub rounds: Rounds<usize>,
+    pub read_index_batches: ReadIndexBatches<usize>,
     pub fitness: Fitness,
     /// How many accounts with each prefix have an active session.
     present: BTreeMap<[u8; 8], u32>,
@@ -41,7 +43,7 @@ impl Relay {
         let follower = Follower::new(limits.summary_bytes).into();
         Self {
             common: Arc::new(Common { follower, allowances: Mutex::default() }),
-            rounds: Rounds::new(limits.round_questions_per_s),
+            read_index_batches: ReadIndexBatches::new(limits.round_questions_per_s),
             fitness: Fitness::default(),
             present: BTreeMap::new(),
         }
@@ -77,7 +79,7 @@ impl Relay {
 
     pub fn link_down(&mut self, peer: NodeId) {
         self.follower().link_down(peer);
-        self.rounds.link_down(peer);
+        self.read_index_batches.link_down(peer);
     }
 
     pub fn sweep(&mut self, now_ms: u64, cluster: ClusterView, links: &mut Links) {
@@ -86,7 +88,7 @@ impl Relay {
         self.fitness.is_due = true;
     }
 
-    /// The nodes to shun, if those are due to be reviewed and this node can tell.
+    /// The nodes to avoid, if those are due to be reviewed and this node can tell.
     pub fn review(
         &mut self,
         me: NodeId,

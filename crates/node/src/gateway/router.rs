@@ -34,7 +34,7 @@ const RETRY_MS: u64 = 10;
 pub(crate) enum Freshness {
     /// It reflects all that was saved before the question.
     Current,
-    /// Current, given that a round since the question found the shard at this index.
+    /// Current, given that a ReadIndex batch since the question found the shard at this index.
     AtLeast(u64, Haste),
     /// Current if a majority is in reach, else whatever a replica holds.
     BestEffort,
@@ -341,7 +341,7 @@ impl Task {
     fn class(&self) -> Class {
         match &self.work {
             Work::Query(Query::SignIn { .. }, _) => Class::SignIn,
-            Work::Query(Query::Moved { .. } | Query::Shards { .. }, _) => Class::Return,
+            Work::Query(Query::ChangesSince { .. } | Query::Shards { .. }, _) => Class::Return,
             _ if self.is_command() => Class::Write,
             _ => Class::Live,
         }

@@ -28,8 +28,8 @@ pub(crate) struct Session {
     pub last_call_ms: u64,
     /// The node that this standby connection watches.
     pub watches: Option<NodeId>,
-    /// Which list of nodes to shun it was last sent, or 0.
-    pub shun_version: u64,
+    /// Which list of nodes to avoid it was last sent, or 0.
+    pub avoid_version: u64,
 }
 
 /// The key that a connection has proved.

@@ -9,7 +9,7 @@ use lanternpost_store::{Caller, Placed};
 use lanternpost_wire::NodeId;
 
 use super::{Context, Gateway};
-use crate::{ConnId, message::PeerMessage, wakeup::Word};
+use crate::{ConnId, message::PeerMessage, wakeup::WakeupMessage};
 
 /// The nodes that have asked, and for which shards.
 #[derive(Default)]
@@ -24,7 +24,7 @@ impl Watchers {
         self.all.retain(|it| it.1 != peer);
     }
 
-    fn tell(&self, cx: &mut Context, who: Caller, word: impl Fn(ShardId) -> Word) {
+    fn tell(&self, cx: &mut Context, who: Caller, word: impl Fn(ShardId) -> WakeupMessage) {
         let Ok(shard) = cx.cluster.shards().map(|all| who.account.shard(all)) else { return };
         for (_, node) in self.all.range((shard, 0)..=(shard, NodeId::MAX)) {
             cx.links.send(*node, PeerMessage::Wakeup(word(shard)));
@@ -49,9 +49,9 @@ impl Gateway {
         let (who, key) = (Caller { account: user.account, device: DeviceId(user.key.0) }, user.key);
         let silent_ms = cx.now_ms.saturating_sub(session.last_call_ms);
         if is_on {
-            self.watchers.tell(cx, who, |shard| Word::Connected(shard, vec![who.device]));
+            self.watchers.tell(cx, who, |shard| WakeupMessage::Connected(shard, vec![who.device]));
         } else if !self.sessions.of(&who.account).any(|(_, it)| it.key == key && it.is_foreground) {
-            self.watchers.tell(cx, who, |_| Word::Left(who, silent_ms));
+            self.watchers.tell(cx, who, |_| WakeupMessage::Left(who, silent_ms));
         }
     }
 
@@ -69,8 +69,10 @@ impl Gateway {
         }
         devices.values_mut().for_each(|list| list.sort_unstable());
         for (shard, node) in new {
-            cx.links
-                .send(node, PeerMessage::Wakeup(Word::Connected(shard, devices[&shard].clone())));
+            cx.links.send(
+                node,
+                PeerMessage::Wakeup(WakeupMessage::Connected(shard, devices[&shard].clone())),
+            );
         }
     }
 }

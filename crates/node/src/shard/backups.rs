@@ -7,8 +7,8 @@ use lanternpost_wire::{NodeId, Version};
 
 use super::Context;
 use crate::backup::{
-    Answer, Answering, Ask, Cluster, Commit, Coverage, Fetch, Fetched, Goal, Lag, Marker, Note,
-    Pin, Point, Reader, STOPPED_MS, Want, Word, hash_commands,
+    Answer, Answering, Ask, BackupMessage, Cluster, Commit, Coverage, Fetch, Fetched, Goal, Lag,
+    Marker, Note, Pin, Point, Reader, STOPPED_MS, Want, hash_commands,
 };
 use crate::{Host, message::PeerMessage};
 
@@ -129,7 +129,7 @@ impl Source {
         if marker.follows {
             self.coverage.hear(id, None, cx.now_ms, STOPPED_MS);
         }
-        self.hear(cx, Word::Marker(marker));
+        self.hear(cx, BackupMessage::Marker(marker));
         let run = self.runs.get_mut(&id).expect("it has just been heard of");
         run.is_reported = true;
         let cluster = cx.host.map().map(|map| {
@@ -169,11 +169,13 @@ impl Source {
         Answering { answer: Answer::Fetched(fetched), reads: wants.into_iter().map(read).collect() }
     }
 
-    pub fn hear(&mut self, cx: &mut Context, word: Word) {
+    pub fn hear(&mut self, cx: &mut Context, word: BackupMessage) {
         let now_ms = cx.now_ms;
         let follows = match &word {
-            Word::Marker(marker) | Word::Repeat { marker, .. } => marker.follows(cx.host),
-            Word::Followed { .. } => true,
+            BackupMessage::Marker(marker) | BackupMessage::Repeat { marker, .. } => {
+                marker.follows(cx.host)
+            }
+            BackupMessage::Followed { .. } => true,
         };
         let is_news = follows && !self.coverage.is_followed;
         if is_news {
@@ -183,13 +185,13 @@ impl Source {
             self.coverage.expect_from(now_ms);
         }
         match &word {
-            Word::Followed { stops_in_ms } => {
+            BackupMessage::Followed { stops_in_ms } => {
                 self.coverage.expect_by(now_ms + stops_in_ms);
                 if !is_news {
                     return;
                 }
             }
-            Word::Marker(marker) | Word::Repeat { marker, .. } => {
+            BackupMessage::Marker(marker) | BackupMessage::Repeat { marker, .. } => {
                 let before = self.runs.get_mut(&marker.run);
                 if before.as_ref().is_some_and(|run| run.marker.round >= marker.round) {
                     return;
@@ -202,10 +204,10 @@ impl Source {
                     cx.host.hear_of_fork(fork.shard, fork.leader, fork.term);
                 }
                 match word {
-                    Word::Repeat { lasts_ms: lasts_ms @ 1.., folder, .. } => {
+                    BackupMessage::Repeat { lasts_ms: lasts_ms @ 1.., folder, .. } => {
                         self.coverage.hear(marker.run, folder, now_ms, lasts_ms);
                     }
-                    Word::Marker(_) if follows => {
+                    BackupMessage::Marker(_) if follows => {
                         self.coverage.hear(marker.run, None, now_ms, STOPPED_MS)
                     }
                     _ => {}
@@ -242,11 +244,11 @@ impl Source {
     pub fn link_up(&mut self, cx: &mut Context, peer: NodeId) {
         let markers = self.runs.values().map(|Run { marker, .. }| {
             let (lasts_ms, folder) = self.coverage.known(marker.run, cx.now_ms);
-            Word::Repeat { marker: marker.clone(), lasts_ms, folder }
+            BackupMessage::Repeat { marker: marker.clone(), lasts_ms, folder }
         });
         let stops_in_ms = self.coverage.stops_at_ms().saturating_sub(cx.now_ms);
-        for word in
-            markers.chain(self.coverage.is_followed.then_some(Word::Followed { stops_in_ms }))
+        for word in markers
+            .chain(self.coverage.is_followed.then_some(BackupMessage::Followed { stops_in_ms }))
         {
             cx.links.send(peer, PeerMessage::Backup(word));
         }

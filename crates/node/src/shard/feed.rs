@@ -51,8 +51,8 @@ struct ShardFeed {
 pub(super) struct Feed {
     common: Arc<Common>,
     shards: BTreeMap<ShardId, ShardFeed>,
-    /// How far each local replica was last seen to have leapt.
-    leaps: BTreeMap<ShardId, u64>,
+    /// How far each local replica was last seen to have jumped.
+    index_jumps: BTreeMap<ShardId, u64>,
     ring_bytes: usize,
     /// How many of them are in the common count.
     counted_bytes: usize,
@@ -69,13 +69,13 @@ impl Feed {
         }
     }
 
-    fn leap(&self, shard: ShardId) -> u64 {
-        self.leaps.get(&shard).copied().unwrap_or(0)
+    fn index_jump(&self, shard: ShardId) -> u64 {
+        self.index_jumps.get(&shard).copied().unwrap_or(0)
     }
 
-    /// After a leap, no follower's cursor can be trusted.
-    pub fn note_leap(&mut self, shard: ShardId, leap: u64, links: &mut Links) {
-        if self.leaps.insert(shard, leap).unwrap_or(0) != leap {
+    /// After a jump, no follower's cursor can be trusted.
+    pub fn note_index_jump(&mut self, shard: ShardId, index_jump: u64, links: &mut Links) {
+        if self.index_jumps.insert(shard, index_jump).unwrap_or(0) != index_jump {
             self.reset(shard, links);
         }
     }
@@ -84,11 +84,11 @@ impl Feed {
     pub fn knows(
         &self,
         shard: ShardId,
-        (leap, index): (u64, u64),
+        (index_jump, index): (u64, u64),
         host: &Host,
         me: NodeId,
     ) -> bool {
-        leap == self.leap(shard)
+        index_jump == self.index_jump(shard)
             && (host.leader(shard) != Some(me) || Some(index) <= host.applied(shard))
     }
 
@@ -100,7 +100,7 @@ impl Feed {
         host: &Host,
         links: &mut Links,
     ) {
-        let leap = self.leap(shard);
+        let index_jump = self.index_jump(shard);
         let mut say = |news| links.send(node, PeerMessage::Feed { shard, id, news });
         let Some(applied) = host.applied(shard) else { return say(News::Ended) };
         let feed = self.shards.entry(shard).or_insert_with(|| ShardFeed::after(applied));
@@ -119,7 +119,7 @@ impl Feed {
                 }
                 say(News::Progress(feed.index));
             }
-            None => say(News::Gap { index: feed.index, leap }),
+            None => say(News::Gap { index: feed.index, index_jump }),
         }
         let summary = Told::Elsewhere(heard);
         feed.subscribers.insert(node, Subscriber { id, told_index: feed.index, summary });
@@ -166,7 +166,7 @@ impl Feed {
         }
     }
 
-    /// Brings `node`'s summaries up to date, ahead of the answer to its round.
+    /// Brings `node`'s summaries up to date, ahead of the answer to its ReadIndex batch.
     pub fn summarise_for(&mut self, node: NodeId, host: &mut Host, links: &mut Links) {
         for (&shard, feed) in &mut self.shards {
             feed.summarise(shard, node..=node, false, host, links);
@@ -255,7 +255,7 @@ fn readers_at(presence: &Online, node: NodeId, change: &Change) -> Option<Vec<Ac
         | Change::Restricted(account, _) => std::slice::from_ref(account),
         Change::Subscribers(_) => return None,
         // Every node is told, since word of a sign-in there may still be on its way.
-        Change::Standings(_) => return Some(Vec::new()),
+        Change::DeviceSets(_) => return Some(Vec::new()),
         Change::Several(all) => {
             let readers = all.iter().filter_map(|it| readers_at(presence, node, it)).flatten();
             return Some(Vec::from_iter(BTreeSet::from_iter(readers))).filter(|it| !it.is_empty());
@@ -284,7 +284,7 @@ fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery
         Change::Account(change) => Delivery::Account(change.clone()),
         Change::Registered(account) => Delivery::Registered(*account),
         Change::Restricted(account, quota) => Delivery::Restricted(*account, quota.clone()),
-        Change::Standings(all) => Delivery::Standings(all.clone()),
+        Change::DeviceSets(all) => Delivery::DeviceSets(all.clone()),
         Change::Subscribers(_) => Delivery::Several(Vec::new()),
         Change::Closed(account) => Delivery::Closed(*account),
         Change::Several(all) => {
@@ -304,7 +304,7 @@ fn deliver(change: &Change, readers: Vec<AccountId>, answered: bool) -> Delivery
 fn weight(change: &Change) -> usize {
     let saved = match change {
         Change::Entry { saved, .. } => saved,
-        Change::Standings(all) => return 300 * all.len(),
+        Change::DeviceSets(all) => return 300 * all.len(),
         Change::Several(all) => return 200 + all.iter().map(weight).sum::<usize>(),
         _ => return 200,
     };

@@ -1,10 +1,10 @@
 //! A node as the holder of shards' replicas.
 //!
 //! It does the work that gateways bring (`serve`, `lulls`), feeds them its changes (`feed`, `periods`), sees
-//! that accounts' standings reach their conversations (`outbox`), mends what a trusted disk has lost
+//! that accounts' device sets reach their conversations (`outbox`), mends what a trusted disk has lost
 //! (`reconcile`), and hands its logs to backups (`backups`). It knows nothing of sessions.
 //!
-//! The shards are divided into shares, which can run on other threads (`set`, `share`, `rounds`).
+//! The shards are divided into shares, which can run on other threads (`set`, `share`, `read_index_batches`).
 
 mod backups;
 mod feed;
@@ -13,8 +13,8 @@ mod lulls;
 mod outbox;
 mod periods;
 mod presence;
+mod read_index_batches;
 mod reconcile;
-mod rounds;
 mod serve;
 mod set;
 mod share;
@@ -80,8 +80,8 @@ pub(crate) struct Shards {
     outbox: Outbox,
     pub wakeups: wakeups::Wakeups,
     reconciling: Reconciling,
-    /// Each gateway's latest round that waits for this share's part.
-    rounds: BTreeMap<NodeId, u64>,
+    /// Each gateway's latest ReadIndex batch that waits for this share's part.
+    read_index_batches: BTreeMap<NodeId, u64>,
     files: files::FileNews,
     errands: Vec<Errand>,
 }
@@ -96,14 +96,14 @@ impl Shards {
             outbox: Outbox::default(),
             wakeups: Default::default(),
             reconciling: Reconciling::default(),
-            rounds: BTreeMap::new(),
+            read_index_batches: BTreeMap::new(),
             files: Default::default(),
             errands: Vec::new(),
         }
     }
 
     fn ask(&mut self, cx: &mut Context, (from, ticket): (NodeId, u64), shard: ShardId, work: Work) {
-        self.reconciling.leap_first(cx, shard);
+        self.reconciling.jump_first(cx, shard);
         let asker = cx.links.asker(from, ticket, &work);
         if matches!(work, Work::Dated(_, at) if cx.running.has_outlived(at, cx.host.map())) {
             return cx.links.answer(asker, Ended::Refused(Refusal::Busy));
@@ -111,7 +111,7 @@ impl Shards {
         self.server.ask(asker, shard, work, cx);
     }
 
-    /// `since` is the follower's cursor, with how far the shard had leapt by then.
+    /// `since` is the follower's cursor, with how far the shard had jumped by then.
     pub fn follow(
         &mut self,
         cx: &mut Context,
@@ -193,12 +193,12 @@ impl Shards {
         (0..cx.shards()).filter(move |shard| share_of(*shard, count) == index)
     }
 
-    /// Whether a shard that this node leads has yet to leap into the present era.
-    pub fn must_leap(&mut self, cx: &mut Context) -> bool {
-        self.own(cx).any(|shard| self.reconciling.must_leap(cx, shard))
+    /// Whether a shard that this node leads has yet to jump into the present era.
+    pub fn must_jump(&mut self, cx: &mut Context) -> bool {
+        self.own(cx).any(|shard| self.reconciling.must_jump(cx, shard))
     }
 
-    /// What reviews have found, the standings that are due to be carried, and the errands for wake-ups.
+    /// What reviews have found, the device sets that are due to be carried, and the errands for wake-ups.
     fn take_errands(&mut self, cx: &mut Context) -> Vec<Errand> {
         let mut errands = std::mem::take(&mut self.errands);
         errands.extend(self.outbox.take(cx.links.me, cx.host));
@@ -230,16 +230,16 @@ impl Shards {
         }
     }
 
-    /// Looks at how far one shard has come since its last leap, and says what is due.
+    /// Looks at how far one shard has come since its last jump, and says what is due.
     fn review(&mut self, cx: &mut Context, shard: ShardId, date_ms: Option<u64>) -> Vec<Errand> {
-        self.reconciling.leap_first(cx, shard);
-        let state = cx.host.read(shard, |machine, _| (machine.leap(), machine.watch()));
-        let Some((leap, watch)) = state else { return Vec::new() };
+        self.reconciling.jump_first(cx, shard);
+        let state = cx.host.read(shard, |machine, _| (machine.index_jump(), machine.watch()));
+        let Some((index_jump, watch)) = state else { return Vec::new() };
         // Reconciling can leave a debt without any change to tell of it.
-        if leap.by > 0 {
+        if index_jump.by > 0 {
             self.outbox.may_owe(shard);
         }
-        self.feed.note_leap(shard, leap.by, cx.links);
+        self.feed.note_index_jump(shard, index_jump.by, cx.links);
         let expire = self.files.review(cx, shard, date_ms);
         if !cx.leads(shard) {
             return Vec::new();
@@ -248,9 +248,9 @@ impl Shards {
             self.wakeups.lead(cx, shard);
         }
         let shards = cx.shards();
-        let mend = match leap.is_unreconciled {
-            true => Some(Errand::Check { shard, shards, leap }),
-            false => leap.is_in_doubt.then_some(Errand::Assure { shard, shards, leap }),
+        let mend = match index_jump.is_unreconciled {
+            true => Some(Errand::Check { shard, shards, index_jump }),
+            false => index_jump.is_in_doubt.then_some(Errand::Assure { shard, shards, index_jump }),
         };
         let times = cx.running.times(cx.host.map()).ok().filter(|it| watch.is_due(*it));
         let tick = times.map(|times| Errand::Tick { shard, times });

@@ -11,7 +11,7 @@ use crate::{
     errand::{Debt, Errand},
 };
 
-/// How many standings are taken from a shard at once.
+/// How many device sets are taken from a shard at once.
 const BATCH: usize = 4096;
 
 #[derive(Debug, Default)]

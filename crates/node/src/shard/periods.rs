@@ -50,7 +50,7 @@ impl Periods {
             | Change::Account(_)
             | Change::Subscribers(_)
             | Change::Restricted(..)
-            | Change::Standings(_) => return,
+            | Change::DeviceSets(_) => return,
         };
         self.open.extend(accounts.iter().map(Tag::of).filter(|tag| self.is_in_open.insert(*tag)));
     }

@@ -1,11 +1,11 @@
-//! What follows an operator's word that the disks will do. Every shard leaps into the new era. Its
-//! leader then has the standings that it holds, and its accounts' claims, checked, and waits for the
-//! other shards to do the same. See [`Leap`]. A leader also tells its shard the time, if that asks.
+//! What follows an operator's word that the disks will do. Every shard jumps into the new era. Its
+//! leader then has the device sets that it holds, and its accounts' claims, checked, and waits for the
+//! other shards to do the same. See [`IndexJump`]. A leader also tells its shard the time, if that asks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Command, Leap};
+use lanternpost_store::{Command, IndexJump};
 
 use super::Context;
 use crate::errand::{Errand, ErrandId};
@@ -15,10 +15,10 @@ const PAUSE_MS: u64 = 500;
 
 #[derive(Debug, Default)]
 pub(super) struct Reconciling {
-    /// The shards that this node may have yet to make leap, if it leads them.
-    to_leap: BTreeSet<ShardId>,
-    /// As in [`Command::Leap`], for the latest era that the node has acted on.
-    word: u64,
+    /// The shards that this node may have yet to make jump, if it leads them.
+    to_jump: BTreeSet<ShardId>,
+    /// As in [`Command::IndexJump`], for the latest era that the node has acted on.
+    recovery_id: u64,
     /// When the next attempt may begin, which is never while one is under way.
     due_ms: BTreeMap<ErrandId, u64>,
 }
@@ -26,35 +26,36 @@ pub(super) struct Reconciling {
 impl Reconciling {
     /// Acts on an era that an operator has begun, at this node or another. Returns its word, once.
     pub fn follow_era(&mut self, cx: &Context) -> Option<u64> {
-        let (era, word) = (cx.host.era(), Leap::word_of(cx.host.era()));
-        if self.word == word || cx.host.map().is_none_or(|map| map.era == era) {
+        let (era, recovery_id) = (cx.host.era(), IndexJump::recovery_id_of(cx.host.era()));
+        if self.recovery_id == recovery_id || cx.host.map().is_none_or(|map| map.era == era) {
             return None;
         }
-        self.word = word;
-        self.to_leap.extend(0..cx.shards());
-        Some(word)
+        self.recovery_id = recovery_id;
+        self.to_jump.extend(0..cx.shards());
+        Some(recovery_id)
     }
 
     /// This node has just come to lead `shard`.
     pub fn check_era_of(&mut self, cx: &mut Context, shard: ShardId) {
-        self.to_leap.insert(shard);
-        self.leap_first(cx, shard);
+        self.to_jump.insert(shard);
+        self.jump_first(cx, shard);
     }
 
-    /// A shard that this node leads leaps before it takes any other command.
-    pub fn leap_first(&mut self, cx: &mut Context, shard: ShardId) {
-        if self.to_leap.remove(&shard) && self.must_leap(cx, shard) {
-            let leap = Command::Leap { shard, word: self.word };
+    /// A shard that this node leads jumps before it takes any other command.
+    pub fn jump_first(&mut self, cx: &mut Context, shard: ShardId) {
+        if self.to_jump.remove(&shard) && self.must_jump(cx, shard) {
+            let index_jump = Command::IndexJump { shard, recovery_id: self.recovery_id };
             // It can be lost only with the leadership, and the next leader looks again.
-            if cx.host.propose(shard, leap.encode()).is_err() {
-                self.to_leap.insert(shard);
+            if cx.host.propose(shard, index_jump.encode()).is_err() {
+                self.to_jump.insert(shard);
             }
         }
     }
 
-    pub fn must_leap(&self, cx: &mut Context, shard: ShardId) -> bool {
+    pub fn must_jump(&self, cx: &mut Context, shard: ShardId) -> bool {
         cx.leads(shard)
-            && cx.host.read(shard, |machine, _| machine.leap().word).unwrap_or(0) < self.word
+            && cx.host.read(shard, |machine, _| machine.index_jump().recovery_id).unwrap_or(0)
+                < self.recovery_id
     }
 
     /// Whether the errand may begin now. If so, it counts as under way.

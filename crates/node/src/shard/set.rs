@@ -10,7 +10,7 @@ use lanternpost_replica::{SHARE_PATIENCE_MS, ShardId, share_of};
 use lanternpost_store::Placed;
 use lanternpost_wire::NodeId;
 
-use super::rounds::Rounds;
+use super::read_index_batches::ReadIndexBatches;
 use super::share::{Desk, Mail, Report, ShardShare};
 use super::{Common, Context, Shards};
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
     errand::Errand,
     locks::lock,
     message::{Haste, Work},
-    wakeup::Word,
+    wakeup::WakeupMessage,
 };
 
 pub(crate) struct ShardSet {
@@ -35,7 +35,7 @@ pub(crate) struct ShardSet {
     unposted: Vec<Vec<Mail>>,
     reports: Arc<Mutex<Vec<Report>>>,
     errands: Vec<Errand>,
-    rounds: Rounds,
+    read_index_batches: ReadIndexBatches,
 }
 
 impl ShardSet {
@@ -53,7 +53,7 @@ impl ShardSet {
             was_spread: false,
             unposted: desks.iter().map(|_| Vec::new()).collect(),
             errands: Vec::new(),
-            rounds: Rounds::new(count),
+            read_index_batches: ReadIndexBatches::new(count),
             desks,
             common,
             reports,
@@ -86,12 +86,12 @@ impl ShardSet {
         (0..self.desks.len()).for_each(|at| self.send(cx, at, Mail::Act(Box::new(act.clone()))));
     }
 
-    pub fn hear_wakeup(&mut self, cx: &mut Context, from: NodeId, word: Word) {
+    pub fn hear_wakeup(&mut self, cx: &mut Context, from: NodeId, word: WakeupMessage) {
         let shard = match &word {
-            Word::Watch(..) | Word::Saved(..) => None,
-            Word::Connected(shard, _) | Word::Lists(shard, ..) => Some(*shard),
-            Word::Left(who, _) => Some(who.account.shard(cx.shards().max(1))),
-            Word::Ended(to, _) => Some(to.who.account.shard(cx.shards().max(1))),
+            WakeupMessage::Watch(..) | WakeupMessage::Saved(..) => None,
+            WakeupMessage::Connected(shard, _) | WakeupMessage::Lists(shard, ..) => Some(*shard),
+            WakeupMessage::Left(who, _) => Some(who.account.shard(cx.shards().max(1))),
+            WakeupMessage::Ended(to, _) => Some(to.who.account.shard(cx.shards().max(1))),
         };
         let word = Arc::new(word);
         let hear = move |it: &mut Shards, cx: &mut Context| it.wakeups.hear(cx, from, &word);
@@ -108,15 +108,17 @@ impl ShardSet {
         }
     }
 
-    /// It holds for all shares at once, and so before any of them hears of a later round.
+    /// It holds for all shares at once, and so before any of them hears of a later ReadIndex batch.
     pub fn presence(&mut self, from: NodeId, prefix: [u8; 8], online: bool) {
         self.common.presence.set(from, prefix, online);
     }
 
-    pub fn hear_round(&mut self, from: NodeId, round: u64, haste: Haste) {
-        self.rounds.hear(from, round, haste);
+    pub fn hear_read_index_batch(&mut self, from: NodeId, read_index_batch: u64, haste: Haste) {
+        self.read_index_batches.hear(from, read_index_batch, haste);
         if self.is_out {
-            self.unposted.iter_mut().for_each(|mail| mail.push(Mail::Round(from, round)));
+            self.unposted
+                .iter_mut()
+                .for_each(|mail| mail.push(Mail::ReadIndexBatch(from, read_index_batch)));
         }
     }
 
@@ -155,8 +157,8 @@ impl ShardSet {
                 Report::Frames(frames) => cx.links.absorb(frames),
                 Report::Output(output) => cx.outputs.push_back(output),
                 Report::Errand(errand) => self.errands.push(errand),
-                Report::Terms { share, rounds, terms } => {
-                    self.rounds.take_part(share, rounds, terms, cx.links)
+                Report::Terms { share, read_index_batches, terms } => {
+                    self.read_index_batches.take_part(share, read_index_batches, terms, cx.links)
                 }
             }
         }
@@ -190,13 +192,13 @@ impl ShardSet {
     }
 
     /// To be called once the host's events have been taken, so that it has applied what it can.
-    pub fn answer_rounds(&mut self, cx: &mut Context) {
+    pub fn answer_read_index_batches(&mut self, cx: &mut Context) {
         if self.is_out {
             return;
         }
-        for node in self.rounds.askers() {
+        for node in self.read_index_batches.askers() {
             self.each(cx, |shards, cx| shards.feed.summarise_for(node, cx.host, cx.links));
-            self.rounds.answer(node, cx.host.terms(), cx.links);
+            self.read_index_batches.answer(node, cx.host.terms(), cx.links);
         }
     }
 
@@ -219,7 +221,7 @@ impl ShardSet {
             let mail = posted.into_iter().chain(take(&mut self.unposted[share]));
             self.run(cx, share, |shards, cx| {
                 mail.for_each(|mail| mail.give(shards, cx));
-                shards.rounds.clear();
+                shards.read_index_batches.clear();
             });
         }
     }
@@ -231,7 +233,7 @@ impl ShardSet {
     /// A question on a link that has gone may be from a process that has gone too.
     pub fn link_down(&mut self, peer: NodeId) {
         self.common.presence.forget(peer);
-        self.rounds.forget(peer);
+        self.read_index_batches.forget(peer);
         for desk in &self.desks {
             let mut state = desk.state();
             state.links.down(peer);

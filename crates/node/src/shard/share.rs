@@ -24,7 +24,7 @@ pub(super) enum Mail {
     /// With the node that asks, and its ticket.
     Ask((NodeId, u64), ShardId, Work),
     ReadDone(ReadDone),
-    Round(NodeId, u64),
+    ReadIndexBatch(NodeId, u64),
     Act(Act),
 }
 
@@ -35,7 +35,9 @@ impl Mail {
         match self {
             Self::Ask(asker, shard, work) => shards.ask(cx, asker, shard, work),
             Self::ReadDone(done) => shards.server.read_done(done, cx),
-            Self::Round(from, round) => _ = shards.rounds.insert(from, round),
+            Self::ReadIndexBatch(from, read_index_batch) => {
+                _ = shards.read_index_batches.insert(from, read_index_batch)
+            }
             Self::Act(act) => act(shards, cx),
         }
     }
@@ -48,10 +50,10 @@ pub(super) enum Report {
     Frames(Frames),
     Output(Output),
     Errand(Errand),
-    /// The share's part of the answers to these nodes' rounds.
+    /// The share's part of the answers to these nodes' ReadIndex batches.
     Terms {
         share: usize,
-        rounds: BTreeMap<NodeId, u64>,
+        read_index_batches: BTreeMap<NodeId, u64>,
         terms: Terms,
     },
 }
@@ -132,7 +134,7 @@ impl ShardShare {
             shards.handle(cx, event);
         }
         let mut reports = Vec::from_iter(shards.take_errands(cx).into_iter().map(Report::Errand));
-        let terms = self.answer_rounds(shards, cx);
+        let terms = self.answer_read_index_batches(shards, cx);
         reports.extend(std::iter::from_fn(|| links.next_own()).map(Report::Message));
         reports.extend(links.take_frames().map(Report::Frames));
         reports.extend(outputs.into_iter().map(Report::Output).chain(terms));
@@ -140,9 +142,12 @@ impl ShardShare {
         Turn { wakes_hub: true, has_work_left: host.has_work_left() }
     }
 
-    fn answer_rounds(&self, shards: &mut Shards, cx: &mut Context) -> Option<Report> {
-        let rounds = Some(take(&mut shards.rounds)).filter(|rounds| !rounds.is_empty())?;
-        rounds.keys().for_each(|node| shards.feed.summarise_for(*node, cx.host, cx.links));
-        Some(Report::Terms { share: shards.share.0, rounds, terms: cx.host.terms() })
+    fn answer_read_index_batches(&self, shards: &mut Shards, cx: &mut Context) -> Option<Report> {
+        let read_index_batches = Some(take(&mut shards.read_index_batches))
+            .filter(|read_index_batches| !read_index_batches.is_empty())?;
+        read_index_batches
+            .keys()
+            .for_each(|node| shards.feed.summarise_for(*node, cx.host, cx.links));
+        Some(Report::Terms { share: shards.share.0, read_index_batches, terms: cx.host.terms() })
     }
 }

@@ -75,7 +75,7 @@ pub(crate) struct Clocks {
     voted_at_ms: u64,
     /// This node's clocks at its last turn.
     last: Time,
-    /// The steady time of a *break* that no vote has followed. That is a leap forward of either
+    /// The steady time of a *break* that no vote has followed. That is a jump forward of either
     /// clock, and only peers can say whether the node was frozen or suspended, or a clock has jumped.
     break_ms: Option<u64>,
     /// Whether peers have judged its clock since it started, and since the last *step*. That is a
@@ -96,8 +96,8 @@ impl Clocks {
     pub fn advance(&mut self, now: Time) {
         let last = std::mem::replace(&mut self.last, now);
         let passed_ms = now.steady_ms - last.steady_ms;
-        let leap_ms = passed_ms.max(now.unix_ms.saturating_sub(last.unix_ms));
-        let is_break = leap_ms > TOLERANCE_MS && self.vote_ms.is_some();
+        let clock_jump_ms = passed_ms.max(now.unix_ms.saturating_sub(last.unix_ms));
+        let is_break = clock_jump_ms > TOLERANCE_MS && self.vote_ms.is_some();
         let is_step = now.unix_ms.abs_diff(last.unix_ms.saturating_add(passed_ms)) > ROUNDING_MS;
         if is_break {
             (self.break_ms, self.voted_at_ms) = (Some(now.steady_ms), now.steady_ms);

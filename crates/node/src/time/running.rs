@@ -2,7 +2,7 @@
 //! founded or restored. It runs on steady clocks, so no wall clock can shorten a wait.
 
 use lanternpost_replica::ClusterMap;
-use lanternpost_store::{Leap, Times};
+use lanternpost_store::{IndexJump, Times};
 use lanternpost_wire::{Failure, Outage};
 
 use crate::{message::Count, outage::unavailable};
@@ -67,9 +67,9 @@ impl RunningTime {
     }
 
     /// Counts from zero in a new era, unless a peer's count of that era has come first.
-    pub fn begin_generation(&mut self, word: u64) {
-        if word > self.count.generation {
-            (self.count.generation, self.count.ms, self.tell_at_ms) = (word, 0, 0);
+    pub fn begin_generation(&mut self, recovery_id: u64) {
+        if recovery_id > self.count.generation {
+            (self.count.generation, self.count.ms, self.tell_at_ms) = (recovery_id, 0, 0);
             self.count.is_current = false;
         }
     }
@@ -116,7 +116,7 @@ impl RunningTime {
 
     /// Each era counts on from a time that tells it from every other.
     fn counted_times(&self, map: &ClusterMap) -> Times {
-        let era = Leap::era_of(self.count.generation).unwrap_or(map.era);
+        let era = IndexJump::era_of(self.count.generation).unwrap_or(map.era);
         let restored_ms = lanternpost_wire::restored_ms(era);
         Times { now_ms: restored_ms + self.count.ms, restored_ms }
     }

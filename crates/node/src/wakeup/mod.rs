@@ -63,7 +63,7 @@ pub enum WakeupFate {
 
 /// Each goes to all of a node's shards, which heed what concerns them.
 #[derive(Clone, Debug, Encode, Decode)]
-pub(crate) enum Word {
+pub(crate) enum WakeupMessage {
     /// The sender wants to know which devices of this shard are connected, or no longer does. It is for
     /// the gateways too.
     #[n(0)]

@@ -112,7 +112,7 @@ impl NodeControl {
     fn founders_disks(&self, shared: &Shared<impl Machine>) -> Option<BTreeMap<NodeId, u32>> {
         let (config, outside) = (&self.config, &self.identity.outside);
         if self.has_past(shared)
-            || !self.beat.is_new
+            || !self.heartbeat.is_new
             || outside.needs_backup && self.restored.is_none()
             || config.founders.iter().map(|node| node.id).min() != Some(config.me.id)
         {
@@ -120,7 +120,7 @@ impl NodeControl {
         }
         let disk_of = |node: NodeId| {
             let is_blank = |peer: &&crate::links::Peer| {
-                peer.beat.is_new && peer.beat.restored == self.restored
+                peer.heartbeat.is_new && peer.heartbeat.restored == self.restored
             };
             let mark = if node == config.me.id {
                 shared.log.mark

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Context, NodeControl, Trust};
 use crate::disk::LogOp;
-use crate::era::date_of_word;
+use crate::era::date_of_recovery;
 use crate::stored::{self, ERA_KEY, NODE_SLOT};
 use crate::{DiskError, Machine, NodeId};
 
@@ -27,7 +27,7 @@ impl NodeControl {
     }
 
     pub fn learn_era(&mut self, cx: &mut Context<impl Machine>, era: u64) {
-        if date_of_word(era) > date_of_word(self.era) {
+        if date_of_recovery(era) > date_of_recovery(self.era) {
             (self.era, cx.shared.news) = (era, true);
             cx.shared.log.ops.push(LogOp::Put(NODE_SLOT, ERA_KEY, stored::encode(&era)));
         }

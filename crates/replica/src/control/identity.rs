@@ -4,7 +4,7 @@ use rand::RngExt;
 
 use super::{Context, NodeControl, Order};
 use crate::disk::LogOp;
-use crate::incarnation::{Fences, Incarnation};
+use crate::incarnation::{Incarnation, IncarnationTable};
 use crate::migrate::v1_disks;
 use crate::outside::Count;
 use crate::stored::{
@@ -20,7 +20,7 @@ pub(crate) struct Identity {
     /// The owner that a disk of version 0.2.0 gets, once a peer has shown it to be of this cluster.
     owner: Option<Owner>,
     /// The write that holds the latest incarnations. No question is answered before it.
-    pub fences_write: u64,
+    pub incarnation_table_write: u64,
     /// How far the disk had come at the start, until it is known to have been an old one.
     found: Option<(Incarnation, u64)>,
     /// The same for earlier starts that nothing vouched for. A peer that saw more may come
@@ -35,7 +35,7 @@ impl Identity {
             outside,
             was_counted: false,
             owner: None,
-            fences_write: 0,
+            incarnation_table_write: 0,
             found: None,
             ends: Vec::new(),
             missed_meetings: 0,
@@ -193,8 +193,12 @@ impl NodeControl {
         }
     }
 
-    pub fn take_fences(&mut self, cx: &mut Context<impl Machine>, fences: Fences) {
-        for (node, heard) in fences {
+    pub fn take_incarnation_table(
+        &mut self,
+        cx: &mut Context<impl Machine>,
+        incarnation_table: IncarnationTable,
+    ) {
+        for (node, heard) in incarnation_table {
             let own = self.incarnations.own;
             if node != self.me() {
                 self.learn(cx, node, heard);
@@ -220,8 +224,8 @@ impl NodeControl {
     fn save_incarnations(&mut self, cx: &mut Context<impl Machine>) {
         let value = stored::encode(&self.incarnations);
         cx.shared.log.ops.push(LogOp::Put(NODE_SLOT, INCARNATIONS_KEY, value));
-        self.identity.fences_write = cx.shared.log.next_write;
-        self.links.peers.values_mut().for_each(|peer| peer.has_fences = false);
+        self.identity.incarnation_table_write = cx.shared.log.next_write;
+        self.links.peers.values_mut().for_each(|peer| peer.has_incarnation_table = false);
         cx.shared.news = true;
         self.ask_anew(cx);
     }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::cluster::Wishes;
 use self::identity::Identity;
-use crate::frame::{Beat, Claim, Restored};
+use crate::frame::{Claim, Heartbeat, Restored};
 use crate::incarnation::Incarnations;
 use crate::links::Links;
 use crate::outside::Count;
@@ -34,7 +34,7 @@ pub(crate) struct NodeControl {
     pub links: Links,
     pub cluster: Option<(Charter, ClusterMap)>,
     pub incarnations: Incarnations,
-    /// Names the present round of questions to fellow replicas.
+    /// Names the present round of questions to peer replica replicas.
     pub round: u32,
     pub trust: Option<Trust>,
     /// The era of the latest such word that any node is known to have had, or 0.
@@ -57,7 +57,7 @@ pub(crate) struct NodeControl {
     pub identity: Identity,
     pub restored: Option<Restored>,
     /// What heartbeats say to every peer.
-    pub beat: Beat,
+    pub heartbeat: Heartbeat,
     /// The driver's time at the last advance.
     pub clock_ms: u64,
     pub next_tick_ms: u64,
@@ -164,7 +164,7 @@ impl NodeControl {
             disk_full: false,
             identity: Identity::new(outside),
             restored,
-            beat: Beat::default(),
+            heartbeat: Heartbeat::default(),
             clock_ms,
             next_tick_ms: 0,
             ticks: 0,
@@ -212,7 +212,9 @@ impl NodeControl {
 
     /// Whether a peer is up, and its disk is neither full nor hung.
     pub fn takes_copies(&self, peer: NodeId) -> bool {
-        self.links.up(peer).is_some_and(|peer| !peer.beat.disk_full && !peer.beat.disk_hung)
+        self.links
+            .up(peer)
+            .is_some_and(|peer| !peer.heartbeat.disk_full && !peer.heartbeat.disk_hung)
     }
 
     pub fn should_not_lead(&self) -> bool {
@@ -254,7 +256,7 @@ impl NodeControl {
         self.now_ms += passed_ms.min(2 * self.tick_ms());
         self.patience.fade(passed_ms);
         self.patience.add_lateness(passed_ms.saturating_sub(2 * self.tick_ms()));
-        cx.shared.news |= self.beat.silence_ms != self.silence_ms();
+        cx.shared.news |= self.heartbeat.silence_ms != self.silence_ms();
     }
 
     pub fn begin_tick(&mut self, cx: &mut Context<impl Machine>) {
@@ -278,7 +280,7 @@ impl NodeControl {
     /// Only a leader can tell that a voter lacks much.
     pub fn is_called_behind(&self, node: NodeId) -> bool {
         let mut up = self.links.peers.keys().filter_map(|node| self.links.up(*node));
-        up.any(|peer| peer.beat.behind.contains(&node))
-            || node != self.me() && self.beat.behind.contains(&node)
+        up.any(|peer| peer.heartbeat.behind.contains(&node))
+            || node != self.me() && self.heartbeat.behind.contains(&node)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Context, NodeControl, Order};
-use crate::frame::{Beat, Claim, Header, Item};
+use crate::frame::{Claim, Header, Heartbeat, Item};
 use crate::stored::MAP_GROUP;
 use crate::{Event, Liveness, Machine, NodeId, NodeInfo, Priority, ShardId};
 
@@ -15,7 +15,7 @@ const CATCH_UP_MS: u64 = 60_000;
 impl NodeControl {
     pub fn link_up(&mut self, cx: &mut Context<impl Machine>, peer: NodeId) {
         let link = self.links.entry(peer, self.now_ms);
-        (link.linked, link.beat_due, link.has_fences) = (true, true, false);
+        (link.linked, link.heartbeat_due, link.has_incarnation_table) = (true, true, false);
         self.speeds.forget_link(peer);
         self.judge_peers(cx);
     }
@@ -47,8 +47,16 @@ impl NodeControl {
     /// Whether a frame has only Raft's messages for shards, and changes nothing that a group reads.
     pub fn is_routine(&self, from: NodeId, header: &Header, items: &[Item]) -> bool {
         let Some(peer) = self.links.peers.get(&from) else { return false };
-        let Header { version: _, active, cluster, mark, incarnation, fences, stamp: _, is_bulk } =
-            header;
+        let Header {
+            version: _,
+            active,
+            cluster,
+            mark,
+            incarnation,
+            incarnation_table,
+            stamp: _,
+            is_bulk,
+        } = header;
         let goes_on = peer.latest.is_some_and(|(known, before)| {
             known == *incarnation && before.run == mark.run && before.writes <= mark.writes
         });
@@ -57,11 +65,11 @@ impl NodeControl {
             && self.incarnations.others.get(&from) == Some(incarnation)
             && *cluster == self.cluster_id()
             && *active <= self.active_version
-            && fences.is_none()
+            && incarnation_table.is_none()
             && !is_bulk
             && items.iter().all(|item| match item {
                 Item::Raft(shard, _) => *shard != MAP_GROUP,
-                Item::Beat(beat) => *beat == peer.beat,
+                Item::Heartbeat(heartbeat) => *heartbeat == peer.heartbeat,
                 _ => false,
             })
     }
@@ -111,7 +119,7 @@ impl NodeControl {
         let latest = self.links.entry(from, self.now_ms).latest;
         let went_back = latest.is_some_and(|it| it.0 == incarnation && it.1.writes > mark.writes);
         self.learn(cx, from, if went_back { incarnation.ended() } else { incarnation });
-        self.take_fences(cx, header.fences.unwrap_or_default());
+        self.take_incarnation_table(cx, header.incarnation_table.unwrap_or_default());
         if self.incarnations.others.get(&from) != Some(&incarnation) {
             return false;
         }
@@ -123,25 +131,33 @@ impl NodeControl {
         true
     }
 
-    pub fn take_beat(&mut self, cx: &mut Context<impl Machine>, from: NodeId, beat: Beat) {
-        self.learn_era(cx, beat.era);
+    pub fn take_heartbeat(
+        &mut self,
+        cx: &mut Context<impl Machine>,
+        from: NodeId,
+        heartbeat: Heartbeat,
+    ) {
+        self.learn_era(cx, heartbeat.era);
         if let Some(cluster) =
-            self.cluster.as_ref().filter(|(_, map)| map.version > beat.map_version)
+            self.cluster.as_ref().filter(|(_, map)| map.version > heartbeat.map_version)
         {
             cx.shared.outboxes.send(&self.links, from, &Item::Cluster(Box::new(cluster.clone())));
         }
         let peer = self.links.entry(from, self.now_ms);
-        if peer.beat == beat {
+        if peer.heartbeat == heartbeat {
             return;
         }
         cx.shared.must_review = true;
-        cx.shared.must_ask |= peer.beat.map_version == 0;
-        let sightings =
-            if beat.hears == Some(cx.shared.log.mark.run) { beat.saw.clone() } else { Vec::new() };
-        if peer.beat.disk_hung != beat.disk_hung {
+        cx.shared.must_ask |= peer.heartbeat.map_version == 0;
+        let sightings = if heartbeat.hears == Some(cx.shared.log.mark.run) {
+            heartbeat.saw.clone()
+        } else {
+            Vec::new()
+        };
+        if peer.heartbeat.disk_hung != heartbeat.disk_hung {
             peer.since_ms = self.now_ms;
         }
-        peer.beat = beat;
+        peer.heartbeat = heartbeat;
         self.judge_peers(cx);
         for (incarnation, writes) in sightings {
             self.weigh_sighting(cx, incarnation, writes);
@@ -178,7 +194,9 @@ impl NodeControl {
         let Some(map) = self.map() else { return };
         let ready = self.links.peers.iter().filter(|(node, peer)| {
             let is_behind = || {
-                peer.beat.unfit || !peer.beat.lacking.is_empty() || self.is_called_behind(**node)
+                peer.heartbeat.unfit
+                    || !peer.heartbeat.lacking.is_empty()
+                    || self.is_called_behind(**node)
             };
             let wait_ms = || if is_behind() { CATCH_UP_MS } else { REPORTED_MS };
             peer.liveness == Liveness::Up
@@ -193,9 +211,9 @@ impl NodeControl {
     }
 
     /// Refreshes what heartbeats say, given what the `replicas` have to say, and sends them at once.
-    pub fn publish(&mut self, cx: &mut Context<impl Machine>, replicas: Beat) {
+    pub fn publish(&mut self, cx: &mut Context<impl Machine>, replicas: Heartbeat) {
         cx.shared.news = false;
-        self.beat = Beat {
+        self.heartbeat = Heartbeat {
             hears: None,
             saw: Vec::new(),
             map_version: self.map().map_or(0, |map| map.version),
@@ -214,16 +232,17 @@ impl NodeControl {
             suspects: self.speeds.votes(),
             ..replicas
         };
-        self.links.beat_soon();
+        self.links.heartbeat_soon();
         self.rebuild_directory(cx);
     }
 
     pub fn rebuild_directory(&mut self, cx: &mut Context<impl Machine>) {
         let up = self.links.peers.iter().filter(|(_, peer)| peer.liveness == Liveness::Up);
-        let beats = up.map(|(node, peer)| (*node, &peer.beat)).chain([(self.me(), &self.beat)]);
+        let heartbeats =
+            up.map(|(node, peer)| (*node, &peer.heartbeat)).chain([(self.me(), &self.heartbeat)]);
         let mut directory: BTreeMap<ShardId, (NodeId, Claim)> = BTreeMap::new();
-        for (node, claim) in
-            beats.flat_map(|(node, beat)| beat.claims.iter().map(move |claim| (node, *claim)))
+        for (node, claim) in heartbeats
+            .flat_map(|(node, heartbeat)| heartbeat.claims.iter().map(move |claim| (node, *claim)))
         {
             let best = directory.entry(claim.shard).or_insert((node, claim));
             if claim.term > best.1.term {
@@ -251,7 +270,7 @@ impl NodeControl {
         let mut leaving = Vec::new();
         for (&to, peer) in self.links.peers.iter_mut().filter(|(_, peer)| peer.linked) {
             let outbox = cx.shared.outboxes.of(to);
-            let has_news = std::mem::take(&mut peer.beat_due);
+            let has_news = std::mem::take(&mut peer.heartbeat_due);
             let is_round = is_tick && self.ticks.is_multiple_of(2);
             let is_quiet = is_round && !std::mem::take(&mut peer.spoken_to);
             // A quiet link's heartbeat is all that times it, so it must not wait.
@@ -265,7 +284,7 @@ impl NodeControl {
             if has_news || is_quiet || is_tick && self.ticks.is_multiple_of(16) {
                 let hears = peer.heard_ms.and(peer.latest).map(|(_, mark)| mark.run);
                 let saw = peer.earlier.clone();
-                outbox.push(&Item::Beat(Beat { hears, saw, ..self.beat.clone() }));
+                outbox.push(&Item::Heartbeat(Heartbeat { hears, saw, ..self.heartbeat.clone() }));
             }
             let live = if urgent { Priority::Urgent } else { Priority::Lazy };
             let bulk = outbox.bulk.drain(..).map(|body| (body, Priority::Bulk));
@@ -293,14 +312,14 @@ impl NodeControl {
     ) {
         let is_bulk = priority == Priority::Bulk;
         let peer = self.links.entry(to, self.now_ms);
-        let is_told = is_bulk || std::mem::replace(&mut peer.has_fences, true);
+        let is_told = is_bulk || std::mem::replace(&mut peer.has_incarnation_table, true);
         let header = Header {
             version: self.config.version,
             active: self.active_version,
             cluster: self.cluster_id(),
             mark: cx.shared.log.mark,
             incarnation: self.incarnations.own,
-            fences: (!is_told).then(|| self.incarnations.others.clone()),
+            incarnation_table: (!is_told).then(|| self.incarnations.others.clone()),
             stamp: (priority == Priority::Urgent).then(|| self.speeds.stamp(to)),
             is_bulk,
         };

@@ -31,8 +31,8 @@ impl NodeControl {
         let way_to = |node| {
             let reaches = |peer: &Peer| {
                 !peer.is_detour
-                    && peer.beat.map_version == map.version
-                    && !peer.beat.unreached.contains(&node)
+                    && peer.heartbeat.map_version == map.version
+                    && !peer.heartbeat.unreached.contains(&node)
             };
             Some((node, self.others().find(|via| self.links.up(*via).is_some_and(reaches))?))
         };
@@ -53,16 +53,16 @@ impl NodeControl {
     /// A node that has lost most of its links thus finds the fault to be its own, and no other does.
     pub fn weigh_reach(&mut self, cx: &mut Context<impl Machine>) -> bool {
         let (unreached, now_ms) = (self.unreached(), self.now_ms);
-        cx.shared.news |= self.beat.unreached != unreached;
+        cx.shared.news |= self.heartbeat.unreached != unreached;
         let version = self.map().map(|map| map.version);
-        let beats: Vec<_> = self.others().filter_map(|node| self.links.up(node)).collect();
+        let heartbeats: Vec<_> = self.others().filter_map(|node| self.links.up(node)).collect();
         let is_cut = unreached.iter().any(|node| {
-            let beats_with = beats.iter().filter(|peer| {
+            let heartbeats_with = heartbeats.iter().filter(|peer| {
                 // A peer with another map may not know that node, which is no news either way.
-                (Some(peer.beat.map_version) == version || self.cut_since_ms.is_some())
-                    && !peer.beat.unreached.contains(node)
+                (Some(peer.heartbeat.map_version) == version || self.cut_since_ms.is_some())
+                    && !peer.heartbeat.unreached.contains(node)
             });
-            2 * beats_with.count() >= beats.len().max(1)
+            2 * heartbeats_with.count() >= heartbeats.len().max(1)
         });
         self.cut_since_ms = is_cut.then(|| self.cut_since_ms.unwrap_or(now_ms));
         self.cut_since_ms.is_some_and(|since_ms| now_ms >= since_ms + CUT_MS)

@@ -31,7 +31,7 @@ impl NodeControl {
             let behind = Vec::from_iter(self.peers_behind());
             self.speeds.find_lags(|node| behind.contains(&node));
             self.speeds.close_window(zone);
-            if self.beat.suspects != self.speeds.votes() {
+            if self.heartbeat.suspects != self.speeds.votes() {
                 (cx.shared.news, cx.shared.must_review) = (true, true);
             }
             self.note_caught_up();
@@ -41,10 +41,13 @@ impl NodeControl {
     /// The peers whose replicas are behind, but not for a return or a fault that they report themselves.
     fn peers_behind(&self) -> impl Iterator<Item = NodeId> {
         self.links.peers.keys().copied().filter(|node| {
-            self.links.up(*node).is_some_and(|Peer { beat, has_caught_up, .. }| {
-                let is_failing = beat.disk_full || beat.disk_hung || !beat.limping.is_empty();
-                let is_excused = is_failing || beat.stopping || beat.is_only_cut || !has_caught_up;
-                !is_excused && (beat.unfit || self.is_called_behind(*node))
+            self.links.up(*node).is_some_and(|Peer { heartbeat, has_caught_up, .. }| {
+                let is_failing = heartbeat.disk_full
+                    || heartbeat.disk_hung
+                    || !heartbeat.voting_damaged.is_empty();
+                let is_excused =
+                    is_failing || heartbeat.stopping || heartbeat.is_only_cut || !has_caught_up;
+                !is_excused && (heartbeat.unfit || self.is_called_behind(*node))
             })
         })
     }
@@ -59,7 +62,9 @@ impl NodeControl {
         // A slow node is often silent for a moment, which must not end its verdict.
         let ballot = |(&node, _): (&NodeId, _)| match self.links.peers.get(&node) {
             _ if node == me => Some((node, &own[..])),
-            Some(peer) if peer.liveness == Liveness::Up => Some((node, &peer.beat.suspects[..])),
+            Some(peer) if peer.liveness == Liveness::Up => {
+                Some((node, &peer.heartbeat.suspects[..]))
+            }
             Some(peer) if peer.linked && self.speeds.is_slow(node) => Some((node, &[][..])),
             _ => None,
         };

@@ -29,7 +29,7 @@ impl NodeControl {
         let zone = |node| map.nodes.get(&node).map(|it| it.info.zone.as_str());
         let heard = self.links.peers.iter().filter_map(|(&node, peer)| {
             let limit_ms = peer.patience.limit_ms(self.config.tuning.silence_ms);
-            let limit_ms = limit_ms.max(peer.beat.silence_ms);
+            let limit_ms = limit_ms.max(peer.heartbeat.silence_ms);
             Some(Heard { node, at_ms: peer.heard_ms?, zone: zone(node)?, limit_ms })
         });
         // An idle link may skip a heartbeat.

@@ -4,12 +4,12 @@
 //! short, so they go on from where they were. See `journal/full-size.md`.
 
 use super::DiskError;
-use super::segments::Run;
+use super::segments::Extent;
 
 /// A seek costs about as much as stepping over this many runs.
 const MOST_STEPS: usize = 32;
 
-pub(super) type Runs = Box<dyn Iterator<Item = Result<Run, DiskError>> + Send>;
+pub(super) type Runs = Box<dyn Iterator<Item = Result<Extent, DiskError>> + Send>;
 
 /// A place in one generation's index. The default is nowhere.
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub(super) struct RunCursor(Option<Place>);
 struct Place {
     /// `next` is the first run that ends here or later.
     from: (u64, u64),
-    next: Option<Run>,
+    next: Option<Extent>,
     later: Runs,
 }
 
@@ -28,7 +28,7 @@ impl RunCursor {
         &mut self,
         from: (u64, u64),
         seek: impl FnOnce() -> Runs,
-    ) -> Result<Option<Run>, DiskError> {
+    ) -> Result<Option<Extent>, DiskError> {
         let place = match self.0.take().and_then(|place| place.step_to(from)) {
             Some(place) => place,
             None => {
@@ -61,7 +61,7 @@ mod tests {
 
     /// Checks each answer, in an index that has one run for each even log below 2,000.
     fn count_seeks(logs: impl Iterator<Item = u64>) -> usize {
-        let run = |log| Run { log, first: None, last: 0, segment: 0, offset: 0, length: 0 };
+        let run = |log| Extent { log, first: None, last: 0, segment: 0, offset: 0, length: 0 };
         let (mut cursor, mut seeks) = (RunCursor::default(), 0);
         for log in logs {
             let runs = (log.next_multiple_of(2)..2_000).step_by(2).map(run);

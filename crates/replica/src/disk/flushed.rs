@@ -11,8 +11,8 @@ use super::cursor::RunCursor;
 use super::gap::Gap;
 use super::index::{Index, KEY, LAYOUT, PREFIX_BYTES, key};
 use super::layout::{Generation, Layout};
-use super::recent::RecentRuns;
-use super::segments::{self, Run, Segments};
+use super::recent::RecentExtents;
+use super::segments::{self, Extent, Segments};
 use super::tree::Version;
 use super::{DiskError, Pairs, Slot, Snapshot};
 use crate::stored;
@@ -30,7 +30,7 @@ pub(super) struct Flushed {
     /// Set once a reader goes from log to log.
     pub walk: OnceLock<Mutex<Walk>>,
     /// Copies and the scrub go without, and so see what the disk really holds.
-    pub recent: Option<Arc<RecentRuns>>,
+    pub recent: Option<Arc<RecentExtents>>,
     /// The files that the version names are not deleted while this lasts.
     pub _pin: Arc<()>,
 }
@@ -48,10 +48,14 @@ impl Flushed {
     }
 
     /// Goes on to a generation's first run that ends at `from` or later.
-    fn walk_to(&self, generation: &Generation, from: (u64, u64)) -> Result<Option<Run>, DiskError> {
+    fn walk_to(
+        &self,
+        generation: &Generation,
+        from: (u64, u64),
+    ) -> Result<Option<Extent>, DiskError> {
         let mut walk = self.walk();
         let cursor = walk.cursors.entry(generation.number).or_default();
-        cursor.first(from, || Box::new(self.runs(generation, from, END)))
+        cursor.first(from, || Box::new(self.extents(generation, from, END)))
     }
 
     /// A generation's runs of one log, from the first that ends at `start` or later.
@@ -60,8 +64,8 @@ impl Flushed {
         generation: &'a Generation,
         log: u64,
         start: u64,
-    ) -> Box<dyn Iterator<Item = Result<Run, DiskError>> + 'a> {
-        let seek = move |pos| self.runs(generation, (log, pos), (log, u64::MAX));
+    ) -> Box<dyn Iterator<Item = Result<Extent, DiskError>> + 'a> {
+        let seek = move |pos| self.extents(generation, (log, pos), (log, u64::MAX));
         if self.walk.get().is_none() {
             return Box::new(seek(start));
         }
@@ -81,10 +85,10 @@ impl Flushed {
             return Ok(layout);
         }
         self.gap.as_ref().map_or(Ok(()), Gap::check_history)?;
-        let first_runs = || self.version.range(Index::of(self.slot, 0).between((0, 0), END));
+        let first_extents = || self.version.range(Index::of(self.slot, 0).between((0, 0), END));
         let layout = match self.version.get(&key(self.slot, LAYOUT, &[]))? {
             Some(bytes) => stored::decode(&bytes)?,
-            None if first_runs().next().transpose()?.is_none() => Layout::empty(),
+            None if first_extents().next().transpose()?.is_none() => Layout::empty(),
             None => {
                 let files = segments::list(&self.dir)?.into_iter();
                 let sizes = files.map(|(_, _, path)| path.metadata().map_or(0, |it| it.len()));
@@ -94,13 +98,13 @@ impl Flushed {
         Ok(self.layout.get_or_init(|| layout))
     }
 
-    /// A generation's runs that end within these bounds, each a log and a position.
-    pub(super) fn runs(
+    /// A generation's extents that end within these bounds, each a log and a position.
+    pub(super) fn extents(
         &self,
         generation: &Generation,
         from: (u64, u64),
         until: (u64, u64),
-    ) -> impl DoubleEndedIterator<Item = Result<Run, DiskError>> + use<> {
+    ) -> impl DoubleEndedIterator<Item = Result<Extent, DiskError>> + use<> {
         let from = from.max(generation.moved.unwrap_or_default());
         let index = Index::of(self.slot, generation.number);
         let pairs = (from <= until).then(|| self.version.range(index.between(from, until)));
@@ -110,29 +114,30 @@ impl Flushed {
         })
     }
 
-    /// A run's records. If it is damaged, the error says which records another replica must supply.
+    /// An extent's records. If it is damaged, the error says which records another replica must supply.
     pub(super) fn read(
         &self,
         segments: &mut Segments,
-        run: &Run,
+        extent: &Extent,
     ) -> Result<Vec<(u64, Bytes)>, DiskError> {
-        match segments.read(run) {
+        match segments.read(extent) {
             Err(DiskError::Damaged(cause)) => {
-                let before = run.last.checked_sub(1).map(|until| self.last_until(run.log, until));
+                let before =
+                    extent.last.checked_sub(1).map(|until| self.last_until(extent.log, until));
                 let first = before.transpose()?.flatten().map_or(0, |before| before + 1);
-                let positions = first..run.last.saturating_add(1);
-                Err(DiskError::DamagedRecords { log: run.log, positions, cause })
+                let positions = first..extent.last.saturating_add(1);
+                Err(DiskError::DamagedRecords { log: extent.log, positions, cause })
             }
             outcome => outcome,
         }
     }
 
-    /// Where the last run of `log` ends that ends by `until`.
+    /// Where the last extent of `log` ends that ends by `until`.
     fn last_until(&self, log: u64, until: u64) -> Result<Option<u64>, DiskError> {
         let newest_first = self.layout()?.generations.iter().rev();
         let mut lasts =
-            newest_first.filter_map(|it| self.runs(it, (log, 0), (log, until)).next_back());
-        Ok(lasts.next().transpose()?.map(|run| run.last))
+            newest_first.filter_map(|it| self.extents(it, (log, 0), (log, until)).next_back());
+        Ok(lasts.next().transpose()?.map(|extent| extent.last))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The stretch of a slot's keys that a salvage could not read, and whether its history went too.
 //!
 //! A lost key must never pass for an absent one, so every read that reaches the gap fails, as it did
-//! on the bad block. The keys on both sides can still go into a copy that fellows piece together.
+//! on the bad block. The keys on both sides can still go into a copy that peer replicas piece together.
 
 use std::ops::{Bound, RangeBounds};
 

@@ -3,18 +3,18 @@
 use std::ops::Bound;
 
 use super::cached::Keys;
-use super::segments::Run;
+use super::segments::Extent;
 use super::tree::Change;
 use super::{DiskError, Slot};
 
 // A key in the tree is its slot, one of these, and then its own bytes.
 pub(super) const CHECKPOINT: u8 = 0;
 pub(super) const KEY: u8 = 1;
-/// The runs of generation 0, by log and last position.
-const FIRST_RUNS: u8 = 2;
+/// The extents of generation 0, by log and last position.
+const FIRST_EXTENTS: u8 = 2;
 pub(super) const LAYOUT: u8 = 3;
 /// Other runs, by generation, log and last position.
-const RUNS: u8 = 4;
+const EXTENTS: u8 = 4;
 /// It sorts after the keys and runs, so that it is the last to be erased.
 pub(super) const GAP: u8 = 5;
 /// The checkpoint again. With one at each end of the slot, a bad block that takes both leaves no key
@@ -35,36 +35,36 @@ pub(super) struct Index {
 impl Index {
     pub(super) fn of(slot: Slot, generation: u64) -> Self {
         let prefix = match generation {
-            0 => key(slot, FIRST_RUNS, &[]),
-            _ => with_numbers(key(slot, RUNS, &[]), &[generation]),
+            0 => key(slot, FIRST_EXTENTS, &[]),
+            _ => with_numbers(key(slot, EXTENTS, &[]), &[generation]),
         };
         Self { prefix }
     }
 
-    /// The runs that end within these bounds, each a log and a position.
+    /// The extents that end within these bounds, each a log and a position.
     pub(super) fn between(&self, from: (u64, u64), until: (u64, u64)) -> Keys {
         (Bound::Included(self.key(from)), Bound::Included(self.key(until)))
     }
 
-    pub(super) fn put(&self, run: &Run) -> (Vec<u8>, Change) {
-        let span = run.first.map(|first| run.last - first);
-        let value = postcard::to_stdvec(&(run.segment, run.offset, run.length, span));
+    pub(super) fn put(&self, extent: &Extent) -> (Vec<u8>, Change) {
+        let span = extent.first.map(|first| extent.last - first);
+        let value = postcard::to_stdvec(&(extent.segment, extent.offset, extent.length, span));
         let value = value.expect("numbers always serialise");
-        (self.key((run.log, run.last)), Change::Put(value.into()))
+        (self.key((extent.log, extent.last)), Change::Put(value.into()))
     }
 
-    pub(super) fn delete(&self, run: &Run) -> (Vec<u8>, Change) {
-        (self.key((run.log, run.last)), Change::Retract)
+    pub(super) fn delete(&self, extent: &Extent) -> (Vec<u8>, Change) {
+        (self.key((extent.log, extent.last)), Change::Retract)
     }
 
-    pub(super) fn parse(&self, key: &[u8], value: &[u8]) -> Result<Run, DiskError> {
+    pub(super) fn parse(&self, key: &[u8], value: &[u8]) -> Result<Extent, DiskError> {
         let parse = || {
             let (log, rest) = take_number(key.strip_prefix(&self.prefix[..])?)?;
             let (last, _) = take_number(rest)?;
             let ((segment, offset, length), rest) = postcard::take_from_bytes(value).ok()?;
-            let span = crate::migrate::v1_runs::span(rest).ok()?;
+            let span = crate::migrate::v1_extents::span(rest).ok()?;
             let first = span.and_then(|span| last.checked_sub(span));
-            Some(Run { log, first, last, segment, offset, length })
+            Some(Extent { log, first, last, segment, offset, length })
         };
         parse().ok_or_else(|| DiskError::Damaged("a bad index entry".into()))
     }

@@ -23,7 +23,7 @@ pub(super) struct Generation {
     pub number: u64,
     pub tier: u8,
     pub bytes: u64,
-    /// Set once it is being moved: the runs that end before this log and position have gone.
+    /// Set once it is being moved: the extents that end before this log and position have gone.
     pub moved: Option<(u64, u64)>,
 }
 
@@ -67,7 +67,7 @@ impl Layout {
         })
     }
 
-    /// Whether a generation has been moved to its end, so that no run in its files is named any more.
+    /// Whether a generation has been moved to its end, so that no extent in its files is named any more.
     pub(super) fn is_gone(&self, number: u64) -> bool {
         number < self.next && self.generations.iter().all(|it| it.number != number)
     }

@@ -177,7 +177,7 @@ impl MemoryDisk {
         all.max_by_key(|keys| keys.len()).cloned().unwrap_or_default()
     }
 
-    /// Damages each replica's first record. This disk takes no fellow's records in its place.
+    /// Damages each replica's first record. This disk takes no peer replica's records in its place.
     pub fn damage_record(&self) {
         for state in self.lock().contents.states.values_mut() {
             state.damaged_record = state.records.keys().next().copied();

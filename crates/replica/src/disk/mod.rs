@@ -49,8 +49,8 @@ pub(crate) type Pairs = Box<dyn Iterator<Item = Result<(Bytes, Bytes), DiskError
 /// Long work. Each call does a bounded part, and says whether more is left.
 pub(crate) type Steps = Box<dyn FnMut() -> Result<bool, DiskError> + Send>;
 
-/// A run of history is closed at this size, which bounds what is read to get one record.
-pub(crate) const RUN_BYTES: usize = 32 << 10;
+/// An extent of history is closed at this size, which bounds what is read to get one record.
+pub(crate) const EXTENT_BYTES: usize = 32 << 10;
 /// Whether writes wait for the disk.
 const FSYNC: bool = !cfg!(feature = "no-fsync");
 

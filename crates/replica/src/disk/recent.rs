@@ -1,4 +1,4 @@
-//! The runs that were read last. A page of history looks into the same few many times, for its
+//! The extents that were read last. A page of history looks into the same few many times, for its
 //! authors, key records and seals.
 
 use std::collections::VecDeque;
@@ -6,38 +6,38 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
-use super::segments::Run;
-use super::{DiskError, RUN_BYTES, Slot};
+use super::segments::Extent;
+use super::{DiskError, EXTENT_BYTES, Slot};
 
-const RUNS: usize = 128;
+const EXTENTS: usize = 128;
 
 type Records = Arc<[(u64, Bytes)]>;
-/// A slot, a log, a last position and a length. Records never change, so these say what a run holds.
+/// A slot, a log, a last position and a length. Records never change, so these say what an extent holds.
 type Name = (Slot, u64, u64, usize);
 
 /// The most recently used comes first.
 #[derive(Default)]
-pub(super) struct RecentRuns(Mutex<VecDeque<(Name, Records)>>);
+pub(super) struct RecentExtents(Mutex<VecDeque<(Name, Records)>>);
 
-impl RecentRuns {
+impl RecentExtents {
     pub(super) fn get_or_read(
         &self,
         slot: Slot,
-        run: &Run,
+        extent: &Extent,
         read: impl FnOnce() -> Result<Vec<(u64, Bytes)>, DiskError>,
     ) -> Result<Records, DiskError> {
-        let name = (slot, run.log, run.last, run.length);
+        let name = (slot, extent.log, extent.last, extent.length);
         let known = {
-            let mut runs = self.lock();
-            runs.iter().position(|(other, _)| *other == name).and_then(|at| runs.remove(at))
+            let mut extents = self.lock();
+            extents.iter().position(|(other, _)| *other == name).and_then(|at| extents.remove(at))
         };
         let records =
             known.map_or_else(|| read().map(Records::from), |(_, records)| Ok(records))?;
-        if run.length <= 2 * RUN_BYTES {
-            let mut runs = self.lock();
-            runs.push_front((name, records.clone()));
-            let _freed_outside_the_lock = (runs.len() > RUNS).then(|| runs.pop_back());
-            drop(runs);
+        if extent.length <= 2 * EXTENT_BYTES {
+            let mut extents = self.lock();
+            extents.push_front((name, records.clone()));
+            let _freed_outside_the_lock = (extents.len() > EXTENTS).then(|| extents.pop_back());
+            drop(extents);
         }
         Ok(records)
     }

@@ -1,6 +1,6 @@
 //! Moving full generations of history up a tier, in steps.
 //!
-//! A step appends and syncs the new runs, and then changes the index and the layout in one write to
+//! A step appends and syncs the new extents, and then changes the index and the layout in one write to
 //! the tree. A crash at any moment thus leaves every record named once, in a file that has it. Files
 //! are deleted later, once no snapshot can name them.
 
@@ -16,20 +16,20 @@ use super::tree::Changes;
 use super::{DiskError, Regrouped, Slot, Tiers};
 
 /// A step holds up flushes, so it ends at the first of these bounds.
-const STEP_RUNS: usize = 50_000;
+const STEP_EXTENTS: usize = 50_000;
 const STEP_TIME: Duration = Duration::from_secs(1);
 /// And at this many times the size of the lowest tier.
 const STEP_GENERATIONS: u64 = 16;
 
 struct Budget {
     bytes: u64,
-    runs: usize,
+    extents: usize,
     until: Instant,
 }
 
 impl Budget {
     fn is_spent(&self) -> bool {
-        self.bytes == 0 || self.runs == 0 || Instant::now() >= self.until
+        self.bytes == 0 || self.extents == 0 || Instant::now() >= self.until
     }
 }
 
@@ -40,13 +40,13 @@ impl State {
         tiers: Tiers,
         room_bytes: u64,
     ) -> Result<Regrouped, DiskError> {
-        let (done, gone) = self.transact(|it| self.move_runs(slots, tiers, room_bytes, it))?;
+        let (done, gone) = self.transact(|it| self.move_extents(slots, tiers, room_bytes, it))?;
         gone.into_iter().for_each(|(slot, generation)| self.pins.retire(slot, generation));
         Ok(done)
     }
 
     /// Also gives the generations that it has moved to their ends.
-    fn move_runs(
+    fn move_extents(
         &self,
         slots: &[Slot],
         tiers: Tiers,
@@ -69,7 +69,7 @@ impl State {
             (layout.generations[*at].tier, layout.generations[*at].moved.is_none())
         });
         let bytes = tiers.first_bytes.saturating_mul(STEP_GENERATIONS).max(1);
-        let mut budget = Budget { bytes, runs: STEP_RUNS, until: Instant::now() + STEP_TIME };
+        let mut budget = Budget { bytes, extents: STEP_EXTENTS, until: Instant::now() + STEP_TIME };
         let mut gone = Vec::new();
         for (flushed, mut layout, at) in due {
             let source = layout.generations[at].clone();
@@ -83,7 +83,7 @@ impl State {
             room_bytes = left_bytes;
             let changes = &mut pending.changes;
             let (mut batch, before) = (Batch::default(), changes.len());
-            let stop = take_runs(&flushed, &mut layout, at, &mut budget, &mut batch, changes);
+            let stop = take_extents(&flushed, &mut layout, at, &mut budget, &mut batch, changes);
             let is_over = stop.unwrap_or_else(|error| {
                 done.failures.push((flushed.slot, error));
                 false
@@ -119,7 +119,7 @@ impl State {
 
 /// Moves the next runs of a generation into `batch`, and says whether those were its last. What it
 /// has taken before an error stands.
-fn take_runs(
+fn take_extents(
     flushed: &Flushed,
     layout: &mut Layout,
     at: usize,
@@ -130,18 +130,18 @@ fn take_runs(
     let source = &mut layout.generations[at];
     let index = Index::of(flushed.slot, source.number);
     let mut segments = Segments::new(&flushed.dir, source.number);
-    for (nth, run) in flushed.runs(source, (0, 0), END).enumerate() {
-        let run = run?;
+    for (nth, extent) in flushed.extents(source, (0, 0), END).enumerate() {
+        let extent = extent?;
         if nth > 0 && budget.is_spent() {
             return Ok(false);
         }
-        for (pos, record) in flushed.read(&mut segments, &run)? {
-            batch.push(run.log, pos, &record);
+        for (pos, record) in flushed.read(&mut segments, &extent)? {
+            batch.push(extent.log, pos, &record);
         }
-        changes.push(index.delete(&run));
-        source.moved = Some((run.log, run.last.saturating_add(1)));
-        budget.bytes = budget.bytes.saturating_sub(run.length as u64);
-        budget.runs = budget.runs.saturating_sub(1);
+        changes.push(index.delete(&extent));
+        source.moved = Some((extent.log, extent.last.saturating_add(1)));
+        budget.bytes = budget.bytes.saturating_sub(extent.length as u64);
+        budget.extents = budget.extents.saturating_sub(1);
     }
     Ok(true)
 }

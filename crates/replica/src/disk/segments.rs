@@ -11,13 +11,13 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use super::{DiskError, FSYNC, RUN_BYTES, paced, read_twice, sync_folder};
+use super::{DiskError, EXTENT_BYTES, FSYNC, paced, read_twice, sync_folder};
 
 const SEGMENT_BYTES: u64 = 1 << 30;
 
 /// An entry of the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Run {
+pub(super) struct Extent {
     pub log: u64,
     /// Version 0.2.0 did not store it.
     pub first: Option<u64>,
@@ -31,8 +31,8 @@ pub(super) struct Run {
 #[derive(Default)]
 pub(super) struct Batch {
     bytes: Vec<u8>,
-    closed: Vec<Run>,
-    open: Option<Run>,
+    closed: Vec<Extent>,
+    open: Option<Extent>,
 }
 
 /// The segments that a write has added to, each with its length before.
@@ -70,17 +70,19 @@ pub(super) fn cut_back(appended: &Appended) -> io::Result<()> {
     appended.iter().rev().try_for_each(cut)
 }
 
-/// The checksum covers what the run is, so a right run in the wrong place fails it too.
-pub(super) fn checksum(log: u64, last: u64, run: &[u8]) -> [u8; 4] {
+/// The checksum covers what the extent is, so a right run in the wrong place fails it too.
+pub(super) fn checksum(log: u64, last: u64, extent: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
-    [&log.to_le_bytes(), &last.to_le_bytes(), run].into_iter().for_each(|part| hasher.update(part));
+    [&log.to_le_bytes(), &last.to_le_bytes(), extent]
+        .into_iter()
+        .for_each(|part| hasher.update(part));
     hasher.finalize().to_le_bytes()
 }
 
-/// A run's records with their positions, if it is whole.
+/// An extent's records with their positions, if it is whole.
 pub(super) fn parse(log: u64, last: u64, bytes: &Bytes) -> Option<Vec<(u64, Bytes)>> {
     let (mut rest, _) =
-        bytes.split_last_chunk().filter(|(run, sum)| checksum(log, last, run) == **sum)?;
+        bytes.split_last_chunk().filter(|(extent, sum)| checksum(log, last, extent) == **sum)?;
     let (mut records, mut pos) = (Vec::new(), 0_u64);
     while !rest.is_empty() {
         let ((gap, record), after) = postcard::take_from_bytes::<(u64, &[u8])>(rest).ok()?;
@@ -93,26 +95,26 @@ pub(super) fn parse(log: u64, last: u64, bytes: &Bytes) -> Option<Vec<(u64, Byte
 impl Batch {
     /// Within a log, positions must rise.
     pub(super) fn push(&mut self, log: u64, pos: u64, record: &[u8]) {
-        if self.open.is_some_and(|run| run.log != log) {
+        if self.open.is_some_and(|extent| extent.log != log) {
             self.close();
         }
         let offset = self.bytes.len() as u64;
-        let empty = Run { log, first: Some(pos), last: 0, segment: 0, offset, length: 0 };
-        let run = self.open.get_or_insert(empty);
-        let gap = pos - std::mem::replace(&mut run.last, pos);
+        let empty = Extent { log, first: Some(pos), last: 0, segment: 0, offset, length: 0 };
+        let extent = self.open.get_or_insert(empty);
+        let gap = pos - std::mem::replace(&mut extent.last, pos);
         postcard::to_io(&(gap, record.len()), &mut self.bytes).expect("numbers always serialise");
         self.bytes.extend_from_slice(record);
-        if self.bytes.len() - run.offset as usize >= RUN_BYTES {
+        if self.bytes.len() - extent.offset as usize >= EXTENT_BYTES {
             self.close();
         }
     }
 
     /// Ends the current run, and gives all that there are.
-    pub(super) fn close(&mut self) -> &[Run] {
-        if let Some(run) = self.open.take() {
-            let start = run.offset as usize;
-            self.bytes.extend_from_slice(&checksum(run.log, run.last, &self.bytes[start..]));
-            self.closed.push(Run { length: self.bytes.len() - start, ..run });
+    pub(super) fn close(&mut self) -> &[Extent] {
+        if let Some(extent) = self.open.take() {
+            let start = extent.offset as usize;
+            self.bytes.extend_from_slice(&checksum(extent.log, extent.last, &self.bytes[start..]));
+            self.closed.push(Extent { length: self.bytes.len() - start, ..extent });
         }
         &self.closed
     }
@@ -127,12 +129,12 @@ impl Segments {
         Self { dir: dir.into(), generation, open: None }
     }
 
-    /// Appends and syncs a batch, and says where its runs are.
+    /// Appends and syncs a batch, and says where its extents are.
     pub(super) fn append(
         &self,
         mut batch: Batch,
         appended: &mut Appended,
-    ) -> Result<Vec<Run>, DiskError> {
+    ) -> Result<Vec<Extent>, DiskError> {
         if batch.close().is_empty() {
             return Ok(Vec::new());
         }
@@ -146,7 +148,7 @@ impl Segments {
                 file.sync_data().map_err(|error| DiskError::Failed(error.to_string()))?;
             }
         }
-        let placed = |run: Run| Run { segment, offset: end + run.offset, ..run };
+        let placed = |extent: Extent| Extent { segment, offset: end + extent.offset, ..extent };
         Ok(batch.closed.into_iter().map(placed).collect())
     }
 
@@ -165,25 +167,29 @@ impl Segments {
         Err(io::ErrorKind::StorageFull.into())
     }
 
-    /// A run's records, with their positions.
-    pub(super) fn read(&mut self, run: &Run) -> Result<Vec<(u64, Bytes)>, DiskError> {
-        read_twice(|| self.read_once(run))
+    /// An extent's records, with their positions.
+    pub(super) fn read(&mut self, extent: &Extent) -> Result<Vec<(u64, Bytes)>, DiskError> {
+        read_twice(|| self.read_once(extent))
     }
 
-    fn read_once(&mut self, run: &Run) -> Result<Vec<(u64, Bytes)>, DiskError> {
-        let file = match self.open.take().filter(|(segment, _)| *segment == run.segment) {
+    fn read_once(&mut self, extent: &Extent) -> Result<Vec<(u64, Bytes)>, DiskError> {
+        let file = match self.open.take().filter(|(segment, _)| *segment == extent.segment) {
             Some((_, file)) => file,
-            None => File::open(self.path(run.segment))?,
+            None => File::open(self.path(extent.segment))?,
         };
-        let mut bytes = vec![0; run.length];
-        file.read_exact_at(&mut bytes, run.offset).map_err(|error| match error.raw_os_error() {
-            // It may be a bad sector. If not, fetching the run again has done no harm.
-            Some(code) if code == Errno::IO.raw_os_error() => DiskError::Damaged(error.to_string()),
-            _ => error.into(),
+        let mut bytes = vec![0; extent.length];
+        file.read_exact_at(&mut bytes, extent.offset).map_err(|error| {
+            match error.raw_os_error() {
+                // It may be a bad sector. If not, fetching the extent again has done no harm.
+                Some(code) if code == Errno::IO.raw_os_error() => {
+                    DiskError::Damaged(error.to_string())
+                }
+                _ => error.into(),
+            }
         })?;
-        self.open = Some((run.segment, file));
-        parse(run.log, run.last, &bytes.into()).ok_or_else(|| {
-            let path = self.path(run.segment);
+        self.open = Some((extent.segment, file));
+        parse(extent.log, extent.last, &bytes.into()).ok_or_else(|| {
+            let path = self.path(extent.segment);
             DiskError::Damaged(format!("a run in {} fails its checksum", path.display()))
         })
     }

@@ -14,7 +14,7 @@ use super::gap::Gap;
 use super::index::{GAP, Index, KEY, LAYOUT, PREFIX_BYTES, SPARE_CHECKPOINT, key};
 use super::layout::{Generation, Layout};
 use super::pins::Pins;
-use super::recent::RecentRuns;
+use super::recent::RecentExtents;
 use super::segments::{self, Appended, Batch, Segments};
 use super::tree::{Change, Changes, Tree, Version};
 use super::{
@@ -33,7 +33,7 @@ pub(super) struct State {
     dir: PathBuf,
     history: PathBuf,
     pub(super) pins: Pins,
-    recent: Arc<RecentRuns>,
+    recent: Arc<RecentExtents>,
     gaps: BTreeMap<Slot, Gap>,
 }
 
@@ -45,7 +45,7 @@ pub(super) struct Pending {
 }
 
 impl Pending {
-    /// Makes a batch durable in a generation, and adds its runs to the changes.
+    /// Makes a batch durable in a generation, and adds its extents to the changes.
     pub(super) fn append(
         &mut self,
         flushed: &Flushed,
@@ -54,9 +54,9 @@ impl Pending {
     ) -> Result<(), DiskError> {
         let index = Index::of(flushed.slot, generation.number);
         let segments = Segments::new(&flushed.dir, generation.number);
-        for run in segments.append(batch, &mut self.appended)? {
-            generation.bytes += run.length as u64;
-            self.changes.push(index.put(&run));
+        for extent in segments.append(batch, &mut self.appended)? {
+            generation.bytes += extent.length as u64;
+            self.changes.push(index.put(&extent));
         }
         Ok(())
     }
@@ -91,7 +91,7 @@ impl State {
         Flushed { slot, dir, version, gap, layout, walk, recent: None, _pin }
     }
 
-    /// Commits what `build` puts together. A write that runs out of space is tried again, so it must
+    /// Commits what `build` puts together. A write that extents out of space is tried again, so it must
     /// not keep what it has appended.
     pub(super) fn transact<T>(
         &self,
@@ -176,7 +176,7 @@ impl State {
     }
 
     /// Gives `to` the segments of `from`, and returns the pairs that go with them. Both may append
-    /// to a file that they share, since each names only its own runs.
+    /// to a file that they share, since each names only its own extents.
     fn link(&self, from: Slot, to: Slot) -> Result<Pairs, DiskError> {
         let folder = self.folder(to);
         fs::create_dir_all(&folder)?;
@@ -326,7 +326,7 @@ impl StateStore for State {
         let (&[new], Ok(layout)) = (batch.close(), flushed.layout()) else { return Ok(false) };
         // The same records make the same bytes, so any other length shows that some are missing.
         let has_it = |generation: &&Generation| {
-            let old = flushed.runs(generation, (log, new.last), (log, new.last)).next();
+            let old = flushed.extents(generation, (log, new.last), (log, new.last)).next();
             old.is_some_and(|old| old.is_ok_and(|old| old.length == new.length))
         };
         let Some(generation) = layout.generations.iter().find(has_it) else { return Ok(false) };

@@ -13,8 +13,8 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType};
 
-use super::leap::leap_of;
 use super::lend::Loans;
+use super::term_bump::term_bump_of;
 use super::{Group, MAP_KEY};
 use crate::backup::commands;
 use crate::context::Context;
@@ -115,7 +115,7 @@ impl<M: Machine> Group<M> {
     pub(crate) fn take_loaded(&mut self, cx: &mut Context<M>, mut loaded: Loaded) {
         let backlog = &mut self.backlog;
         loaded.reads().for_each(|read| _ = backlog.loading.remove(read));
-        if self.limping {
+        if self.voting_damaged {
             let mut damaged = self.kv.take_damaged_keys(&mut loaded).into_iter();
             if let Some(read) = damaged.find(|read| backlog.awaited.contains(read)) {
                 backlog.loans.begin(read, cx.now_ms);
@@ -171,11 +171,11 @@ impl<M: Machine> Group<M> {
         if !is_normal {
             self.change_members(entry);
         }
-        let has_leapt = self.applied.members.date < leap_of(entry.term);
-        if has_leapt {
-            self.applied.members.date = leap_of(entry.term);
+        let has_jumped = self.applied.members.date < term_bump_of(entry.term);
+        if has_jumped {
+            self.applied.members.date = term_bump_of(entry.term);
         }
-        if !is_normal || has_leapt {
+        if !is_normal || has_jumped {
             self.record.commit = self.record.commit.max(entry.index);
             self.save_without_promises(cx);
         }

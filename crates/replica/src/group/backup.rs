@@ -17,7 +17,7 @@ impl<M: Machine> Group<M> {
             shard: self.shard(),
             term: self.term(),
             index: self.raft.raft.raft_log.committed,
-            votes: self.doubt.is_cleared() && voters.contains(&self.record.id),
+            votes: self.recovery.is_cleared() && voters.contains(&self.record.id),
             leads: leads.then(|| voters.iter().map(|id| node_of(*id)).collect()),
             hash: machine.and_then(|machine| Some(hash(machine, &self.unapplied()?))),
         }

@@ -26,10 +26,10 @@ fn turn_ms(control: &NodeControl) -> u64 {
 #[derive(Default)]
 pub(crate) struct Election {
     pub claim: Option<Claim>,
-    /// As [`Group::awaits_fellow`] at the last review.
-    awaited_fellow: bool,
+    /// As [`Group::awaits_peer_replica`] at the last review.
+    awaited_peer_replica: bool,
     campaign_at_ms: Option<u64>,
-    /// Until then it leaves elections to its fellows.
+    /// Until then it leaves elections to its peer replicas.
     stands_from_ms: u64,
     /// When it first stood since there was a leader or a new term.
     stood_ms: Option<u64>,
@@ -46,7 +46,7 @@ pub(crate) struct Election {
 }
 
 impl Election {
-    /// Leaves elections to its fellows until then.
+    /// Leaves elections to its peer replicas until then.
     pub(super) fn stand_back(&mut self, until_ms: u64) {
         self.stands_from_ms = self.stands_from_ms.max(until_ms);
     }
@@ -67,10 +67,10 @@ impl<M: Machine> Group<M> {
             && self.election.claim.is_some_and(|claim| claim.serving && claim.term == self.term())
     }
 
-    /// Comes back for its vote. If it has failed to send a copy, a fellow should have the next try.
+    /// Comes back for its vote. If it has failed to send a copy, a peer replica should have the next try.
     /// One that is set aside takes `return_ms` to come back, and both must then agree on one state.
-    pub(crate) fn start_limping(&mut self, cx: &Context<M>, return_ms: u64) {
-        self.limping = true;
+    pub(crate) fn start_voting_damaged(&mut self, cx: &Context<M>, return_ms: u64) {
+        self.voting_damaged = true;
         self.put_off_opening(cx);
         if self.has_failed_a_copy {
             self.election.stands_from_ms = cx.now_ms + return_ms + SETTLE_MS;
@@ -87,16 +87,17 @@ impl<M: Machine> Group<M> {
     /// Whether it has applied all that earlier terms can have committed, although its own first entry
     /// is not: that entry is the only one left, and a leader's log holds every committed entry.
     ///
-    /// A fellow that is up without its replica must see no one serve, or it would not bring that back.
+    /// A peer replica that is up without its replica must see no one serve, or it would not bring that back.
     fn has_applied_its_past(&self, cx: &Context<M>) -> bool {
         let (last, voters) = (self.last(), &self.applied.members.voters);
-        let mut fellows = voters.iter().filter(|id| **id != self.record.id).peekable();
+        let mut peer_replicas = voters.iter().filter(|id| **id != self.record.id).peekable();
         (last.term, last.index) == (self.term(), self.applied.at.index + 1)
             && self.applied.at.term < self.term()
             && self.shard() != MAP_GROUP
-            && fellows.peek().is_some()
-            && fellows
-                .all(|id| self.fellow(cx.control, *id).is_some() || !cx.control.is_up(node_of(*id)))
+            && peer_replicas.peek().is_some()
+            && peer_replicas.all(|id| {
+                self.peer_replica(cx.control, *id).is_some() || !cx.control.is_up(node_of(*id))
+            })
     }
 
     /// Why a serving leader can't take a write now, if it can't.
@@ -119,17 +120,24 @@ impl<M: Machine> Group<M> {
     }
 
     /// Another member's node, if that member can be expected to answer.
-    pub(super) fn fellow<'a>(&self, control: &'a NodeControl, id: ReplicaId) -> Option<&'a Peer> {
+    pub(super) fn peer_replica<'a>(
+        &self,
+        control: &'a NodeControl,
+        id: ReplicaId,
+    ) -> Option<&'a Peer> {
         let peer = control.links.up(node_of(id)).filter(|_| !self.missing.contains(&id))?;
-        (peer.beat.map_version > 0 && peer.beat.waiting.binary_search(&self.shard()).is_err())
-            .then_some(peer)
+        (peer.heartbeat.map_version > 0
+            && peer.heartbeat.waiting.binary_search(&self.shard()).is_err())
+        .then_some(peer)
     }
 
     /// How many voters are this replica, or answer and pass `test`.
     pub(crate) fn voters_heard(&self, cx: &Context<M>, test: impl Fn(&Peer) -> bool) -> usize {
         let voters = self.applied.members.voters.iter();
         voters
-            .filter(|id| **id == self.record.id || self.fellow(cx.control, **id).is_some_and(&test))
+            .filter(|id| {
+                **id == self.record.id || self.peer_replica(cx.control, **id).is_some_and(&test)
+            })
             .count()
     }
 
@@ -137,8 +145,10 @@ impl<M: Machine> Group<M> {
     fn is_deposed(&self, cx: &Context<M>, leader: NodeId) -> bool {
         let is_quick = |id: &&ReplicaId| {
             let is_fit = match **id == self.record.id {
-                true => !cx.control.unfit && self.doubt.is_cleared(),
-                false => self.fellow(cx.control, **id).is_some_and(|peer| !peer.beat.unfit),
+                true => !cx.control.unfit && self.recovery.is_cleared(),
+                false => {
+                    self.peer_replica(cx.control, **id).is_some_and(|peer| !peer.heartbeat.unfit)
+                }
             };
             is_fit && !cx.control.speeds.is_slow(node_of(**id))
         };
@@ -162,20 +172,22 @@ impl<M: Machine> Group<M> {
     pub(crate) fn review(&mut self, cx: &mut Context<M>) {
         let majority = self.applied.members.majority();
         let heard = self.voters_heard(cx, |_| true);
-        let (has_majority, term, awaits_fellow) =
-            (heard >= majority, self.term(), self.awaits_fellow());
-        if std::mem::replace(&mut self.election.awaited_fellow, awaits_fellow) != awaits_fellow {
+        let (has_majority, term, awaits_peer_replica) =
+            (heard >= majority, self.term(), self.awaits_peer_replica());
+        if std::mem::replace(&mut self.election.awaited_peer_replica, awaits_peer_replica)
+            != awaits_peer_replica
+        {
             cx.shared.report(self.shard(), Event::Reset { shard: self.shard() });
         }
         let claim = (self.is_leader() && has_majority).then(|| {
-            let disks_full = self.voters_heard(cx, |peer| !peer.beat.disk_full)
+            let disks_full = self.voters_heard(cx, |peer| !peer.heartbeat.disk_full)
                 < majority + usize::from(cx.control.disk_full);
             // Full disks may never take its first entry. It takes no commands then anyway.
             let is_current = self.is_in_charge() || disks_full && self.has_applied_its_past(cx);
             Claim {
                 shard: self.shard(),
                 term,
-                serving: is_current && !awaits_fellow,
+                serving: is_current && !awaits_peer_replica,
                 whole: heard >= cx.control.homes(self.shard()).len(),
                 disks_full,
             }
@@ -209,7 +221,7 @@ impl<M: Machine> Group<M> {
             }
         } else if self.is_leader()
             || !has_majority
-            || !self.doubt.is_cleared()
+            || !self.recovery.is_cleared()
             || !self.raft.raft.promotable()
         {
             self.election.campaign_at_ms = None;
@@ -234,7 +246,9 @@ impl<M: Machine> Group<M> {
                 let mut voters = self.applied.members.voters.iter();
                 voters.any(|id| {
                     node_of(*id) == **node
-                        && self.fellow(cx.control, *id).is_some_and(|peer| !peer.beat.unfit)
+                        && self
+                            .peer_replica(cx.control, *id)
+                            .is_some_and(|peer| !peer.heartbeat.unfit)
                         && !cx.control.speeds.is_slow(**node)
                 })
             };
@@ -299,10 +313,10 @@ impl<M: Machine> Group<M> {
                     // It can't win this vote, so don't wait for its turn to end.
                     self.election.campaign_at_ms = Some(cx.now_ms);
                 }
-                self.doubt.admits(candidate)
+                self.recovery.admits(candidate)
             }
-            MessageType::MsgRequestVote => self.doubt.admits(candidate),
-            MessageType::MsgTimeoutNow => self.doubt.is_cleared(),
+            MessageType::MsgRequestVote => self.recovery.admits(candidate),
+            MessageType::MsgTimeoutNow => self.recovery.is_cleared(),
             // A deposed leader's entries would end a pre-vote, or put a voter ahead of its candidate.
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
                 self.election.campaign_at_ms.is_none()
@@ -339,9 +353,9 @@ impl<M: Machine> Group<M> {
                 || progress.next_idx <= last;
             let behind = progress.matched < last || progress.committed_index < committed;
             (stuck || was_idle && behind)
-                && self.fellow(cx.control, *id).is_some_and(|peer| {
-                    !peer.beat.disk_full
-                        || self.are_disks_full() && !peer.beat.reserve_spent
+                && self.peer_replica(cx.control, *id).is_some_and(|peer| {
+                    !peer.heartbeat.disk_full
+                        || self.are_disks_full() && !peer.heartbeat.reserve_spent
                         || progress.committed_index < progress.matched.min(committed)
                 })
         });
@@ -365,8 +379,9 @@ impl<M: Machine> Group<M> {
         // on a full disk's reserve for that.
         let is_leaving = !homes.contains(&cx.control.me());
         let is_stuck = |is_full, is_spent| if is_leaving { is_spent } else { is_full };
-        let writers =
-            self.voters_heard(cx, |peer| !is_stuck(peer.beat.disk_full, peer.beat.reserve_spent));
+        let writers = self.voters_heard(cx, |peer| {
+            !is_stuck(peer.heartbeat.disk_full, peer.heartbeat.reserve_spent)
+        });
         if writers - usize::from(is_stuck(cx.control.disk_full, cx.shared.reserve_spent))
             < self.applied.members.majority()
         {
@@ -384,11 +399,11 @@ impl<M: Machine> Group<M> {
                     && !progress.is_paused()
             });
             let is_fitter = |peer: &Peer| {
-                !peer.beat.unfit
-                    || peer.beat.is_only_cut && cx.control.unfit && !cx.control.is_only_cut
+                !peer.heartbeat.unfit
+                    || peer.heartbeat.is_only_cut && cx.control.unfit && !cx.control.is_only_cut
             };
             let Some(peer) =
-                self.fellow(cx.control, *id).filter(|peer| keeps_up && is_fitter(peer))
+                self.peer_replica(cx.control, *id).filter(|peer| keeps_up && is_fitter(peer))
             else {
                 return false;
             };
@@ -407,7 +422,8 @@ impl<M: Machine> Group<M> {
         };
         let voters = self.applied.members.voters.iter().copied();
         let order = |id: &ReplicaId| {
-            let is_cut = self.fellow(cx.control, *id).is_some_and(|peer| peer.beat.unfit);
+            let is_cut =
+                self.peer_replica(cx.control, *id).is_some_and(|peer| peer.heartbeat.unfit);
             (
                 is_cut,
                 cx.control.speeds.is_slow(node_of(*id)),

@@ -1,7 +1,7 @@
-//! Lending keys to a damaged fellow, whose next command can't read its own.
+//! Lending keys to a damaged peer replica, whose next command can't read its own.
 //!
 //! A copy is pieced together only from replicas that have applied the same commands. One that is
-//! stuck at a command asks the others what that command reads. A fellow that has gone further works
+//! stuck at a command asks the others what that command reads. A peer replica that has gone further works
 //! that out again from what it has flushed, and from its log. One that has flushed past the command
 //! lends only what it knows to be [unchanged](super::rewrites).
 
@@ -18,7 +18,7 @@ use crate::kv::{KeyRead, Lent, Read};
 use crate::stored::{MAP_GROUP, Position, node_of};
 use crate::{Kv, Machine};
 
-/// How long a replica flushes nothing once a fellow may need its earlier state.
+/// How long a replica flushes nothing once a peer replica may need its earlier state.
 const HOLD_MS: u64 = 5_000;
 const ASK_EVERY_MS: u64 = 250;
 /// A replica is set aside again if its shard has served for this long, and no one has lent it the key.
@@ -29,11 +29,11 @@ pub(super) struct Loans {
     borrowing: Option<Borrowing>,
     /// The machine was opened on reads that met damage, and must be opened again before it is used.
     pub must_reopen: bool,
-    /// The next entry goes by keys that a fellow has lent.
+    /// The next entry goes by keys that a peer replica has lent.
     has_borrowed: bool,
-    /// Such an entry has been applied, and could not be again once that fellow has flushed.
+    /// Such an entry has been applied, and could not be again once that peer replica has flushed.
     owes_flush: bool,
-    /// Until when a fellow that has asked may ask again, and one that is set aside may come back.
+    /// Until when a peer replica that has asked may ask again, and one that is set aside may come back.
     lends_until_ms: u64,
     awaits_until_ms: u64,
     rewrites: Rewrites,
@@ -41,7 +41,7 @@ pub(super) struct Loans {
     pub note: Option<LogOp>,
 }
 
-/// A second instance of the shard, which follows a fellow from one loan to the next.
+/// A second instance of the shard, which follows a peer replica from one loan to the next.
 pub(super) struct Replay<M> {
     kv: Kv,
     machine: M,
@@ -147,10 +147,10 @@ impl<M: Machine> Group<M> {
 
     /// What `read` found once the log was applied up to `at`, if this replica can still tell.
     ///
-    /// This waits for the disk, and the loans to one fellow apply up to one flush of commands again
+    /// This waits for the disk, and the loans to one peer replica apply up to one flush of commands again
     /// between them. Only a replica that its shard can't do without ever asks.
     pub(crate) fn lend(&mut self, cx: &Context<M>, at: Position, read: &KeyRead) -> Option<Lent> {
-        if !self.doubt.is_cleared()
+        if !self.recovery.is_cleared()
             || self.shard() == MAP_GROUP
             || self.sealed.is_some()
             || at.index > self.durable.min(self.applied.at.index)

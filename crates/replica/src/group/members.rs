@@ -25,7 +25,7 @@ impl<M: Machine> Group<M> {
         self.missing.retain(|id| node_of(*id) != node);
     }
 
-    /// Followers don't speak to each other, so one that missed a fellow's return goes by the word of
+    /// Followers don't speak to each other, so one that missed a peer replica's return goes by the word of
     /// both that node and the leader.
     pub(super) fn note_returns(&mut self, cx: &Context<M>) {
         let shard = self.shard();
@@ -36,7 +36,7 @@ impl<M: Machine> Group<M> {
             .is_some_and(|(_, it)| it.whole && it.term == self.term())
         {
             let is_back = |node| {
-                let has_one = |peer: &Peer| peer.beat.lacking.binary_search(&shard).is_err();
+                let has_one = |peer: &Peer| peer.heartbeat.lacking.binary_search(&shard).is_err();
                 cx.control.homes(shard).contains(&node)
                     && cx.control.links.up(node).is_some_and(has_one)
             };
@@ -45,10 +45,10 @@ impl<M: Machine> Group<M> {
     }
 
     /// Gives up a damaged replica, once all the others are there to rebuild it from.
-    pub(crate) fn stop_limping(&self, cx: &Context<M>) {
+    pub(crate) fn stop_voting_damaged(&self, cx: &Context<M>) {
         let voters = self.applied.members.voters.len();
         let leader = cx.control.directory.get(&self.shard()).filter(|(_, claim)| claim.serving);
-        let Some(&(leader, _)) = leader.filter(|_| self.limping) else { return };
+        let Some(&(leader, _)) = leader.filter(|_| self.voting_damaged) else { return };
         // One that has just come back replays its log, and may still count on a voter that is gone.
         if !self.proposed_members().is_empty() {
             return;
@@ -57,15 +57,20 @@ impl<M: Machine> Group<M> {
         // last, and only if it has no one to hand over to.
         let turn = |node| (node == leader, node);
         let is_ahead = |id: &ReplicaId| {
-            let limps = |peer: &Peer| peer.beat.limping.binary_search(&self.shard()).is_ok();
+            let votes_damaged =
+                |peer: &Peer| peer.heartbeat.voting_damaged.binary_search(&self.shard()).is_ok();
             turn(node_of(*id)) < turn(cx.control.me())
-                && self.fellow(cx.control, *id).is_some_and(limps)
+                && self.peer_replica(cx.control, *id).is_some_and(votes_damaged)
         };
         let is_next = !self.applied.members.voters.iter().any(is_ahead)
-            && (leader != cx.control.me() || self.voters_heard(cx, |peer| !peer.beat.unfit) == 1);
+            && (leader != cx.control.me()
+                || self.voters_heard(cx, |peer| !peer.heartbeat.unfit) == 1);
         // Only the leader can tell that a voter lacks much.
         let is_behind = |id: &ReplicaId| {
-            cx.control.links.up(leader).is_some_and(|peer| peer.beat.behind.contains(&node_of(*id)))
+            cx.control
+                .links
+                .up(leader)
+                .is_some_and(|peer| peer.heartbeat.behind.contains(&node_of(*id)))
         };
         let mut others = self.applied.members.voters.iter().filter(|id| **id != self.record.id);
         if is_next
@@ -88,29 +93,29 @@ impl<M: Machine> Group<M> {
             control.homes(self.shard()).contains(&node_of(id))
                 || self.raft.raft.prs().get(id).is_some_and(|progress| progress.matched > 0)
         };
-        let can_store = |Peer { beat, .. }: &Peer| {
-            !beat.stopping
-                && !beat.disk_full
-                && !beat.disk_hung
-                && beat.lacking.binary_search(&self.shard()).is_err()
+        let can_store = |Peer { heartbeat, .. }: &Peer| {
+            !heartbeat.stopping
+                && !heartbeat.disk_full
+                && !heartbeat.disk_hung
+                && heartbeat.lacking.binary_search(&self.shard()).is_err()
         };
         let is_healthy = |id| match id == self.record.id {
             true => {
                 !control.stopping
                     && !control.disk_full
                     && !control.disk_hung
-                    && !self.awaits_fellow()
+                    && !self.awaits_peer_replica()
             }
             false => {
                 is_known(id)
                     && !self.is_far_behind(id)
-                    && self.fellow(control, id).is_some_and(can_store)
+                    && self.peer_replica(control, id).is_some_and(can_store)
             }
         };
         let voters = self.applied.members.voters.iter().filter(|id| is_healthy(**id));
         let nodes = Vec::from_iter(voters.map(|id| node_of(*id)));
         let misses =
-            |a, b| control.links.up(a).is_some_and(|peer| peer.beat.unreached.contains(&b));
+            |a, b| control.links.up(a).is_some_and(|peer| peer.heartbeat.unreached.contains(&b));
         let is_cut =
             |a: &&NodeId| nodes.iter().any(|b| b < *a && (misses(**a, *b) || misses(*b, **a)));
         let linked = nodes.len() - nodes.iter().filter(is_cut).count();
@@ -186,17 +191,18 @@ impl<M: Machine> Group<M> {
             })
         };
         let voters = self.applied.members.voters.iter();
-        let mut others = voters.filter(|id| **id != to && self.fellow(cx.control, **id).is_some());
+        let mut others =
+            voters.filter(|id| **id != to && self.peer_replica(cx.control, **id).is_some());
         (!self.holds_still(cx) || others.all(has_it)).then_some(to)
     }
 
     /// Whether it leads with damage that has already cut a copy short. It can then send only a part
-    /// of the next, so the state must stay as it is until a fellow has sent the rest.
+    /// of the next, so the state must stay as it is until a peer replica has sent the rest.
     pub(crate) fn holds_still(&self, cx: &Context<M>) -> bool {
         let needs_copy = |(id, progress): (&ReplicaId, &Progress)| {
             progress.matched < self.record.trimmed.index && cx.control.takes_copies(node_of(*id))
         };
-        self.limping
+        self.voting_damaged
             && self.has_failed_a_copy
             && self.applied.members.voters.len() > 1
             && self.raft.raft.prs().iter().any(needs_copy)
@@ -262,9 +268,10 @@ impl<M: Machine> Group<M> {
         let members = &self.applied.members;
         let committed = self.raft.raft.raft_log.committed;
         let stands_in = |id: &&ReplicaId| {
-            let can_store = |peer: &Peer| !peer.beat.reserve_spent && !peer.beat.disk_hung;
+            let can_store =
+                |peer: &Peer| !peer.heartbeat.reserve_spent && !peer.heartbeat.disk_hung;
             **id == self.record.id
-                || self.fellow(cx.control, **id).is_some_and(can_store)
+                || self.peer_replica(cx.control, **id).is_some_and(can_store)
                     && self.raft.raft.prs().get(**id).is_some_and(|it| it.matched >= committed)
         };
         members.voters.iter().filter(stands_in).count() >= members.majority()
@@ -280,8 +287,12 @@ impl<M: Machine> Group<M> {
             return Some((self.salvaging_change(*id), *id));
         }
         let keeps_up = |id: &ReplicaId| {
-            let progress =
-                self.raft.raft.prs().get(*id).filter(|_| self.fellow(cx.control, *id).is_some());
+            let progress = self
+                .raft
+                .raft
+                .prs()
+                .get(*id)
+                .filter(|_| self.peer_replica(cx.control, *id).is_some());
             *id == self.record.id
                 || progress.is_some_and(|progress| {
                     progress.state == ProgressState::Replicate
@@ -298,8 +309,9 @@ impl<M: Machine> Group<M> {
             let mut extra =
                 members.voters.iter().filter(|id| !is_home(id) && **id != self.record.id);
             let is_down = |id| {
-                let is_stuck = |peer: &Peer| peer.beat.disk_full && !keeps_up(&id);
-                self.fellow(cx.control, id).is_none_or(|peer| peer.beat.disk_hung || is_stuck(peer))
+                let is_stuck = |peer: &Peer| peer.heartbeat.disk_full && !keeps_up(&id);
+                self.peer_replica(cx.control, id)
+                    .is_none_or(|peer| peer.heartbeat.disk_hung || is_stuck(peer))
             };
             if let Some(id) = extra.find(|id| rest_keep_up(**id) || is_down(**id)) {
                 return Some((ConfChangeType::RemoveNode, *id));

@@ -17,12 +17,12 @@ impl<M: Machine> Group<M> {
         !self.lost_if(|_| false).is_empty()
     }
 
-    /// The voters on nodes that are `gone`, if the replica is in doubt. Going on without their answers
+    /// The voters on nodes that are `gone`, if the replica is recovering. Going on without their answers
     /// may lose entries that they have applied, and Raft has no way to take those back.
     pub(crate) fn overruled_with(&self, gone: &BTreeSet<NodeId>) -> BTreeSet<ReplicaId> {
         let lists = self.answers().map(|answer| &answer.members).chain([&self.applied.members]);
         let voters = lists.flat_map(|members| members.voters.iter().copied());
-        voters.filter(|id| !self.doubt.is_cleared() && gone.contains(&node_of(*id))).collect()
+        voters.filter(|id| !self.recovery.is_cleared() && gone.contains(&node_of(*id))).collect()
     }
 
     /// Has whichever replica comes to lead remove a voter, as if its disk were empty.
@@ -51,7 +51,7 @@ impl<M: Machine> Group<M> {
     }
 
     /// Whether it has its shard's only copy, and so does nothing but make a second.
-    pub(crate) fn awaits_fellow(&self) -> bool {
+    pub(crate) fn awaits_peer_replica(&self) -> bool {
         self.went_alone && self.applied.members.voters.len() == 1
     }
 
@@ -137,10 +137,10 @@ impl<M: Machine> Group<M> {
             .filter(|(id, _)| !members.voters.contains(id))
     }
 
-    /// Of two voters, each has all that was committed. Its fellow's data must be gone for good, and
+    /// Of two voters, each has all that was committed. Its peer replica's data must be gone for good, and
     /// a third node must have answered, which can't answer for a twin of each.
     fn was_in_every_majority(&self, cx: &Context<M>, lost: &[ReplicaId]) -> bool {
-        let (voters, answers) = (&self.applied.members.voters, &self.doubt.answers);
+        let (voters, answers) = (&self.applied.members.voters, &self.recovery.answers);
         let is_absent = |id| matches!(answers.get(&node_of(id)), Some(Answer::Absent));
         // A third voter may have been added, and have made majorities with the lost one.
         let has_no_more =
@@ -153,6 +153,6 @@ impl<M: Machine> Group<M> {
             && lost.iter().all(|id| is_absent(*id))
             && self.everyone(cx).len() > 1
             && !may_have_missed
-            && !self.limping
+            && !self.voting_damaged
     }
 }

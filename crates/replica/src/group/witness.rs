@@ -38,8 +38,8 @@ impl<M: Machine> Group<M> {
     fn stop_as_forked(&mut self, cx: &mut Context<M>) {
         tracing::error!(shard = self.shard(), "this shard lacks entries that the backup has");
         self.distrust(cx);
-        self.doubt.forget_answers();
-        self.doubt.is_forked = true;
-        self.save_doubt(cx);
+        self.recovery.forget_answers();
+        self.recovery.is_forked = true;
+        self.save_recovery(cx);
     }
 }

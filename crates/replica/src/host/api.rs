@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::Host;
 use crate::control::NodeControl;
 use crate::disk::LogOp;
-use crate::era::date_of_word;
+use crate::era::date_of_recovery;
 use crate::frame::Briefing;
 use crate::stored::{self, FOLLOWED_KEY, NODE_SLOT, Position, RUNNING_TIME_KEY};
 use crate::{
@@ -38,12 +38,12 @@ impl<M: Machine> Host<M> {
     }
 
     /// The latest incarnation that it knows of each other node, the members of its groups that
-    /// have leapt, and the era, for [`Host::hear_fences`].
-    pub fn fences(&self) -> Vec<u8> {
+    /// have jumped, and the era, for [`Host::hear_incarnation_table`].
+    pub fn incarnation_table(&self) -> Vec<u8> {
         lanternpost_cbor::to_vec(&Briefing {
             cluster: self.control.cluster_id(),
-            fences: self.control.incarnations.others.clone(),
-            lists: self.whole(|it| it.members_since_leaps().collect()),
+            incarnation_table: self.control.incarnations.others.clone(),
+            lists: self.whole(|it| it.members_since_term_bumps().collect()),
             era: self.control.era,
             active: self.control.active_version,
         })
@@ -53,15 +53,15 @@ impl<M: Machine> Host<M> {
     ///
     /// Nodes that an operator has given up are a majority until they hear of it, so a node that has
     /// been away should be given this by every peer in reach before it acts.
-    pub fn hear_fences(&mut self, fences: &[u8]) {
-        if let Ok(Briefing { cluster: Some(cluster), fences, lists, era, active }) =
-            lanternpost_cbor::from_slice(fences)
+    pub fn hear_incarnation_table(&mut self, incarnation_table: &[u8]) {
+        if let Ok(Briefing { cluster: Some(cluster), incarnation_table, lists, era, active }) =
+            lanternpost_cbor::from_slice(incarnation_table)
             && self.control.cluster_id() == Some(cluster)
             && !self.shared.has_failed()
         {
             self.control(|it, cx| it.learn_version(cx, active));
             self.control(|it, cx| it.learn_era(cx, era));
-            self.control(|it, cx| it.take_fences(cx, fences));
+            self.control(|it, cx| it.take_incarnation_table(cx, incarnation_table));
             // No fence covers an incarnation that the trusted disks knew nothing of.
             for (shard, members) in lists {
                 self.rafts(|it, cx| it.hear_members(cx, shard, &members));
@@ -77,7 +77,7 @@ impl<M: Machine> Host<M> {
     /// Give every node the same word. Both halves of `era` must be above those of every earlier era.
     pub fn trust_disk(&mut self, gone: &[NodeId], era: u64) {
         self.control(|it, cx| it.learn_era(cx, era));
-        let date = date_of_word(self.control.era);
+        let date = date_of_recovery(self.control.era);
         let gone: BTreeSet<_> =
             gone.iter().copied().filter(|node| !self.control.is_up(*node)).collect();
         let overruled = self.whole(|it| it.overruled_with(&gone));
@@ -93,14 +93,14 @@ impl<M: Machine> Host<M> {
         self.control(|it, cx| it.vouch_for_disk(cx, date));
     }
 
-    /// Has replicas that no fellow can vouch for wait up to `patience_ms` for [`Host::hear_backup`].
+    /// Has replicas that no peer replica can vouch for wait up to `patience_ms` for [`Host::hear_backup`].
     pub fn expect_backup(&mut self, patience_ms: u64) {
         self.gather();
         self.shared.witness.patience_ms = patience_ms;
     }
 
     /// Takes the last entry of each shard that a following backup has in its `folder`. Where a
-    /// shard's voters are in doubt, and none has that entry, they wait for an operator.
+    /// shard's voters are recovering, and none has that entry, they wait for an operator.
     pub fn hear_backup(&mut self, folder: u64, saved: &[Position]) {
         self.gather();
         if !saved.is_empty() && self.shared.witness.folders.insert(folder) {
@@ -246,7 +246,7 @@ impl<M: Machine> Host<M> {
     pub fn is_lagging(&self) -> bool {
         let me = self.control.me();
         self.slow_nodes().any(|slow| (slow.node, slow.cause) == (me, crate::Cause::Lag))
-            && (self.control.beat.unfit || self.control.is_called_behind(me))
+            && (self.control.heartbeat.unfit || self.control.is_called_behind(me))
     }
 
     /// How many times as long as usual it now waits for a silent peer, since its own rounds come late.

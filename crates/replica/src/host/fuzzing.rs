@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternpost_cbor::bytes::Blob;
 
 use super::Host;
-use crate::frame::{self, Beat, Chunk, ChunkAnswer, ChunkBody, Item};
+use crate::frame::{self, Chunk, ChunkAnswer, ChunkBody, Heartbeat, Item};
 use crate::kv::Damage;
 use crate::stored::{Checkpoint, ORIGIN, Position, replica_id};
 use crate::transfer::{Cursor, Part, Summary};
@@ -65,7 +65,7 @@ pub fn peers_seeds() -> Vec<Vec<u8>> {
     let chunk =
         |body| Item::Chunk(Box::new(Chunk { shard: 0, to: replica_id(2, 9), copy: 1, body }));
     let damage = Damage { log: 1, positions: 0..2 };
-    let beat = Beat { lacking: vec![0], ..hosts[0].control.beat.clone() };
+    let heartbeat = Heartbeat { lacking: vec![0], ..hosts[0].control.heartbeat.clone() };
     let offers = [ChunkBody::Offer, ChunkBody::Offer, ChunkBody::Part(part, checkpoint.clone())];
     let empty = Checkpoint { members: Default::default(), ..checkpoint };
     let unsound = ChunkBody::Part(Part::whole(&state, Cursor::START).expect("as above"), empty);
@@ -79,7 +79,11 @@ pub fn peers_seeds() -> Vec<Vec<u8>> {
             Item::AskRecords(0, damage.clone()),
             Item::Records(0, damage, vec![(1, Blob("a".into()))]),
         ],
-        vec![Item::Beat(beat), Item::Ask(0, 1, ORIGIN), Item::Missing(0, replica_id(1, 1))],
+        vec![
+            Item::Heartbeat(heartbeat),
+            Item::Ask(0, 1, ORIGIN),
+            Item::Missing(0, replica_id(1, 1)),
+        ],
     ];
     runs.iter().map(|items| items.iter().flat_map(lanternpost_cbor::to_vec).collect()).collect()
 }

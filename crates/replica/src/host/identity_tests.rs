@@ -91,12 +91,12 @@ fn a_disk_of_the_earlier_format_opens_whole_but_only_for_its_own_node() {
 
 #[test]
 fn a_lone_disk_of_the_earlier_format_waits_if_its_node_has_had_fellows() {
-    for has_had_fellows in [false, true] {
+    for has_had_peer_replicas in [false, true] {
         let config = run(1, MemoryDisk::new().disk()).unwrap().control.config.clone();
-        let outside = Outside { meetings: has_had_fellows.into(), ..Outside::default() };
+        let outside = Outside { meetings: has_had_peer_replicas.into(), ..Outside::default() };
         let mut host = Host::<Blank>::open_with(config, (), earlier_disk(), outside, 0).unwrap();
         work(&mut host);
-        assert_eq!(host.propose(0, Bytes::new()).is_err(), has_had_fellows);
+        assert_eq!(host.propose(0, Bytes::new()).is_err(), has_had_peer_replicas);
     }
 }
 
@@ -108,12 +108,12 @@ fn a_new_incarnation_gives_no_vote_again_and_sends_nothing_that_the_last_one_owe
     let group = host.rafts.get_mut().group(0);
     group.owe_vote(stored::replica_id(2, 1));
     host.control(|it, cx| {
-        it.take_fences(cx, [(1, Incarnation::default().next(0, 0).next(0, 0))].into())
+        it.take_incarnation_table(cx, [(1, Incarnation::default().next(0, 0).next(0, 0))].into())
     });
     assert!(host.shared.outboxes.of(2).live.is_empty());
     let group = host.rafts.get_mut().group(0);
     assert!(!group.owes_messages());
-    group.weigh_doubt(&mut Context::new(&host.control, &mut host.shared));
+    group.weigh_recovery(&mut Context::new(&host.control, &mut host.shared));
     assert_eq!(group.promises().1, group.record.id);
 }
 
@@ -131,7 +131,7 @@ fn a_process_whose_count_of_writes_goes_back_is_fenced_off() {
             cluster: None,
             mark,
             incarnation,
-            fences: None,
+            incarnation_table: None,
             stamp: None,
         };
         host.receive(2, lanternpost_cbor::to_vec(&header).into());
@@ -152,7 +152,7 @@ fn answers_from_before_a_change_of_incarnations_are_dropped() {
     let round = host.control.round;
     host.rafts.get_mut().group(0).take_answer(3, Answer::Absent);
     host.control(|it, cx| it.learn(cx, 2, Incarnation::default().next(5, 6)));
-    assert!(host.control.round != round && !host.rafts.get_mut().group(0).doubt.has_answers());
+    assert!(host.control.round != round && !host.rafts.get_mut().group(0).recovery.has_answers());
 }
 
 #[test]

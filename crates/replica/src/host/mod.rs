@@ -179,7 +179,7 @@ impl<M: Machine> Host<M> {
         self.on_timer(NodeControl::begin_tick);
         self.rafts(RaftHost::tick_retired);
         self.rafts.get_mut().retry_reads();
-        let is_limping = self.rafts.get_mut().is_limping();
+        let is_voting_damaged = self.rafts.get_mut().is_voting_damaged();
         // Under overload the log's thread is late too, and no other node would do better.
         let grace_ms = self.control.silence_ms() - self.control.config.tuning.silence_ms;
         let then_ms = self.control.now_ms.saturating_sub(grace_ms);
@@ -191,15 +191,15 @@ impl<M: Machine> Host<M> {
         }
         self.weigh_reserve();
         self.shared.news |= self.control.ticks.is_multiple_of(4)
-            && (self.control.beat.degraded
+            && (self.control.heartbeat.degraded
                 != self.rafts.get_mut().knows_of_degraded(&self.control)
-                || self.control.beat.behind != self.rafts.get_mut().laggards());
+                || self.control.heartbeat.behind != self.rafts.get_mut().laggards());
         let is_cut = self.on_timer(NodeControl::weigh_reach);
         let is_failing =
-            self.control.stopping || is_limping || self.control.disk_full || is_stalled;
+            self.control.stopping || is_voting_damaged || self.control.disk_full || is_stalled;
         let unfit = is_failing || is_cut;
         (self.control.unfit, self.control.is_only_cut) = (unfit, is_cut && !is_failing);
-        self.shared.news |= self.control.beat.unfit != self.shuns_leadership();
+        self.shared.news |= self.control.heartbeat.unfit != self.avoids_leadership();
         self.rafts(RaftHost::tick_groups);
         self.on_timer(NodeControl::tick_cluster);
         self.rafts(RaftHost::tick_copies);
@@ -213,11 +213,11 @@ impl<M: Machine> Host<M> {
         }
         self.shared.reserve_spent =
             self.shared.log.is_stuck || self.shared.has_used_reserve(&self.control.config);
-        self.shared.news |= self.control.beat.reserve_spent != self.shared.reserve_spent;
+        self.shared.news |= self.control.heartbeat.reserve_spent != self.shared.reserve_spent;
     }
 
     /// A node that is behind keeps what it leads, but would stall any shard that it was handed.
-    fn shuns_leadership(&self) -> bool {
+    fn avoids_leadership(&self) -> bool {
         self.control.unfit || self.rafts.borrow().is_behind()
     }
 
@@ -248,7 +248,9 @@ impl<M: Machine> Host<M> {
 
     fn take_item(&mut self, from: NodeId, item: Item) {
         match item {
-            Item::Beat(beat) => self.control(|it, cx| it.take_beat(cx, from, beat)),
+            Item::Heartbeat(heartbeat) => {
+                self.control(|it, cx| it.take_heartbeat(cx, from, heartbeat))
+            }
             Item::Cluster(cluster) => {
                 self.control(|it, cx| it.adopt_cluster(cx, cluster.0, cluster.1))
             }

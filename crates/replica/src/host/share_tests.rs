@@ -15,7 +15,7 @@ fn frame(host: &Host<Blank>, change: impl FnOnce(&mut Header)) -> Bytes {
         cluster: host.cluster_id(),
         mark: Mark { disk: 5, run: 7, writes: 10 },
         incarnation: Incarnation::default().next(5, 6),
-        fences: None,
+        incarnation_table: None,
         stamp: None,
     };
     change(&mut header);
@@ -105,7 +105,7 @@ fn a_header_that_has_news_is_read_with_all_the_groups_at_hand() {
         |it| it.mark.run += 1,
         |it| it.mark.writes -= 1,
         |it| it.active += 1,
-        |it| it.fences = Some([].into()),
+        |it| it.incarnation_table = Some([].into()),
         |it| it.incarnation = Incarnation::default(),
     ];
     for change in changes {

@@ -296,7 +296,9 @@ impl<M: Machine> Host<M> {
             Item::Raft(shard, _) => {
                 self.post(share_of(shard, self.shares.all.len()), Mail::Item(from, item))
             }
-            Item::Beat(beat) => self.routine(|it, cx| it.take_beat(cx, from, beat)),
+            Item::Heartbeat(heartbeat) => {
+                self.routine(|it, cx| it.take_heartbeat(cx, from, heartbeat))
+            }
             _ => unreachable!("no other item is routine"),
         }
     }

@@ -3,7 +3,7 @@ use lanternpost_cbor::{Unknown, to_vec};
 
 use super::*;
 use crate::disk::LogOp;
-use crate::frame::{Beat, Item};
+use crate::frame::{Heartbeat, Item};
 use crate::incarnation::Incarnation;
 use crate::stored::{ACTIVE_VERSION_KEY, Mark};
 use crate::{
@@ -68,8 +68,8 @@ fn frame(active: Version, items: &[Vec<u8>]) -> Bytes {
     [to_vec(&header), items.concat()].concat().into()
 }
 
-fn beat() -> Vec<u8> {
-    to_vec(&Item::Beat(Beat { stopping: true, ..Beat::default() }))
+fn heartbeat() -> Vec<u8> {
+    to_vec(&Item::Heartbeat(Heartbeat { stopping: true, ..Heartbeat::default() }))
 }
 
 const TOO_OLD: DiskError = DiskError::Newer { needed: 5, own: 4 };
@@ -102,9 +102,9 @@ fn a_newer_command_in_the_log_stops_the_node_before_it_is_applied() {
 fn any_frame_brings_the_active_version_and_stops_a_program_that_is_too_old() {
     let disk = MemoryDisk::new().disk();
     let mut old = serving(4, &disk);
-    old.receive(2, frame(5, &[beat()]));
+    old.receive(2, frame(5, &[heartbeat()]));
     assert_eq!(work(&mut old), Some(TOO_OLD));
-    assert!(!old.control.links.peers[&2].beat.stopping, "it has acted on the frame");
+    assert!(!old.control.links.peers[&2].heartbeat.stopping, "it has acted on the frame");
 
     let mut new = serving(5, &disk);
     new.receive(2, frame(5, &[]));
@@ -116,15 +116,15 @@ fn any_frame_brings_the_active_version_and_stops_a_program_that_is_too_old() {
 fn an_unknown_item_takes_no_other_with_it() {
     let mut host = serving(4, &MemoryDisk::new().disk());
     let nested = to_vec(&Unknown::new(6, (7, Unknown::new(900, ("a request",)))));
-    host.receive(2, frame(4, &[to_vec(&Unknown::new(900, ("an item",))), nested, beat()]));
-    assert!(host.control.links.peers[&2].beat.stopping);
+    host.receive(2, frame(4, &[to_vec(&Unknown::new(900, ("an item",))), nested, heartbeat()]));
+    assert!(host.control.links.peers[&2].heartbeat.stopping);
     assert_eq!(host.control.links.peers[&2].version, Some(4));
 }
 
 #[test]
 fn a_malformed_item_is_reported_and_none_of_its_frame_counts() {
     let mut host = serving(4, &MemoryDisk::new().disk());
-    host.receive(2, frame(4, &[beat(), to_vec(&Unknown::new(2, (0, "no number")))]));
-    assert!(!host.control.links.peers[&2].beat.stopping);
+    host.receive(2, frame(4, &[heartbeat(), to_vec(&Unknown::new(2, (0, "no number")))]));
+    assert!(!host.control.links.peers[&2].heartbeat.stopping);
     assert!(host.status().waiting.iter().any(|it| it.contains("node 2")));
 }

@@ -8,7 +8,7 @@
 //! Another sender has another state, so all would be compared again. A sender therefore finishes a copy
 //! although it no longer leads, and the new leader waits for that.
 //!
-//! A sender that meets damage sends what comes before it. If its fellows are damaged too, the shard
+//! A sender that meets damage sends what comes before it. If its peer replicas are damaged too, the shard
 //! holds still, and each sender goes on from where the last one stopped.
 //!
 //! A part never ends within a value. One that is long for that reason travels in several frames.
@@ -77,8 +77,8 @@ impl Sending {
         group.applied.members.all().any(|id| id == self.to)
             && (self.is_leaders(group)
                 || self.state.as_ref().is_some_and(stays)
-                    && !group.limping
-                    && group.doubt.is_cleared())
+                    && !group.voting_damaged
+                    && group.recovery.is_cleared())
     }
 
     fn is_leaders(&self, group: &Group<impl Machine>) -> bool {
@@ -88,7 +88,7 @@ impl Sending {
 
 fn others_copies(control: &NodeControl) -> impl Iterator<Item = Copying> {
     let up = control.links.peers.keys().filter_map(|node| control.links.up(*node));
-    up.flat_map(|peer| peer.beat.copying.iter().copied())
+    up.flat_map(|peer| peer.heartbeat.copying.iter().copied())
 }
 
 impl Copies {
@@ -128,7 +128,7 @@ impl<M: Machine> RaftHost<M> {
         self.end_waits(cx);
         let copies = &mut self.copies;
         copies.sending = sending;
-        cx.shared.news |= copies.under_way().ne(cx.control.beat.copying.iter().copied());
+        cx.shared.news |= copies.under_way().ne(cx.control.heartbeat.copying.iter().copied());
         copies.resumable.retain(|shard, it| {
             let leader = self.groups.get(shard).filter(|group| group.is_leader());
             cx.now_ms < it.until_ms && leader.is_some_and(|group| group.term() == it.term)
@@ -153,7 +153,7 @@ impl<M: Machine> RaftHost<M> {
                 }
                 let (copy, term, active_ms) = (cx.shared.rng.random(), group.term(), cx.now_ms);
                 let earlier =
-                    copies.resumable.get(&shard).filter(|it| it.to == to && !group.limping);
+                    copies.resumable.get(&shard).filter(|it| it.to == to && !group.voting_damaged);
                 let (state, asked, unsent) = (earlier.map(|it| it.state.clone()), None, None);
                 let still = group.holds_still(cx).then_some(group.applied.commands);
                 let offered = earlier.map(|it| it.state.0.commands).or(still);

@@ -39,7 +39,7 @@ pub(crate) struct RaftHost<M: Machine> {
     partials: partials::Partials,
     repairs: repair::Repairs,
     scrub: scrub::Scrub,
-    /// Fellows' questions that wait for a write to the log.
+    /// Peer replicas' questions that wait for a write to the log.
     questions: BTreeMap<(NodeId, ShardId), (u32, Position)>,
     /// Set in a share, which can't close a group: those that wait for the hub to do so.
     ended: Option<Vec<(ShardId, Box<Group<M>>)>>,
@@ -168,8 +168,8 @@ impl<M: Machine> RaftHost<M> {
         is_busy.then_some(0).or(self.has_batches().then_some(self.storage.batch_at_ms))
     }
 
-    pub fn is_limping(&self) -> bool {
-        self.groups.values().any(|group| group.limping)
+    pub fn is_voting_damaged(&self) -> bool {
+        self.groups.values().any(|group| group.voting_damaged)
     }
 
     pub fn is_behind(&self) -> bool {
@@ -192,7 +192,7 @@ impl<M: Machine> RaftHost<M> {
         for group in self.groups.values_mut() {
             group.tick(cx, cx.control.ticks.is_multiple_of(2));
             group.reconcile(cx);
-            group.stop_limping(cx);
+            group.stop_voting_damaged(cx);
             group.tick_loans(cx);
             if group.owes_flush(cx.now_ms) {
                 self.storage.flush_at_ms = 0;
@@ -212,7 +212,7 @@ impl<M: Machine> RaftHost<M> {
             if must_ask {
                 group.ask(cx);
             }
-            group.weigh_doubt(cx);
+            group.weigh_recovery(cx);
             group.review(cx);
             if (group.has_work() || group.kv.is_lost())
                 && !std::mem::replace(&mut group.queued, true)
@@ -238,7 +238,7 @@ impl<M: Machine> RaftHost<M> {
         group.queued = false;
         group.advance(cx);
         cx.shared.reads.blocking += group.kv.take_blocking_reads();
-        group.weigh_doubt(cx);
+        group.weigh_recovery(cx);
         if group.is_starved() && !self.starved.contains(&shard) {
             self.starved.push_back(shard);
         }
@@ -317,7 +317,7 @@ impl<M: Machine> Replicas<M> for RaftHost<M> {
             Order::Fence(node) => groups.for_each(|it| it.fence(cx, node)),
             Order::Distrust => groups.for_each(|it| it.distrust(cx)),
             Order::CarryOver => groups.for_each(|it| it.carry_over(cx)),
-            Order::ForgetAnswers => groups.for_each(|it| it.doubt.forget_answers()),
+            Order::ForgetAnswers => groups.for_each(|it| it.recovery.forget_answers()),
             Order::Found(shard, homes) => self.found_group(cx, shard, homes),
             Order::ProposeMap(map) => {
                 _ = self.propose(cx, MAP_GROUP, stored::encode_tagged(map).into())

@@ -171,7 +171,8 @@ impl<M: Machine> RaftHost<M> {
         }
         if !self.partials.held.contains_key(&shard) {
             let slot = self.storage.new_slot();
-            let old = self.groups.get(&shard).filter(|it| !it.limping).map(|it| it.kv.slot());
+            let old =
+                self.groups.get(&shard).filter(|it| !it.voting_damaged).map(|it| it.kv.slot());
             let old = old.or_else(|| self.retired.get(&shard)?.salvaged_slot());
             if let Some(old) = old.filter(|_| !self.partials.unusable.contains(&shard)) {
                 let steps = cx.shared.disk.state.clone().duplicate(old, slot);
@@ -308,7 +309,7 @@ impl<M: Machine> RaftHost<M> {
         base: Checkpoint,
     ) {
         let mut record = ReplicaRecord::new(shard, id, base);
-        let mut doubt = None;
+        let mut recovery = None;
         if let Some(old) = self.groups.get(&shard) {
             if added_at(old.record.id) > added_at(id)
                 || old.record.id == id && old.holds(record.trimmed)
@@ -318,12 +319,12 @@ impl<M: Machine> RaftHost<M> {
             if old.record.id == id {
                 // The same replica goes on, with the promises that it has made.
                 (record.term, record.vote) = old.promises();
-                doubt = Some(old.doubt.clone());
+                recovery = Some(old.recovery.clone());
             }
         }
         self.open_group(cx, slot, record);
-        if let Some(doubt) = doubt {
-            self.with_group(cx, shard, |group, cx| group.inherit(cx, doubt));
+        if let Some(recovery) = recovery {
+            self.with_group(cx, shard, |group, cx| group.inherit(cx, recovery));
         }
         cx.shared.must_review = true;
     }

@@ -1,15 +1,15 @@
-//! What replicas hear from their fellows, and say to them.
+//! What replicas hear from their peer replicas, and say to them.
 
 use super::RaftHost;
 use crate::context::Context;
 use crate::control::NodeControl;
-use crate::frame::{Answer, Beat, Item};
+use crate::frame::{Answer, Heartbeat, Item};
 use crate::stored::{Members, Position, node_of};
 use crate::{Machine, NodeId, ShardId};
 
 impl<M: Machine> RaftHost<M> {
-    pub fn members_since_leaps(&self) -> impl Iterator<Item = (ShardId, Members)> {
-        self.groups.iter().filter_map(|(at, it)| Some((*at, it.members_since_leap()?.clone())))
+    pub fn members_since_term_bumps(&self) -> impl Iterator<Item = (ShardId, Members)> {
+        self.groups.iter().filter_map(|(at, it)| Some((*at, it.members_since_term_bump()?.clone())))
     }
 
     pub fn hear_members(&mut self, cx: &mut Context<M>, shard: ShardId, members: &Members) {
@@ -38,13 +38,13 @@ impl<M: Machine> RaftHost<M> {
 
     /// An answer is a promise to ignore the asker's earlier incarnations, so it waits for the disk.
     pub(super) fn answer_questions(&mut self, cx: &mut Context<M>) {
-        if cx.shared.log.mark.writes < cx.control.identity.fences_write {
+        if cx.shared.log.mark.writes < cx.control.identity.incarnation_table_write {
             return;
         }
         for ((from, shard), (round, applied)) in std::mem::take(&mut self.questions) {
             let is_set_aside = self.is_set_aside(shard);
             let answer = match self.groups.get_mut(&shard) {
-                Some(group) => group.standing(cx, from, applied).map(Answer::Stands),
+                Some(group) => group.replica_status(cx, from, applied).map(Answer::Stands),
                 None if is_set_aside => Some(Answer::Damaged),
                 None => Some(Answer::Absent),
             };
@@ -57,7 +57,7 @@ impl<M: Machine> RaftHost<M> {
 
     pub fn take_shard_item(&mut self, cx: &mut Context<M>, from: NodeId, item: Item) {
         match item {
-            Item::Beat(_) | Item::Cluster(_) | Item::Admin(..) | Item::AdminAnswer(..) => {}
+            Item::Heartbeat(_) | Item::Cluster(_) | Item::Admin(..) | Item::AdminAnswer(..) => {}
             Item::Raft(shard, message) if node_of(message.from) == from => {
                 if self.groups.get(&shard).is_some_and(|group| group.record.id == message.to) {
                     self.with_group(cx, shard, |group, cx| group.receive(cx, message));
@@ -74,7 +74,10 @@ impl<M: Machine> RaftHost<M> {
             }
             Item::Ask(shard, round, applied) => self.take_question(cx, from, shard, round, applied),
             Item::Answer(shard, round, answer) if round == cx.control.round => {
-                answer.standing().iter().for_each(|it| self.drop_retired(cx, shard, &it.members));
+                answer
+                    .replica_status()
+                    .iter()
+                    .for_each(|it| self.drop_retired(cx, shard, &it.members));
                 self.with_group(cx, shard, |group, _| group.take_answer(from, answer));
             }
             Item::Answer(..) => {}
@@ -97,9 +100,9 @@ impl<M: Machine> RaftHost<M> {
     }
 
     /// The fields of a heartbeat that speak of replicas.
-    pub fn describe(&self, control: &NodeControl) -> Beat {
-        let waiting = self.groups.iter().filter(|(_, group)| group.doubt.is_waiting());
-        Beat {
+    pub fn describe(&self, control: &NodeControl) -> Heartbeat {
+        let waiting = self.groups.iter().filter(|(_, group)| group.recovery.is_waiting());
+        Heartbeat {
             degraded: self.knows_of_degraded(control),
             behind: self.laggards(),
             unfit: self.is_behind(),
@@ -107,8 +110,13 @@ impl<M: Machine> RaftHost<M> {
             claims: self.groups.values().filter_map(|group| group.election.claim).collect(),
             waiting: waiting.map(|(shard, _)| *shard).collect(),
             lacking: self.lacking(control).collect(),
-            limping: self.groups.values().filter(|it| it.limping).map(|it| it.shard()).collect(),
-            ..Beat::default()
+            voting_damaged: self
+                .groups
+                .values()
+                .filter(|it| it.voting_damaged)
+                .map(|it| it.shard())
+                .collect(),
+            ..Heartbeat::default()
         }
     }
 }

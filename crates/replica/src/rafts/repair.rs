@@ -12,10 +12,10 @@ use crate::kv::Damage;
 use crate::stored::node_of;
 use crate::{DiskError, Machine, NodeId, ShardId};
 
-/// How long a fellow has before the next is asked.
+/// How long a peer replica has before the next is asked.
 const ASK_EVERY_MS: u64 = 250;
-/// After this many answers that were of no use, with every fellow in reach, the whole replica is
-/// rebuilt instead. A fellow that is behind or can't read the records gives none, and could send no
+/// After this many answers that were of no use, with every peer replica in reach, the whole replica is
+/// rebuilt instead. A peer replica that is behind or can't read the records gives none, and could send no
 /// copy either.
 const MOST_ANSWERS: usize = 40;
 /// After this many questions about one run, the operator is told that it may never be repaired.
@@ -95,7 +95,7 @@ impl<M: Machine> RaftHost<M> {
 
     pub(super) fn take_records_question(&mut self, from: NodeId, shard: ShardId, asked: Damage) {
         // Each run has its checksum, so a replica that is damaged elsewhere can help too.
-        if let Some(group) = self.groups.get(&shard).filter(|group| group.doubt.is_cleared())
+        if let Some(group) = self.groups.get(&shard).filter(|group| group.recovery.is_cleared())
             && self.repairs.reads.len() < MOST_WAITING
         {
             let history = group.kv.history();

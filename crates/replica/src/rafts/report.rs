@@ -35,7 +35,7 @@ impl<M: Machine> RaftHost<M> {
                     .peers()
                     .iter()
                     .flat_map(|peer| control.links.up(peer.id))
-                    .any(|peer| peer.beat.degraded),
+                    .any(|peer| peer.heartbeat.degraded),
             map_voters: control.homes(MAP_GROUP).to_vec(),
             map_is_whole: self
                 .groups
@@ -77,7 +77,7 @@ impl<M: Machine> RaftHost<M> {
     }
 
     fn forked(&self) -> impl Iterator<Item = ShardId> {
-        self.groups.values().filter(|group| group.doubt.is_forked).map(|group| group.shard())
+        self.groups.values().filter(|group| group.recovery.is_forked).map(|group| group.shard())
     }
 
     pub fn knows_of_degraded(&self, control: &NodeControl) -> bool {
@@ -93,7 +93,7 @@ impl<M: Machine> RaftHost<M> {
 
     fn role(&self, group: &Group<M>) -> Role {
         match () {
-            () if !group.doubt.is_cleared() => Role::Waiting,
+            () if !group.recovery.is_cleared() => Role::Waiting,
             () if group.is_leader() => Role::Leader,
             () if group.applied.members.voters.contains(&group.record.id) => Role::Follower,
             () => Role::Learner,
@@ -143,8 +143,9 @@ impl<M: Machine> RaftHost<M> {
                 "{forked} replicas lack entries that the backup has, and have stopped"
             ));
         }
-        let doubted = self.groups.values().filter(|it| !it.doubt.is_cleared()).count() - forked;
-        if doubted > 0 {
+        let recovering =
+            self.groups.values().filter(|it| !it.recovery.is_cleared()).count() - forked;
+        if recovering > 0 {
             let disk = if self.groups.values().any(|group| group.is_old(control)) {
                 "is"
             } else {
@@ -153,10 +154,10 @@ impl<M: Machine> RaftHost<M> {
             let silent: BTreeSet<_> = self
                 .groups
                 .values()
-                .filter(|group| group.doubt.is_waiting())
+                .filter(|group| group.recovery.is_waiting())
                 .flat_map(|group| group.unanswered())
                 .collect();
-            let is_waiting = self.groups.values().any(|group| group.doubt.is_waiting());
+            let is_waiting = self.groups.values().any(|group| group.recovery.is_waiting());
             let until = if silent.is_empty() && is_waiting {
                 "enough fellows prove whole, or `cluster trust-disk` accepts the risk".into()
             } else if silent.is_empty() {
@@ -165,19 +166,19 @@ impl<M: Machine> RaftHost<M> {
                 format!("nodes {silent:?} answer")
             };
             troubles.push(format!(
-                "its disk {disk} an old one, so {doubted} replicas don't vote until {until}"
+                "its disk {disk} an old one, so {recovering} replicas don't vote until {until}"
             ));
         }
         let lost = self.groups.values().filter(|group| group.has_lost_majority()).count();
         if lost > 0 {
             troubles.push(format!("{lost} shards have lost most of their disks; restore a backup, or go on from what is left with `cluster trust-disk`"));
         }
-        let alone = self.groups.values().filter(|group| group.awaits_fellow()).count();
+        let alone = self.groups.values().filter(|group| group.awaits_peer_replica()).count();
         if alone > 0 {
             troubles.push(format!("{alone} shards have only this copy, and serve once a second is made; if their other nodes are gone for good, `cluster trust-disk` goes on with one"));
         }
         let set_aside = self.retired.keys().filter(|shard| self.is_set_aside(**shard)).count();
-        let damaged = set_aside + self.groups.values().filter(|group| group.limping).count();
+        let damaged = set_aside + self.groups.values().filter(|group| group.voting_damaged).count();
         if damaged > 0 {
             troubles.push(format!("{damaged} replicas are damaged, and wait for a copy"));
         }

@@ -87,7 +87,7 @@ impl<M: Machine> RaftHost<M> {
         let (scrub, groups) = (&mut self.scrub, &self.groups);
         let before = scrub.suspects.len();
         scrub.suspects.retain(|(shard, slot), _| {
-            groups.get(shard).is_some_and(|group| group.kv.slot() == *slot && !group.limping)
+            groups.get(shard).is_some_and(|group| group.kv.slot() == *slot && !group.voting_damaged)
         });
         if scrub.suspects.len() < before {
             // No later read may come to end the failure of one that is gone.
@@ -105,7 +105,7 @@ impl<M: Machine> RaftHost<M> {
             return None;
         }
         let mut rest = self.groups.range(self.scrub.at.0..);
-        let Some((&shard, group)) = rest.find(|(_, group)| !group.limping) else {
+        let Some((&shard, group)) = rest.find(|(_, group)| !group.voting_damaged) else {
             self.end_scrub(cx);
             return None;
         };

@@ -36,7 +36,7 @@ const COMPACTION_BYTES: u64 = 256 << 20;
 /// That pays if at most one group in this many holds any.
 const GROUPS_PER_HOLDER: usize = 4;
 /// A damaged replica is opened again once its shard has not served for this long.
-const LIMP_AFTER_MS: u64 = 3 * STALL_MS;
+const VOTE_DAMAGED_AFTER_MS: u64 = 3 * STALL_MS;
 
 #[derive(Default)]
 pub(super) struct Storage {
@@ -288,7 +288,7 @@ impl<M: Machine> RaftHost<M> {
         let retired = Retired {
             id: group.record.id,
             slot: group.kv.slot(),
-            is_salvaged: group.removed && !group.limping && !group.kv.is_lost()
+            is_salvaged: group.removed && !group.voting_damaged && !group.kv.is_lost()
                 || cx.shared.disk.state.has_gap(group.kv.slot()),
             is_removed: group.removed,
             led_ms: cx.now_ms,
@@ -369,7 +369,7 @@ impl<M: Machine> RaftHost<M> {
                 // A leader may last only until it has removed another damaged voter, so the time
                 // without one is forgotten no faster than it passed.
                 retired.led_ms = cx.now_ms.min(retired.led_ms + 2 * cx.control.tick_ms());
-            } else if cx.now_ms >= retired.led_ms + LIMP_AFTER_MS
+            } else if cx.now_ms >= retired.led_ms + VOTE_DAMAGED_AFTER_MS
                 && self.is_disk_settled(cx.control, cx.shared)
                 && let Some(Ok(record)) = cx
                     .shared
@@ -380,7 +380,9 @@ impl<M: Machine> RaftHost<M> {
             {
                 // The shard needs its vote. It serves until the others can do without it.
                 self.open_group(cx, retired.slot, record);
-                self.with_group(cx, shard, |group, cx| group.start_limping(cx, LIMP_AFTER_MS));
+                self.with_group(cx, shard, |group, cx| {
+                    group.start_voting_damaged(cx, VOTE_DAMAGED_AFTER_MS)
+                });
                 continue;
             }
             self.retired.insert(shard, retired);
@@ -511,7 +513,8 @@ impl<M: Machine> RaftHost<M> {
         }
         storage.chores_due = storage.chores_due.saturating_sub(1);
         storage.chores.pop_front().or_else(|| {
-            let sound = self.groups.values().filter(|it| !it.limping && it.kv.damage().is_none());
+            let sound =
+                self.groups.values().filter(|it| !it.voting_damaged && it.kv.damage().is_none());
             let (slots, tiers) = (sound.map(|it| it.kv.slot()), cx.control.config.tuning.tiers());
             take(&mut storage.must_regroup)
                 .then(|| Work::Regroup(slots.collect(), tiers, storage.room_bytes))

@@ -21,7 +21,7 @@ pub struct Terms {
     incarnation: Incarnation,
     /// The latest that it knows of each other node, in order.
     #[n(1)]
-    fences: Vec<(NodeId, Incarnation)>,
+    incarnation_table: Vec<(NodeId, Incarnation)>,
     /// Each replica that has forgotten no vote, with its term, in order.
     #[n(2)]
     replicas: Vec<(ShardId, ReplicaId, u64)>,
@@ -60,7 +60,7 @@ impl<M: Machine> RaftHost<M> {
         let known = &control.incarnations;
         Terms {
             incarnation: known.own,
-            fences: known.others.iter().map(|(node, it)| (*node, *it)).collect(),
+            incarnation_table: known.others.iter().map(|(node, it)| (*node, *it)).collect(),
             replicas: sound.map(|(shard, group)| (*shard, group.record.id, group.term())).collect(),
             leads: leads
                 .map(|(shard, group)| Lead {
@@ -79,8 +79,9 @@ impl Terms {
     /// the first is left out, and so confirms nothing.
     pub fn join<'a>(mut parts: impl Iterator<Item = &'a Self>) -> Self {
         let mut all = parts.next().cloned().unwrap_or_default();
-        for part in parts.filter(|it| it.incarnation == all.incarnation && it.fences == all.fences)
-        {
+        for part in parts.filter(|it| {
+            it.incarnation == all.incarnation && it.incarnation_table == all.incarnation_table
+        }) {
             all.replicas.extend(&part.replicas);
             all.leads.extend_from_slice(&part.leads);
         }
@@ -111,8 +112,8 @@ impl Terms {
 
     /// Whether `other` is the process that this node takes for `node`, and no twin that is fenced off.
     fn hears(&self, node: NodeId, other: &Self) -> bool {
-        let at = self.fences.binary_search_by_key(&node, |(node, _)| *node);
-        at.is_ok_and(|at| self.fences[at].1 == other.incarnation)
+        let at = self.incarnation_table.binary_search_by_key(&node, |(node, _)| *node);
+        at.is_ok_and(|at| self.incarnation_table[at].1 == other.incarnation)
     }
 
     fn term(&self, shard: ShardId, id: ReplicaId) -> Option<u64> {
@@ -134,7 +135,7 @@ mod tests {
         let lead = Lead { shard: SHARD, term: 5, voters, applied: 40 };
         [1, 2, 3].map(|node| Terms {
             incarnation: Incarnation::default(),
-            fences: (1..=3).map(|node| (node, Incarnation::default())).collect(),
+            incarnation_table: (1..=3).map(|node| (node, Incarnation::default())).collect(),
             replicas: vec![(SHARD, replica_id(node, 0), 5)],
             leads: Vec::from_iter((node == 1).then(|| lead.clone())),
         })
@@ -162,7 +163,7 @@ mod tests {
         let [part, ..] = agreed();
         let empty = Terms { replicas: Vec::new(), leads: Vec::new(), ..part.clone() };
         assert_eq!(Terms::join([&empty, &part].into_iter()), part);
-        let fenced = Terms { fences: Vec::new(), ..empty };
+        let fenced = Terms { incarnation_table: Vec::new(), ..empty };
         assert_eq!(Terms::join([&fenced, &part].into_iter()), fenced);
     }
 
@@ -170,6 +171,6 @@ mod tests {
     fn a_process_that_is_fenced_off_counts_for_nothing() {
         let later = Incarnation::default().next(1, 1);
         assert_eq!(with_second(|it| it.incarnation = later), None);
-        assert_eq!(with_second(|it| it.fences[0].1 = later), None);
+        assert_eq!(with_second(|it| it.incarnation_table[0].1 = later), None);
     }
 }

@@ -1,6 +1,6 @@
 //! Finds the nodes that are slow without having failed.
 //!
-//! Each node times its peers, compares each with its fellows, and names its suspects in its
+//! Each node times its peers, compares each with its peer replicas, and names its suspects in its
 //! heartbeats. Every node then counts the same votes. A verdict decides only who should lead and
 //! where devices should connect. A slow node stores, acknowledges and votes like any other.
 

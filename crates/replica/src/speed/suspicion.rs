@@ -1,4 +1,4 @@
-//! One node's opinion of one peer, from how that peer's windows compare with its fellows'.
+//! One node's opinion of one peer, from how that peer's windows compare with its peer replicas'.
 
 use super::timing::Trips;
 use super::votes::{Stage, Vote};
@@ -116,9 +116,9 @@ impl Suspicion {
     /// The peer has been demoted. This node joins the vote, so that the verdict does
     /// not hang on a single vote.
     pub(super) fn hold(&mut self, verdict: Slow, now_ms: u64) {
-        let is_relapse = self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms + FORGIVE_MS);
+        let is_rollback = self.held_until_ms.is_some_and(|until_ms| now_ms < until_ms + FORGIVE_MS);
         if !self.is_held(now_ms) {
-            self.demotions = if is_relapse { self.demotions + 1 } else { 0 };
+            self.demotions = if is_rollback { self.demotions + 1 } else { 0 };
         }
         let Slow { node, cause, took_ms, .. } = verdict;
         self.vote.get_or_insert(Vote {

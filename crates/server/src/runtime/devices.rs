@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanternpost_node::{Checked, ConnId, Core, Departure, Door, Gate, Output, Parsed, Visit};
+use lanternpost_node::{
+    Checked, ConnId, Core, Departure, Gate, LoadShedder, Output, Parsed, Visit,
+};
 use lanternpost_wire::{Answer, Denial, Failure, FromNode, Notice, Outage, encode};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -190,7 +192,7 @@ pub(super) struct Sockets {
     to_write: VecDeque<usize>,
     /// Those with pages or key records waiting, which take turns between rounds of messages.
     bulk: VecDeque<usize>,
-    door: Door,
+    load_shedder: LoadShedder,
     /// When this round began.
     now: Instant,
     batch: Batch,
@@ -222,7 +224,7 @@ impl Sockets {
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
             bulk: VecDeque::new(),
-            door: Door::default(),
+            load_shedder: LoadShedder::default(),
             now: Instant::now(),
             batch: Batch::default(),
             ended: Vec::new(),
@@ -473,7 +475,7 @@ impl Sockets {
                 let Shared { started, settings, hub_seen_ms, .. } = &*self.shared;
                 let [now_ms, waited_ms] =
                     [*started, since].map(|at| (self.now - at).as_millis() as u64);
-                let visit = self.door.visit(now_ms, waited_ms, is_full);
+                let visit = self.load_shedder.visit(now_ms, waited_ms, is_full);
                 let rate = (now_ms, settings.load.account_signatures_per_s);
                 device.gate.set_active(self.core.active_version());
                 device.parse((&mut self.batch, calls), rate, hub_seen_ms.load(Relaxed), visit)

@@ -18,10 +18,10 @@ use super::front::Dialler;
 use super::input::Input;
 use super::links::Links;
 use super::pace::Pace;
+use super::peer_check::Presence;
 use super::shard_threads::ShardThreads;
 use super::shift::Shift;
 use super::staffing::Staffing;
-use super::standing::Presence;
 use super::workers::Workers;
 use crate::faults::Faults;
 
@@ -48,7 +48,7 @@ pub(super) struct Driver {
     bad_link: BadLink,
     presence: Presence,
     /// The fences that looks bring from peers.
-    fences: (mpsc::Sender<Vec<u8>>, mpsc::Receiver<Vec<u8>>),
+    incarnation_table: (mpsc::Sender<Vec<u8>>, mpsc::Receiver<Vec<u8>>),
     stop_at: Option<Instant>,
 }
 
@@ -69,7 +69,7 @@ impl Driver {
             faults: Faults::default(),
             bad_link: BadLink::on(&shared.wire),
             presence: Presence::default(),
-            fences: mpsc::channel(),
+            incarnation_table: mpsc::channel(),
             stop_at: None,
             shared,
             node,
@@ -123,7 +123,7 @@ impl Driver {
                 let is_forced = self.faults.forces_gateway_threads;
                 self.shared.set_hands(if is_forced { self.shared.crew.cores() } else { needed });
                 self.links.tend(&mut self.node, now);
-                self.shared.standing.note_fences(&self.node);
+                self.shared.peer_check.note_incarnation_table(&self.node);
                 pace.note(worked.iter().sum());
                 round = pace.round(self.node.stats().saved, now);
                 let is_busy = pace.is_saturated() || self.shard_threads.are_saturated();
@@ -157,17 +157,19 @@ impl Driver {
 
     /// Asked before any output, so that a node that returns after a restore or `trust-disk` saves nothing.
     fn must_end(&mut self) -> bool {
-        if let Some(look) = self.links.look_at_broken(&self.node, &self.fences.0) {
+        if let Some(look) = self.links.look_at_broken(&self.node, &self.incarnation_table.0) {
             look.ends_within(GLANCE);
         }
         let begin_look = || {
-            let look = self.links.look_around(&self.node, &self.fences.0);
+            let look = self.links.look_around(&self.node, &self.incarnation_table.0);
             move |wait| look.ends_within(wait)
         };
-        let is_outdated = || self.shared.standing.is_outdated();
+        let is_outdated = || self.shared.peer_check.is_outdated();
         let is_to_stop = || is_outdated() || self.shared.is_signalled.load(Relaxed);
         let has_caught_up = self.presence.catch_up(begin_look, is_to_stop);
-        self.fences.1.try_iter().for_each(|fences| self.node.host_mut().hear_fences(&fences));
+        self.incarnation_table.1.try_iter().for_each(|incarnation_table| {
+            self.node.host_mut().hear_incarnation_table(&incarnation_table)
+        });
         !has_caught_up || is_outdated()
     }
 

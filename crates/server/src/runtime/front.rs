@@ -30,9 +30,9 @@ use super::acceptor::Acceptor;
 use super::devices::{self, Device};
 use super::gates::{Arrival, Gates, accept, first_byte};
 use super::link::Link;
+use super::peer_check::{Own, Verdict};
 use super::seats::Seat;
 use super::sources::{Share, Sources};
-use super::standing::{Own, Verdict};
 use super::stream::Stream;
 use super::{Input, Shared, health, http, listen, orders, pace};
 use super::{input, monitoring};
@@ -51,7 +51,7 @@ const REMOVED: NodeId = 0;
 /// What a node says in place of its cluster's number, until it has one.
 const NO_CLUSTER: u64 = u64::MAX;
 /// Enough for every number that a node can have.
-const MAX_FENCES_BYTES: u64 = 2 << 20;
+const MAX_INCARNATION_TABLE_BYTES: u64 = 2 << 20;
 
 /// For each peer, a connection that waits for the other of its link, with the number that it gave.
 ///
@@ -371,9 +371,9 @@ impl Dialler {
                 own.check_callee(&shared, peer, &addr, node_behind(tls.get_ref().1))?;
                 tls.write_all(b"\n").await?;
                 tls.flush().await?;
-                let mut fences = Vec::new();
-                tls.take(MAX_FENCES_BYTES).read_to_end(&mut fences).await?;
-                heard.send(fences).map_err(io::Error::other)
+                let mut incarnation_table = Vec::new();
+                tls.take(MAX_INCARNATION_TABLE_BYTES).read_to_end(&mut incarnation_table).await?;
+                heard.send(incarnation_table).map_err(io::Error::other)
             };
             tasks.spawn_on(look, &self.front);
         }

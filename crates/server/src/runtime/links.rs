@@ -15,7 +15,7 @@ use mio::event::Event;
 
 use super::front::{Dialler, Look};
 use super::link::Link;
-use super::standing::Own;
+use super::peer_check::Own;
 use super::stream::Scratch;
 
 /// What one link may read before the node acts on it.

@@ -37,6 +37,7 @@ mod monitoring;
 mod open;
 mod orders;
 mod pace;
+mod peer_check;
 mod piece_links;
 mod pings;
 mod process;
@@ -46,7 +47,6 @@ mod shard_threads;
 mod shift;
 mod sources;
 mod staffing;
-mod standing;
 mod stranded;
 mod stream;
 mod wakeups;
@@ -104,7 +104,7 @@ struct Shared {
     halves: front::Halves,
     /// It is set before the node listens.
     files: std::sync::OnceLock<file_service::Files>,
-    standing: standing::Standing,
+    peer_check: peer_check::PeerCheck,
     /// Whether a signal has said to stop, which a core that is looking for a restore has yet to read.
     is_signalled: AtomicBool,
     stopping: AtomicBool,
@@ -137,7 +137,7 @@ pub fn run(dir: &Path) -> Result<()> {
 fn serve(dir: &Path) -> Result<()> {
     let settings = Settings::load(dir)?;
     let credentials = Credentials::load(dir)?;
-    standing::ensure_not_barred(dir)?;
+    peer_check::ensure_not_barred(dir)?;
     process::prepare(&settings.cpus)?;
     if !credentials.names_its_issuers_key()? {
         tracing::warn!(
@@ -185,7 +185,7 @@ fn serve(dir: &Path) -> Result<()> {
         peers_fd: RawFd::try_from(seats + (files - sockets) / 2).unwrap_or(0),
         halves: front::Halves::default(),
         files: Default::default(),
-        standing: standing::Standing::new(&credentials, &node),
+        peer_check: peer_check::PeerCheck::new(&credentials, &node),
         is_signalled: AtomicBool::new(false),
         stopping: AtomicBool::new(false),
         has_caught_up: AtomicBool::new(false),
@@ -222,5 +222,5 @@ fn serve(dir: &Path) -> Result<()> {
     let result = hub.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the hub thread panicked")));
     drop(_entered);
     front.shutdown_background();
-    shared.standing.bar_if_outdated(dir).and(result)
+    shared.peer_check.bar_if_outdated(dir).and(result)
 }

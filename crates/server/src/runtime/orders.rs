@@ -51,7 +51,7 @@ pub(super) async fn answer_other(
     let mut line = String::new();
     BufReader::new(&mut *tls).take(4096).read_line(&mut line).await?;
     if line == "\n" && node_behind(tls.get_ref().1).is_some() {
-        tls.write_all(&shared.standing.fences()).await?;
+        tls.write_all(&shared.peer_check.incarnation_table()).await?;
         return tls.shutdown().await;
     }
     send(tls, &Reply::Failed("this needs the operator's credentials".into())).await
@@ -98,7 +98,7 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
             let trust = move |node: &mut Node| {
                 node.trust_disk(&gone, era);
                 // One of them may start, and look, as soon as the operator has the reply.
-                own.standing.note_fences(node);
+                own.peer_check.note_incarnation_table(node);
             };
             visit(shared, trust).await?;
         }

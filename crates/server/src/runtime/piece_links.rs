@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::{TlsConnector, client, server};
 
 use super::Shared;
-use super::standing::Own;
+use super::peer_check::Own;
 use crate::pki::{Credentials, FILES_PROTOCOL, Holder, node_behind};
 
 const CONNECTIONS_PER_PEER: usize = 8;

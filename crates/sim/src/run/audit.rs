@@ -120,8 +120,13 @@ pub(super) fn logs_of(
     keys: &HolderKeys,
 ) -> Checked<BTreeMap<ChatId, Vec<Stored>>> {
     let node = any_node(world);
-    match world.ask(node, account, keys, Request::Moved { cursor: Bytes::new(), backlog: None }) {
-        Ok(Answer::Moved(moved)) if moved.complete => {
+    match world.ask(
+        node,
+        account,
+        keys,
+        Request::ChangesSince { cursor: Bytes::new(), backlog: None },
+    ) {
+        Ok(Answer::ChangesSince(moved)) if moved.complete => {
             let read = |head: &Head| Ok((head.chat, read_log(world, account, keys, head)?));
             moved.heads.iter().map(read).collect()
         }

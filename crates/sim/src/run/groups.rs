@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lanternpost_client::{
-    ChatCommand, ChatInfo, ChatRef, ChatReply, GroupAct, GroupStanding, Person, SendStatus,
+    ChatCommand, ChatInfo, ChatRef, ChatReply, GroupAct, GroupEventStatus, Person, SendStatus,
 };
 use lanternpost_group::{Change, Fact, FactId};
 use lanternpost_identity::AccountId;
@@ -53,7 +53,7 @@ pub(super) struct Deeds {
 #[derive(Debug, PartialEq)]
 struct Picture {
     members: Vec<(AccountId, bool)>,
-    log: Vec<(Option<AccountId>, String, GroupStanding)>,
+    log: Vec<(Option<AccountId>, String, GroupEventStatus)>,
     voided: BTreeSet<AccountId>,
 }
 
@@ -376,7 +376,7 @@ fn knows_title(world: &mut World, who: Who, chat: ChatId) -> bool {
     let ChatReply::GroupLog(log) = world.chat(who, ChatCommand::GroupLog(chat.into())) else {
         panic!("no log")
     };
-    let counted = log.iter().filter(|it| it.standing != GroupStanding::Void);
+    let counted = log.iter().filter(|it| it.standing != GroupEventStatus::Void);
     let latest = counted.map(|it| &it.act).rfind(|it| matches!(it, GroupAct::Renamed(_)));
     !matches!(latest, Some(GroupAct::Renamed(None)))
 }
@@ -391,7 +391,7 @@ fn picture(world: &mut World, who: Who, chat: ChatId) -> Option<Picture> {
     let mut picture = Picture { members, log: Vec::new(), voided: BTreeSet::new() };
     for mut event in events {
         use GroupAct::*;
-        if let (Added(whom), GroupStanding::Void) = (&event.act, event.standing) {
+        if let (Added(whom), GroupEventStatus::Void) = (&event.act, event.standing) {
             picture.voided.insert(whom.account);
         }
         match &mut event.act {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternpost_client::{ChatEvent, Command, Event, Reply};
 use lanternpost_identity::{AccountId, Change, EpochId, Fact, HolderKeys};
 use lanternpost_wire::{
-    Answer, Body, ENTRY_VERSION, Entry, FromNode, MessageId, Notice, Request, Seat, Stale,
+    Answer, Body, ENTRY_VERSION, Entry, FromNode, MessageId, Notice, Request, RosterEntry, Stale,
     StaleReason, Stored, Tip,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -46,7 +46,7 @@ impl Liar {
                         last.seq = self.rng.random_range(0..=last.seq + 2);
                     }
                 }
-                Answer::Moved(moved) => {
+                Answer::ChangesSince(moved) => {
                     self.list(&mut moved.heads);
                     self.list(&mut moved.backlog);
                     moved.backlog.iter_mut().for_each(|stored| self.entry(stored));
@@ -109,7 +109,7 @@ impl Liar {
         }
     }
 
-    fn seats(&mut self, seats: &mut [Seat]) {
+    fn seats(&mut self, seats: &mut [RosterEntry]) {
         seats.iter_mut().for_each(|seat| self.epoch(seat.account, &mut seat.epoch));
     }
 
@@ -158,7 +158,7 @@ impl Run {
             .filter(|(_, actor)| live(actor))
             .map(|(who, actor)| (*who, actor.person))
             .collect();
-        // A cut is no message, so agreement on histories does not mean that every cut has come.
+        // A chain end is no message, so agreement on histories does not mean that every chain end has come.
         members.iter().for_each(|(who, _)| self.world.sync(*who));
         self.world.check_current(false);
         self.offer_messages(truth, person, &keys, &members)?;
@@ -215,9 +215,9 @@ impl Run {
                 seal: None,
             };
             for &(who, of) in members {
-                // A device that has seen the cut has had to fetch the removal.
+                // A device that has seen the chain end has had to fetch the removal.
                 let mut seen = while_member(log, self.people[of].account);
-                if of == person || seen.any(|stored| matches!(stored.entry.body, Body::Cut { device: out, .. } if out == device)) {
+                if of == person || seen.any(|stored| matches!(stored.entry.body, Body::ChainEnd { device: out, .. } if out == device)) {
                     self.mark("a message signed after a removal was offered");
                     self.world.inject(who, &FromNode::Notice(Notice::Entry(stored.clone())));
                 }

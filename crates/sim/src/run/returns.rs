@@ -1,5 +1,5 @@
 //! A story of its own: devices return, through any node, just as nodes and links fail. Each whole
-//! answer to `Moved` is checked against all that had been saved when it was asked.
+//! answer to `ChangesSince` is checked against all that had been saved when it was asked.
 
 use std::collections::BTreeMap;
 
@@ -117,11 +117,11 @@ impl Story {
         let passed_over = |world: &World| world.node(node).map(|it| it.stats().shards_passed_over);
         let before = passed_over(&self.world);
         let Person { who, account, keys, cursor, listed, due } = &mut self.people[person];
-        let request = Request::Moved {
+        let request = Request::ChangesSince {
             cursor: cursor.clone(),
             backlog: Some(lanternpost_wire::WantedBacklog::after(0)),
         };
-        let Ok(Answer::Moved(moved)) = self.world.ask(node, *account, keys, request) else {
+        let Ok(Answer::ChangesSince(moved)) = self.world.ask(node, *account, keys, request) else {
             self.mark("a return got no answer");
             return Ok(());
         };

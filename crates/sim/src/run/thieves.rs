@@ -295,7 +295,7 @@ impl Story {
     }
 
     fn check_shut_out(&mut self) -> Checked {
-        let moved = Request::Moved {
+        let moved = Request::ChangesSince {
             cursor: Default::default(),
             backlog: Some(lanternpost_wire::WantedBacklog::after(0)),
         };

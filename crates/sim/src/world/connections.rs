@@ -233,7 +233,7 @@ impl World {
         self.witness(&bytes);
         let may_overtake = matches!(
             call.request,
-            Request::Append(_) | Request::ChangeGroup { .. } | Request::Fence { .. }
+            Request::Append(_) | Request::ChangeGroup { .. } | Request::CancelAttempts { .. }
         );
         self.connection(conn).requests.insert(call.id, call.request);
         let step = move |world: &mut World| world.reach_node(conn, &bytes);
@@ -436,8 +436,9 @@ impl World {
     fn let_in(&mut self, conn: ConnId, (id, run): (NodeId, u64), call: Parsed) {
         let (now_ms, core, slot) = (self.now_ms, self.connection(conn).core, self.slot(id));
         let awake = slot.process.as_mut().filter(|it| it.frozen.is_none() && it.run == run);
-        let visit =
-            awake.map(|it| it.door.visit(now_ms, slot.cpu.waited_ms, it.cores.all[core].is_full()));
+        let visit = awake.map(|it| {
+            it.load_shedder.visit(now_ms, slot.cpu.waited_ms, it.cores.all[core].is_full())
+        });
         let refusal = visit.and_then(|mut visit| visit.refusal(&call));
         slot.cpu.spend(Cost::Call);
         slot.cpu.spend(if refusal.is_some() { Cost::DeviceFrame(0) } else { Cost::Admission });

@@ -197,7 +197,7 @@ fn messages(frame: &FromNode) -> impl Iterator<Item = Message> {
     let entries = match frame {
         FromNode::Notice(Notice::Entry(stored)) => std::slice::from_ref(stored),
         FromNode::Answer { result: Ok(Answer::Page(page)), .. } => &page.entries,
-        FromNode::Answer { result: Ok(Answer::Moved(moved)), .. } => &moved.backlog,
+        FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. } => &moved.backlog,
         _ => &[],
     };
     entries.iter().filter_map(|stored| message(&stored.entry))

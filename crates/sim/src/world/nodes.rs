@@ -38,7 +38,7 @@ pub(super) struct Slot {
 pub(super) struct Process {
     pub node: Node,
     pub cores: Cores,
-    pub door: lanternpost_node::Door,
+    pub load_shedder: lanternpost_node::LoadShedder,
     pub files: super::files::Files,
     pub run: u64,
     /// The number of its link to each other machine.
@@ -196,7 +196,7 @@ impl World {
         self.slot(id).process = Some(Process {
             cores: Cores::new(&mut node, cores, schedule),
             node,
-            door: Default::default(),
+            load_shedder: Default::default(),
             files,
             run,
             links: BTreeMap::new(),

@@ -1,4 +1,4 @@
-//! Answers to `Moved` in which some shards spoke much later than others. Real nodes give them, but
+//! Answers to `ChangesSince` in which some shards spoke much later than others. Real nodes give them, but
 //! too rarely for a story to meet one at a moment when it matters.
 
 use std::collections::BTreeMap;
@@ -31,13 +31,16 @@ impl Tears {
 impl World {
     /// How long the slowest shard keeps `frame` waiting, if it is an answer that is to be torn.
     pub(super) fn tear_ms(&mut self, frame: &FromNode) -> Option<u64> {
-        let is_moved = matches!(frame, FromNode::Answer { result: Ok(Answer::Moved(_)), .. });
+        let is_moved =
+            matches!(frame, FromNode::Answer { result: Ok(Answer::ChangesSince(_)), .. });
         (is_moved && self.chance(self.weather.torn)).then(|| self.rng.random_range(20..100))
     }
 
     /// Brings some of an old answer's heads up to date.
     pub(super) fn tear(&mut self, frame: &mut FromNode) {
-        let FromNode::Answer { result: Ok(Answer::Moved(moved)), .. } = frame else { return };
+        let FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. } = frame else {
+            return;
+        };
         for head in &mut moved.heads {
             if let Some(&end) = self.tears.0.get(&head.chat).filter(|_| self.rng.random()) {
                 Checkpoint { seq: head.seq, hash: head.hash } = end.max(head.end());

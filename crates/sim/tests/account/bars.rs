@@ -143,7 +143,7 @@ fn a_sign_in_at_a_stale_replica_lets_a_barred_device_read_nothing() {
             bytes: None,
         }),
         Request::Open(chat),
-        Request::Fence { chat, attempt: 9 },
+        Request::CancelAttempts { chat, attempt: 9 },
         Request::Proof { chat, device, after_n: 0, until: None },
         Request::Check { chat, checkpoints: Vec::new() },
     ] {

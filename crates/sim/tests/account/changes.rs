@@ -46,7 +46,7 @@ fn a_removal_whose_author_dies_at_any_step_is_finished_by_another_device() {
             assert_eq!(change_status(world.call(b, remove)), Ok(ChangeStatus::Confirmed));
         }
         assert!(!status.removing);
-        // Bob hears of the removal first, so only a cut can make the message count.
+        // Bob hears of the removal first, so only a chain end can make the message count.
         world.set_online(bob, true);
         assert_eq!(world.texts(bob, "@ada"), ["before"]);
         world.restart(a);

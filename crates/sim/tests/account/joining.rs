@@ -281,7 +281,9 @@ fn a_link_that_is_approved_while_a_shard_is_down_hides_no_later_message() {
     let (tablet, code) = world.offer("ada");
     world.crash(tablet);
     world.filter(move |_, frame| {
-        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) = frame {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) =
+            frame
+        {
             moved.heads.retain(|head| head.chat != down);
             moved.complete = false;
         }

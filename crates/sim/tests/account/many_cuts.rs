@@ -5,7 +5,8 @@ use lanternpost_identity::{Change, FullFact, Journal, Keyring, MemoryKv};
 use lanternpost_sim::{Frame, Setup, Verdict, World};
 use lanternpost_store::Placed;
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, FromNode, KeyRecord, Origin, Request, Seat,
+    Answer, Append, Body, ChatId, ENTRY_VERSION, Entry, FromNode, KeyRecord, Origin, Request,
+    RosterEntry,
 };
 
 const GROUPS_PER_SHARD: usize = 128;
@@ -46,7 +47,7 @@ fn the_cuts_of_a_thief_who_wrote_in_every_shard_of_a_large_cluster_fit_a_frame()
             let record = KeyRecord {
                 generation: 1,
                 origin: Origin::Group { creator: account, nonce },
-                roster: vec![Seat { account, epoch, admin: false }],
+                roster: vec![RosterEntry { account, epoch, admin: false }],
                 added: Vec::new(),
                 removed: Vec::new(),
                 restated: Vec::new(),

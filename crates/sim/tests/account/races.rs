@@ -191,7 +191,7 @@ fn a_slow_approval_seals_nothing_to_a_device_that_has_come_and_gone_meanwhile() 
         world.filter(move |who, frame| {
             match frame {
                 _ if who != slow => {}
-                Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(it)), .. }, _) => {
+                Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(it)), .. }, _) => {
                     it.complete = false
                 }
                 Frame::Up(call) if holds && matches!(call.request, Request::Submit(_)) => {

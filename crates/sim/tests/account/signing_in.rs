@@ -93,7 +93,7 @@ fn a_change_that_overtakes_the_answer_to_a_sign_in_reaches_the_device() {
 }
 
 /// The tablet signs in, and its node then misses more of the shard's changes than the others keep.
-/// If `is_put_off`, the tablet's first `Moved` gets through only after that, as under overload.
+/// If `is_put_off`, the tablet's first `ChangesSince` gets through only after that, as under overload.
 fn its_node_loses_track(seed: u64, is_put_off: bool) -> bool {
     let mut setup = Setup::default();
     // Stands in for the traffic that fills the default 32 MiB.
@@ -104,9 +104,9 @@ fn its_node_loses_track(seed: u64, is_put_off: bool) -> bool {
     world.set_online(tablet, false);
     world.filter(move |who, frame| match frame {
         // It would move the tablet to another node.
-        Frame::Down(FromNode::Notice(Notice::Shun(_)), _) if who == tablet => Verdict::Drop,
+        Frame::Down(FromNode::Notice(Notice::Avoid(_)), _) if who == tablet => Verdict::Drop,
         Frame::Up(call) if is_put_off && who == tablet => {
-            if matches!(call.request, Request::Moved { .. }) {
+            if matches!(call.request, Request::ChangesSince { .. }) {
                 Verdict::Hold
             } else {
                 Verdict::Pass
@@ -157,7 +157,7 @@ fn is_not_asked_to_sign(seed: u64, has_gap: bool) -> bool {
     let (gateway, code) = (world.nodes_of(tablet)[0], world.offer("ada").1);
 
     world.filter(move |who, frame| match frame {
-        Frame::Down(FromNode::Notice(Notice::Shun(_)), _) if who == tablet => Verdict::Drop,
+        Frame::Down(FromNode::Notice(Notice::Avoid(_)), _) if who == tablet => Verdict::Drop,
         _ => Verdict::Pass,
     });
     if has_gap {
@@ -189,8 +189,8 @@ fn signs_in_across_a_gap(seed: u64, after_ms: u64, cut_ms: u64) -> bool {
     setup.limits.ring_bytes = 64;
     let (mut world, phone, tablet) = ada(seed, setup);
     world.config(tablet).failover = Failover::Background;
-    let shun = move |who, frame: &Frame<'_>| {
-        who == tablet && matches!(frame, Frame::Down(FromNode::Notice(Notice::Shun(_)), _))
+    let avoid = move |who, frame: &Frame<'_>| {
+        who == tablet && matches!(frame, Frame::Down(FromNode::Notice(Notice::Avoid(_)), _))
     };
     world.filter(move |who, frame| match frame {
         Frame::Up(call) if who == tablet && matches!(call.request, Request::SignIn(_)) => {
@@ -203,7 +203,7 @@ fn signs_in_across_a_gap(seed: u64, after_ms: u64, cut_ms: u64) -> bool {
     world.run_for(100);
     let gateway = world.nodes_of(tablet)[0];
     world.release();
-    world.filter(move |who, frame| if shun(who, &frame) { Verdict::Drop } else { Verdict::Pass });
+    world.filter(move |who, frame| if avoid(who, &frame) { Verdict::Drop } else { Verdict::Pass });
     world.run_for(after_ms);
     world.partition(&[gateway]);
     let rotation = world.start(phone, Command::Rotate);
@@ -242,7 +242,7 @@ fn hears_of_a_gap_before_the_answer(seed: u64, after_ms: u64) -> bool {
     world.set_blocked(stand_in, gateway, true);
     world.release();
     world.filter(move |who, frame| match frame {
-        Frame::Down(FromNode::Notice(Notice::Shun(_) | Notice::GoAway), _) if who == tablet => {
+        Frame::Down(FromNode::Notice(Notice::Avoid(_) | Notice::GoAway), _) if who == tablet => {
             Verdict::Drop
         }
         _ => Verdict::Pass,

@@ -437,14 +437,14 @@ fn a_member_gives_back_the_lost_cut_of_an_author_who_stays_away() {
         let laptop = world.recover(&shares);
         world.sync(eve);
         restore(&mut world, &backup, &[ada, laptop, eve, bob]);
-        // Cyd has the facts, and not the cut.
+        // Cyd has the facts, and not the chain end.
         let order = if is_giver_late { [cyd, eve, bob] } else { [eve, cyd, bob] };
         order.into_iter().for_each(|who| wake(&mut world, who));
         return_and_send(&mut world, [eve, bob], chat);
     }
 }
 
-/// Ada recovers several times, so the first author of the lost cut is out. The restore finds her last
+/// Ada recovers several times, so the first author of the lost chain end is out. The restore finds her last
 /// device up, or gone for good.
 fn return_after_recoveries(count: usize, has_left: bool, is_up: bool) {
     let mut world = World::new(34, 3);

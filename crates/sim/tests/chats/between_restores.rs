@@ -12,7 +12,7 @@ fn answer_after_a_rewind(world: &mut World, who: Who, backup: &Backup, command: 
     world.filter(move |_, frame| match frame {
         Frame::Down(_, Some(Request::Read(_))) => Verdict::Drop,
         Frame::Down(_, Some(Request::Append(_) | Request::ChangeGroup { .. })) => Verdict::Hold,
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
             moved.backlog.clear();
             if let Some(head) = true_head {
                 moved.heads = vec![head];

@@ -10,7 +10,8 @@ use lanternpost_group::{Change, Draft, Fact, FactId, Signer};
 use lanternpost_identity::sabotage::{self, Rule};
 use lanternpost_identity::{AccountId, FACT_VERSION, HolderKeys, MemoryKv};
 use lanternpost_wire::{
-    ChatState, ENTRY_VERSION, Failure, GroupFacts, HeldFact, KeyRecord, Members, Origin, Seat, Tip,
+    ChatState, ENTRY_VERSION, Failure, GroupFacts, HeldFact, KeyRecord, Members, Origin,
+    RosterEntry, Tip,
 };
 
 use super::*;
@@ -140,18 +141,18 @@ impl Tale {
         self
     }
 
-    /// Tells it to `victim` from now on, with no cut in it, and asks for a key for all of `wanted`.
+    /// Tells it to `victim` from now on, with no chain end in it, and asks for a key for all of `wanted`.
     /// Returns the accounts that the victim seals a key to.
     pub fn tell(
         &self,
         world: &mut World,
         victim: Who,
-        wanted: Vec<Seat>,
+        wanted: Vec<RosterEntry>,
     ) -> Rc<RefCell<BTreeSet<AccountId>>> {
         let (Self { chat, facts, mut log, cut }, sealed) =
             (self.clone(), Rc::<RefCell<BTreeSet<_>>>::default());
         let (end, seen) = (log.last().expect("an entry").seq, sealed.clone());
-        log.retain(|it| !matches!(it.entry.body, Body::Cut { .. }));
+        log.retain(|it| !matches!(it.entry.body, Body::ChainEnd { .. }));
         world.filter(move |who, frame| {
             match frame {
                 _ if who != victim => {}
@@ -177,7 +178,7 @@ impl Tale {
                                 ..Default::default()
                             };
                         }
-                        (Ok(Answer::Moved(moved)), _) => {
+                        (Ok(Answer::ChangesSince(moved)), _) => {
                             moved.backlog.clear();
                             moved
                                 .heads
@@ -212,7 +213,7 @@ impl Tale {
         guest: Who,
         is_rebuilt: bool,
     ) -> (bool, bool) {
-        let seat = |Signer { account, epoch, .. }| Seat { account, epoch, admin: false };
+        let seat = |Signer { account, epoch, .. }| RosterEntry { account, epoch, admin: false };
         let wanted = [victim, guest].map(|who| seat(Pen::of(world, who).signer));
         let (guest, sealed) = (wanted[1].account, self.tell(world, victim, wanted.to_vec()));
         if is_rebuilt {
@@ -323,7 +324,7 @@ impl OldGroup {
             };
             let mut journal = Journal::new(account);
             journal.insert(&mut kv, page.facts);
-            roster.push(Seat { account, epoch: epochs[&account], admin });
+            roster.push(RosterEntry { account, epoch: epochs[&account], admin });
             journals.push(journal);
         }
         let secrets = world
@@ -337,7 +338,7 @@ impl OldGroup {
         let (_, secret) =
             secrets.epochs.iter().find(|(epoch, _)| *epoch == seat.epoch).expect("its own epoch");
         let key = channel.derive(secret, &journal.root_at(seat.epoch).expect("its root"), &digest);
-        let seal = |(seat, journal): (&Seat, &Journal)| {
+        let seal = |(seat, journal): (&RosterEntry, &Journal)| {
             (
                 seat.account,
                 channel.seal(

@@ -160,7 +160,7 @@ fn the_own_chat_is_read_without_word_from_other_shards_and_never_on_trust() {
     world.set_online(tablet, false);
     assert!(!read_own_chat(&mut world, tablet, false));
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Moved { .. })) if who == tablet => Verdict::Hold,
+        Frame::Down(_, Some(Request::ChangesSince { .. })) if who == tablet => Verdict::Hold,
         _ => Verdict::Pass,
     });
     world.set_online(tablet, true);
@@ -200,7 +200,7 @@ fn the_own_chat_is_read_though_it_waits_for_a_message_on_a_shard_that_is_down() 
         }
         Frame::Down(_, Some(Request::Open(chat))) if *chat == club => Verdict::Hold,
         Frame::Down(_, Some(Request::Read(read))) if read.chat == club => Verdict::Hold,
-        Frame::Down(_, Some(Request::Moved { .. })) => Verdict::Hold,
+        Frame::Down(_, Some(Request::ChangesSince { .. })) => Verdict::Hold,
         _ => Verdict::Pass,
     });
     world.say(ada, "club", "first");
@@ -270,7 +270,7 @@ fn a_block_by_a_device_whose_removal_is_unfinished_is_waited_for() {
     world.say(phone, "@ada", "a setting");
     world.filter(|_, frame| match frame {
         Frame::Up(call) => match &call.request {
-            Request::Append(it) if matches!(it.entry.body, Body::Cut { .. }) => Verdict::Hold,
+            Request::Append(it) if matches!(it.entry.body, Body::ChainEnd { .. }) => Verdict::Hold,
             _ => Verdict::Pass,
         },
         _ => Verdict::Pass,

@@ -2,13 +2,13 @@
 
 use lanternpost_client::{ChatReply, Command};
 use lanternpost_identity::{FullFact, HolderKeys, Policy, create_account};
-use lanternpost_wire::{KeyRecord, Seat, SignUp, Tip};
+use lanternpost_wire::{KeyRecord, RosterEntry, SignUp, Tip};
 
 use super::by_hand::{OldGroup, Pen, Tale};
 use super::receiving::seal;
 use super::*;
 
-/// The store answers `victim`'s reads with `lies` in their places, and with no cut.
+/// The store answers `victim`'s reads with `lies` in their places, and with no chain end.
 fn lie_to(world: &mut World, victim: Who, lies: Vec<Stored>) {
     world.filter(move |who, frame| {
         match frame {
@@ -20,12 +20,12 @@ fn lie_to(world: &mut World, victim: Who, lies: Vec<Stored>) {
             Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
                 if who == victim =>
             {
-                page.entries.retain(|stored| !matches!(stored.entry.body, Body::Cut { .. }));
+                page.entries.retain(|stored| !matches!(stored.entry.body, Body::ChainEnd { .. }));
                 let fits = |lie: &&Stored| (page.after + 1..=page.until).contains(&lie.seq);
                 page.entries.extend(lies.iter().filter(fits).cloned().collect::<Vec<_>>());
                 page.entries.sort_by_key(|stored| stored.seq);
             }
-            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
                 moved.backlog.clear()
             }
             _ => {}
@@ -56,7 +56,7 @@ fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
     let body = if as_admin { Body::Key(Box::new(ousting)) } else { Body::Leave };
     let out = forge(&mut world, phone, &before, |_| body);
 
-    // The store keeps the cut back, so the removal is known but not finished.
+    // The store keeps the chain end back, so the removal is known but not finished.
     world.filter(|_, frame| match frame {
         Frame::Up(call)
             if matches!(
@@ -74,7 +74,7 @@ fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
     world.call(bob, Command::Contact { name: "ada".into() }).expect("bob fetches her facts");
     let seat = |world: &mut World, who, admin| {
         let epoch = journal(world, who).sending_epoch().expect("settled");
-        Seat { account: world.keys(who).0, epoch, admin }
+        RosterEntry { account: world.keys(who).0, epoch, admin }
     };
     let (theirs, his) = (seat(&mut world, cyd, true), seat(&mut world, bob, false));
     let record =
@@ -98,7 +98,7 @@ fn after_a_false_rejoining(as_admin: bool) -> (bool, usize) {
     let offered = std::rc::Rc::new(std::cell::Cell::new(0));
     let count = offered.clone();
     on_appends(&mut world, bob, Verdict::Drop, move |append| {
-        let is_cut = matches!(append.entry.body, Body::Cut { .. });
+        let is_cut = matches!(append.entry.body, Body::ChainEnd { .. });
         count.set(count.get() + usize::from(!is_cut));
         true
     });
@@ -140,7 +140,7 @@ fn vouch_from_another_account(seed: u64) {
     let voucher =
         Stored { seq: 2_090, prev_seq: forged.seq, entry: entry.into(), ..forged.clone() };
 
-    // This store hides the cut but not the removal, so no gateway may keep a copy from before it.
+    // This store hides the chain end but not the removal, so no gateway may keep a copy from before it.
     world.run_for(1_000);
     lie_to(&mut world, bob, vec![forged, voucher]);
     world.rebuild(bob);
@@ -166,7 +166,7 @@ fn someone_removed_from_a_group_cannot_borrow_its_next_key_for_a_record_of_their
             page.entries.retain(|stored| stored.seq <= known);
             Verdict::Pass
         }
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
             moved.backlog.clear();
             Verdict::Pass
         }
@@ -233,7 +233,7 @@ fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
         let mut told = log(&mut world, phone, chat);
         let Body::Key(mut record) = told[0].entry.body.clone() else { panic!("no record") };
         let (theirs, epoch) = (world.keys(cyd).0, journal(&mut world, cyd).heads()[0]);
-        record.roster.push(Seat { account: theirs, epoch, admin: false });
+        record.roster.push(RosterEntry { account: theirs, epoch, admin: false });
         let mut tale = Tale::begin(&mut world, bob, chat);
         if is_old {
             (record.generation, record.added) = (2, vec![theirs]);
@@ -244,7 +244,7 @@ fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
         let change = forge(&mut world, phone, &told, |_| Body::Key(record));
         told.push(change.clone());
         let tip = Tip { n: change.entry.n, hash: change.entry.hash() };
-        let cut = forge(&mut world, phone, &told, |it| Body::Cut {
+        let cut = forge(&mut world, phone, &told, |it| Body::ChainEnd {
             device: it.device,
             tip,
             last_fact: None,
@@ -272,7 +272,7 @@ fn a_removed_admin_device_cannot_prove_its_own_change_of_members() {
                         page.entries.retain(|stored| stored.seq < change.seq);
                         page.entries.push(change.clone());
                     }
-                    Answer::Moved(moved) => moved.backlog.clear(),
+                    Answer::ChangesSince(moved) => moved.backlog.clear(),
                     Answer::GroupFacts(page) => {
                         (page.from_start, page.facts) = (true, tale.facts.clone())
                     }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternpost_client::{ChatReply, Command, Error, Sent};
-use lanternpost_wire::{KeyRecord, Seat};
+use lanternpost_wire::{KeyRecord, RosterEntry};
 
 use super::by_hand::OldGroup;
 use super::*;
@@ -311,7 +311,7 @@ impl Plot {
         let mut entry = Entry { n, prev, body: Body::Leave, ..(*thief.entry).clone() };
         entry.sign(keys.signing());
         let out = Stored { seq, prev_seq: thief.seq, entry: entry.into(), ..thief.clone() };
-        let roster = [gone, dee, victim].map(|who| Seat {
+        let roster = [gone, dee, victim].map(|who| RosterEntry {
             account: world.keys(who).0,
             epoch: journal(&mut world, who).sending_epoch().expect("settled"),
             admin: who == gone,
@@ -323,7 +323,7 @@ impl Plot {
         Self { world, chat, victim, founding: told[0].clone(), thief, lies }
     }
 
-    /// The store hides the cut from the victim, adds `lies` to its log, and claims that there is
+    /// The store hides the chain end from the victim, adds `lies` to its log, and claims that there is
     /// this much more.
     fn tell(&mut self, lies: Vec<Stored>, more: u64) -> Rc<Cell<bool>> {
         let Body::Key(record) = &self.lies[1].entry.body else { panic!("no record") };
@@ -344,7 +344,8 @@ impl Plot {
                 Frame::Down(FromNode::Answer { result: Ok(answer), .. }, asked) => {
                     match (answer, asked) {
                         (Answer::Page(page), Some(Request::Read(read))) => {
-                            page.entries.retain(|it| !matches!(it.entry.body, Body::Cut { .. }));
+                            page.entries
+                                .retain(|it| !matches!(it.entry.body, Body::ChainEnd { .. }));
                             if read.filter == Filter::Succession {
                                 page.entries = line.to_vec();
                                 return Verdict::Pass;
@@ -355,7 +356,7 @@ impl Plot {
                             page.entries
                                 .extend(lies.iter().filter(|it| range.contains(&it.seq)).cloned());
                         }
-                        (Answer::Moved(moved), _) => {
+                        (Answer::ChangesSince(moved), _) => {
                             moved.heads.iter_mut().for_each(|it| it.seq = it.seq.max(end));
                         }
                         (Answer::Chat(state), _) => {
@@ -377,7 +378,7 @@ impl Plot {
         let Body::Key(mut record) = self.lies[1].entry.body.clone() else { panic!("no record") };
         let (account, keys) = self.world.keys(who);
         let epoch = journal(&mut self.world, who).sending_epoch().expect("settled");
-        record.roster[seat] = Seat { account, epoch, admin: true };
+        record.roster[seat] = RosterEntry { account, epoch, admin: true };
         record.roster.iter_mut().enumerate().for_each(|(at, it)| it.admin = at == seat);
         let entry = std::sync::Arc::make_mut(&mut self.lies[1].entry);
         (entry.account, entry.epoch, entry.device) = (account, epoch, keys.id());
@@ -416,7 +417,7 @@ fn a_false_roster_does_not_follow_true_history_even_at_first_sight() {
     let mut plot = Plot::new(false);
     plot.rebuild(plot.lies.clone(), 0);
     assert_eq!(plot.is_fooled(), (false, false));
-    // With the cut hidden, not even the removed device's true message is shown.
+    // With the chain end hidden, not even the removed device's true message is shown.
     let history = plot.world.history(plot.victim, "club");
     assert!(history.iter().all(|message| message.device != plot.thief.entry.device));
 }
@@ -510,7 +511,7 @@ fn a_relapse_brings_no_second_first_sight() {
             claimed.set(true);
             Verdict::Pass
         }
-        Frame::Down(_, Some(Request::Read(_) | Request::Moved { .. })) if who == victim => {
+        Frame::Down(_, Some(Request::Read(_) | Request::ChangesSince { .. })) if who == victim => {
             Verdict::Drop
         }
         _ => Verdict::Pass,

@@ -141,7 +141,7 @@ fn a_cut_by_another_account_vouches_for_nothing_that_a_removed_device_signs() {
         it.tale.then(&it.phone, Change::Add(vec![ada])).then(&it.phone, Change::Appoint(ada));
         let adding = twin.fact(&it.tale.fact(0), add);
         let (device, tip) = (twin.signer.device, Default::default());
-        let cut = Body::Cut { device, tip, last_fact: Some(adding.id()) };
+        let cut = Body::ChainEnd { device, tip, last_fact: Some(adding.id()) };
         it.tale.cut = Some(it.ada.entry(adding.chat(), tip, cut));
         let listed = it.tale.add(&it.ada, adding).facts.last_mut().expect("that fact");
         listed.credentials = vec![it.adas_first_fact.clone(), grant];
@@ -171,7 +171,7 @@ fn a_group_that_began_with_facts_cannot_be_passed_off_as_an_import() {
 }
 
 /// A restore loses the removal of ada's phone, and eve's from the group. The phone adds eve, who is in,
-/// and no cut is written for it.
+/// and no chain end is written for it.
 #[test]
 fn a_member_who_built_on_an_addition_that_seated_no_one_doubts_it_once_it_does() {
     let (mut world, [ada, bob, cyd], chat) = club(2);
@@ -195,7 +195,7 @@ fn a_member_who_built_on_an_addition_that_seated_no_one_doubts_it_once_it_does()
             world.run_for(5_000);
         }
     };
-    on_appends(&mut world, ada, Verdict::Drop, |it| matches!(it.entry.body, Body::Cut { .. }));
+    on_appends(&mut world, ada, Verdict::Drop, |it| matches!(it.entry.body, Body::ChainEnd { .. }));
     start(&mut world, [ada, bob]);
     world.crash(ada);
     world.say(bob, "club", "one");

@@ -155,7 +155,7 @@ fn a_message_is_not_saved_under_a_lost_key_whose_generation_another_now_has() {
     world.say(cyd, "club", "new key");
     // Bob sends before he has heard what moved.
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Moved { .. })) if who == bob => Verdict::Hold,
+        Frame::Down(_, Some(Request::ChangesSince { .. })) if who == bob => Verdict::Hold,
         _ => Verdict::Pass,
     });
     world.restart(bob);
@@ -178,11 +178,10 @@ fn a_push_under_a_key_that_the_reader_mistakes_for_a_lost_one_is_no_placeholder(
     world.call(cyd, Command::Rotate).expect("it rotates");
     say_all(&mut world, cyd, "club", &numbered(3));
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Moved { .. } | Request::Read(_) | Request::Check { .. }))
-            if who == bob =>
-        {
-            Verdict::Hold
-        }
+        Frame::Down(
+            _,
+            Some(Request::ChangesSince { .. } | Request::Read(_) | Request::Check { .. }),
+        ) if who == bob => Verdict::Hold,
         _ => Verdict::Pass,
     });
     world.restart(bob);
@@ -273,11 +272,10 @@ fn a_message_at_a_place_that_is_used_again_does_not_displace_the_one_that_was_th
         Frame::Down(FromNode::Notice(Notice::Entry(stored)), _) if stored.seq == missed => {
             Verdict::Drop
         }
-        Frame::Down(_, Some(Request::Moved { .. } | Request::Read(_) | Request::Check { .. }))
-            if who == bob =>
-        {
-            Verdict::Hold
-        }
+        Frame::Down(
+            _,
+            Some(Request::ChangesSince { .. } | Request::Read(_) | Request::Check { .. }),
+        ) if who == bob => Verdict::Hold,
         _ => Verdict::Pass,
     };
     world.filter(deaf);
@@ -331,11 +329,10 @@ fn a_message_that_is_fetched_for_a_hint_before_a_fork_is_noticed_is_not_taken_fo
 /// Holds the answers that would tell `deaf` how its conversations stand.
 fn keep_in_the_dark(world: &mut World, deaf: Who) {
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Moved { .. } | Request::Read(_) | Request::Check { .. }))
-            if who == deaf =>
-        {
-            Verdict::Hold
-        }
+        Frame::Down(
+            _,
+            Some(Request::ChangesSince { .. } | Request::Read(_) | Request::Check { .. }),
+        ) if who == deaf => Verdict::Hold,
         _ => Verdict::Pass,
     });
 }
@@ -487,7 +484,7 @@ fn a_reader_that_believes_itself_current_does_not_take_lost_messages_for_a_hinte
     let deaf = is_deaf.clone();
     world.filter(move |who, frame| match frame {
         _ if who != bob || !deaf.get() => Verdict::Pass,
-        Frame::Down(FromNode::Answer { result, .. }, Some(Request::Moved { .. })) => {
+        Frame::Down(FromNode::Answer { result, .. }, Some(Request::ChangesSince { .. })) => {
             *result = moved.borrow_mut().get_or_insert(result.clone()).clone();
             Verdict::Pass
         }
@@ -570,14 +567,13 @@ fn two_messages_that_each_hint_at_a_lost_one_keep_their_order() {
 fn withhold_until_asked_again(world: &mut World, sender: Who, reader: Who, chat: ChatId) {
     let mut has_lied = false;
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Moved { .. } | Request::Read(_) | Request::Check { .. }))
-            if who == sender =>
-        {
-            Verdict::Hold
-        }
         Frame::Down(
-            FromNode::Answer { result: Ok(Answer::Moved(moved)), .. },
-            Some(Request::Moved { cursor, .. }),
+            _,
+            Some(Request::ChangesSince { .. } | Request::Read(_) | Request::Check { .. }),
+        ) if who == sender => Verdict::Hold,
+        Frame::Down(
+            FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. },
+            Some(Request::ChangesSince { cursor, .. }),
         ) if !std::mem::replace(&mut has_lied, true) => {
             moved.heads.retain(|head| head.chat != chat);
             moved.backlog.retain(|stored| stored.entry.chat != chat);
@@ -603,7 +599,9 @@ fn a_held_message_that_the_store_has_lost_since_is_not_shown_after_a_later_one()
                 Frame::Down(FromNode::Notice(Notice::Entry(it)), _) if it.entry.chat == chat => {
                     Verdict::Drop
                 }
-                Frame::Down(_, Some(Request::Open(_) | Request::Moved { .. })) => Verdict::Drop,
+                Frame::Down(_, Some(Request::Open(_) | Request::ChangesSince { .. })) => {
+                    Verdict::Drop
+                }
                 Frame::Down(_, Some(Request::Facts { account: of, .. }))
                     if hides_facts && *of == account =>
                 {
@@ -632,7 +630,7 @@ fn a_held_message_that_the_store_has_lost_since_is_not_shown_after_a_later_one()
         world.say(ada, "club", "later");
 
         world.filter(|_, frame| match frame {
-            Frame::Down(_, Some(Request::Moved { .. })) => Verdict::Hold,
+            Frame::Down(_, Some(Request::ChangesSince { .. })) => Verdict::Hold,
             _ => Verdict::Pass,
         });
         world.restart(bob);
@@ -644,7 +642,7 @@ fn a_held_message_that_the_store_has_lost_since_is_not_shown_after_a_later_one()
 }
 
 /// A message is lost in a rollback while no backup runs, and the nodes then trim their logs. The
-/// backup has it in a copy or only in a log. Asserts that the backup's last cut is kept.
+/// backup has it in a copy or only in a log. Asserts that the backup's last chain end is kept.
 /// Returns whether its first copies were all that it had taken by the rollback.
 fn assert_a_fork_in_a_trimmed_log_is_reported(seed: u64, is_in_a_copy: bool) -> bool {
     let mut setup = lanternpost_sim::Setup::default();

@@ -143,7 +143,7 @@ fn a_title_writes_only_to_a_group_that_has_been_accepted() {
     let tablet = world.link(&[bob]);
     world.filter(|_, frame| match frame {
         Frame::Down(_, Some(Request::Read(Read { filter: Filter::All, .. }))) => Verdict::Hold,
-        frame @ Frame::Down(_, Some(Request::Moved { .. })) => {
+        frame @ Frame::Down(_, Some(Request::ChangesSince { .. })) => {
             fetched(frame).into_iter().for_each(Vec::clear);
             Verdict::Pass
         }
@@ -170,7 +170,7 @@ fn a_store_that_claims_a_restore_cannot_put_a_stranger_in_a_group() {
     let real = log(&mut world, ada, chat).remove(0);
     let Body::Key(mut record) = real.entry.body.clone() else { panic!("no record") };
     let ((account, keys), epoch) = (world.keys(cyd), journal(&mut world, cyd).heads()[0]);
-    record.roster[0] = lanternpost_wire::Seat { account, epoch, admin: true };
+    record.roster[0] = lanternpost_wire::RosterEntry { account, epoch, admin: true };
     (record.generation, record.added) = (2, vec![record.roster[1].account]);
     record.heads.clear();
     let mut entry = Entry {
@@ -307,7 +307,7 @@ fn a_namesake_that_an_only_device_has_made_counts_on_a_later_one() {
     assert_namesake_counts(|world, phone| {
         let newer = world.create_group(phone, "club", &["cyd"]);
         world.filter(move |who, frame| {
-            if let Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) = frame
+            if let Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) = frame
                 && who != phone
             {
                 moved.heads.retain(|head| head.chat != newer);

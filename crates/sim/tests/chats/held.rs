@@ -30,9 +30,11 @@ fn sync_error(world: &mut World, who: Who) -> Option<Error> {
     world.call(who, Command::Sync).err()
 }
 
-/// Has `by` remove `target`, and loses every cut.
+/// Has `by` remove `target`, and loses every chain end.
 pub(super) fn remove_without_cuts(world: &mut World, by: Who, target: Who) -> Command {
-    on_appends(world, by, Verdict::Drop, |append| matches!(append.entry.body, Body::Cut { .. }));
+    on_appends(world, by, Verdict::Drop, |append| {
+        matches!(append.entry.body, Body::ChainEnd { .. })
+    });
     let remove = Command::Remove(vec![world.keys(target).1.id()]);
     world.start(by, remove.clone());
     world.run_for(500);
@@ -133,7 +135,7 @@ fn a_sync_that_finishes_its_own_accounts_removal_ends_current() {
     assert_eq!(world.texts(laptop, "club"), ["last words"]);
 }
 
-/// Bob has left, so the cut reaches his tablet only in a proof, and it names an epoch that the
+/// Bob has left, so the chain end reaches his tablet only in a proof, and it names an epoch that the
 /// tablet has not heard of. The tablet has had an empty proof before.
 #[test]
 fn a_proof_that_needs_facts_is_asked_for_again_before_the_sync_ends() {

@@ -16,8 +16,11 @@ fn copies_reported(world: &World, who: Who) -> usize {
 fn lose_shard(world: &mut World, cut_off: Vec<Who>, chat: ChatId) {
     world.filter(move |who, frame| match frame {
         _ if !cut_off.contains(&who) => Verdict::Pass,
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, Some(request)) => {
-            let Request::Moved { cursor, .. } = request else { return Verdict::Pass };
+        Frame::Down(
+            FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. },
+            Some(request),
+        ) => {
+            let Request::ChangesSince { cursor, .. } = request else { return Verdict::Pass };
             moved.heads.retain(|head| head.chat != chat);
             moved.backlog.retain(|stored| stored.entry.chat != chat);
             (moved.cursor, moved.complete) = (cursor.clone(), false);
@@ -160,7 +163,7 @@ fn two_copies_of_a_home_that_run_at_once_are_both_told_and_keep_one_order() {
 fn a_run_whose_answer_a_crash_lost_is_not_taken_for_another_copys() {
     let (mut world, [ada, _], _) = club(4);
     world.filter(|_, frame| match frame {
-        Frame::Down(_, Some(Request::BeginRun { .. })) => Verdict::Drop,
+        Frame::Down(_, Some(Request::BeginSenderSession { .. })) => Verdict::Drop,
         _ => Verdict::Pass,
     });
     for _ in 0..3 {
@@ -388,7 +391,7 @@ fn two_copies_of_a_home_on_slow_lines_do_not_end_each_others_runs_for_ever() {
         for step in 0..50 {
             world.filter(|_, frame| match frame {
                 Frame::Up(call) if matches!(call.request, Request::Append(_)) => Verdict::Hold,
-                Frame::Down(_, Some(Request::Moved { .. })) => Verdict::Hold,
+                Frame::Down(_, Some(Request::ChangesSince { .. })) => Verdict::Hold,
                 _ => Verdict::Pass,
             });
             if let Some(&(who, chat)) = [(ada, "club"), (twin, "@bob")].get(step) {
@@ -410,7 +413,7 @@ fn a_home_sends_although_a_shard_knows_of_a_run_that_its_account_does_not() {
     let (mut world, [ada, _], _) = club(3);
     let (account, keys) = world.keys(ada);
     // Too many to reach by trying one after another.
-    let end = Request::EndRuns { before: 1_000 };
+    let end = Request::EndSenderSessions { before: 1_000 };
     assert_eq!(world.ask(1, account, &keys, end), Ok(Answer::Done));
     world.say(ada, "club", "saved");
     assert_eq!(copies_reported(&world, ada), 0);
@@ -421,7 +424,9 @@ fn a_first_message_is_refused_while_the_shard_of_its_own_account_is_out_of_reach
     let (mut world, [ada, _], _) = club(2);
     world.stop(ada);
     world.filter(|_, frame| match frame {
-        Frame::Up(call) if matches!(call.request, Request::BeginRun { .. }) => Verdict::Drop,
+        Frame::Up(call) if matches!(call.request, Request::BeginSenderSession { .. }) => {
+            Verdict::Drop
+        }
         _ => Verdict::Pass,
     });
     world.restart(ada);
@@ -445,8 +450,8 @@ fn an_inbox_that_is_refilled_in_another_order_has_other_trails() {
             let later = Vec::from_iter(order[taken..].iter().map(|at| chats[*at]));
             world.filter(move |_, frame| {
                 if let Frame::Down(
-                    FromNode::Answer { result: Ok(Answer::Moved(moved)), .. },
-                    Some(Request::Moved { cursor, .. }),
+                    FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. },
+                    Some(Request::ChangesSince { cursor, .. }),
                 ) = frame
                 {
                     moved.heads.retain(|head| !later.contains(&head.chat));
@@ -486,7 +491,7 @@ fn a_rebuild_in_an_outage_shows_nothing_again_although_its_node_is_a_little_slow
             Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(it)), .. }, _) => {
                 it.now_ms -= 1_500
             }
-            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(it)), .. }, _) => {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(it)), .. }, _) => {
                 it.complete = false
             }
             _ => {}

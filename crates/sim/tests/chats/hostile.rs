@@ -165,7 +165,7 @@ fn two_members_that_answer_with_junk_do_not_keep_a_key_spoiled() {
     assert_eq!(world.texts(cyd, "club"), ["spoiled"]);
 }
 
-/// The admin's phone adds cyd, and is removed by a laptop that sleeps before it has written the cut.
+/// The admin's phone adds cyd, and is removed by a laptop that sleeps before it has written the chain end.
 /// Bob is switched off meanwhile if he `sleeps`, and then hears of the removal first.
 fn unfinished_removal(sleeps: bool) -> (World, [Who; 3]) {
     let (mut world, [phone, bob], chat) = club(7);
@@ -231,7 +231,7 @@ fn a_member_ends_the_wait_for_an_unfinished_removal_by_vouching_for_all_whom_it_
     assert!(world.shown(phone).is_empty());
 }
 
-/// So a wait for the cut would not keep a lying store from having such a change built on.
+/// So a wait for the chain end would not keep a lying store from having such a change built on.
 #[test]
 fn a_device_can_be_made_to_build_on_a_change_that_it_has_verified_with_no_send_of_its_own() {
     let (mut world, [ada, bob], chat) = club(13);
@@ -501,7 +501,7 @@ fn a_message_that_waits_is_shown_although_its_author_has_gone_meanwhile() {
             Frame::Down(FromNode::Notice(Notice::Entry(it)), _) if it.entry.chat == other => {
                 if who == cyd { Verdict::Hold } else { Verdict::Pass }
             }
-            Frame::Down(_, Some(Request::Moved { .. })) if who == cyd => Verdict::Hold,
+            Frame::Down(_, Some(Request::ChangesSince { .. })) if who == cyd => Verdict::Hold,
             Frame::Down(_, Some(Request::Read(it))) if who == cyd && it.chat == other => {
                 Verdict::Hold
             }

@@ -414,7 +414,7 @@ fn a_rebuilt_sender_says_when_its_last_message_was_although_it_has_not_read_that
             world.run_for(1_000);
         }
         world.filter(move |who, frame| match frame {
-            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
                 moved.backlog.clear();
                 Verdict::Pass
             }

@@ -152,7 +152,7 @@ fn push(world: &mut World, who: Who, stored: &Stored) {
 fn false_fork() -> impl FnMut(&mut Answer) {
     let mut has_lied = false;
     move |answer| match answer {
-        Answer::Moved(moved) if !has_lied => {
+        Answer::ChangesSince(moved) if !has_lied => {
             moved.heads.iter_mut().for_each(|it| it.hash.0[0] ^= 1)
         }
         Answer::Checked(checked) if !std::mem::replace(&mut has_lied, true) => checked.held.clear(),
@@ -183,7 +183,7 @@ fn fetched(frame: Frame<'_>) -> Option<&mut Vec<Stored>> {
         Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) => {
             Some(&mut page.entries)
         }
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
             Some(&mut moved.backlog)
         }
         _ => None,

@@ -66,7 +66,7 @@ fn begin_across_a_torn_answer(start: Start, round: u32) -> (World, [Who; 2]) {
     let held_call = Rc::new(Cell::new(None));
     let (held, mut count) = (held_call.clone(), 0);
     world.filter(move |who, frame| match frame {
-        Frame::Up(call) if who == asker && matches!(call.request, Request::Moved { .. }) => {
+        Frame::Up(call) if who == asker && matches!(call.request, Request::ChangesSince { .. }) => {
             count += 1;
             if count != round {
                 return Verdict::Pass;
@@ -85,8 +85,8 @@ fn begin_across_a_torn_answer(start: Start, round: u32) -> (World, [Who; 2]) {
     world.release();
     world.filter(move |who, frame| match frame {
         Frame::Down(
-            FromNode::Answer { id, result: Ok(Answer::Moved(moved)) },
-            Some(Request::Moved { cursor, .. }),
+            FromNode::Answer { id, result: Ok(Answer::ChangesSince(moved)) },
+            Some(Request::ChangesSince { cursor, .. }),
         ) if who == asker && held_call.get() == Some(*id) => {
             moved.heads.iter_mut().filter(|it| it.chat == x).for_each(|it| it.seq = a_seq - 1);
             moved.cursor = cursor.clone();
@@ -131,8 +131,8 @@ fn a_rebuilt_device_reads_what_it_can_while_a_shard_is_out_of_reach_and_keeps_or
     world.say(ada, "x", "old");
     world.filter(move |who, frame| match frame {
         Frame::Down(
-            FromNode::Answer { result: Ok(Answer::Moved(moved)), .. },
-            Some(Request::Moved { cursor, .. }),
+            FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. },
+            Some(Request::ChangesSince { cursor, .. }),
         ) if who == bob => {
             // The shard of `y` does not answer, and the others have nothing to add.
             moved.heads.retain(|head| head.chat != y && cursor.is_empty());
@@ -171,7 +171,9 @@ fn a_rebuilt_device_does_not_ask_for_cuts_that_only_wait_behind_a_hint() {
     let counted = reads.clone();
     world.filter(move |who, frame| match frame {
         // The first heads lack both groups, so all their history has to keep its turn.
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) if who == bob => {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _)
+            if who == bob =>
+        {
             moved.heads.retain(|head| ![x, y].contains(&head.chat));
             (moved.complete, moved.cursor) = Default::default();
             Verdict::Pass
@@ -277,7 +279,7 @@ fn a_save_that_is_learned_after_a_reader_was_removed_is_still_hinted_to_that_rea
         world.chat(laptop, remove(x, "bob"));
         // Its fence is answered only once it knows the new members, and before it reads `a`.
         world.filter(move |who, frame| match frame {
-            Frame::Down(_, Some(Request::Fence { .. })) if who == ada => Verdict::Hold,
+            Frame::Down(_, Some(Request::CancelAttempts { .. })) if who == ada => Verdict::Hold,
             _ => Verdict::Pass,
         });
         world.restart(ada);

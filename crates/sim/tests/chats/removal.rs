@@ -1,8 +1,8 @@
-//! What a removed device wrote counts up to its cut, and it reads nothing later (S6, D2, D3).
+//! What a removed device wrote counts up to its chain end, and it reads nothing later (S6, D2, D3).
 
 use lanternpost_client::Command;
 use lanternpost_identity::sabotage::{self, Rule};
-use lanternpost_wire::{KeyRecord, Seat, StaleReason};
+use lanternpost_wire::{KeyRecord, RosterEntry, StaleReason};
 
 use super::receiving::seal;
 use super::*;
@@ -22,7 +22,7 @@ fn mail_from_a_removed_device() -> [Vec<String>; 2] {
     world.filter(move |_, frame| {
         match frame {
             // Out of a backlog, the forgery would be dropped before its author was judged.
-            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
                 moved.backlog.clear()
             }
             Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _) => {
@@ -129,7 +129,7 @@ fn someone_who_leaves_removes_a_device_and_restores_still_reads_what_it_sent() {
     world.say(visitor, "club", "unseen");
     world.remove(&[ada], visitor);
     world.remove(&[bob], phone);
-    // The author of the phone's cut is now out too.
+    // The author of the phone's chain end is now out too.
     let restored = world.recover(&shares);
     assert_eq!(world.texts(restored, "club"), ["from the phone", "seen"]);
 }
@@ -170,8 +170,8 @@ fn no_one_seals_to_an_accomplice_once_the_cut_shows_that_a_change_it_had_verifie
     refuse_the_accomplice(true);
 }
 
-/// A store that lies shows bob a forged change, either before the removal and its cut, or after the
-/// removal and with no cut.
+/// A store that lies shows bob a forged change, either before the removal and its chain end, or after the
+/// removal and with no chain end.
 fn refuse_the_accomplice(is_shown_first: bool) {
     let (mut world, [ada, bob], chat) = club(6);
     let (cyd, _) = world.sign_up("cyd");
@@ -179,7 +179,7 @@ fn refuse_the_accomplice(is_shown_first: bool) {
     world.say(phone, "club", "hello");
     let before = log(&mut world, phone, chat);
     let Body::Key(first) = before[0].entry.body.clone() else { panic!("no record") };
-    let accomplice = Seat {
+    let accomplice = RosterEntry {
         account: world.keys(cyd).0,
         epoch: journal(&mut world, cyd).heads()[0],
         admin: false,
@@ -202,13 +202,13 @@ fn refuse_the_accomplice(is_shown_first: bool) {
         show(&mut world);
     }
     withhold(&mut world, bob, move |stored| {
-        is_shown_first || matches!(stored.entry.body, Body::Cut { .. })
+        is_shown_first || matches!(stored.entry.body, Body::ChainEnd { .. })
     });
     world.remove(&[ada], phone);
     world.call(bob, Command::Contact { name: "ada".into() }).expect("bob fetches her facts");
     if is_shown_first {
         let mut entries = log(&mut world, ada, chat).into_iter();
-        let cut = entries.find(|it| matches!(it.entry.body, Body::Cut { .. })).expect("a cut");
+        let cut = entries.find(|it| matches!(it.entry.body, Body::ChainEnd { .. })).expect("a cut");
         push(&mut world, bob, &Stored { seq: forged.seq + 1, ..cut });
     } else {
         show(&mut world);
@@ -227,7 +227,7 @@ fn refuse_the_accomplice(is_shown_first: bool) {
                     (state.key, state.reseat) = (Some(forged.clone()), Some(seats.clone()))
                 }
                 Answer::Page(page) => page.entries.retain(|stored| stored.seq < forged.seq),
-                Answer::Moved(moved) => moved.backlog.clear(),
+                Answer::ChangesSince(moved) => moved.backlog.clear(),
                 Answer::GroupFacts(page) => {
                     (page.from_start, page.facts) = (true, tale.facts.clone())
                 }
@@ -260,17 +260,19 @@ fn cut_unheard(seed: u64, has_left: bool, upset: fn(&mut World, Who)) {
     world.filter(move |who, frame| match frame {
         _ if who != bob => Verdict::Pass,
         Frame::Down(_, Some(Request::Append(append))) => {
-            has_cut |= matches!(append.entry.body, Body::Cut { .. });
+            has_cut |= matches!(append.entry.body, Body::ChainEnd { .. });
             Verdict::Pass
         }
-        Frame::Down(_, Some(Request::Read(_) | Request::Moved { .. })) => Verdict::Hold,
+        Frame::Down(_, Some(Request::Read(_) | Request::ChangesSince { .. })) => Verdict::Hold,
         Frame::Down(_, Some(Request::Open(_))) if has_cut => Verdict::Hold,
         _ => Verdict::Pass,
     });
     world.restart(bob);
     world.start(bob, remove);
     world.run_for(1_000);
-    assert!(log(&mut world, ada, chat).iter().any(|it| matches!(it.entry.body, Body::Cut { .. })));
+    assert!(
+        log(&mut world, ada, chat).iter().any(|it| matches!(it.entry.body, Body::ChainEnd { .. }))
+    );
     upset(&mut world, bob);
     world.release();
     world.run_for(5_000);

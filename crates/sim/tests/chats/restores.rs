@@ -369,7 +369,7 @@ fn a_return_that_the_store_still_has_stands_although_its_author_was_removed_sinc
     world.chat(cyd, leave(chat));
     world.chat(phone, add(chat, "cyd"));
     world.sync(tablet);
-    // The tablet hears of the removal, and goes offline before it has read the phone's cut.
+    // The tablet hears of the removal, and goes offline before it has read the phone's chain end.
     world.filter(move |who, frame| match frame {
         Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who == tablet => Verdict::Drop,
         _ => Verdict::Pass,
@@ -460,7 +460,9 @@ fn a_change_that_is_answered_just_after_a_rewind_outlasts_a_second_restore() {
         let saved = std::rc::Rc::new(std::cell::RefCell::new(None));
         let kept = saved.clone();
         world.filter(move |_, frame| match frame {
-            Frame::Down(_, Some(Request::Moved { .. } | Request::Check { .. })) => Verdict::Hold,
+            Frame::Down(_, Some(Request::ChangesSince { .. } | Request::Check { .. })) => {
+                Verdict::Hold
+            }
             Frame::Down(_, Some(Request::Read(_))) => Verdict::Drop,
             Frame::Down(answer, Some(Request::Append(_) | Request::ChangeGroup { .. })) => {
                 kept.replace(Some(answer.clone()));
@@ -550,7 +552,7 @@ fn a_rollback_leaves_the_messages_that_a_device_had_yet_to_read_in_their_places(
     world.filter(move |who, frame| match frame {
         _ if who != ada => Verdict::Pass,
         Frame::Down(FromNode::Notice(Notice::Entry(_)), _) => Verdict::Drop,
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
             moved.backlog.clear();
             Verdict::Pass
         }
@@ -747,13 +749,16 @@ fn a_device_that_knows_another_end_of_its_chain_than_the_store_has_still_sends()
     assert!(reads(&mut world, bob, "after"));
 }
 
-/// Ada's phone removes her stolen device, and the cluster is restored just after the phone's cut is
+/// Ada's phone removes her stolen device, and the cluster is restored just after the phone's chain end is
 /// saved. Unless `is_read`, the phone has not read that back. Both devices are left switched off.
 fn lose_a_cut(world: &mut World, [phone, stolen]: [Who; 2], backup: &Backup, is_read: bool) {
     let remove = lanternpost_client::Command::Remove(vec![world.keys(stolen).1.id()]);
     world.crash(stolen);
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Open(_) | Request::Read(_) | Request::Moved { .. }))
+        Frame::Down(
+            _,
+            Some(Request::Open(_) | Request::Read(_) | Request::ChangesSince { .. }),
+        )
         | Frame::Down(FromNode::Notice(lanternpost_wire::Notice::Entry(_)), _)
             if who == phone && !is_read =>
         {

@@ -375,7 +375,7 @@ fn a_late_answer_that_it_was_saved_stands_while_the_fence_is_refused() {
     world.filter(move |who, frame| match frame {
         _ if who != ada => Verdict::Pass,
         Frame::Down(_, Some(Request::Append(_))) => Verdict::Hold,
-        Frame::Down(FromNode::Answer { result, .. }, Some(Request::Fence { .. })) => {
+        Frame::Down(FromNode::Answer { result, .. }, Some(Request::CancelAttempts { .. })) => {
             *result = Err(Failure::Unavailable { why: Outage::Overloaded, retry_ms: 250 });
             Verdict::Pass
         }
@@ -567,7 +567,10 @@ fn a_key_that_version_0_2_has_used_is_still_saved_only_once() {
         if is_rebuilt {
             // The repeat must not depend on history having been read.
             world.filter(move |who, frame| match frame {
-                Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+                Frame::Down(
+                    FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. },
+                    _,
+                ) => {
                     moved.backlog.clear();
                     Verdict::Pass
                 }
@@ -597,7 +600,7 @@ fn give_up(world: &mut World, who: Who, change: ChatCommand) {
     world.filter(move |of, frame| match frame {
         Frame::Up(call) if of == who && call.request.append().is_some() => Verdict::Hold,
         // The device is gone before it can do anything about it.
-        Frame::Up(call) if of == who && matches!(call.request, Request::Fence { .. }) => {
+        Frame::Up(call) if of == who && matches!(call.request, Request::CancelAttempts { .. }) => {
             Verdict::Drop
         }
         _ => Verdict::Pass,
@@ -656,7 +659,10 @@ fn a_resumed_send_that_a_fence_found_saved_is_not_refused_while_it_cannot_be_rea
         let (id, content) = (MessageId([7; 16]), Content::from("hi"));
         world.admit_lost_pushes();
         world.filter(move |who, frame| match frame {
-            Frame::Down(_, Some(Request::Append(_) | Request::Read(_) | Request::Moved { .. }))
+            Frame::Down(
+                _,
+                Some(Request::Append(_) | Request::Read(_) | Request::ChangesSince { .. }),
+            )
             | Frame::Down(FromNode::Notice(Notice::Entry(_)), _)
                 if who == ada =>
             {
@@ -718,7 +724,7 @@ fn a_send_is_refused_at_once_if_a_suspension_stops_the_reads_that_it_waits_for()
         world.filter(|_, frame| {
             if let Frame::Down(
                 FromNode::Answer { result, .. },
-                Some(Request::Read(_) | Request::Moved { .. } | Request::Open(_)),
+                Some(Request::Read(_) | Request::ChangesSince { .. } | Request::Open(_)),
             ) = frame
             {
                 *result = Err(Denial::Limit(Limit::Suspended).into());
@@ -934,7 +940,7 @@ fn suspend(world: &mut World, who: Who) {
     world.filter(move |of, frame| {
         if let Frame::Down(
             FromNode::Answer { result, .. },
-            Some(Request::Read(_) | Request::Moved { .. } | Request::Open(_)),
+            Some(Request::Read(_) | Request::ChangesSince { .. } | Request::Open(_)),
         ) = frame
             && of == who
         {
@@ -981,11 +987,10 @@ fn a_key_that_a_running_homes_copy_has_forgotten_is_not_refused_while_a_shard_is
     world.crash(ada);
     *world.storage(ada) = copy;
     world.filter(move |who, frame| match frame {
-        Frame::Down(_, Some(Request::Read(_) | Request::Moved { .. } | Request::Open(_)))
-            if who == ada =>
-        {
-            Verdict::Hold
-        }
+        Frame::Down(
+            _,
+            Some(Request::Read(_) | Request::ChangesSince { .. } | Request::Open(_)),
+        ) if who == ada => Verdict::Hold,
         _ => Verdict::Pass,
     });
     world.restart(ada);

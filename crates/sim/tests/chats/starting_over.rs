@@ -177,7 +177,7 @@ fn a_sender_notices_a_relapse_although_the_log_has_grown_past_its_old_head() {
 
 #[test]
 fn a_device_that_keeps_few_bodies_shows_nothing_twice_after_a_restore_or_a_relapse() {
-    for is_relapse in [false, true] {
+    for is_rollback in [false, true] {
         let (mut world, [ada, bob], _) = club(6);
         world.config(bob).keep_messages = Some(2);
         world.restart(bob);
@@ -186,7 +186,7 @@ fn a_device_that_keeps_few_bodies_shows_nothing_twice_after_a_restore_or_a_relap
         let (backup, disks) = (world.back_up(), world.copy_disks());
         world.say(ada, "club", &texts[5]);
         world.sync(bob);
-        if is_relapse {
+        if is_rollback {
             world.roll_back(disks);
         } else {
             world.restore(&backup);
@@ -194,7 +194,7 @@ fn a_device_that_keeps_few_bodies_shows_nothing_twice_after_a_restore_or_a_relap
         world.run_for(8_000);
         world.say(ada, "club", &texts[6]);
         world.sync(bob);
-        assert_eq!(world.shown(bob), texts, "relapse: {is_relapse}");
+        assert_eq!(world.shown(bob), texts, "relapse: {is_rollback}");
     }
 }
 
@@ -241,12 +241,12 @@ fn a_device_that_starts_over_as_a_restored_log_grows_reads_it() {
     world.filter(move |who, frame| match frame {
         _ if who != bob => Verdict::Pass,
         Frame::Down(FromNode::Notice(Notice::Entry(_)), _) => Verdict::Drop,
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
             moved.complete = false;
             answers += 1;
             Verdict::Pass
         }
-        Frame::Up(call) if answers > 0 && matches!(call.request, Request::Moved { .. }) => {
+        Frame::Up(call) if answers > 0 && matches!(call.request, Request::ChangesSince { .. }) => {
             Verdict::Hold
         }
         _ => Verdict::Pass,
@@ -275,7 +275,7 @@ fn a_new_device_that_reads_before_it_hears_that_its_history_is_lost_becomes_curr
             world.roll_back(disks)
         }
         world.filter(move |who, frame| match frame {
-            Frame::Down(_, Some(Request::Moved { .. })) if who == laptop => Verdict::Hold,
+            Frame::Down(_, Some(Request::ChangesSince { .. })) if who == laptop => Verdict::Hold,
             _ => Verdict::Pass,
         });
         world.run_for(8_000);
@@ -315,7 +315,7 @@ fn known_issue_a_message_is_news_although_its_sender_and_the_clocks_went_back_wi
     assert_eq!(world.shown(laptop), ["news", "after"], "a new message is filed as history");
 }
 
-/// As above, but the loss is within the rungs of the link.
+/// As above, but the loss is within the history checkpoints of the link.
 #[test]
 fn no_clock_files_a_message_as_history_while_a_rung_stands() {
     let (mut world, [ada, bob], _) = club(7);
@@ -476,7 +476,9 @@ fn messages_in_the_places_of_lost_history_are_news_in_a_conversation_that_was_ou
     let (laptop, code) = world.offer("bob");
     world.crash(laptop);
     world.filter(|_, frame| {
-        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) = frame {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) =
+            frame
+        {
             (moved.heads, moved.complete) = (Vec::new(), false);
         }
         Verdict::Pass
@@ -639,7 +641,7 @@ fn a_link_does_without_rungs_that_cannot_be_read() {
     world.say(ada, "club", "old");
     world.filter(|_, frame| {
         if let Frame::Down(FromNode::Answer { result, .. }, _) = frame
-            && matches!(result, Ok(Answer::Rungs(..)))
+            && matches!(result, Ok(Answer::HistoryCheckpoints(..)))
         {
             let why = lanternpost_wire::Outage::NoMajority;
             *result = Err(lanternpost_wire::Failure::Unavailable { why, retry_ms: 0 });
@@ -667,7 +669,7 @@ fn a_new_device_shows_what_was_written_between_a_rollback_and_a_restore() {
     assert_eq!(first_shown(&mut world, laptop), numbered(3));
 }
 
-/// Too much is lost for any rung to stand, and the device has not listed the conversation.
+/// Too much is lost for any history checkpoint to stand, and the device has not listed the conversation.
 fn shown_after_a_deep_rollback_and_a_restore(kept: usize, is_muted: bool) -> Vec<String> {
     let (mut world, [ada, bob], _) = club(54);
     if is_muted {
@@ -729,7 +731,9 @@ fn a_link_with_no_time_shows_what_was_written_between_a_deep_rollback_and_a_rest
     let (laptop, code) = world.offer("bob");
     world.crash(laptop);
     world.filter(|_, frame| {
-        if let Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) = frame {
+        if let Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) =
+            frame
+        {
             moved.heads.iter_mut().for_each(|head| head.at_ms = 0);
         }
         Verdict::Pass
@@ -753,7 +757,7 @@ fn history_stays_history_on_a_rebuilt_or_recovered_device_whose_line_a_rollback_
         let mut world = World::new(52, 3);
         let [(ada, _), (bob, shares)] = ["ada", "bob"].map(|name| world.sign_up(name));
         if way == "linked" {
-            // So the note has room for only some of the rungs.
+            // So the note has room for only some of the history checkpoints.
             fill_groups(&mut world, bob, 7);
         }
         say_all(&mut world, ada, "@bob", &numbered(2_200));

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternpost_client::{ChatReply, Command};
-use lanternpost_wire::{KeyRecord, Seat};
+use lanternpost_wire::{KeyRecord, RosterEntry};
 
 use super::by_hand::OldGroup;
 use super::*;
@@ -22,7 +22,7 @@ fn signed_by(world: &mut World, who: Who, like: &Stored, body: Body) -> Stored {
 /// A record in the place of `like`, by which `usurper` makes itself the admin and adds `victim`.
 fn usurping(world: &mut World, usurper: Who, victim: Who, like: &Stored) -> Stored {
     let Body::Key(real) = like.entry.body.clone() else { panic!("no record") };
-    let roster = [usurper, victim].map(|who| Seat {
+    let roster = [usurper, victim].map(|who| RosterEntry {
         account: world.keys(who).0,
         epoch: journal(world, who).heads()[0],
         admin: who == usurper,
@@ -194,7 +194,7 @@ fn someone_who_has_missed_a_key_record_can_still_leave() {
     world.set_online(bob, false);
     world.chat(ada, add(chat, "cyd"));
     world.filter(|_, frame| match frame {
-        Frame::Down(_, Some(Request::Moved { .. })) => Verdict::Hold,
+        Frame::Down(_, Some(Request::ChangesSince { .. })) => Verdict::Hold,
         _ => Verdict::Pass,
     });
     world.set_online(bob, true);

@@ -70,7 +70,7 @@ fn a_stand_in_that_has_lost_its_leader_too_gives_way_to_another() {
 
         // Ada can sign in only at the leader, and bo only at the node without a replica.
         world.filter(move |who, frame| match frame {
-            Frame::Down(FromNode::Notice(Notice::Shun(_) | Notice::GoAway), _) => Verdict::Drop,
+            Frame::Down(FromNode::Notice(Notice::Avoid(_) | Notice::GoAway), _) => Verdict::Drop,
             Frame::Down(FromNode::Answer { result, .. }, _) => {
                 if let Ok(Answer::Welcome(welcome)) = result {
                     welcome.home = None;

@@ -76,9 +76,9 @@ fn a_full_leader_hands_over_although_its_fellows_lack_a_link() {
     let (leader, replicas) = (host.leader(0).unwrap(), host.map().unwrap().placement[0].clone());
     let outsider = (1..=5).find(|node| !replicas.contains(node)).unwrap();
     let (ada, _) = world.sign_up("ada");
-    for &fellow in replicas.iter().filter(|node| **node != leader) {
-        world.set_blocked(fellow, outsider, true);
-        world.set_blocked(outsider, fellow, true);
+    for &peer_replica in replicas.iter().filter(|node| **node != leader) {
+        world.set_blocked(peer_replica, outsider, true);
+        world.set_blocked(outsider, peer_replica, true);
     }
     world.run_for(8_000);
     world.disk(leader).set_free_bytes(Some(0));

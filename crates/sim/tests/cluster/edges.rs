@@ -263,7 +263,7 @@ fn a_later_sync_settles_the_send_of_a_device_that_already_knows_of_its_removal()
     leave_unconfirmed(&mut world, laptop, bob);
     assert_eq!(world.change(&[ada], removal), ChangeStatus::Confirmed);
     world.filter(|_, frame| match frame {
-        Frame::Up(call) if matches!(call.request, Request::Fence { .. }) => Verdict::Drop,
+        Frame::Up(call) if matches!(call.request, Request::CancelAttempts { .. }) => Verdict::Drop,
         _ => Verdict::Pass,
     });
     world.restart(laptop);
@@ -329,7 +329,7 @@ fn history_stays_history_after_a_link_during_a_shards_outage() {
     // The group's shard is out of the approver's reach.
     world.filter(move |who, frame| match frame {
         _ if who != ada => Verdict::Pass,
-        Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
             moved.heads.retain(|head| head.chat != chat);
             moved.backlog.retain(|stored| stored.entry.chat != chat);
             moved.complete = false;
@@ -521,9 +521,9 @@ fn a_removed_device_learns_whether_its_send_under_a_key_was_saved() {
                 _,
                 Some(
                     Request::Append(_)
-                    | Request::Fence { .. }
+                    | Request::CancelAttempts { .. }
                     | Request::Read(_)
-                    | Request::Moved { .. },
+                    | Request::ChangesSince { .. },
                 ),
             ) => Verdict::Drop,
             _ => Verdict::Pass,

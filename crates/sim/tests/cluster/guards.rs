@@ -66,7 +66,7 @@ fn a_stranger_gets_the_same_answers_whether_or_not_two_people_have_talked() {
             Request::Check { chat, checkpoints: Vec::new() },
             append(Body::Leave),
             append(Body::Message { generation: 1, ciphertext: vec![0; 60].into() }),
-            Request::Fence { chat, attempt: 1 },
+            Request::CancelAttempts { chat, attempt: 1 },
             Request::Accept(chat),
             Request::Open(chat),
         ]
@@ -279,7 +279,7 @@ fn one_connection_has_few_costly_calls_running() {
 #[test]
 fn one_connection_has_few_fences_running() {
     let (mut world, ada, _, chat) = ada_alone();
-    let open = most_open(&mut world, ada, Request::Fence { chat, attempt: 1 }, 1_000);
+    let open = most_open(&mut world, ada, Request::CancelAttempts { chat, attempt: 1 }, 1_000);
     assert!(open <= 64, "{open} were open at once");
 }
 

@@ -45,10 +45,10 @@ fn story() -> Story {
 }
 
 /// Whether the shard comes back, with just the keys that it would have had with no damage.
-fn heals(key: &[u8], due: &Keys, fellow_flushes: bool) -> bool {
+fn heals(key: &[u8], due: &Keys, peer_replica_flushes: bool) -> bool {
     let Story { mut world, ada, .. } = story();
     world.kill_node(1);
-    if fellow_flushes {
+    if peer_replica_flushes {
         world.run_for(FLUSH_MS);
     }
     world.kill_node(3);
@@ -74,7 +74,7 @@ fn heals(key: &[u8], due: &Keys, fellow_flushes: bool) -> bool {
 
 /// Damages one key of each kind that is `chosen` by whether it has changed
 /// since the flush, and demands that the shard comes back each time.
-fn try_keys(fellow_flushes: bool, chosen: impl Fn(bool) -> bool) {
+fn try_keys(peer_replica_flushes: bool, chosen: impl Fn(bool) -> bool) {
     let Story { mut world, keys, .. } = story();
     world.run_for(2 * FLUSH_MS);
     let due = world.disk(1).keys();
@@ -83,7 +83,10 @@ fn try_keys(fellow_flushes: bool, chosen: impl Fn(bool) -> bool) {
         kinds.filter(|((_, has_changed), _)| chosen(*has_changed)).collect();
     assert!(kinds.len() > 3);
     for key in kinds.into_values() {
-        assert!(heals(key, &due, fellow_flushes), "the shard has stopped, with {key:?} damaged");
+        assert!(
+            heals(key, &due, peer_replica_flushes),
+            "the shard has stopped, with {key:?} damaged"
+        );
     }
 }
 

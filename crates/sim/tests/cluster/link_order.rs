@@ -92,7 +92,7 @@ fn answers_precede_pushes_so_a_sender_is_not_pushed_its_own_message() {
     assert_eq!([None, Some(Straggler::Answer)].map(echoes), [0, 3]);
 }
 
-/// How many cuts have ada's standing at her conversation's shard, without the registration at her
+/// How many cuts have ada's device set at her conversation's shard, without the registration at her
 /// account's shard by which a removal would reach it. The follower is far from the first of those.
 fn cuts_with_an_effect_but_not_its_cause(straggler: Option<Straggler>) -> usize {
     let mut torn = 0;
@@ -112,10 +112,10 @@ fn cuts_with_an_effect_but_not_its_cause(straggler: Option<Straggler>) -> usize 
         let states = cuts.map(|backup| {
             world.restore(&backup);
             world.run_for(3_000);
-            let standing = world.query(&Query::Published { shard, accounts: vec![account] });
+            let device_set = world.query(&Query::Published { shard, accounts: vec![account] });
             let shards = world.query(&Query::Shards { account });
             let has_cause = matches!(shards, Some(Ok(Outcome::Shards(at))) if at.contains(&shard));
-            (matches!(standing, Some(Ok(Outcome::Answer(_)))), has_cause)
+            (matches!(device_set, Some(Ok(Outcome::Answer(_)))), has_cause)
         });
         assert_eq!(states[5], (true, true), "the last cut lacks the conversation");
         torn += states.iter().filter(|it| **it == (true, false)).count();

@@ -98,7 +98,7 @@ fn senders_who_keep_the_window_full_keep_no_one_from_signing_in() {
     flood(&mut world, 2_000);
     let welcomes = count(
         &mut world,
-        |frame| matches!(frame, Frame::Up(call) if matches!(call.request, Request::Moved { .. })),
+        |frame| matches!(frame, Frame::Up(call) if matches!(call.request, Request::ChangesSince { .. })),
     );
     crowd.iter().for_each(|who| world.set_online(*who, true));
     flood(&mut world, 12_000);

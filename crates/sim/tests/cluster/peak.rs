@@ -210,7 +210,7 @@ fn kind(frame: &Frame) -> &'static str {
         Frame::Up(call) => match &call.request {
             Request::Append(_) => "send",
             Request::SignIn(_) => "sign-in",
-            Request::Moved { .. } => "moved",
+            Request::ChangesSince { .. } => "moved",
             Request::Read(_) => "read",
             Request::Check { .. } => "check",
             Request::Facts { .. } => "facts",

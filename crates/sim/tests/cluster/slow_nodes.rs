@@ -287,7 +287,7 @@ fn a_demoted_node_blames_no_other() {
     assert!(world.run_until(5_000, |world| is_demoted(world, 2)));
     world.set_blocked(3, 2, true);
     world.filter(|_, frame| {
-        if let Frame::Down(FromNode::Notice(Notice::Shun(nodes)), ..) = frame {
+        if let Frame::Down(FromNode::Notice(Notice::Avoid(nodes)), ..) = frame {
             assert_eq!(nodes[..], [2]);
         }
         Verdict::Pass

@@ -65,11 +65,11 @@ fn go_back<T>(world: &mut World, shard: ShardId, meanwhile: impl FnOnce(&mut Wor
     gone.iter().for_each(|node| world.kill_node(*node));
     world.start_node(late);
     world.run_for(3_000);
-    give_word(world);
+    force_recovery(world);
     result
 }
 
-fn give_word(world: &mut World) {
+fn force_recovery(world: &mut World) {
     let gone = Vec::from_iter(world.node_ids().into_iter().filter(|id| world.node(*id).is_none()));
     world.trust_disks(&gone);
 }
@@ -362,7 +362,7 @@ fn a_removal_waits_for_a_shard_whose_registration_was_lost() {
     down.into_iter().for_each(|node| world.start_node(node));
     world.run_for(3_000);
     // Some shards have only one replica left, on a node that was down when the word was given.
-    give_word(&mut world);
+    force_recovery(&mut world);
     assert!(world.run_until(20_000, |world| world.is_serving()));
     assert_eq!(world.change(&[bob], Command::ConfirmRemovals), ChangeStatus::Confirmed);
 }

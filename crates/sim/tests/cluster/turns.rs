@@ -35,12 +35,12 @@ fn watch(world: &mut World) -> Rc<RefCell<Seen>> {
         let mut seen = noted.borrow_mut();
         match frame {
             Frame::Up(call) => match call.request {
-                Request::Moved { .. } => seen.questions += 1,
+                Request::ChangesSince { .. } => seen.questions += 1,
                 Request::Read(_) | Request::Check { .. } => seen.further += 1,
                 _ => seen.texts.extend(generation_of_text(&call.request)),
             },
             Frame::Down(FromNode::Answer { result: Err(_), .. }, _) => seen.further += 1,
-            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
                 seen.answered.push(who);
                 seen.entries.extend(moved.backlog.iter().map(|_| who))
             }
@@ -225,7 +225,7 @@ fn a_returning_device_asks_for_a_key_first_unless_that_conversation_is_current()
                 noted.borrow_mut().push(call.request.clone());
                 Verdict::Pass
             }
-            Frame::Down(FromNode::Answer { result: Ok(Answer::Moved(moved)), .. }, _) => {
+            Frame::Down(FromNode::Answer { result: Ok(Answer::ChangesSince(moved)), .. }, _) => {
                 moved.backlog.clear();
                 if hears_heads { Verdict::Pass } else { Verdict::Hold }
             }

@@ -19,7 +19,7 @@ use self::doubts::Vote;
 use super::{Bars, Terms};
 use crate::keys::Space;
 use crate::served::Served;
-use crate::{Leap, Times};
+use crate::{IndexJump, Times};
 
 /// Open until `until_ms`, and for as long after as any device is barred.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -309,7 +309,7 @@ impl Dispute {
 
     pub fn describe(&self, now_ms: u64, journal: &Journal, kv: &Kv) -> Pending {
         let (ballots, holders) = (load_ballots(&journal.account(), kv), journal.holders_today());
-        let is_told = |bar: Bar| bar.is_told && !Leap::load(kv).is_in_doubt;
+        let is_told = |bar: Bar| bar.is_told && !IndexJump::load(kv).is_in_doubt;
         let removals = self.removals.iter().map(|removal| PendingRemoval {
             device: removal.device,
             signed_by: removal.signers.clone(),

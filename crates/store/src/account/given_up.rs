@@ -29,9 +29,9 @@ pub(super) fn check(account: &AccountId, change: &Asked, kv: &Kv) -> Result<(), 
 /// Those that one of `ballots` approves. Devices keep them, in case a restore lists the proposal again.
 pub(super) fn approved(account: &AccountId, ballots: &Ballots, kv: &Kv) -> Vec<GiveUpLink> {
     let approvals = ballots.0.iter().flat_map(|signed| &signed.ballot.approvals);
-    let mut words = load(account, kv);
-    words.retain(|word| approvals.clone().any(|it| it.adds == Some(word.device)));
-    words
+    let mut withdrawals = load(account, kv);
+    withdrawals.retain(|withdrawal| approvals.clone().any(|it| it.adds == Some(withdrawal.device)));
+    withdrawals
 }
 
 fn load(account: &AccountId, kv: &Kv) -> Vec<GiveUpLink> {

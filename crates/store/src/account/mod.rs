@@ -25,14 +25,14 @@ use lanternpost_identity::{
 };
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::limits::{MAX_SUBMITTED_FACTS, MAX_SUBMITTED_SIGNATURES};
-use lanternpost_wire::{Answer, Denial, Run, Version};
+use lanternpost_wire::{Answer, Denial, SenderSession, Version};
 use outbox::Outbox;
 use proposals::Proposals;
 use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
-use crate::{AccountChange, Bar, Caller, Change, Origin, Standing, Times, runs};
+use crate::{AccountChange, Bar, Caller, Change, DeviceSet, Origin, Times, sender_sessions};
 
 /// As [`AccountChange::bars`].
 type Bars = Vec<(DeviceId, Option<DeviceId>)>;
@@ -104,9 +104,9 @@ impl Account {
         self.removal_index > self.confirmed_index
     }
 
-    fn standing(&self, journal: &Journal) -> Standing {
+    fn device_set(&self, journal: &Journal) -> DeviceSet {
         let epoch = journal.published_epoch().unwrap_or_default();
-        Standing { index: self.index, epoch, devices: journal.members() }
+        DeviceSet { index: self.index, epoch, devices: journal.members() }
     }
 
     fn change(&self, journal: &Journal, out: Vec<PublicKey>, bars: Bars) -> Change {
@@ -146,7 +146,7 @@ impl Accounts {
         let account = Account::load(id, kv).unwrap_or_default();
         let is_bare = version > 3 && first.secrets.are_missing();
         let created = self.admit(id, account, (&[first], is_bare), None, index, kv)?;
-        // Only now, so that they aren't told the first standing: theirs is at least as new.
+        // Only now, so that they aren't told the first device set: theirs is at least as new.
         if let Some(shards) = Space::Awaiting.of(id).get::<BTreeSet<ShardId>>(kv) {
             Space::Awaiting.of(id).delete(kv);
             shards.into_iter().for_each(|at| self.reregister(id, at, kv));
@@ -251,7 +251,7 @@ impl Accounts {
         }
         let bars = ruling.map(|ruling| ruling.dispute.save(id, kv)).unwrap_or_default();
         if !out.is_empty() || !bars.is_empty() || admitted.published.is_some() {
-            self.outbox.publish(*id, account.standing(journal), &account.shards, kv);
+            self.outbox.publish(*id, account.device_set(journal), &account.shards, kv);
             note_if_told(&self.outbox, id, kv);
         }
         if account.proposals > 0 {
@@ -281,37 +281,43 @@ impl Accounts {
         if !bars.is_empty() {
             account.index = index;
             account.save(id, kv);
-            self.outbox.publish(*id, account.standing(journal), &account.shards, kv);
+            self.outbox.publish(*id, account.device_set(journal), &account.shards, kv);
             note_if_told(&self.outbox, id, kv);
             dispute = Dispute::load(id, kv);
         }
         Ok((Answer::Pending(dispute.describe(times.now_ms, journal, kv)), change))
     }
 
-    /// The registration and the standing are one step, so no later standing can miss shard `at`.
+    /// The registration and the device set are one step, so no later device set can miss shard `at`.
     pub(crate) fn register(
         &mut self,
         id: &AccountId,
         at: ShardId,
         kv: &mut Kv,
-    ) -> Result<(Standing, Option<Change>), Denial> {
+    ) -> Result<(DeviceSet, Option<Change>), Denial> {
         let (mut account, journal) = self.load(id, kv)?;
         let change = account.shards.binary_search(&at).err().map(|place| {
             account.shards.insert(place, at);
             account.save(id, kv);
             Change::Registered(*id)
         });
-        Ok((account.standing(journal), change))
+        Ok((account.device_set(journal), change))
     }
 
-    /// As [`runs::begin`].
-    pub(crate) fn begin_run(&mut self, who: &Caller, after: Run, run: Run, kv: &mut Kv) -> Run {
-        let latest = runs::begin(who, after, run, kv);
-        self.outbox.renew_runs(who.account, kv);
+    /// As [`sender_sessions::begin`].
+    pub(crate) fn begin_sender_session(
+        &mut self,
+        who: &Caller,
+        after: SenderSession,
+        run: SenderSession,
+        kv: &mut Kv,
+    ) -> SenderSession {
+        let latest = sender_sessions::begin(who, after, run, kv);
+        self.outbox.renew_sender_sessions(who.account, kv);
         latest
     }
 
-    /// Shard `at` has the account's standing of `index`.
+    /// Shard `at` has the account's device set of `index`.
     pub(crate) fn told(&mut self, at: ShardId, id: &AccountId, index: u64, kv: &mut Kv) {
         self.outbox.told(at, id, index);
         note_if_told(&self.outbox, id, kv);
@@ -354,11 +360,11 @@ fn replaces_shares(fact: &Fact, journal: &Journal) -> bool {
         && fact.change().is_some_and(|change| change.recovery().is_some())
 }
 
-/// The bars that go with the account's latest standing. Any change to them makes a later one.
-pub(crate) fn bars(id: &AccountId, standing: &Standing, kv: &Kv) -> Vec<Bar> {
-    let (dispute, index) = (Dispute::load(id, kv), standing.index);
+/// The bars that go with the account's latest device set. Any change to them makes a later one.
+pub(crate) fn bars(id: &AccountId, device_set: &DeviceSet, kv: &Kv) -> Vec<Bar> {
+    let (dispute, index) = (Dispute::load(id, kv), device_set.index);
     let bar = |&device| Some(Bar { account: *id, device, by: dispute.barred_by(device)?, index });
-    standing.devices.iter().filter_map(bar).collect()
+    device_set.devices.iter().filter_map(bar).collect()
 }
 
 /// When the account's dispute is to end, if one is open on the present count.
@@ -366,7 +372,7 @@ pub(crate) fn dispute_ends_ms(id: &AccountId, times: Times, kv: &Kv) -> Option<u
     Dispute::load(id, kv).ends_ms(times)
 }
 
-/// Once no shard is owed a standing, every bar holds everywhere.
+/// Once no shard is owed a device set, every bar holds everywhere.
 fn note_if_told(outbox: &Outbox, id: &AccountId, kv: &mut Kv) {
     if outbox.untold(id) == 0 {
         let mut dispute = Dispute::load(id, kv);

@@ -1,4 +1,4 @@
-//! Standings that other shards have yet to acknowledge (S3).
+//! Device sets that other shards have yet to acknowledge (S3).
 //!
 //! It is one value, kept in memory and saved at each flush. It holds an account once, however often
 //! that changes, and is empty whenever the other shards are well.
@@ -10,7 +10,7 @@ use lanternpost_replica::{Kv, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
-use crate::{Bar, Caller, Command, Standing, Telling, runs};
+use crate::{Bar, Caller, Command, DeviceSet, Telling, sender_sessions};
 
 pub(crate) struct Outbox {
     owed: BTreeMap<AccountId, Owed>,
@@ -21,28 +21,28 @@ pub(crate) struct Outbox {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Owed {
-    standing: Standing,
+    device_set: DeviceSet,
     to: BTreeSet<ShardId>,
     /// They are stored with the account.
     #[serde(skip)]
     bars: Vec<Bar>,
     /// So are these. A shard that has just registered may hear from here first, and needs them (D9).
     #[serde(skip)]
-    runs: Vec<(Caller, u64)>,
+    sender_sessions: Vec<(Caller, u64)>,
 }
 
 impl Owed {
-    fn new(account: AccountId, standing: Standing, to: BTreeSet<ShardId>, kv: &Kv) -> Self {
-        let bars = super::bars(&account, &standing, kv);
-        let runs = runs::numbers(account, &standing.devices, kv);
-        Self { standing, to, bars, runs }
+    fn new(account: AccountId, device_set: DeviceSet, to: BTreeSet<ShardId>, kv: &Kv) -> Self {
+        let bars = super::bars(&account, &device_set, kv);
+        let sender_sessions = sender_sessions::numbers(account, &device_set.devices, kv);
+        Self { device_set, to, bars, sender_sessions }
     }
 }
 
 impl Outbox {
     pub(super) fn open(kv: &Kv) -> Self {
         let stored: BTreeMap<_, Owed> = Space::Outbox.key().get(kv).unwrap_or_default();
-        let owed = stored.into_iter().map(|(id, it)| (id, Owed::new(id, it.standing, it.to, kv)));
+        let owed = stored.into_iter().map(|(id, it)| (id, Owed::new(id, it.device_set, it.to, kv)));
         Self { owed: owed.collect(), dirty: false, earlier: Vec::new() }
     }
 
@@ -64,33 +64,34 @@ impl Outbox {
         }
     }
 
-    /// Supersedes any earlier standing of the account.
+    /// Supersedes any earlier device set of the account.
     pub(super) fn publish(
         &mut self,
         account: AccountId,
-        standing: Standing,
+        device_set: DeviceSet,
         to: &[ShardId],
         kv: &Kv,
     ) {
         if !to.is_empty() {
-            let owed = Owed::new(account, standing, to.iter().copied().collect(), kv);
+            let owed = Owed::new(account, device_set, to.iter().copied().collect(), kv);
             let earlier = self.owed.insert(account, owed);
             self.earlier.push((account, earlier, self.dirty));
             self.dirty = true;
         }
     }
 
-    /// One of the account's devices may have begun a run.
-    pub(super) fn renew_runs(&mut self, account: AccountId, kv: &Kv) {
+    /// One of the account's devices may have begun a sender session.
+    pub(super) fn renew_sender_sessions(&mut self, account: AccountId, kv: &Kv) {
         if let Some(owed) = self.owed.get_mut(&account) {
             self.earlier.push((account, Some(owed.clone()), self.dirty));
-            owed.runs = runs::numbers(account, &owed.standing.devices, kv);
+            owed.sender_sessions = sender_sessions::numbers(account, &owed.device_set.devices, kv);
         }
     }
 
-    /// An acknowledgement of an earlier standing clears nothing.
+    /// An acknowledgement of an earlier device set clears nothing.
     pub(super) fn told(&mut self, at: ShardId, account: &AccountId, index: u64) {
-        if let Some(owed) = self.owed.get_mut(account).filter(|owed| owed.standing.index <= index) {
+        if let Some(owed) = self.owed.get_mut(account).filter(|owed| owed.device_set.index <= index)
+        {
             self.earlier.push((*account, Some(owed.clone()), self.dirty));
             self.dirty |= owed.to.remove(&at);
             if owed.to.is_empty() {
@@ -110,16 +111,26 @@ impl Outbox {
             for at in &owed.to {
                 let batch = batches.entry(*at).or_default();
                 if batch.len() < limit {
-                    batch.push((*account, owed.standing.clone()));
+                    batch.push((*account, owed.device_set.clone()));
                 }
             }
         }
-        let telling = |(at, standings): (ShardId, Vec<(AccountId, Standing)>)| {
-            let accounts = standings.iter().map(|(id, standing)| (*id, standing.index)).collect();
+        let telling = |(at, device_sets): (ShardId, Vec<(AccountId, DeviceSet)>)| {
+            let accounts =
+                device_sets.iter().map(|(id, device_set)| (*id, device_set.index)).collect();
             let told = Command::Told { shard: from, at, accounts };
-            let bars = standings.iter().flat_map(|(id, _)| &self.owed[id].bars).copied().collect();
-            let runs = standings.iter().flat_map(|(id, _)| &self.owed[id].runs).copied().collect();
-            Telling { at, tell: Command::SetStandings { runs, shard: at, standings, bars }, told }
+            let bars =
+                device_sets.iter().flat_map(|(id, _)| &self.owed[id].bars).copied().collect();
+            let sender_sessions = device_sets
+                .iter()
+                .flat_map(|(id, _)| &self.owed[id].sender_sessions)
+                .copied()
+                .collect();
+            Telling {
+                at,
+                tell: Command::SetDeviceSets { sender_sessions, shard: at, device_sets, bars },
+                told,
+            }
         };
         batches.into_iter().map(telling).collect()
     }

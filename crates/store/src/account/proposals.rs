@@ -176,15 +176,15 @@ impl Accounts {
     /// Either the device has been added, and the answer names its account, or it never will be.
     pub(crate) fn give_up_link(
         &mut self,
-        word: GiveUpLink,
+        withdrawal: GiveUpLink,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<crate::Change>), Denial> {
-        let (id, device) = (word.account, word.device);
+        let (id, device) = (withdrawal.account, withdrawal.device);
         let (mut account, journal) = self.load(&id, kv)?;
         if journal.device(device).is_some() {
             return Ok((Answer::Account(id), None));
         }
-        given_up::keep(word, kv);
+        given_up::keep(withdrawal, kv);
         let mut proposals = Proposals::load(&id, kv);
         if !proposals.drop_links(device) {
             return Ok((Answer::Done, None));

@@ -11,7 +11,7 @@ use super::journals::Reading;
 use super::proposals::Proposals;
 use super::{Account, Accounts, Dispute, dispute, require_holder};
 use crate::keys::{Space, encode};
-use crate::{Caller, Leap, Progress, Quota, Session, Times, runs};
+use crate::{Caller, IndexJump, Progress, Quota, Session, Times, sender_sessions};
 
 impl Accounts {
     pub(crate) fn session(
@@ -36,7 +36,7 @@ impl Accounts {
         let proposals = proposals + dispute.removals().len() as u32;
         let epoch = journal.sending_epoch().filter(|_| role == Role::Member);
         let root = journal.root();
-        let run = runs::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);
+        let run = sender_sessions::latest(&Caller { account: *id, device: DeviceId(key.0) }, kv);
         let quota = Quota::load(id, kv).into();
         let ballots = dispute::load_ballots(id, kv).digest();
         Ok(Session {
@@ -141,7 +141,7 @@ impl Accounts {
         let (facts, unsettled) =
             (journal.len() as u64, journal.sending_epoch().is_none() || !is_published);
         let (index, removing, out) = (account.index, account.is_removing(), journal.out_digest());
-        let untold = untold + u32::from(removing && Leap::load(kv).is_in_doubt);
+        let untold = untold + u32::from(removing && IndexJump::load(kv).is_in_doubt);
         Ok(Progress { index, facts, out, removing, unsettled, untold, shards: account.shards })
     }
 

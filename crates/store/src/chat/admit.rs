@@ -9,13 +9,13 @@ use lanternpost_wire::{
     Append, Body, Denial, Entry, KeyRecord, LogHash, Members, Origin, StaleReason, next,
 };
 
-use super::group::admission::{Effect, Objection, Scene, require};
+use super::device_set::{held, seats};
+use super::group::admission::{AdmissionContext, Effect, Objection, require};
 use super::group::{NewFacts, fact_to_repeat, has_facts};
-use super::standing::{held, seats};
 use super::state::{Access, KeyState, Status};
-use crate::{Caller, closure, runs};
+use crate::{Caller, closure, sender_sessions};
 
-impl Scene<'_> {
+impl AdmissionContext<'_> {
     /// If the entry is admitted, its seals are left in the order of their seats.
     pub fn admit(&self, append: &mut Append) -> Result<Effect, Objection> {
         let entry = &*append.entry;
@@ -24,9 +24,11 @@ impl Scene<'_> {
         require(self.may_write(entry), Denial::NotInChat)?;
         require(append.attempt >= writer.attempt, StaleReason::Attempt)?;
         if let Some(run) = append.run {
-            let least =
-                runs::least(&Caller { account: entry.account, device: entry.device }, self.kv);
-            require(run >= least, StaleReason::Run { least })?;
+            let least = sender_sessions::least(
+                &Caller { account: entry.account, device: entry.device },
+                self.kv,
+            );
+            require(run >= least, StaleReason::SenderSession { least })?;
         }
         require((entry.n, entry.prev) == (writer.tip.n + 1, writer.tip.hash), StaleReason::Chain)?;
         let is_unnamed = [append.key_record, log.record].contains(&LogHash::default())
@@ -62,7 +64,7 @@ impl Scene<'_> {
             Body::Leave | Body::LeaveAt { .. } | Body::GivenBack { .. } => {
                 members = Some(self.admit_old_leaving(entry, &circle.members)?)
             }
-            Body::Cut { device, tip, last_fact } => {
+            Body::ChainEnd { device, tip, last_fact } => {
                 let named = Caller { account: entry.account, device: *device };
                 let is_repeat =
                     last_fact.is_some() && fact_to_repeat(&entry.chat, &named, self.kv).is_some();
@@ -70,7 +72,7 @@ impl Scene<'_> {
                     (out.account, out.tip) == (entry.account, *tip)
                         && (out.status == Status::Barred || is_repeat)
                 });
-                require(due && (tip.n > 0 || last_fact.is_some()), StaleReason::Cut)?;
+                require(due && (tip.n > 0 || last_fact.is_some()), StaleReason::ChainEnd)?;
             }
             Body::KeyRequest { generation, .. } | Body::KeyRepair { generation, .. }
                 if !(1..=log.generation).contains(generation) =>
@@ -79,7 +81,7 @@ impl Scene<'_> {
             }
             Body::KeyRequest { epoch, .. } | Body::GroupKeyRequest { epoch, .. } => {
                 // A device that is out may know any older epoch.
-                let published = held(&entry.account, self.kv).map(|standing| standing.epoch);
+                let published = held(&entry.account, self.kv).map(|device_set| device_set.epoch);
                 require(published == Some(*epoch), Denial::WrongEpoch)?;
             }
             Body::KeyRepair { account, .. } | Body::GroupKeyRepair { account, .. } => {
@@ -103,7 +105,7 @@ impl Scene<'_> {
     fn may_write(&self, entry: &Entry) -> bool {
         let has_left = || Access::key(&entry.account, &entry.chat).get::<Access>(self.kv).is_some();
         self.circle.is_none_or(|circle| circle.holds(&entry.account))
-            || matches!(entry.body, Body::Cut { .. }) && has_left()
+            || matches!(entry.body, Body::ChainEnd { .. }) && has_left()
     }
 
     fn after_key(&self, entry: &Entry, record: &KeyRecord) -> Result<Members, Objection> {

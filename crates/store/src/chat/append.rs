@@ -12,13 +12,13 @@ use lanternpost_wire::{
 use super::Chats;
 use super::admit::Proposed;
 use super::authors::Authors;
-use super::group::admission::{Effect, Objection, Scene};
+use super::device_set::{enrol, newcomer, seats, writer_key};
+use super::group::admission::{AdmissionContext, Effect, Objection};
 use super::group::take_turn;
 use super::reader::Reader;
 use super::record;
 use super::requests::keep_answer;
 use super::screen::Screen;
-use super::standing::{enrol, newcomer, seats, writer_key};
 use super::state::{
     Access, Circle, KeyState, Log, Status, StoredCircle, Writer, fingerprint, sorted,
 };
@@ -47,8 +47,8 @@ impl Chats {
         let entry = proposed.append.entry.clone();
         let (chat, who) = (entry.chat, Caller { account: entry.account, device: entry.device });
         let target = match &entry.body {
-            Body::Cut { device, .. } => {
-                self.cut_target(&Caller { device: *device, ..who }, chat, kv)
+            Body::ChainEnd { device, .. } => {
+                self.chain_end_target(&Caller { device: *device, ..who }, chat, kv)
             }
             _ => None,
         };
@@ -79,8 +79,14 @@ impl Chats {
             migrate::check_given_back(&proposed, &before, &self.bars, kv)?;
         }
 
-        let scene =
-            Scene { log: &before, circle, writer, target: target.as_ref(), new: &proposed.new, kv };
+        let scene = AdmissionContext {
+            log: &before,
+            circle,
+            writer,
+            target: target.as_ref(),
+            new: &proposed.new,
+            kv,
+        };
         let reason = match scene.admit(&mut proposed.append) {
             Ok(_) if is_hidden => return Err(Denial::NotInChat),
             Ok(effect) => Ok(effect),
@@ -183,9 +189,9 @@ impl Chats {
         let cause =
             wakes.then_some(crate::Cause { chat, author: who.account, is_unanswered, mention });
         saved.bars = self.bars.among(&audience, index);
-        if let Body::Cut { device, .. } = saved.entry.body {
+        if let Body::ChainEnd { device, .. } = saved.entry.body {
             self.cut(&Caller { device, ..who }, &chat, seq, kv);
-            super::group::note_cut(&saved.entry, kv);
+            super::group::note_chain_end(&saved.entry, kv);
             if version > 1 && target.is_some_and(|writer| writer.named.is_some()) {
                 keep_answer(&chat, &who.account, kv);
             }
@@ -197,7 +203,7 @@ impl Chats {
     }
 
     /// Any device may fence anywhere, since its entry may be the one that founds the conversation.
-    pub(crate) fn fence(
+    pub(crate) fn cancel_attempts(
         &mut self,
         chat: &ChatId,
         who: &Caller,
@@ -250,9 +256,9 @@ impl Chats {
     fn cut(&mut self, out: &Caller, chat: &ChatId, seq: u64, kv: &mut Kv) {
         writer_key(Space::Uncut, out, chat).delete(kv);
         match self.writers.load(&(*chat, out.device), kv) {
-            Some(writer) => writer.edit().status = Status::Cut { seq },
+            Some(writer) => writer.edit().status = Status::ChainEnd { seq },
             None => {
-                let writer = Writer::new(out.account, Status::Cut { seq });
+                let writer = Writer::new(out.account, Status::ChainEnd { seq });
                 self.writers.insert((*chat, out.device), writer);
             }
         }

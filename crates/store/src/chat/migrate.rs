@@ -5,13 +5,13 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::{Body, Denial, ERA_SHIFT, Entry, Members, StaleReason};
 
 use super::bars::Bars;
-use super::group::admission::{Objection, Scene, require};
+use super::device_set::held;
+use super::group::admission::{AdmissionContext, Objection, require};
 use super::group::has_facts;
-use super::standing::held;
 use super::state::{Access, Log};
 use super::{Asker, Proposed};
 
-impl Scene<'_> {
+impl AdmissionContext<'_> {
     /// The members after a leaving.
     pub(super) fn admit_old_leaving(
         &self,
@@ -25,11 +25,11 @@ impl Scene<'_> {
             require(is_current, StaleReason::Generation)?;
         } else if let Body::GivenBack { generation, leaving } = &entry.body {
             require(*generation == log.generation, StaleReason::Generation)?;
-            let standing = held(&leaving.account, self.kv);
+            let device_set = held(&leaving.account, self.kv);
             // It takes an admin's record to come back, so this is a leaving from the present stay.
             let is_due = leaving.follows(log.last_by_admin())
                 && leaving.account != entry.account
-                && standing.is_some_and(|it| it.devices.contains(&leaving.device));
+                && device_set.is_some_and(|it| it.devices.contains(&leaving.device));
             require(is_due, Denial::NotAdmin)?;
         }
         Ok(before.after_leave(&entry.leaver().unwrap_or(entry.account))?)

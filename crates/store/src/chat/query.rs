@@ -6,18 +6,18 @@ use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
     Answer, ChainPlace, ChatId, ChatState, Checked, Checkpoint, Denial, FactCursor, Filter,
-    MissingCut, Position, Proof, Read, Saved, Stored, Tip,
+    MissingChainEnd, Position, Proof, Read, Saved, Stored, Tip,
 };
 
+use super::device_set::seats;
 use super::reader::Reader;
-use super::standing::seats;
 use super::state::{Access, KeyState, Log, Status, Writer};
 use super::{Chats, group};
 use crate::keys::Space;
 use crate::{Caller, Outcome, ReadJob};
 
-/// The most missing cuts in one shard's answer.
-const MAX_CUTS: usize = 128;
+/// The most missing chain ends in one shard's answer.
+const MAX_CHAIN_ENDS: usize = 128;
 /// The most digests in a page of a proof, or entries in a page of a chain. Each is a read of history, which may be cold.
 const PROOF_PAGE_DIGESTS: usize = 1024;
 
@@ -29,9 +29,10 @@ impl Chats {
         Ok(ReadJob::new(move || {
             let page = reader.page(&read, &ranges, head)?;
             Ok(answer(match read.filter {
-                Filter::Rungs => {
-                    Answer::Rungs(read.chat, page.entries.iter().map(Stored::rung).collect())
-                }
+                Filter::HistoryCheckpoints => Answer::HistoryCheckpoints(
+                    read.chat,
+                    page.entries.iter().map(Stored::history_checkpoint).collect(),
+                ),
                 _ => Answer::Page(page),
             }))
         }))
@@ -57,7 +58,7 @@ impl Chats {
     }
 
     /// As [`Chats::open`], but a stranger is told of its own attempt number and nothing more.
-    pub(crate) fn fenced(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> ReadJob {
+    pub(crate) fn cancelled(&self, chat: &ChatId, who: &Caller, kv: &Kv) -> ReadJob {
         self.state(chat, who, self.authorise(&who.account, chat, kv).ok(), kv)
     }
 
@@ -109,7 +110,7 @@ impl Chats {
         }))
     }
 
-    /// Until there is a cut the proof is empty, so someone who has left can't watch a member write.
+    /// Until there is a chain end the proof is empty, so someone who has left can't watch a member write.
     /// Only the device's own account is given its latest message instead.
     pub(crate) fn proof(
         &self,
@@ -129,9 +130,9 @@ impl Chats {
                 Ok(answer(Answer::Proof(Box::new(Proof { digests: Vec::new(), cut, rest: None }))))
             }));
         }
-        let has_cut = matches!(writer.status, Status::Cut { .. });
+        let has_cut = matches!(writer.status, Status::ChainEnd { .. });
         if after_n == u64::MAX
-            && let Some(cut) = super::group::lost_cut(&chat, &device, has_cut, kv)
+            && let Some(cut) = super::group::lost_chain_end(&chat, &device, has_cut, kv)
         {
             // It has no place in this log.
             let (prev_seq, at_ms, hash, hints, seal) = Default::default();
@@ -141,14 +142,14 @@ impl Chats {
             return Ok(ReadJob::new(move || Ok(answer(Answer::Proof(proof)))));
         }
         let nothing = || answer(Answer::Proof(Box::default()));
-        let Status::Cut { seq: cut_seq } = writer.status else {
+        let Status::ChainEnd { seq: chain_end_seq } = writer.status else {
             return Ok(ReadJob::new(move || Ok(nothing())));
         };
         let mut at = until.unwrap_or(ChainPlace { seq: writer.seq, tip: writer.tip });
         Ok(ReadJob::new(move || {
             // The caller may name any place, but is told only of this device's entries.
             if until.is_some() {
-                let is_there = at.seq < cut_seq && reader.hash(at.seq)?.is_some() && {
+                let is_there = at.seq < chain_end_seq && reader.hash(at.seq)?.is_some() && {
                     let entry = reader.entry(at.seq)?.entry;
                     (entry.device, entry.n, entry.hash()) == (device, at.tip.n, at.tip.hash)
                 };
@@ -164,30 +165,37 @@ impl Chats {
                 at = ChainPlace { seq: stored.prev_seq, tip };
             }
             digests.reverse();
-            let mut cut = reader.entry(cut_seq)?;
+            let mut cut = reader.entry(chain_end_seq)?;
             cut.hints.clear();
             let rest = Some(at).filter(|at| at.tip.n > after_n);
             Ok(answer(Answer::Proof(Box::new(Proof { digests, cut: Some(cut), rest }))))
         }))
     }
 
-    pub(crate) fn missing_cuts(&self, who: &Caller, kv: &Kv) -> Vec<MissingCut> {
-        let uncut = Space::Uncut.of(who.account).page(kv, None, MAX_CUTS).into_iter();
+    pub(crate) fn missing_chain_ends(&self, who: &Caller, kv: &Kv) -> Vec<MissingChainEnd> {
+        let uncut = Space::Uncut.of(who.account).page(kv, None, MAX_CHAIN_ENDS).into_iter();
         let cuts = uncut.flat_map(|(mut rest, _)| {
             let (device, chat) = (DeviceId(rest.take()), ChatId(rest.take()));
             let repeats = super::group::cuts_to_repeat(&chat, who, kv);
             let mut due = Vec::from_iter(repeats.map(|(device, fact)| (device, Some(fact))));
-            // Its own cut comes last, since the others are due only until then.
+            // Its own chain end comes last, since the others are due only until then.
             if due.is_empty() {
-                due.push((device, super::standing::last_fact(&who.account, &chat, &device, kv)));
+                due.push((device, super::device_set::last_fact(&who.account, &chat, &device, kv)));
             }
             let own = self.own_writer(&chat, who, kv);
             due.into_iter().map(move |(device, last_fact)| {
                 let tip = self.own_writer(&chat, &Caller { device, ..*who }, kv).tip;
-                MissingCut { chat, device, tip, own_tip: own.tip, attempt: own.attempt, last_fact }
+                MissingChainEnd {
+                    chat,
+                    device,
+                    tip,
+                    own_tip: own.tip,
+                    attempt: own.attempt,
+                    last_fact,
+                }
             })
         });
-        cuts.take(MAX_CUTS).collect()
+        cuts.take(MAX_CHAIN_ENDS).collect()
     }
 
     /// Says which of `checkpoints` the log has. To a stranger it has none.

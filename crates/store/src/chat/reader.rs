@@ -246,7 +246,7 @@ impl Reader {
         width: &mut u64,
     ) -> Result<Vec<(u64, Bytes)>, HistoryError> {
         let log = match read.filter {
-            Filter::All | Filter::Rungs => self.shelf.entries(),
+            Filter::All | Filter::HistoryCheckpoints => self.shelf.entries(),
             Filter::Control | Filter::Succession => self.shelf.controls(),
         };
         let span = (*width).min(*high - *low);

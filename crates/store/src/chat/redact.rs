@@ -8,10 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{Append, Body, ChatId, KeyRecord, Seat, next};
+use lanternpost_wire::{Append, Body, ChatId, KeyRecord, RosterEntry, next};
 
 use super::Chats;
-use super::standing::held;
+use super::device_set::held;
 use super::state::KeyState;
 use crate::Command;
 
@@ -49,8 +49,9 @@ impl Chats {
 
     fn redacted_body(&self, Append { entry, .. }: &Append, kv: &Kv) -> Option<Body> {
         if let Body::Key(record) = &entry.body {
-            let is_stale =
-                |seat: &Seat| held(&seat.account, kv).is_some_and(|it| it.epoch != seat.epoch);
+            let is_stale = |seat: &RosterEntry| {
+                held(&seat.account, kv).is_some_and(|it| it.epoch != seat.epoch)
+            };
             let stale = record.roster.iter().position(is_stale)?;
             let mut record = KeyRecord::clone(record);
             // Its epoch may yet be published here. This one never is.

@@ -14,9 +14,9 @@ use lanternpost_wire::{
 };
 
 use super::Chats;
+use super::device_set::writing_devices;
 use super::reader::Reader;
 use super::screen::{Wishes, blocks, stance_key};
-use super::standing::writing_devices;
 use super::state::{Access, Circle};
 use crate::Change;
 use crate::command::Consent;
@@ -31,7 +31,7 @@ impl Circle {
         let (founder, debt) = self.screen.unanswered?;
         let counts = match &entry.body {
             Body::Key(record) => record.removed.is_empty(),
-            Body::Leave | Body::LeaveAt { .. } | Body::Cut { .. } => false,
+            Body::Leave | Body::LeaveAt { .. } | Body::ChainEnd { .. } => false,
             _ => true,
         };
         (counts && founder == entry.account && self.sorted.len() > 1).then_some(debt)

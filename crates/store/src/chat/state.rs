@@ -204,7 +204,7 @@ pub(super) enum Status {
     #[default]
     Unbarred,
     Barred,
-    Cut {
+    ChainEnd {
         seq: u64,
     },
 }

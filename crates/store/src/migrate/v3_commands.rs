@@ -52,9 +52,11 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
             };
             Command::Append { append, hash, voucher, at_ms }
         }
-        (1, 9) => read!(SetStandings: shard, standings; bars: Vec::new(), runs: Vec::new()),
+        (1, 9) => {
+            read!(SetDeviceSets: shard, device_sets; bars: Vec::new(), sender_sessions: Vec::new())
+        }
         (_, 0) => read!(Append: append, hash, voucher, at_ms),
-        (_, 1) => read!(Fence: chat, caller, voucher, attempt),
+        (_, 1) => read!(CancelAttempts: chat, caller, voucher, attempt),
         (_, 2) => read!(Claim: claim, account),
         (_, 3) => read!(Create: account, fact, secrets),
         (_, 4) => read!(Submit: account, facts),
@@ -62,13 +64,13 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
         (_, 6) => read!(Withdraw: account, by, proposal),
         (_, 7) => read!(PutOffer: id, ciphertext),
         (_, 8) => read!(Register: account, at),
-        (_, 9) => read!(SetStandings: shard, standings, bars, runs),
+        (_, 9) => read!(SetDeviceSets: shard, device_sets, bars, sender_sessions),
         (_, 10) => read!(Told: shard, at, accounts),
         (_, 11) => read!(Confirmed: account, index),
         (_, 12) => read!(Abandon: account),
         (_, 13) => read!(Release: claim, account),
         (_, 14) => read!(ReserveOffer: id, by),
-        (_, 15) => read!(BeginRun: caller, after, run),
+        (_, 15) => read!(BeginSenderSession: caller, after, run),
         (_, 16) => read!(Admit: account, facts, times, origin),
         (_, 17) => read!(Vote: caller, devices, vote, times),
         (_, 18) => read!(Charge: shard, usage, defaults, at_ms),
@@ -78,7 +80,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
         (_, 22) => read!(Consent: chat, is_direct, account, consent),
         (_, 23) => read!(Reregister: account, at),
         (_, 24) => read!(Revive: account),
-        (_, 25) => read!(Leap: shard, word),
+        (_, 25) => read!(IndexJump: shard, recovery_id),
         (_, 26) => read!(Reconcile: account, at, held),
         (_, 27) => read!(Reconciled: shard, by),
         (_, 28) => read!(Invited: account, code),
@@ -87,7 +89,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
         (_, 31) => read!(Reclaim: claim, account),
         (_, 32) => read!(Assured: shard, by),
         (_, 33) => read!(Tick: shard, times),
-        (_, 34) => read!(EndRuns: shard, caller, before),
+        (_, 34) => read!(EndSenderSessions: shard, caller, before),
         _ => return Err(Error::DeserializeBadEnum),
     })
 }

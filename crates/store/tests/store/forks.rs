@@ -4,7 +4,7 @@ use lanternpost_identity::Change;
 use lanternpost_replica::{Kv, Machine};
 use lanternpost_store::{Command, Config, Moment, Outcome, Placed, Query, Shard, ShardCursor};
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, Checked, Checkpoint, LogHash, Run, StaleReason,
+    Answer, Append, Body, ChatId, Checked, Checkpoint, LogHash, SenderSession, StaleReason,
 };
 
 use crate::people::{Pen, Person, group, saved, stale};
@@ -37,7 +37,7 @@ fn check(world: &mut World, pen: &Pen, checkpoints: &[Checkpoint]) -> Checked {
 }
 
 fn is_forked(world: &mut World, pen: &Pen, cursor: ShardCursor) -> bool {
-    let query = Query::Moved {
+    let query = Query::ChangesSince {
         asker: Default::default(),
         shard: 0,
         account: pen.caller.account,
@@ -152,13 +152,13 @@ fn a_log_from_before_there_were_hashes_goes_on_from_zero() {
 fn a_run_begins_only_after_the_latest() {
     let (mut world, pens) = world_with(1);
     let [first, second, twin] =
-        [(1, 1), (2, 2), (2, 3)].map(|(number, tag)| Run { number, tag: [tag; 8] });
+        [(1, 1), (2, 2), (2, 3)].map(|(number, tag)| SenderSession { number, tag: [tag; 8] });
     let mut begin =
-        |after, run| world.run(Command::BeginRun { caller: pens[0].caller, after, run });
-    assert_eq!(begin(Run::default(), first), Ok(Answer::Run(first)));
-    assert_eq!(begin(first, second), Ok(Answer::Run(second)));
-    for (after, run) in [(first, second), (first, twin), (Run::default(), first)] {
-        assert_eq!(begin(after, run), Ok(Answer::Run(second)));
+        |after, run| world.run(Command::BeginSenderSession { caller: pens[0].caller, after, run });
+    assert_eq!(begin(SenderSession::default(), first), Ok(Answer::SenderSession(first)));
+    assert_eq!(begin(first, second), Ok(Answer::SenderSession(second)));
+    for (after, run) in [(first, second), (first, twin), (SenderSession::default(), first)] {
+        assert_eq!(begin(after, run), Ok(Answer::SenderSession(second)));
     }
 }
 
@@ -168,13 +168,14 @@ fn a_shard_whose_registration_is_overtaken_takes_no_message_of_an_ended_run() {
     let (ann, mut bob) = (Person::new(w, 1), Person::new(w, 1));
     let chat = ChatId::direct(&ann.id, &bob.id);
     let caller = bob.pen(w, 0, chat).caller;
-    let [first, second] = [1, 2].map(|number| Run { number, tag: [1; 8] });
-    w.run(Command::BeginRun { caller, after: Run::default(), run: first }).unwrap();
+    let [first, second] = [1, 2].map(|number| SenderSession { number, tag: [1; 8] });
+    w.run(Command::BeginSenderSession { caller, after: SenderSession::default(), run: first })
+        .unwrap();
     let _late = w.begin_registration(bob.id, chat.shard(SHARDS));
     bob.change(w, Change::EpochRotated);
     // Replicas that are opened again must owe the same as those that are not.
     for _ in 0..5 {
-        w.run(Command::BeginRun { caller, after: first, run: second }).unwrap();
+        w.run(Command::BeginSenderSession { caller, after: first, run: second }).unwrap();
     }
     w.tell();
 
@@ -187,7 +188,7 @@ fn a_shard_whose_registration_is_overtaken_takes_no_message_of_an_ended_run() {
     let mut pen = bob.pen(w, 0, chat);
     let append =
         Append { run: Some(0), is_quiet: None, read_to: None, ..pen.draft(w, pen.message(10)) };
-    assert_eq!(stale(pen.post(w, &append)), StaleReason::Run { least: 2 });
+    assert_eq!(stale(pen.post(w, &append)), StaleReason::SenderSession { least: 2 });
 }
 
 #[test]

@@ -166,7 +166,7 @@ fn a_member_that_keeps_outdating_the_key_does_not_outrun_its_removal() {
     b.rekey(w, &[], &[]);
 }
 
-/// What the store tells someone who has left and offers a cut that is not due, after two new keys.
+/// What the store tells someone who has left and offers a chain end that is not due, after two new keys.
 fn told_after_leaving(is_recorded: bool) -> lanternpost_wire::Stale {
     let w = &mut World::new(1);
     let [ann, bob] = [(); 2].map(|()| Person::new(w, 1));
@@ -178,7 +178,7 @@ fn told_after_leaving(is_recorded: bool) -> lanternpost_wire::Stale {
     (0..2).for_each(|_| _ = a.rekey(w, &[], &[]));
     match b.write(
         w,
-        Body::Cut { device: Default::default(), tip: Default::default(), last_fact: None },
+        Body::ChainEnd { device: Default::default(), tip: Default::default(), last_fact: None },
     ) {
         Ok(lanternpost_wire::Answer::Stale(stale)) => stale,
         other => panic!("not stale: {other:?}"),

@@ -182,7 +182,7 @@ fn an_answer_outlasts_the_device_that_wrote_it() {
     ann.remove(w, 1);
     w.tell();
     let mut own = ann.pen(w, 0, chat);
-    saved(own.write(w, Body::Cut { device: old.caller.device, tip, last_fact: None }));
+    saved(own.write(w, Body::ChainEnd { device: old.caller.device, tip, last_fact: None }));
     let consent = Consent::Stance(taken(pest.id, Stance::Blocked, 0));
     w.apply(Command::Consent { chat, is_direct: false, account: ann.id, consent }).unwrap();
     theirs.rekey(w, &[], &[]);

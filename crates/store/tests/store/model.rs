@@ -16,7 +16,7 @@ struct Run {
     people: [Person; 4],
     /// Every device that ever signed in, out or not, with its owner's number.
     pens: Vec<(usize, Pen)>,
-    /// Standings and acknowledgements on their way. Any may arrive, any number of times.
+    /// Device sets and acknowledgements on their way. Any may arrive, any number of times.
     network: Vec<Command>,
     pushed: BTreeMap<AccountId, Vec<Stored>>,
     /// Each person's facts when the store last had nothing left to tell.
@@ -90,7 +90,7 @@ impl Run {
         }
     }
 
-    /// A standing that makes a key stale is followed by a marker.
+    /// A device set that makes a key stale is followed by a marker.
     fn tell(&mut self, command: Command) {
         self.world.apply(command).unwrap();
         if let Some(store::Change::Several(all)) = self.world.change.take() {

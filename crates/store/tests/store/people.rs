@@ -10,7 +10,7 @@ use lanternpost_identity::{
 use lanternpost_store::{Caller, Command, Outcome, Placed, Progress, Query, Session};
 use lanternpost_wire::{
     Answer, Append, Body, ChatId, ChatState, Denial, ENTRY_VERSION, Entry, KeyRecord, Members,
-    MessageId, MissingCut, Origin, Saved, Seat, StaleReason, Tip,
+    MessageId, MissingChainEnd, Origin, RosterEntry, Saved, StaleReason, Tip,
 };
 use rand::RngExt;
 
@@ -206,10 +206,10 @@ impl Pen {
             .map(chat_state)
     }
 
-    pub fn fence(&mut self, world: &mut World) -> ChatState {
+    pub fn cancel_attempts(&mut self, world: &mut World) -> ChatState {
         self.attempt += 1;
         let Self { chat, caller, voucher, attempt, .. } = *self;
-        chat_state(world.run(Command::Fence { chat, caller, voucher, attempt }).unwrap())
+        chat_state(world.run(Command::CancelAttempts { chat, caller, voucher, attempt }).unwrap())
     }
 
     /// The next key record, with the roster that the store would admit now.
@@ -234,9 +234,9 @@ impl Pen {
         saved(self.write(world, body))
     }
 
-    pub fn missing_cuts(&self, world: &mut World) -> Vec<MissingCut> {
-        let at = |shard| match world.query(Query::MissingCuts { shard, caller: self.caller }) {
-            Ok(Outcome::Cuts(cuts)) => cuts,
+    pub fn missing_chain_ends(&self, world: &mut World) -> Vec<MissingChainEnd> {
+        let at = |shard| match world.query(Query::MissingChainEnds { shard, caller: self.caller }) {
+            Ok(Outcome::ChainEnds(cuts)) => cuts,
             other => panic!("not cuts: {other:?}"),
         };
         (0..SHARDS).flat_map(at).collect()
@@ -270,13 +270,13 @@ pub fn group<const N: usize>(world: &mut World, people: [&Person; N]) -> [Pen; N
     pens
 }
 
-fn seat(world: &mut World, chat: ChatId, account: AccountId, admin: bool) -> Seat {
+fn seat(world: &mut World, chat: ChatId, account: AccountId, admin: bool) -> RosterEntry {
     let published = Query::Published { shard: chat.shard(SHARDS), accounts: vec![account] };
     if let Ok(Outcome::Unregistered(_)) = world.query(published.clone()) {
         world.register(account, chat);
     }
     let Ok(Answer::Published(epochs)) = world.ask(published) else { panic!("not published") };
-    Seat { account, epoch: epochs[0].1, admin }
+    RosterEntry { account, epoch: epochs[0].1, admin }
 }
 
 fn chat_state(answer: Answer) -> ChatState {

@@ -45,14 +45,14 @@ fn an_account_with_very_many_conversations_learns_of_each_in_turn() {
     let ann = Person::new(w, 1);
     let mut pens: Vec<_> = (0..9000).flat_map(|_| group(w, [&ann])).collect();
     pens.retain(|pen| pen.chat.shard(SHARDS) == 0);
-    let first = w.query(Query::Moved {
+    let first = w.query(Query::ChangesSince {
         asker: Default::default(),
         shard: 0,
         account: ann.id,
         cursor: Default::default(),
         backlog: None,
     });
-    let Ok(Outcome::Moved { mut heads, cursor, more: true, .. }) = first else {
+    let Ok(Outcome::ChangesSince { mut heads, cursor, more: true, .. }) = first else {
         panic!("one page")
     };
     let (rest, cursor) = w.moved(0, ann.id, cursor);

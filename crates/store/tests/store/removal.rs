@@ -7,14 +7,16 @@ use lanternpost_wire::{Answer, Body, Denial, StaleReason, chain_hash};
 use crate::people::{Pen, Person, group, saved, stale};
 use crate::world::{SHARDS, World};
 
-/// Writes every missing cut, and says how many there were.
-fn cut_all(world: &mut World, pen: &Pen) -> usize {
-    let cuts = pen.missing_cuts(world);
+/// Writes every missing chain end, and says how many there were.
+fn chain_end_all(world: &mut World, pen: &Pen) -> usize {
+    let cuts = pen.missing_chain_ends(world);
     for cut in &cuts {
         let mut pen = Pen { chat: cut.chat, tip: cut.own_tip, attempt: cut.attempt, ..pen.clone() };
-        saved(pen.write(world, Body::Cut { device: cut.device, tip: cut.tip, last_fact: None }));
+        saved(
+            pen.write(world, Body::ChainEnd { device: cut.device, tip: cut.tip, last_fact: None }),
+        );
     }
-    assert_eq!(pen.missing_cuts(world), []);
+    assert_eq!(pen.missing_chain_ends(world), []);
     cuts.len()
 }
 
@@ -29,8 +31,8 @@ fn a_removal_is_barred_then_cut_at_the_tip_then_confirmed() {
     ann.remove(w, 1);
     assert_eq!((ann.progress(w).untold, ann.progress(w).removing), (1, true));
     assert_eq!(
-        stale(a.write(w, Body::Cut { device, tip: early, last_fact: None })),
-        StaleReason::Cut
+        stale(a.write(w, Body::ChainEnd { device, tip: early, last_fact: None })),
+        StaleReason::ChainEnd
     );
     let in_flight = stolen.draft(w, stolen.message(1));
     let last = saved(stolen.post(w, &in_flight));
@@ -40,18 +42,18 @@ fn a_removal_is_barred_then_cut_at_the_tip_then_confirmed() {
     assert_eq!(saved(stolen.post(w, &in_flight)), last);
     assert!(matches!(stale(b.say(w)), StaleReason::Roster(_)));
     assert_eq!(
-        stale(a.write(w, Body::Cut { device, tip: early, last_fact: None })),
-        StaleReason::Cut
+        stale(a.write(w, Body::ChainEnd { device, tip: early, last_fact: None })),
+        StaleReason::ChainEnd
     );
     assert_eq!(
-        stale(b.write(w, Body::Cut { device, tip: last.tip, last_fact: None })),
-        StaleReason::Cut
+        stale(b.write(w, Body::ChainEnd { device, tip: last.tip, last_fact: None })),
+        StaleReason::ChainEnd
     );
-    assert_eq!(cut_all(w, &a), 1);
+    assert_eq!(chain_end_all(w, &a), 1);
     a.tip = a.open(w).unwrap().tip;
     assert_eq!(
-        stale(a.write(w, Body::Cut { device, tip: last.tip, last_fact: None })),
-        StaleReason::Cut
+        stale(a.write(w, Body::ChainEnd { device, tip: last.tip, last_fact: None })),
+        StaleReason::ChainEnd
     );
 
     let progress = ann.progress(w);
@@ -85,15 +87,15 @@ fn a_device_that_came_and_went_between_standings_is_barred() {
     ann.add(w);
     let [mut wrote, mut silent] = [2, 3].map(|number| ann.pen(w, number, a.chat));
     saved(wrote.say(w));
-    silent.fence(w);
+    silent.cancel_attempts(w);
     w.apply(before_it_came).unwrap();
-    assert_eq!(a.missing_cuts(w), []);
+    assert_eq!(a.missing_chain_ends(w), []);
     wrote.rekey(w, &[], &[]);
 
     ann.change(w, Change::remove([ann.device(2), ann.device(3)]));
     w.tell();
     assert_eq!([wrote.say(w), silent.say(w)], [Err(Denial::Removed), Err(Denial::Removed)]);
-    assert_eq!(cut_all(w, &a), 1);
+    assert_eq!(chain_end_all(w, &a), 1);
 }
 
 #[test]
@@ -127,7 +129,7 @@ fn bars_and_cuts_reach_a_group_that_the_account_has_left() {
     ann.remove(w, 1);
     w.tell();
     saved(b.say(w));
-    assert_eq!(cut_all(w, &a), 1);
+    assert_eq!(chain_end_all(w, &a), 1);
     let proof = w.ask(Query::Proof {
         asker: Default::default(),
         account: ann.id,
@@ -167,13 +169,16 @@ fn a_proof_leads_from_what_a_leaver_holds_to_the_cut() {
 
     ann.remove(w, 1);
     w.tell();
-    cut_all(w, &a);
+    chain_end_all(w, &a);
     let Ok(Answer::Proof(proof)) = prove(w, bob.id) else { panic!("no proof") };
     assert_eq!(
         proof.digests.iter().fold(held.hash, |prev, next| chain_hash(&prev, next)),
         last.hash
     );
-    assert_eq!(proof.cut.unwrap().entry.body, Body::Cut { device, tip: last, last_fact: None });
+    assert_eq!(
+        proof.cut.unwrap().entry.body,
+        Body::ChainEnd { device, tip: last, last_fact: None }
+    );
     assert_eq!(prove(w, eve.id), Err(Denial::NoSuchChat));
 }
 
@@ -191,7 +196,7 @@ fn a_removal_in_many_conversations_tells_each_shard_once() {
     assert_eq!(w.pending().len(), usize::from(SHARDS));
     w.tell();
     assert!(pens.iter_mut().all(|a| matches!(stale(a.say(w)), StaleReason::Roster(_))));
-    assert_eq!(cut_all(w, &pens[0]), 300);
+    assert_eq!(chain_end_all(w, &pens[0]), 300);
 }
 
 #[test]
@@ -206,7 +211,7 @@ fn a_long_proof_comes_in_pages_that_end_only_at_that_devices_entries() {
     (0..2_500).for_each(|_| _ = saved(bot.say(w)));
     ann.remove(w, 1);
     w.tell();
-    cut_all(w, &a);
+    chain_end_all(w, &a);
     let (asker, account, chat, device) = (Default::default(), bob.id, a.chat, bot.caller.device);
     let mut page = |until| match w.ask(Query::Proof {
         asker,

@@ -140,15 +140,15 @@ fn after_a_fence_a_late_copy_never_appears() {
     let mut a = ann.pen(w, 0, chat);
     let key = first_key(w, chat, Origin::Direct, &[ann.id, bob.id]);
     let late = a.draft(w, key.clone());
-    assert_eq!(a.fence(w).head, 0);
+    assert_eq!(a.cancel_attempts(w).head, 0);
     assert_eq!(stale(a.post(w, &late)), StaleReason::Attempt);
 
     saved(a.write(w, key));
     let late = a.draft(w, a.message(1));
     let mut older = a.clone();
-    a.fence(w);
+    a.cancel_attempts(w);
     older.attempt = 0;
-    assert_eq!(older.fence(w).attempt, 2);
+    assert_eq!(older.cancel_attempts(w).attempt, 2);
     assert_eq!(stale(a.post(w, &late)), StaleReason::Attempt);
     assert_eq!(w.readable(ann.id, chat), [1]);
 }

@@ -169,12 +169,17 @@ impl World {
 
     /// Registers at the account, and returns the second half of the registration.
     pub fn begin_registration(&mut self, account: AccountId, at: ShardId) -> Command {
-        let Ok(Outcome::Standing(standing, bars, runs)) =
+        let Ok(Outcome::DeviceSet(device_set, bars, sender_sessions)) =
             self.apply(Command::Register { account, at })
         else {
             panic!("the account exists");
         };
-        Command::SetStandings { runs, bars, shard: at, standings: vec![(account, standing)] }
+        Command::SetDeviceSets {
+            sender_sessions,
+            bars,
+            shard: at,
+            device_sets: vec![(account, device_set)],
+        }
     }
 
     pub fn register(&mut self, account: AccountId, chat: ChatId) {
@@ -204,14 +209,14 @@ impl World {
         account: AccountId,
         cursor: ShardCursor,
     ) -> (Vec<Head>, ShardCursor) {
-        match self.query(Query::Moved {
+        match self.query(Query::ChangesSince {
             asker: Default::default(),
             shard,
             account,
             cursor,
             backlog: None,
         }) {
-            Ok(Outcome::Moved { heads, cursor, .. }) => (heads, cursor),
+            Ok(Outcome::ChangesSince { heads, cursor, .. }) => (heads, cursor),
             other => panic!("not what moved: {other:?}"),
         }
     }
@@ -242,13 +247,15 @@ fn as_of_0_2_0(command: &Command) -> bytes::Bytes {
             let append = (it.attempt, &it.entry, &it.seals, &it.hints);
             to_bytes(&(1u8, 0u8, append, hash, voucher, at_ms))
         }
-        Command::Fence { chat, caller, voucher, attempt } => {
+        Command::CancelAttempts { chat, caller, voucher, attempt } => {
             to_bytes(&(1u8, 1u8, chat, caller, voucher, attempt))
         }
         Command::Claim { claim, account } => to_bytes(&(1u8, 2u8, claim, account)),
         Command::Create { account, fact, secrets } => to_bytes(&(1u8, 3u8, account, fact, secrets)),
         Command::Register { account, at } => to_bytes(&(1u8, 8u8, account, at)),
-        Command::SetStandings { shard, standings, .. } => to_bytes(&(1u8, 9u8, shard, standings)),
+        Command::SetDeviceSets { shard, device_sets, .. } => {
+            to_bytes(&(1u8, 9u8, shard, device_sets))
+        }
         Command::Told { shard, at, accounts } => to_bytes(&(1u8, 10u8, shard, at, accounts)),
         other => panic!("no test has needed {other:?} in that form"),
     };

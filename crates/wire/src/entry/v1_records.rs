@@ -5,11 +5,11 @@ use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyRecord, Origin, Seat};
+use crate::{KeyRecord, Origin, RosterEntry};
 
 /// A key record of version 1.
 pub(crate) type RecordFields =
-    (u64, Origin, Vec<Seat>, Vec<AccountId>, Vec<AccountId>, Hash, Extras, Bytes);
+    (u64, Origin, Vec<RosterEntry>, Vec<AccountId>, Vec<AccountId>, Hash, Extras, Bytes);
 
 /// A key record's optional fields. Version 0.2.0 stored the first two.
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Version 1 has one file for each shard, all of one instant, and no log.
 
-use lanternpost_node::backup::{Catalog, Cut, Point};
+use lanternpost_node::backup::{Catalog, ConsistentCut, Point};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::chunks::{ChunkFile, Sum};
@@ -28,7 +28,7 @@ impl From<FirstManifest> for Manifest {
         let mut catalog = Catalog::new(0, era, shards.len() as u16);
         let point = |copy| Point { copy, ..Point::default() };
         let points = (0..shards.len() as u64).map(point).collect();
-        catalog.cut = Some(Cut { points, behind: Vec::new() });
+        catalog.cut = Some(ConsistentCut { points, behind: Vec::new() });
         let copies = (0..).zip(shards).map(|(shard, sum)| {
             let file = ChunkFile { name: format!("shard-{shard}"), sum };
             let files = CopyFiles { last: Layer { file, earlier_bytes: 0 }, inventory: None };

@@ -3,16 +3,16 @@
 use lanternpost_wire::ERA_SHIFT;
 
 use super::*;
-use crate::Standing::{Blocked, Stranger};
+use crate::ContactStatus::{Blocked, Stranger};
 use crate::note::place;
 
 /// A device that holds the cluster's one setting, and then `lost` ones that the cluster has lost.
-fn rolled_back(kept: Standing, lost: &[Standing]) -> Home {
+fn rolled_back(kept: ContactStatus, lost: &[ContactStatus]) -> Home {
     rolled_back_after(0, kept, lost)
 }
 
 /// The same, in a cluster that has had so many `restores`.
-fn rolled_back_after(restores: u64, kept: Standing, lost: &[Standing]) -> Home {
+fn rolled_back_after(restores: u64, kept: ContactStatus, lost: &[ContactStatus]) -> Home {
     let home = Home::default();
     let mut model = home.model();
     model.first_place = restores << ERA_SHIFT;
@@ -30,7 +30,7 @@ impl Home {
         self.process().give_back(&out).await.unwrap();
     }
 
-    async fn bob(&self) -> Standing {
+    async fn bob(&self) -> ContactStatus {
         self.process().index().await.unwrap().settings().standing(&BOB)
     }
 
@@ -111,7 +111,7 @@ async fn the_later_of_two_lost_settings_wins_whichever_is_given_back_first() {
 }
 
 /// What a later device has for bob, if an unblock crosses the phone's first note.
-async fn after_a_crossing_unblock(phone: Home) -> Standing {
+async fn after_a_crossing_unblock(phone: Home) -> ContactStatus {
     phone.model().crossing = Some((0, Stranger));
     phone.give_back().await;
     assert!(phone.model().crossing.is_none());

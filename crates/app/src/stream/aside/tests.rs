@@ -11,7 +11,7 @@ use super::*;
 use crate::note::{Note, Setting};
 use crate::out::Lines;
 use crate::stream::{Batch, print};
-use crate::{App, Out, Resume, Standing};
+use crate::{App, ContactStatus, Out, Resume};
 
 const ME: AccountId = AccountId([1; 32]);
 const BOB: AccountId = AccountId([2; 32]);
@@ -54,7 +54,7 @@ fn message(account: AccountId, position: u64, content: Content) -> Message {
     }
 }
 
-fn setting(position: u64, standing: Standing) -> Message {
+fn setting(position: u64, standing: ContactStatus) -> Message {
     let setting = Setting::Person { account: BOB, name: "bob".into(), standing };
     message(ME, position, Note::Setting(setting).into())
 }
@@ -109,7 +109,8 @@ enum Meanwhile {
 /// A slow reader judges a message of bob's, notes what it sets aside, and moves the home's place. Something
 /// happens before the second step and before the third. Counts that message's lines once no block is left.
 async fn lines_of_a_race(mut is_blocked: bool, between: [Meanwhile; 2], dies: bool) -> usize {
-    let standing = |is_blocked| if is_blocked { Standing::Blocked } else { Standing::Stranger };
+    let standing =
+        |is_blocked| if is_blocked { ContactStatus::Blocked } else { ContactStatus::Stranger };
     let hello = message(BOB, 2, "hello".into());
     let all = Arc::new(Mutex::new(vec![setting(1, standing(is_blocked)), hello]));
     let home = tempfile::tempdir().unwrap();
@@ -169,7 +170,7 @@ fn in_group(chat: ChatId, account: AccountId, position: u64, text: &str) -> Mess
 /// Bob is blocked, and then each of `steps` enters the inbox and is read. Counts the hellos, for the
 /// home's place and for a caller who resumes from its last line.
 async fn hellos_after(steps: &[&[Message]]) -> [usize; 2] {
-    let all = Arc::new(Mutex::new(vec![setting(1, Standing::Blocked)]));
+    let all = Arc::new(Mutex::new(vec![setting(1, ContactStatus::Blocked)]));
     let home = tempfile::tempdir().unwrap();
     let app = app_with(home.path(), all.clone());
     let (mut hellos, mut places) = ([0; 2], [None, Some("start".to_owned())]);
@@ -194,7 +195,7 @@ async fn hellos_after(steps: &[&[Message]]) -> [usize; 2] {
 
 #[tokio::test]
 async fn a_muted_groups_message_is_printed_after_an_unblock() {
-    let late = [setting(2, Standing::Stranger), in_group(BOBS_GROUP, BOB, 3, "hello")];
+    let late = [setting(2, ContactStatus::Stranger), in_group(BOBS_GROUP, BOB, 3, "hello")];
     assert_eq!(hellos_after(&[&[], &late]).await, [1; 2]);
 }
 
@@ -203,7 +204,7 @@ async fn a_muted_groups_message_is_printed_after_an_unblock() {
 async fn a_muted_groups_message_is_printed_after_an_unblock_although_it_came_early() {
     let early = [in_group(BOBS_GROUP, BOB, 2, "hello"), message(CYD, 3, "other".into())];
     assert_eq!(hellos_after(&[&early]).await, [0; 2]);
-    let steps: [&[Message]; 3] = [&early, &[setting(4, Standing::Stranger)], &[]];
+    let steps: [&[Message]; 3] = [&early, &[setting(4, ContactStatus::Stranger)], &[]];
     assert_eq!(hellos_after(&steps).await, [1; 2], "it was passed over for good");
 }
 
@@ -218,6 +219,6 @@ async fn an_unblock_prints_nothing_that_was_hidden_in_a_shared_group() {
         // The one-to-one message starts a list, which must not bring the group's with it.
         let (waits, hidden) = (message(BOB, 3, "waits".into()), in_group(chat, BOB, 4, "hello"));
         let early = [first, waits, hidden, message(CYD, 5, "other".into())];
-        assert_eq!(hellos_after(&[&early, &[setting(6, Standing::Stranger)]]).await, [0; 2]);
+        assert_eq!(hellos_after(&[&early, &[setting(6, ContactStatus::Stranger)]]).await, [0; 2]);
     }
 }

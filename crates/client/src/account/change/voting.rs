@@ -15,9 +15,9 @@ pub(super) fn with_facts_or_bars(
     then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
 ) -> Flow {
     sleep(0, |env| {
-        let (round, me) = (env.own.want_urgent_round(), env.cx.me().device);
+        let (round, me) = (env.own.want_urgent_sync_pass(), env.cx.me().device);
         let has_facts =
-            move |env: &Env<'_>| env.has_facts_of(round) || env.cx.standing.lost.is_some();
+            move |env: &Env<'_>| env.has_facts_of(round) || env.cx.session_state.lost.is_some();
         let go_on = move |env: &mut Env<'_>| match has_facts(env)
             || devices.contains(&me)
             || check_targets(env, &devices).is_err()
@@ -38,7 +38,7 @@ fn bar(
     then: impl FnOnce(&mut Env<'_>, Pending) -> Flow + Send + 'static,
 ) -> Flow {
     let cx = &mut *env.cx;
-    let me = cx.standing.me.as_ref().ok_or(Error::NoAccount)?;
+    let me = cx.session_state.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     let change = Change::remove(devices.iter().copied().filter(|it| journal.is_member(*it)));
     let own = me.keyring.propose(&cx.db, journal, change, &[], &mut cx.rng);
@@ -58,7 +58,7 @@ pub(super) fn cast_approval(
         let edit = move |env: &Env<'_>, ballot: &mut Ballot| {
             let journal = env.journal()?;
             ballot.approvals.retain(|it| it.adds.is_none_or(|new| journal.device(new).is_none()));
-            Ok(ballot.approve(&proposal, round, env.cx.standing.cluster_era))
+            Ok(ballot.approve(&proposal, round, env.cx.session_state.cluster_era))
         };
         decline::forget(env.cx, id);
         ballots::cast(env, &pending, edit, then)

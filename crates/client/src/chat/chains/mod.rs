@@ -66,16 +66,16 @@ impl ChainId {
 
 /// The last entry that counts from an out device.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Cut {
+pub struct ChainEnd {
     pub tip: Tip,
-    /// That of the entry that states the cut.
+    /// That of the entry that states the chain end.
     pub seq: u64,
     pub by: Author,
     /// Whether its author's own chain has accepted it.
     chained: bool,
 }
 
-impl Cut {
+impl ChainEnd {
     pub fn counts(&self, cx: &mut Ctx) -> bool {
         self.chained || self.by.status(cx) == AuthorStatus::Member
     }
@@ -87,7 +87,7 @@ pub struct Chains {
     chat: ChatId,
     /// Each with whether it has changed.
     chains: BTreeMap<(DeviceId, Lane), (Chain, bool)>,
-    cuts: BTreeMap<(AccountId, DeviceId), Option<Cut>>,
+    cuts: BTreeMap<(AccountId, DeviceId), Option<ChainEnd>>,
     recent: VecDeque<LogHash>,
 }
 
@@ -122,39 +122,39 @@ impl Chains {
             || chain.seq > target.seq && self.recent.contains(&target.entry)
     }
 
-    /// The cut that has come for a device, whether or not it counts.
-    pub fn cut(&mut self, db: &Db, account: AccountId, device: DeviceId) -> Option<Cut> {
-        let load = || db.get(&cut_key(self.chat, account, device));
+    /// The chain end that has come for a device, whether or not it counts.
+    pub fn cut(&mut self, db: &Db, account: AccountId, device: DeviceId) -> Option<ChainEnd> {
+        let load = || db.get(&chain_end_key(self.chat, account, device));
         *self.cuts.entry((account, device)).or_insert_with(load)
     }
 
-    /// Keeps the cut that `signed` states, unless a better one is known. Says whether it was kept.
-    pub fn note_cut(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) -> bool {
+    /// Keeps the chain end that `signed` states, unless a better one is known. Says whether it was kept.
+    pub fn note_chain_end(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) -> bool {
         let entry = &signed.stored.entry;
-        let Body::Cut { device, tip, .. } = entry.body else { return false };
+        let Body::ChainEnd { device, tip, .. } = entry.body else { return false };
         let known = self.cut(&cx.db, entry.account, device);
         let stays = known.is_some_and(|known| known.chained || !chained && known.counts(cx));
         if device == entry.device || stays {
             return false;
         }
-        let cut = Cut { tip, seq: signed.stored.seq, by: Author::of(entry), chained };
-        cx.db.put(cut_key(self.chat, entry.account, device), &cut);
+        let cut = ChainEnd { tip, seq: signed.stored.seq, by: Author::of(entry), chained };
+        cx.db.put(chain_end_key(self.chat, entry.account, device), &cut);
         self.cuts.insert((entry.account, device), Some(cut));
         true
     }
 
-    pub fn counting_cut(&mut self, cx: &mut Ctx, of: &Author) -> Option<Cut> {
+    pub fn counting_chain_end(&mut self, cx: &mut Ctx, of: &Author) -> Option<ChainEnd> {
         self.cut(&cx.db, of.account, of.device).filter(|cut| cut.counts(cx))
     }
 
-    /// Whether an out device signed its entry `n` after its cut.
-    pub fn is_past_cut(&mut self, cx: &mut Ctx, of: &Author, n: u64) -> bool {
-        !broken(Rule::D2) && self.counting_cut(cx, of).is_some_and(|cut| n > cut.tip.n)
+    /// Whether an out device signed its entry `n` after its chain end.
+    pub fn is_past_chain_end(&mut self, cx: &mut Ctx, of: &Author, n: u64) -> bool {
+        !broken(Rule::D2) && self.counting_chain_end(cx, of).is_some_and(|cut| n > cut.tip.n)
     }
 
-    /// Whether an out device's chain has been accepted up to exactly its cut.
-    pub fn has_reached_cut(&mut self, cx: &mut Ctx, of: &Author) -> bool {
-        self.counting_cut(cx, of).is_some_and(|cut| {
+    /// Whether an out device's chain has been accepted up to exactly its chain end.
+    pub fn has_reached_chain_end(&mut self, cx: &mut Ctx, of: &Author) -> bool {
+        self.counting_chain_end(cx, of).is_some_and(|cut| {
             Lane::BOTH.into_iter().any(|lane| self.get(&cx.db, of.device, lane).tip == cut.tip)
         })
     }
@@ -170,14 +170,14 @@ impl Chains {
 
     pub fn rewind(&mut self, db: &mut Db) {
         *self = Self::new(self.chat);
-        for table in [Table::Chains, Table::Cuts, Table::Proved] {
+        for table in [Table::Chains, Table::ChainEnds, Table::Proved] {
             table.clear_of(db, self.chat);
         }
     }
 }
 
-fn cut_key(chat: ChatId, account: AccountId, device: DeviceId) -> Key {
-    Table::Cuts.of(chat).bytes(&account.0).bytes(&device.0)
+fn chain_end_key(chat: ChatId, account: AccountId, device: DeviceId) -> Key {
+    Table::ChainEnds.of(chat).bytes(&account.0).bytes(&device.0)
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -1,11 +1,11 @@
-//! Showing that an out device's entry leads to its cut, without reading the entries between (D2).
+//! Showing that an out device's entry leads to its chain end, without reading the entries between (D2).
 //!
-//! The store gives the digests of those entries, and the cut. If the cut's author is itself out,
+//! The store gives the digests of those entries, and the chain end. If the chain end's author is itself out,
 //! the same is then asked of that entry, until a present device is reached. A long chain comes
-//! in pages, from the cut backwards, each of which must hash to the start of the one before.
+//! in pages, from the chain end backwards, each of which must hash to the start of the one before.
 //!
 //! Once an account has left, its devices write only cuts there, so most such steps need no digests.
-//! The cuts of all its out devices are therefore fetched side by side, and the way is found among them.
+//! The chain ends of all its out devices are therefore fetched side by side, and the way is found among them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,10 +25,10 @@ const MAX_PROOF_DEPTH: u32 = 4096;
 const MAX_CACHED_STEPS: usize = 16_384;
 /// How many cuts are fetched ahead at once.
 const MAX_AHEAD: usize = 128;
-/// The start of a step that asks for a cut alone.
+/// The start of a step that asks for a chain end alone.
 const PAST_THE_END: u64 = u64::MAX;
 /// In place of an entry that is held, has the device's cut itself proved.
-pub const THE_CUT: Tip = Tip { n: PAST_THE_END, hash: Hash([0; 32]) };
+pub const THE_CHAIN_END: Tip = Tip { n: PAST_THE_END, hash: Hash([0; 32]) };
 
 /// Where an answer leaves a proof.
 pub enum ProofOutcome {
@@ -37,26 +37,26 @@ pub enum ProofOutcome {
     Next(ProofStep),
     /// The same, for an earlier part of the same chain.
     Page(ProofStep),
-    /// The cut names an epoch of this account whose fact has not come.
+    /// The chain end names an epoch of this account whose fact has not come.
     NeedsFacts(AccountId),
-    /// The store showed no way to a cut.
+    /// The store showed no way to a chain end.
     DeadEnd,
 }
 
-/// The cut that an entry has been shown to lead to: who wrote it, and where in that device's chain.
+/// The chain end that an entry has been shown to lead to: who wrote it, and where in that device's chain.
 #[derive(Clone, Copy)]
-struct CutEntry {
+struct ChainEndEntry {
     by: Author,
     at: Tip,
     last_fact: Option<GroupFactId>,
 }
 
 /// The steps that have been checked in one conversation. The proofs of an account's past devices
-/// all run through the same later cuts, and would otherwise each fetch them again.
+/// all run through the same later chain ends, and would otherwise each fetch them again.
 #[derive(Default)]
 pub struct ProofCache {
-    steps: BTreeMap<(AccountId, DeviceId, Hash), CutEntry>,
-    /// The devices whose cuts have been asked for ahead, and those of them that are unanswered.
+    steps: BTreeMap<(AccountId, DeviceId, Hash), ChainEndEntry>,
+    /// The devices whose chain ends have been asked for ahead, and those of them that are unanswered.
     asked: BTreeSet<DeviceId>,
     awaited: BTreeSet<DeviceId>,
     /// Proofs that go on once those have been answered.
@@ -74,29 +74,29 @@ impl ProofStep {
         Request::Proof { chat: self.chat, device: self.device, after_n: self.from.n, until }
     }
 
-    /// If it asked for [`THE_CUT`], the step from the very tip that the cut in `proof` names.
+    /// If it asked for [`THE_CHAIN_END`], the step from the very tip that the chain end in `proof` names.
     pub fn settle(self, proof: &Proof) -> Self {
         match proof
             .cut
             .as_ref()
-            .filter(|_| self.held == THE_CUT)
+            .filter(|_| self.held == THE_CHAIN_END)
             .map(|it| (&it.entry, &it.entry.body))
         {
-            Some((cut, &Body::Cut { tip, .. })) => {
+            Some((cut, &Body::ChainEnd { tip, .. })) => {
                 Self { held: Tip { n: cut.n, hash: cut.hash() }, from: tip, ..self }
             }
             _ => self,
         }
     }
 
-    /// Whether it only fetches a cut ahead of need.
+    /// Whether it only fetches a chain end ahead of need.
     pub fn is_ahead(&self) -> bool {
         self.depth > 0 && self.held.n == 0
     }
 
-    /// The cut in `proof` and the tip that it names, if it is signed and the digests lead to it, or to
+    /// The chain end in `proof` and the tip that it names, if it is signed and the digests lead to it, or to
     /// what has been reached from it.
-    fn check(&self, cx: &mut Ctx, proof: Proof) -> Option<(CutEntry, Tip)> {
+    fn check(&self, cx: &mut Ctx, proof: Proof) -> Option<(ChainEndEntry, Tip)> {
         let start = proof.rest.map_or(self.from, |rest| rest.tip);
         let hash = proof.digests.iter().fold(start.hash, |hash, digest| chain_hash(&hash, digest));
         let tip = Tip { n: start.n.checked_add(proof.digests.len() as u64)?, hash };
@@ -104,13 +104,13 @@ impl ProofStep {
         let gets_nearer = proof.rest.is_none() || (self.from.n < start.n && start.n < tip.n);
         let cut = vouched(cx, self.chat, vec![proof.cut?]).pop()?;
         let entry = &cut.stored.entry;
-        let Body::Cut { device, tip: named, last_fact } = entry.body else { return None };
+        let Body::ChainEnd { device, tip: named, last_fact } = entry.body else { return None };
         let fits = tip == expected
             && gets_nearer
             && entry.account == self.account
             && entry.device != self.device
             && (device, named) == (self.device, end);
-        fits.then(|| (CutEntry { by: Author::of(entry), at: cut.tip(), last_fact }, end))
+        fits.then(|| (ChainEndEntry { by: Author::of(entry), at: cut.tip(), last_fact }, end))
     }
 
     fn cache_key(&self) -> (AccountId, DeviceId, Hash) {
@@ -119,7 +119,7 @@ impl ProofStep {
 }
 
 impl ProofCache {
-    /// The steps that fetch the cuts which may lie beyond `step`: those of the out devices that joined
+    /// The steps that fetch the chain ends which may lie beyond `step`: those of the out devices that joined
     /// after its own.
     pub fn look_ahead(&mut self, cx: &mut Ctx, step: &ProofStep) -> Vec<ProofStep> {
         let Some(journal) = facts::journal(cx, step.account) else { return Vec::new() };
@@ -139,14 +139,14 @@ impl ProofCache {
             .collect()
     }
 
-    /// Says whether `step` is kept until the cuts that are on their way have come.
+    /// Says whether `step` is kept until the chain ends that are on their way have come.
     pub fn pause(&mut self, waiter: Waiter, step: ProofStep) -> bool {
         let must_wait = !self.awaited.is_empty();
         self.paused.extend(must_wait.then_some((waiter, step)));
         must_wait
     }
 
-    /// Takes a cut that was fetched ahead, and returns the proofs that may now go on. It is checked as
+    /// Takes a chain end that was fetched ahead, and returns the proofs that may now go on. It is checked as
     /// the step from the very tip that it names.
     pub fn take_ahead(
         &mut self,
@@ -155,7 +155,7 @@ impl ProofCache {
         proof: Option<Proof>,
     ) -> Vec<(Waiter, ProofStep)> {
         if let Some(proof) = proof
-            && let Some(&Body::Cut { tip, .. }) = proof.cut.as_ref().map(|cut| &cut.entry.body)
+            && let Some(&Body::ChainEnd { tip, .. }) = proof.cut.as_ref().map(|cut| &cut.entry.body)
             && let step = (ProofStep { from: tip, ..step })
             && proof.rest.is_none()
             && let Some((cut, _)) = step.check(cx, proof)
@@ -187,7 +187,10 @@ impl ProofCache {
         if step.depth > 0 {
             self.remember(&step, cut);
         } else if step.held == cut.at {
-            cx.db.put(cut_key(step.chat, step.account, step.device), &(cut.at.hash, cut.last_fact));
+            cx.db.put(
+                chain_end_key(step.chat, step.account, step.device),
+                &(cut.at.hash, cut.last_fact),
+            );
         }
         self.go_on(cx, step, cut)
     }
@@ -198,14 +201,14 @@ impl ProofCache {
         known.map_or(ProofOutcome::Next(step), |cut| self.go_on(cx, step, cut))
     }
 
-    fn remember(&mut self, step: &ProofStep, cut: CutEntry) {
+    fn remember(&mut self, step: &ProofStep, cut: ChainEndEntry) {
         if self.steps.len() == MAX_CACHED_STEPS {
             self.steps.clear();
         }
         self.steps.insert(step.cache_key(), cut);
     }
 
-    fn go_on(&mut self, cx: &mut Ctx, mut step: ProofStep, mut cut: CutEntry) -> ProofOutcome {
+    fn go_on(&mut self, cx: &mut Ctx, mut step: ProofStep, mut cut: ChainEndEntry) -> ProofOutcome {
         loop {
             match cut.by.status(cx) {
                 AuthorStatus::Member => return ProofOutcome::Proved,
@@ -234,7 +237,7 @@ impl ProofCache {
     }
 }
 
-/// Notes that the change of members with this hash leads to a cut.
+/// Notes that the change of members with this hash leads to a chain end.
 pub fn note_proved(db: &mut Db, chat: ChatId, change: &Hash) {
     db.put(proved_key(chat, change), &());
 }
@@ -243,15 +246,15 @@ pub fn is_proved(db: &Db, chat: ChatId, change: &Hash) -> bool {
     db.get::<()>(&proved_key(chat, change)).is_some()
 }
 
-/// The fact that the cut of a device names, if any. `None` until that cut has been proved.
+/// The fact that the chain end of a device names, if any. `None` until that chain end has been proved.
 pub fn last_fact(db: &Db, chat: ChatId, of: &Author) -> Option<Option<GroupFactId>> {
     let (cut, fact) =
-        db.get::<(Hash, Option<GroupFactId>)>(&cut_key(chat, of.account, of.device))?;
+        db.get::<(Hash, Option<GroupFactId>)>(&chain_end_key(chat, of.account, of.device))?;
     is_proved(db, chat, &cut).then_some(fact)
 }
 
 /// A thief can take a stolen key into its own account, and cut it there.
-fn cut_key(chat: ChatId, account: AccountId, device: DeviceId) -> Key {
+fn chain_end_key(chat: ChatId, account: AccountId, device: DeviceId) -> Key {
     Table::Proved.of(chat).bytes(&account.0).bytes(&device.0)
 }
 

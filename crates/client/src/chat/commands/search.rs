@@ -14,7 +14,7 @@ const SHARD_PATIENCE_MS: u64 = 2_000;
 pub struct Search {
     id: CommandId,
     deadline_ms: u64,
-    /// It needs the answer to a later `Moved` than this one.
+    /// It needs the answer to a later `ChangesSince` than this one.
     too_early: u64,
     /// When the first such answer came.
     heard_ms: Option<u64>,

@@ -26,7 +26,7 @@ pub enum Table {
     /// By chat, device and lane: what has something waiting.
     Held = 38,
     /// By chat, account and device.
-    Cuts = 39,
+    ChainEnds = 39,
     /// By chat, generation and `seq`: seals that answer this account's key requests.
     Repairs = 40,
     /// By chat, generation and account: key requests that no one has answered.
@@ -72,14 +72,14 @@ pub enum Table {
     LastMembers = 62,
     /// By chat: groups that differed from their ledgers when this home was upgraded.
     Replays = 63,
-    /// By chat and entry hash: out devices' changes of members that a proof has led to a cut.
-    /// By chat, account and device: that device's cut, and the fact that it names.
+    /// By chat and entry hash: out devices' changes of members that a proof has led to a chain end.
+    /// By chat, account and device: that device's chain end, and the fact that it names.
     Proved = 66,
     /// By chat and id: what this device's own messages said.
     OwnTexts = 70,
     /// In the vault, by id: the rows of `Settled` that have been told as refused.
     ToldRefused = 76,
-    /// By chat and device: how far back from its cut a long proof has come.
+    /// By chat and device: how far back from its chain end a long proof has come.
     ProofProgress = 77,
     /// By chat, generation, asker and answerer: who has answered a request for a key.
     Answerers = 78,
@@ -90,7 +90,7 @@ pub enum Table {
     /// By chat and account: the place of its latest leaving from before facts, and that as it was signed.
     Leavings = 111,
     /// By chat: the checkpoints just below the end of history, as this device's link noted them.
-    Rungs = 131,
+    HistoryCheckpoints = 131,
     /// In the vault, by chat and id: a send has ended with no way to tell whether it was saved.
     Unknowable = 150,
     /// By chat, amended `seq` and account: edits and deletions that a past member has missed.
@@ -117,13 +117,13 @@ pub enum Table {
     Acquaintances = 185,
     /// By chat: who has had the keys whose records were left to the backfill.
     OlderRosters = 186,
-    /// By chat and device: the fact that this device's cuts of that one name.
-    CutFacts = 187,
-    /// By chat, author and device: the cuts that name facts, as they were signed.
-    NamingCuts = 188,
+    /// By chat and device: the fact that this device's chain ends of that one name.
+    ChainEndFacts = 187,
+    /// By chat, author and device: the chain ends that name facts, as they were signed.
+    NamingChainEnds = 188,
     /// By chat: what an old group's changes came to, if the store may have lost some.
     LostChanges = 220,
-    /// By chat and device: whether an edit that was passed on still waits for that device's cut.
+    /// By chat and device: whether an edit that was passed on still waits for that device's chain end.
     Unproved = 221,
     /// By chat, generation and device: a placeholder that the store says is its sender's first for us.
     LockedFirsts = 229,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lanternpost_crypto::{CryptoRng, Hash, KemPublic, KemSecret, Seal, Secret};
 use lanternpost_group::{FactId, Title};
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{ChatId, MessageId, Seat, to_bytes};
+use lanternpost_wire::{ChatId, MessageId, RosterEntry, to_bytes};
 
 const ROSTER: &str = "lanternpost 1 roster";
 const CHANNEL_KEY: &str = "lanternpost 1 channel key";
@@ -80,7 +80,7 @@ pub struct Ratchet {
 }
 
 /// The digest of a key record's seats, in their order.
-pub fn roster_digest(roster: &[Seat]) -> Hash {
+pub fn roster_digest(roster: &[RosterEntry]) -> Hash {
     Hash::of(ROSTER, &[&to_bytes(roster)])
 }
 

@@ -181,7 +181,7 @@ fn own_root(cx: &mut Ctx, epoch: EpochId) -> Result<Hash, NoKey> {
 /// Why one of the account's own epochs is not open.
 fn why_closed(cx: &Ctx) -> NoKey {
     let facts = cx.journal(&cx.me().account).map_or(0, |journal| journal.len());
-    if facts > cx.standing.facts_opened { NoKey::Fact } else { NoKey::Junk }
+    if facts > cx.session_state.facts_opened { NoKey::Fact } else { NoKey::Junk }
 }
 
 fn unseal(

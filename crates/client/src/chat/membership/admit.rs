@@ -147,7 +147,7 @@ impl MemberState {
             self.news.upsets.extend(upsets(&before, &held.group));
         }
         if is_listed_anew {
-            self.plan_cuts(&cx.db);
+            self.plan_chain_ends(&cx.db);
         }
         self.defer_older(log, &changes);
         self.roster.forget_early_departures();

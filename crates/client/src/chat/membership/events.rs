@@ -4,7 +4,7 @@ use lanternpost_group::{Change, Effect, Event, Kind};
 use lanternpost_identity::AccountId;
 
 use super::MemberState;
-use crate::api::group_event::{GroupAct, GroupEvent, GroupStanding, Named};
+use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, Named};
 use crate::chat::common::facts;
 use crate::chat::common::timing::Alarm;
 use crate::{Ctx, Warning};
@@ -21,7 +21,7 @@ impl MemberState {
         let old = old.into_iter().filter(|_| self.roster.is_group()).map(|(seq, account, by)| {
             let (who, by) = (named(cx, account), by.map(|by| named(cx, by)));
             let act = if by.is_some() { GroupAct::Added(who) } else { GroupAct::Departed(who) };
-            GroupEvent { seq, at_ms: 0, by, act, standing: GroupStanding::Counts }
+            GroupEvent { seq, at_ms: 0, by, act, standing: GroupEventStatus::Counts }
         });
         let mut events: Vec<_> = old.collect();
         let log = self.held(&cx.db).map(|(held, _)| held.group.log()).unwrap_or_default();
@@ -78,9 +78,9 @@ impl MemberState {
             (Kind::Imported | Kind::Renamed, _) => return None,
         };
         let standing = match event.effect {
-            Effect::Counts => GroupStanding::Counts,
-            Effect::Void => GroupStanding::Void,
-            Effect::ByPastAdmin => GroupStanding::ByPastAdmin,
+            Effect::Counts => GroupEventStatus::Counts,
+            Effect::Void => GroupEventStatus::Void,
+            Effect::ByPastAdmin => GroupEventStatus::ByPastAdmin,
         };
         let seq = seq.filter(|seq| self.roster.could_read(&cx.me().account, *seq)).unwrap_or(0);
         Some(GroupEvent {

@@ -6,7 +6,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_group::{Fact, FactId, Invalid};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::cbor::Tagged;
-use lanternpost_wire::limits::MAX_RETURNED_CUTS;
+use lanternpost_wire::limits::MAX_RETURNED_CHAIN_ENDS;
 use lanternpost_wire::{
     Answer, Body, Entry, FactCursor, GroupFacts, HeldFact, Origin, Request, Stored,
 };
@@ -43,8 +43,8 @@ pub struct Exchange {
     pub(super) incoming: Option<Incoming>,
     /// What is left to give back, parents first.
     lost: Vec<HeldFact>,
-    /// The cuts that are left to give back, once those facts have gone.
-    lost_cuts: Vec<Entry>,
+    /// The chain ends that are left to give back, once those facts have gone.
+    lost_chain_ends: Vec<Entry>,
     /// The accounts that signed those facts, and until when the offer waits for them.
     signers: (BTreeSet<AccountId>, u64),
     /// Whether that has just been done, so that the next list is the store's answer.
@@ -55,8 +55,8 @@ pub struct Exchange {
     rest: Option<Retry>,
     /// Whether facts may have come back after a loss, so that the key may need bringing up to date.
     pub wants_key: bool,
-    /// Whether facts that were held have been listed anew, so that their cuts may be lost.
-    pub wants_cuts: bool,
+    /// Whether facts that were held have been listed anew, so that their chain ends may be lost.
+    pub wants_chain_ends: bool,
     /// The latest generation whose record has been searched for a title, and that title.
     pub(super) title_sought: Option<(u64, Hash)>,
     /// What was wrong with the store's last list.
@@ -84,8 +84,12 @@ impl Exchange {
     }
 
     /// How many cuts go back with the next `count` facts. The store takes none ahead of its fact.
-    fn cuts_with(&self, count: usize) -> usize {
-        if count == self.lost.len() { self.lost_cuts.len().min(MAX_RETURNED_CUTS) } else { 0 }
+    fn chain_ends_with(&self, count: usize) -> usize {
+        if count == self.lost.len() {
+            self.lost_chain_ends.len().min(MAX_RETURNED_CHAIN_ENDS)
+        } else {
+            0
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -148,19 +152,21 @@ impl MemberState {
         self.exchange.is_due |= self.roster.view.is_some() && self.exchange.lost.is_empty();
     }
 
-    /// Keeps a cut that names a fact, since that fact may need it after a loss.
-    pub fn keep_cut(&self, db: &mut Db, cut: &Entry) {
-        if let (Body::Cut { device, last_fact: Some(_), .. }, None) = (&cut.body, &cut.original) {
-            let key = Table::NamingCuts.of(self.chat).bytes(&cut.device.0).bytes(&device.0);
+    /// Keeps a chain end that names a fact, since that fact may need it after a loss.
+    pub fn keep_chain_end(&self, db: &mut Db, cut: &Entry) {
+        if let (Body::ChainEnd { device, last_fact: Some(_), .. }, None) =
+            (&cut.body, &cut.original)
+        {
+            let key = Table::NamingChainEnds.of(self.chat).bytes(&cut.device.0).bytes(&device.0);
             db.put(key, &Tagged(cut));
         }
     }
 
-    /// Facts that were held have been listed anew, so the cuts that named them may be lost.
-    pub(super) fn plan_cuts(&mut self, db: &Db) {
-        let kept = Table::NamingCuts.all_of(db, self.chat).into_iter();
-        self.exchange.lost_cuts = kept.map(|Tagged(cut)| cut).collect();
-        self.exchange.wants_cuts = true;
+    /// Facts that were held have been listed anew, so the chain ends that named them may be lost.
+    pub(super) fn plan_chain_ends(&mut self, db: &Db) {
+        let kept = Table::NamingChainEnds.all_of(db, self.chat).into_iter();
+        self.exchange.lost_chain_ends = kept.map(|Tagged(cut)| cut).collect();
+        self.exchange.wants_chain_ends = true;
     }
 
     /// Makes the next call, if one is due.
@@ -182,7 +188,7 @@ impl MemberState {
             it.lost.clear();
         }
         let chat = self.chat;
-        if it.lost.is_empty() && it.lost_cuts.is_empty() {
+        if it.lost.is_empty() && it.lost_chain_ends.is_empty() {
             it.cue = None;
             it.incoming.iter_mut().for_each(|incoming| incoming.is_complete = false);
             let after = it.incoming.as_ref().map_or(view.listing.cursor, |incoming| incoming.next);
@@ -190,7 +196,8 @@ impl MemberState {
         }
         let kept = self.held.as_ref().map(|held| held.credentials()).unwrap_or_default();
         let facts = credentials::next_offer(cx, &it.lost, kept);
-        let cuts = it.lost_cuts.iter().take(it.cuts_with(facts.len())).cloned().collect();
+        let cuts =
+            it.lost_chain_ends.iter().take(it.chain_ends_with(facts.len())).cloned().collect();
         let purpose = Purpose::ReturnFacts(facts.len());
         calls::call(cx, log, purpose, Request::ReturnFacts { chat, facts, cuts });
     }
@@ -233,11 +240,11 @@ impl MemberState {
         it.is_asking = false;
         it.is_accepted = answer.is_ok();
         if answer.is_ok() {
-            it.lost_cuts.drain(..it.cuts_with(count));
+            it.lost_chain_ends.drain(..it.chain_ends_with(count));
             it.lost.drain(..count);
             it.wants_key = true;
         } else if calls::denial(&answer).is_some() {
-            (it.lost, it.lost_cuts) = Default::default();
+            (it.lost, it.lost_chain_ends) = Default::default();
         } else {
             return it.retry.back_off(cx, 1, MAX_RETRY_MS);
         }
@@ -295,11 +302,11 @@ impl MemberState {
         view.is_behind = view.is_behind && it.is_due
             || it.cue.is_some()
             || !it.lost.is_empty()
-            || !it.lost_cuts.is_empty();
+            || !it.lost_chain_ends.is_empty();
         it.wants_key |= has_grown && self.roster.awaits_seat(&me);
     }
 
-    /// Takes up offering the facts that the store did not take in an earlier run.
+    /// Takes up offering the facts that the store did not take in an earlier sender session.
     pub(super) fn resume_exchange(&mut self, cx: &Ctx) {
         if cx.db.get::<()>(&Table::Unreturned.of(self.chat)).is_some() {
             self.exchange.rest = Some(Retry { tries: FIRST_REST_DOUBLINGS, due_ms: 0 });

@@ -91,7 +91,7 @@ impl MemberState {
         }
     }
 
-    /// Takes up the work that an earlier run left.
+    /// Takes up the work that an earlier sender session left.
     pub fn resume(&mut self, cx: &mut Ctx) {
         self.resume_exchange(cx);
         self.take_over_ledger(&mut cx.db);

@@ -1,9 +1,9 @@
 //! Additions and appointments that rest on the word of a device that is out (D2).
 //!
 //! A thief may have seated an accomplice. So nothing is sealed to such a member until the change
-//! leads to the device's cut, by its entry or by the fact that the cut names, or an earlier member has
+//! leads to the device's chain end, by its entry or by the fact that the chain end names, or an earlier member has
 //! built on it. A device that took the fact
-//! before it heard of the removal need not wait for the cut. A store that lies could have had it
+//! before it heard of the removal need not wait for the chain end. A store that lies could have had it
 //! build on the change then, so waiting would protect nothing.
 
 use std::collections::BTreeSet;
@@ -47,16 +47,16 @@ struct Carrier {
 pub struct Doubt {
     /// `None` if it may be any of them.
     pub accounts: Option<BTreeSet<AccountId>>,
-    /// An entry that would lessen the doubt if it led to its author's cut.
+    /// An entry that would lessen the doubt if it led to its author's chain end.
     pub entry: Option<(Author, Tip)>,
 }
 
 /// What a device takes for enough to build on an out device's change.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Warrant {
-    /// Only a cut, or another member.
+    /// Only a chain end, or another member.
     Proof,
-    /// Also that it took the change while its author was in, until there is a cut to judge by.
+    /// Also that it took the change while its author was in, until there is a chain end to judge by.
     OwnSight,
 }
 
@@ -107,7 +107,7 @@ impl MemberState {
             let adds_me = |it: &&Fact| matches!(it.change(), Change::Add(all) if all.contains(&me));
             let joining = held.group.facts().find(adds_me).filter(|_| witnesses.is_empty())?;
             let entry = judge.carrier(&cx.db, joining).map(|it| (it.by.into(), it.tip));
-            let entry = entry.or_else(|| judge.unproved_cut(&cx.db, joining));
+            let entry = entry.or_else(|| judge.unproved_chain_end(&cx.db, joining));
             return (!judge.is_sound(cx, chains, joining, warrant))
                 .then_some(Doubt { accounts: None, entry });
         }
@@ -117,14 +117,14 @@ impl MemberState {
         let carrier = carrier.or_else(|| judge.unproved_departure(cx, chains, warrant));
         let entry = carrier.map(|it| (it.by.into(), it.tip));
         let entry =
-            entry.or_else(|| doubtful.iter().find_map(|it| judge.unproved_cut(&cx.db, it.1)));
+            entry.or_else(|| doubtful.iter().find_map(|it| judge.unproved_chain_end(&cx.db, it.1)));
         Some(Doubt { accounts: Some(doubtful.iter().map(|(it, _)| *it).collect()), entry })
     }
 
-    /// Keeps what cuts have shown of out devices' facts, before the cuts are forgotten.
+    /// Keeps what cuts have shown of out devices' facts, before the chain ends are forgotten.
     pub(super) fn keep_verdicts(&mut self, cx: &mut Ctx, chains: &mut Chains) {
         let chat = self.chat;
-        self.keep_own_cuts(cx, chains);
+        self.keep_own_chain_ends(cx, chains);
         if self.has_out_granter(cx)
             && let Some((held, view)) = self.held(&cx.db)
         {
@@ -136,7 +136,7 @@ impl MemberState {
         }
     }
 
-    /// The fact that the cut of one of this account's devices is to name. The store `lists` one, but may
+    /// The fact that the chain end of one of this account's devices is to name. The store `lists` one, but may
     /// have lost later ones, which this device took while their signer was in.
     pub fn fact_to_name(
         &mut self,
@@ -154,15 +154,15 @@ impl MemberState {
         seen.filter(|seen| lists.is_none_or(|it| held.group.includes(seen, &it))).or(lists)
     }
 
-    /// A lost cut may have been by a device that is now out itself. So every device notes the last
+    /// A lost chain end may have been by a device that is now out itself. So every device notes the last
     /// fact that it has seen proved for each of its account's out devices, and can name that again.
-    fn keep_own_cuts(&mut self, cx: &mut Ctx, chains: &mut Chains) {
+    fn keep_own_chain_ends(&mut self, cx: &mut Ctx, chains: &mut Chains) {
         let (me, chat) = (cx.me().account, self.chat);
         let Some((held, view)) = self.held(&cx.db) else { return };
         let judge = Judge { chat, held, view };
         for fact in held.group.facts().rev().filter(|it| it.acting_admin() == Some(me)) {
             let Some(by) = fact.signer().filter(|it| !is_in(cx, *it)) else { continue };
-            let key = Table::CutFacts.of(chat).bytes(&by.device.0);
+            let key = Table::ChainEndFacts.of(chat).bytes(&by.device.0);
             if cx.db.get::<()>(&key).is_none() && judge.is_sound(cx, chains, fact, Warrant::Proof) {
                 cx.db.put(key, &(by.device, fact.id()));
             }
@@ -209,16 +209,16 @@ impl Judge<'_> {
         }
         let is_seen = warrant == Warrant::OwnSight && self.held.is_witnessed(&fact.id());
         let Some(carrier) = self.carrier(&cx.db, fact) else { return is_seen };
-        carrier.is_chained && chains.has_reached_cut(cx, &author)
+        carrier.is_chained && chains.has_reached_chain_end(cx, &author)
             || proof::is_proved(&cx.db, self.chat, &carrier.tip.hash)
-            || is_seen && chains.counting_cut(cx, &author).is_none()
+            || is_seen && chains.counting_chain_end(cx, &author).is_none()
     }
 
-    /// The cut of a fact's signer, unless it is known what that says. It serves where the fact's own
+    /// The chain end of a fact's signer, unless it is known what that says. It serves where the fact's own
     /// entry is lost, or is from a time when this account was out.
-    fn unproved_cut(&self, db: &Db, fact: &Fact) -> Option<(Author, Tip)> {
+    fn unproved_chain_end(&self, db: &Db, fact: &Fact) -> Option<(Author, Tip)> {
         let by = Author::from(fact.signer()?);
-        proof::last_fact(db, self.chat, &by).is_none().then_some((by, proof::THE_CUT))
+        proof::last_fact(db, self.chat, &by).is_none().then_some((by, proof::THE_CHAIN_END))
     }
 
     /// The latest entry that took this account out and is not known to be sound. Someone who is back

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::cbor::Tagged;
-use lanternpost_wire::{ChatId, KeyRecord, Member, Members, Origin, Position, Seat, SignedLeaving};
+use lanternpost_wire::{
+    ChatId, KeyRecord, Member, Members, Origin, Position, RosterEntry, SignedLeaving,
+};
 use serde::{Deserialize, Serialize};
 
 use super::view::{GroupView, Listing};
@@ -26,7 +28,7 @@ pub struct Roster {
     pub seq: u64,
     /// `None` until a record has been verified.
     pub origin: Option<Origin>,
-    pub seats: Vec<Seat>,
+    pub seats: Vec<RosterEntry>,
     pub title: Option<String>,
     /// The generation at which the seated accounts last changed.
     pub cohort: u64,
@@ -320,7 +322,7 @@ impl Roster {
     /// The members just before the entry `before`, where there are no facts: the seats, less those
     /// who had left by then.
     pub fn seated(&self, before: u64) -> Option<Members> {
-        let member = |seat: &Seat| Member { account: seat.account, admin: seat.admin };
+        let member = |seat: &RosterEntry| Member { account: seat.account, admin: seat.admin };
         let seated =
             Members { origin: self.origin?, list: self.seats.iter().map(member).collect() };
         Some(
@@ -345,7 +347,7 @@ impl Roster {
 
     /// Whether `record` only reseats the present members. Most do, and this is quick to check.
     pub fn keeps_members(&self, record: &KeyRecord) -> bool {
-        let member = |seat: &Seat| (seat.account, seat.admin);
+        let member = |seat: &RosterEntry| (seat.account, seat.admin);
         self.origin == Some(record.origin)
             && self.leavings.is_empty()
             && record.added.is_empty()
@@ -483,7 +485,7 @@ impl Roster {
     }
 }
 
-fn sorted_accounts(seats: &[Seat]) -> Arc<[AccountId]> {
+fn sorted_accounts(seats: &[RosterEntry]) -> Arc<[AccountId]> {
     let mut accounts: Vec<_> = seats.iter().map(|seat| seat.account).collect();
     accounts.sort_unstable();
     accounts.into()

@@ -1,9 +1,9 @@
 //! Follows a conversation's key records in order, checking each (D1, D2).
 //!
-//! This runs apart from the senders' chains, so that a gap in the chain of a record's author holds
+//! This sender sessions apart from the senders' chains, so that a gap in the chain of a record's author holds
 //! back no one else.
 
-use lanternpost_wire::{Body, Members, Origin, Seat};
+use lanternpost_wire::{Body, Members, Origin, RosterEntry};
 
 use super::MemberState;
 use super::evidence::{Candidate, Evidence};
@@ -84,7 +84,7 @@ impl MemberState {
         Ok(())
     }
 
-    /// Whether a member device wrote the record. One that it signed after its cut stands only if
+    /// Whether a member device wrote the record. One that it signed after its chain end stands only if
     /// another device has built on it.
     fn is_authentic(
         &self,
@@ -98,7 +98,7 @@ impl MemberState {
             AuthorStatus::Stranger => false,
             AuthorStatus::Member => true,
             AuthorStatus::Out => {
-                !chains.is_past_cut(cx, &row.author, row.n)
+                !chains.is_past_chain_end(cx, &row.author, row.n)
                     || Generation::after(&cx.db, self.chat, generation)
                         .is_some_and(|(_, next)| next.author.device != row.author.device)
             }
@@ -180,7 +180,7 @@ impl MemberState {
     }
 }
 
-fn prefetch_facts(cx: &mut Ctx, seats: &[Seat]) {
+fn prefetch_facts(cx: &mut Ctx, seats: &[RosterEntry]) {
     for seat in seats.iter().filter(|_| seats.len() <= PREFETCH_ACCOUNTS) {
         if matches!(facts::safety(cx, seat.account, seat.epoch), Safety::NoFacts | Safety::Unknown)
         {

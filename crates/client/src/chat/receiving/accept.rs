@@ -13,11 +13,11 @@ use crate::chat::chains::signed::Signed;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::common::tables::Table;
 use crate::chat::history::Text;
+use crate::chat::history_checkpoints;
 use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
 use crate::chat::repair::missed::Disclosure;
 use crate::chat::repair::overtaken::Overtaken;
-use crate::chat::rungs;
 use crate::chat::wait::{Wait, Waiter};
 
 /// What becomes of an entry that need not wait.
@@ -80,7 +80,7 @@ impl Receiver<'_> {
             self.take_disclosure(cx, *opened);
         } else if let Fate::Show(text) = fate {
             let is_history = self.repair.overtaken.contains(&cx.db, stored)
-                || rungs::is_lost_rung(&cx.db, self.log, stored);
+                || history_checkpoints::is_lost_history_checkpoint(&cx.db, self.log, stored);
             self.shared.history.record(cx, self.log, stored, text, is_history);
         }
         Ok(())
@@ -103,7 +103,7 @@ impl Receiver<'_> {
                 leaving.into_iter().for_each(|it| it.chained |= it.hash == signed.hash);
                 self.holds.wake(Waiter::Roster(self.chat));
             }
-            Body::Cut { .. } => self.note_cut(cx, signed, true),
+            Body::ChainEnd { .. } => self.note_chain_end(cx, signed, true),
             _ => {}
         }
     }
@@ -133,13 +133,13 @@ impl Receiver<'_> {
         if is_next && !signed.follows(&chain.tip) || stored.seq <= chain.seq {
             return Ok(Fate::Drop);
         }
-        if status == AuthorStatus::Out && self.chains.is_past_cut(cx, &author, entry.n) {
+        if status == AuthorStatus::Out && self.chains.is_past_chain_end(cx, &author, entry.n) {
             return Ok(Fate::Drop);
         }
         if !is_next && !self.starts_chain(cx, id, chain, signed) {
             return Err(Wait::Gap { until: stored.prev_seq });
         }
-        self.check_cut(cx, id, signed, status)?;
+        self.check_chain_end(cx, id, signed, status)?;
         // An empty message is a bid to write the next key record.
         let message = entry.body.as_message(cx.config.version());
         if let Some((generation, ciphertext)) = message.filter(|it| !it.1.is_empty()) {
@@ -150,8 +150,8 @@ impl Receiver<'_> {
             Body::Unknown { skippable: true, payload } => self.skip(cx, signed, payload),
             // The store has since shown another entry at its place.
             Body::Unknown { .. } => Ok(Fate::Drop),
-            // A cut is taken only for a device that is out, or a thief could cut itself ahead.
-            Body::Cut { device, .. }
+            // A chain end is taken only for a device that is out, or a thief could cut itself ahead.
+            Body::ChainEnd { device, .. }
                 if !facts::journal(cx, entry.account).is_some_and(|it| it.is_out(*device)) =>
             {
                 Err(Wait::Facts(entry.account))

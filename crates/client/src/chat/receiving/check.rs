@@ -7,8 +7,8 @@ use crate::chat::calls;
 use crate::chat::checkpoints::Verdict;
 use crate::chat::common::timing::{Alarm, Retry};
 use crate::chat::common::tracked::Tracked;
+use crate::chat::history_checkpoints;
 use crate::chat::log::Log;
-use crate::chat::rungs;
 use crate::{Ctx, Lost};
 
 /// How long a push or a page that is on its way has to link what is loose, which saves the call.
@@ -67,9 +67,14 @@ impl Check {
         self.has_failed = answer.is_err();
         let Ok(Answer::Checked(checked)) = answer else { return None };
         let verdict = log.checkpoints.answer(question, &checked);
-        let rungs = || rungs::load(&cx.db, log.chat).iter().map(|rung| rung.at).collect();
+        let history_checkpoints = || {
+            history_checkpoints::load(&cx.db, log.chat)
+                .iter()
+                .map(|history_checkpoint| history_checkpoint.at)
+                .collect()
+        };
         if let Verdict::Forked { common, .. } = verdict
-            && log.checkpoints.narrow((question, &checked), common, rungs)
+            && log.checkpoints.narrow((question, &checked), common, history_checkpoints)
         {
             return None;
         }

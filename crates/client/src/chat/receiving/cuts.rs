@@ -1,4 +1,4 @@
-//! Holding an out device's entries until they are shown to lead to its cut (D2).
+//! Holding an out device's entries until they are shown to lead to its chain end (D2).
 
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{Answer, Tip};
@@ -9,14 +9,14 @@ use crate::calls::{ChainId, Lane, ProofStep};
 use crate::chat::calls;
 use crate::chat::chains::proof::{self, ProofOutcome};
 use crate::chat::chains::signed::Signed;
-use crate::chat::chains::{Cut, PARKED_ROWS};
+use crate::chat::chains::{ChainEnd, PARKED_ROWS};
 use crate::chat::common::facts::{Author, AuthorStatus};
 use crate::chat::wait::{Wait, Waiter};
 use crate::{Ctx, Lost};
 
 impl Receiver<'_> {
     /// Holds back the next entry of a chain unless D2 lets it count.
-    pub(super) fn check_cut(
+    pub(super) fn check_chain_end(
         &mut self,
         cx: &mut Ctx,
         id: ChainId,
@@ -30,9 +30,9 @@ impl Receiver<'_> {
         }
         let cut = self.chains.cut(&cx.db, author.account, author.device);
         if status == AuthorStatus::Member {
-            // A cut for a member means that facts are missing.
+            // A chain end for a member means that facts are missing.
             let is_cut =
-                |cut: Cut| here.n > cut.tip.n && cut.by.status(cx) != AuthorStatus::Stranger;
+                |cut: ChainEnd| here.n > cut.tip.n && cut.by.status(cx) != AuthorStatus::Stranger;
             return if cut.is_some_and(is_cut) { Err(Wait::Facts(author.account)) } else { Ok(()) };
         }
         // What the live lane accepted vouches for the history before it.
@@ -51,7 +51,7 @@ impl Receiver<'_> {
             Some(AuthorStatus::Unknown) => Err(Wait::Facts(author.account)),
             _ => {
                 let by_proof = self.members.roster.has_ever_left(&cx.me().account);
-                Err(Wait::Cut { of: author, by_proof })
+                Err(Wait::ChainEnd { of: author, by_proof })
             }
         }
     }
@@ -162,8 +162,8 @@ impl Receiver<'_> {
         calls::prove(cx, self.log, waiter, next);
     }
 
-    /// Whether the cut of `author` is itself among the entries that wait for a proof not yet tried.
-    /// That proof makes the cut count, and so may leave nothing to ask here.
+    /// Whether the chain end of `author` is itself among the entries that wait for a proof not yet tried.
+    /// That proof makes the chain end count, and so may leave nothing to ask here.
     pub(super) fn follows_from_later_proof(&mut self, cx: &Ctx, author: &Author) -> bool {
         let Some(cut) = self.chains.cut(&cx.db, author.account, author.device) else {
             return false;
@@ -172,7 +172,7 @@ impl Receiver<'_> {
         let id =
             ChainId { chat: self.chat, device: cut.by.device, lane: self.log.lane_of(cut.seq) };
         let is_untried = |hold: &Hold| {
-            matches!(hold.wait, Wait::Cut { by_proof: true, .. }) && hold.answers == 0
+            matches!(hold.wait, Wait::ChainEnd { by_proof: true, .. }) && hold.answers == 0
         };
         // Cuts that name each other's devices must not wait for each other.
         next.is_none_or(|next| next.seq > cut.seq)

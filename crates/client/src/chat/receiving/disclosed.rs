@@ -73,16 +73,16 @@ impl Receiver<'_> {
         if let Some(missed) = &opened.missed
             && status == AuthorStatus::Out
             && !opened.is_deletion
-            && !self.leads_to_cut(cx, missed, carrier)?
+            && !self.leads_to_chain_end(cx, missed, carrier)?
         {
-            self.await_cut(cx, Author::of(&entry));
+            self.await_chain_end(cx, Author::of(&entry));
             opened.missed = None;
         }
         Ok(Some(opened))
     }
 
-    /// Notes that an edit of `author`'s is left out, though its cut may yet prove it.
-    fn await_cut(&mut self, cx: &mut Ctx, Author { account, device, .. }: Author) {
+    /// Notes that an edit of `author`'s is left out, though its chain end may yet prove it.
+    fn await_chain_end(&mut self, cx: &mut Ctx, Author { account, device, .. }: Author) {
         let key = Table::Unproved.of(self.chat).bytes(&device.0);
         if cx.db.get::<bool>(&key).is_none() {
             cx.db.put(key, &true);
@@ -92,7 +92,7 @@ impl Receiver<'_> {
         }
     }
 
-    /// The cut of `device` has come. If an edit waits for it, the log is read again, but only once.
+    /// The chain end of `device` has come. If an edit waits for it, the log is read again, but only once.
     pub(super) fn retry_edits(&mut self, cx: &mut Ctx, device: DeviceId) {
         let key = Table::Unproved.of(self.chat).bytes(&device.0);
         if cx.db.get(&key) == Some(true) {
@@ -103,7 +103,12 @@ impl Receiver<'_> {
 
     /// Whether an out device wrote `missed` before its removal (D2). The carrier's author is not at
     /// fault if no proof exists, so it waits only until the store has answered.
-    fn leads_to_cut(&self, cx: &Ctx, missed: &Signed, carrier: &Stored) -> Result<bool, Wait> {
+    fn leads_to_chain_end(
+        &self,
+        cx: &Ctx,
+        missed: &Signed,
+        carrier: &Stored,
+    ) -> Result<bool, Wait> {
         if proof::is_proved(&cx.db, self.chat, &missed.hash) {
             return Ok(true);
         }

@@ -36,7 +36,9 @@ impl Receiver<'_> {
         if self.holds.unhinted().next().is_some() {
             // Any device of the account finishes its removals, and a key is waited for only briefly.
             let is_coming = |(wait, is_answered): (Wait, bool)| match wait {
-                Wait::Cut { of, .. } if self.chains.counting_cut(cx, &of).is_none() => true,
+                Wait::ChainEnd { of, .. } if self.chains.counting_chain_end(cx, &of).is_none() => {
+                    true
+                }
                 Wait::Key { .. } => true,
                 _ => !is_answered,
             };

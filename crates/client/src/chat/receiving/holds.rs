@@ -43,7 +43,7 @@ pub struct Hold {
     pub answers: u32,
     /// The end of the unbroken run of waiting entries, as far as it has been followed.
     pub linked: Option<Tip>,
-    /// Waiting entries up to this `n` lead to a cut.
+    /// Waiting entries up to this `n` lead to a chain end.
     pub proved: u64,
 }
 
@@ -117,7 +117,7 @@ impl Hold {
         let (waits_for, account) = match self.wait {
             Wait::Update => (HeldFor::Update, None),
             Wait::Facts(account) => (HeldFor::Facts, Some(account)),
-            Wait::Cut { of: Author { account, .. }, .. } | Wait::Departure { account, .. } => {
+            Wait::ChainEnd { of: Author { account, .. }, .. } | Wait::Departure { account, .. } => {
                 match self.refetch {
                     Refetch::Asked if self.answers < FAIR_TRIES => (HeldFor::Facts, Some(account)),
                     _ => (HeldFor::Removal, Some(account)),
@@ -232,7 +232,7 @@ impl Holds {
             match hold.wait {
                 Wait::Update => false,
                 Wait::Facts(of) => of == account,
-                Wait::Cut { of: Author { account: of, .. }, .. }
+                Wait::ChainEnd { of: Author { account: of, .. }, .. }
                 | Wait::Departure { account: of, .. } => {
                     if of == account && hold.refetch == Refetch::Asked {
                         (hold.refetch, hold.retry.due_ms) = (Refetch::Done, 0);

@@ -41,7 +41,7 @@ impl Receiver<'_> {
 
     /// Takes an entry of this device's that the store has saved. No push comes for it.
     pub fn on_own(&mut self, cx: &mut Ctx, signed: Signed) {
-        if let Body::Cut { .. } = signed.stored.entry.body {
+        if let Body::ChainEnd { .. } = signed.stored.entry.body {
             // It may lie beyond what the account can read, so it can be no checkpoint, and its loss
             // would go unnoticed. It counts once it has been read back, or has come in a proof.
             return calls::open(cx, self.log, false);
@@ -157,13 +157,13 @@ impl Receiver<'_> {
         }
     }
 
-    pub(super) fn note_cut(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) {
-        let is_better = self.chains.note_cut(cx, signed, chained);
+    pub(super) fn note_chain_end(&mut self, cx: &mut Ctx, signed: &Signed, chained: bool) {
+        let is_better = self.chains.note_chain_end(cx, signed, chained);
         // A repeat says nothing new, but may be the only one that serves after a loss.
         if is_better || chained {
-            self.members.keep_cut(&mut cx.db, &signed.stored.entry);
+            self.members.keep_chain_end(&mut cx.db, &signed.stored.entry);
         }
-        if is_better && let Body::Cut { device, .. } = signed.stored.entry.body {
+        if is_better && let Body::ChainEnd { device, .. } = signed.stored.entry.body {
             self.retry_edits(cx, device);
             for lane in Lane::BOTH {
                 self.holds.wake(Waiter::Chain(ChainId { chat: self.chat, device, lane }));
@@ -232,7 +232,7 @@ impl Receiver<'_> {
                 }
             }
             body if body.leaves_by().is_some() => self.members.add_leaving(cx, self.chains, signed),
-            Body::Cut { .. } => self.note_cut(cx, signed, false),
+            Body::ChainEnd { .. } => self.note_chain_end(cx, signed, false),
             _ => match KeyNews::of(stored, me) {
                 Some(news) if news.chat() == self.chat => {
                     self.repair.keys.take(cx, &self.members.roster, news)
@@ -308,7 +308,7 @@ impl Receiver<'_> {
             (hold.linked, hold.proved) = (None, 0);
         }
         cx.db.put(id.parked_key(n), signed);
-        if n <= hold.n || matches!(hold.wait, Wait::Cut { .. }) {
+        if n <= hold.n || matches!(hold.wait, Wait::ChainEnd { .. }) {
             (hold.n, hold.seq) = (hold.n.min(n), hold.seq.min(seq));
             self.holds.wake(waiter);
         }
@@ -342,7 +342,7 @@ impl Receiver<'_> {
     fn hold(&mut self, cx: &mut Ctx, waiter: Waiter, wait: Wait, first: Option<&Stored>) {
         // An out device's key records and the like have had their effect without their chain.
         let hides_something = match (wait, waiter, first) {
-            (Wait::Cut { .. }, Waiter::Chain(id), Some(first)) if is_control(first) => {
+            (Wait::ChainEnd { .. }, Waiter::Chain(id), Some(first)) if is_control(first) => {
                 id.any_parked(&cx.db, first.entry.n, |signed| !is_control(&signed.stored))
             }
             _ => true,
@@ -354,7 +354,7 @@ impl Receiver<'_> {
                 Topic::Facts(account)
             }
             Wait::Update => return,
-            Wait::Cut { of, .. } => Topic::Facts(of.account),
+            Wait::ChainEnd { of, .. } => Topic::Facts(of.account),
             Wait::Departure { account, .. } => Topic::Facts(account),
             Wait::Hint { target, .. } => Topic::Advanced(target.chat),
             Wait::Gap { .. }

@@ -52,7 +52,7 @@ impl Receiver<'_> {
     }
 
     /// Puts off the effect of an entry that stops the conversation, or follows one that has, and says
-    /// whether it has done so. A cut is about the entries before it, which it must still release.
+    /// whether it has done so. A chain end is about the entries before it, which it must still release.
     pub(super) fn defer(&mut self, cx: &mut Ctx, signed: &Signed) -> bool {
         let (seq, body) = (signed.stored.seq, &signed.stored.entry.body);
         if stops(cx, body) && !self.log.is_stopped_at(seq) {
@@ -61,7 +61,7 @@ impl Receiver<'_> {
         if matches!(body, Body::Unknown { .. }) && !self.log.is_stopped_at(seq) {
             self.log.understood = self.log.understood.max(Some((seq, signed.hash)));
         }
-        let is_deferred = self.log.is_stopped_at(seq) && !matches!(body, Body::Cut { .. });
+        let is_deferred = self.log.is_stopped_at(seq) && !matches!(body, Body::ChainEnd { .. });
         if is_deferred {
             cx.db.put(Table::Deferred.of(self.chat).u64(seq), signed);
         }

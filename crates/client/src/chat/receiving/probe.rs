@@ -49,14 +49,14 @@ impl Receiver<'_> {
                 }
                 self.probe_chain(cx, id, until.min(seq));
             }
-            (Wait::Cut { of, by_proof }, Waiter::Chain(id))
+            (Wait::ChainEnd { of, by_proof }, Waiter::Chain(id))
                 if self.log.is_read(id.lane) && self.log.is_read(Lane::Live) =>
             {
                 match by_proof {
                     true if self.follows_from_later_proof(cx, &of) => return Attempt::NotYet,
                     true => self.ask_proof(cx, id, &of, n),
                     false if self.is_behind_a_hint(cx, of) => return Attempt::Done,
-                    false => self.probe_cut(cx, id, &of, seq),
+                    false => self.probe_chain_end(cx, id, &of, seq),
                 }
             }
             (Wait::Record, _) => match self.read_of_skipped_record(cx, waiter, n) {
@@ -121,7 +121,7 @@ impl Receiver<'_> {
         self.ask(cx, Waiter::Chain(id), Read { after, ..newest(self.chat, until.max(after)) });
     }
 
-    /// Whether the cut of `author` is here, and counts as soon as a message ahead of it has had its
+    /// Whether the chain end of `author` is here, and counts as soon as a message ahead of it has had its
     /// turn. Asking for it would bring nothing, and take the room of the calls that do.
     fn is_behind_a_hint(&mut self, cx: &mut Ctx, mut author: Author) -> bool {
         let mut seq = 0;
@@ -132,15 +132,15 @@ impl Receiver<'_> {
             let lane = self.log.lane_of(cut.seq);
             let id = ChainId { chat: self.chat, device: cut.by.device, lane };
             match self.holds.get(Waiter::Chain(id)).map(|hold| hold.wait) {
-                Some(Wait::Cut { .. }) => (author, seq) = (cut.by, cut.seq),
+                Some(Wait::ChainEnd { .. }) => (author, seq) = (cut.by, cut.seq),
                 wait => return matches!(wait, Some(Wait::Hint { .. })),
             }
         }
         false
     }
 
-    fn probe_cut(&mut self, cx: &mut Ctx, id: ChainId, author: &Author, after: u64) {
-        if let Some(cut) = self.chains.counting_cut(cx, author) {
+    fn probe_chain_end(&mut self, cx: &mut Ctx, id: ChainId, author: &Author, after: u64) {
+        if let Some(cut) = self.chains.counting_chain_end(cx, author) {
             self.probe_chain(cx, id, cut.seq);
         } else {
             let control = Read { after, filter: Filter::Control, ..newest(self.chat, u64::MAX) };
@@ -165,9 +165,9 @@ impl Receiver<'_> {
         let next = if asked.filter == Filter::Succession {
             self.members.take_succession(cx, asked, page)
         } else {
-            // A hole on the way to a cut may be anywhere in the range.
+            // A hole on the way to a chain end may be anywhere in the range.
             let goes_on =
-                self.holds.get(waiter).is_some_and(|it| matches!(it.wait, Wait::Cut { .. }))
+                self.holds.get(waiter).is_some_and(|it| matches!(it.wait, Wait::ChainEnd { .. }))
                     && asked.after < page.after
                     && page.after < asked.until;
             match asked.filter {

@@ -20,7 +20,7 @@ pub struct Repair {
 }
 
 impl Repair {
-    /// With no repair under way. [`KeyRepair::resume`] loads one that an earlier run left.
+    /// With no repair under way. [`KeyRepair::resume`] loads one that an earlier sender session left.
     pub fn load(db: &Db, chat: ChatId) -> Self {
         Self {
             keys: KeyRepair::new(chat),

@@ -86,14 +86,14 @@ impl Overtaken {
     }
 
     /// Notes the keys of `chat` and what its saved live chains still skip, before they are forgotten.
-    /// If history now ends at a rung, that end is exact and covers what they skip, so nothing is guessed.
+    /// If history now ends at a history checkpoint, that end is exact and covers what they skip, so nothing is guessed.
     pub fn keep(
         &mut self,
         db: &mut Db,
         chat: ChatId,
         restores: u64,
         is_rollback: bool,
-        ends_at_rung: bool,
+        ends_at_history_checkpoint: bool,
     ) {
         let chains = db.scan::<Chain>(&Table::Chains.of(chat), &[], usize::MAX);
         let (mut began_ms, mut ends) = (BTreeMap::new(), BTreeMap::new());
@@ -114,8 +114,11 @@ impl Overtaken {
                 Skipped { n: anchor.n, generation: began.map_or(u64::MAX, |it| it.generation) },
             ))
         };
-        let skipped: BTreeMap<_, _> =
-            chains.into_iter().filter(|_| !ends_at_rung).filter_map(skipped).collect();
+        let skipped: BTreeMap<_, _> = chains
+            .into_iter()
+            .filter(|_| !ends_at_history_checkpoint)
+            .filter_map(skipped)
+            .collect();
         if is_rollback || !skipped.is_empty() {
             let next = |(generation, _): &(u64, _)| Generation::after(db, chat, *generation);
             let rows = std::iter::successors(Generation::after(db, chat, 0), next);

@@ -208,8 +208,8 @@ impl Agenda {
     /// Those to which something has happened, and those whose time has come.
     pub fn take_due(&mut self, now_ms: u64) -> BTreeSet<ChatId> {
         let mut due = std::mem::take(&mut self.due);
-        let rung = self.timers.iter().take_while(|(at_ms, _)| *at_ms <= now_ms);
-        due.extend(rung.map(|(_, chat)| *chat));
+        let history_checkpoint = self.timers.iter().take_while(|(at_ms, _)| *at_ms <= now_ms);
+        due.extend(history_checkpoint.map(|(_, chat)| *chat));
         due
     }
 

@@ -41,7 +41,7 @@ const MAX_PROBES: usize = 4;
 
 pub struct Scheduler {
     pub shared: Shared,
-    /// Those that may have more than the `Moved` cursor covers.
+    /// Those that may have more than the `ChangesSince` cursor covers.
     pub unlisted: BTreeSet<ChatId>,
     directory: Directory,
     agenda: Agenda,

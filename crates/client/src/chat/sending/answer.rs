@@ -27,7 +27,7 @@ const CROWDED_WINDOW: usize = 2;
 /// A job that the store has saved. Its entry is to be received before its callers are told.
 pub struct SavedJob {
     pub job: Job,
-    /// `None` if what the store saved was signed in an earlier run.
+    /// `None` if what the store saved was signed in an earlier sender session.
     pub entry: Option<Signed>,
 }
 
@@ -107,7 +107,7 @@ impl Sender<'_> {
         (outbox.retry, outbox.outage) = (Retry::default(), Some(false));
         let draft = std::mem::take(&mut job.drafts).into_iter().find(|draft| draft.tip == tip);
         if job.is_message() {
-            cx.runs.on_saved();
+            cx.sender_sessions.on_saved();
             self.remember_saved(cx, &saved, draft.as_ref().map(|it| it.coverage));
         }
         let Some(entry) = draft.map(|draft| draft.append.entry) else {
@@ -144,11 +144,11 @@ impl Sender<'_> {
     ) {
         let (roster, seq) = (&self.members.roster, saved.seq);
         let is_unread =
-            cx.runs.may_have_forgotten() && !self.log.has_control(seq.saturating_sub(1));
+            cx.sender_sessions.may_have_forgotten() && !self.log.has_control(seq.saturating_sub(1));
         if coverage.is_none() && (roster.generation == 0 || is_unread) {
             self.log.checkpoints.see_head(Checkpoint { seq, hash: saved.hash });
             self.log.reach(seq, 0);
-            return cx.runs.forget(&mut cx.db);
+            return cx.sender_sessions.forget(&mut cx.db);
         }
         let target = Target::new(self.chat, seq, &saved.tip.hash);
         self.shared.last_sent.saved(cx, roster, target, coverage);
@@ -158,8 +158,8 @@ impl Sender<'_> {
         let is_behind = stale.tip.n < self.log.tip.n;
         self.log.learn_tip(stale.tip);
         self.log.attempt = self.log.attempt.max(stale.attempt);
-        if let StaleReason::Run { least } = stale.reason {
-            cx.on_run_refused(least);
+        if let StaleReason::SenderSession { least } = stale.reason {
+            cx.on_sender_session_refused(least);
         }
         if !is_this_round {
             return;
@@ -189,13 +189,13 @@ impl Sender<'_> {
         let store = &mut outbox.store;
         match stale.reason {
             StaleReason::Chain => outbox.window = (outbox.window / 2).max(8),
-            StaleReason::Cut => job.denied = Some(Error::refused("the cut is not due")),
+            StaleReason::ChainEnd => job.denied = Some(Error::refused("the cut is not due")),
             StaleReason::Heads => {
                 self.members.fall_behind();
                 self.want_records();
             }
             _ if stale.generation != store.generation => {}
-            StaleReason::Attempt | StaleReason::Generation | StaleReason::Run { .. } => {}
+            StaleReason::Attempt | StaleReason::Generation | StaleReason::SenderSession { .. } => {}
             StaleReason::Unregistered(accounts) => store.unregistered = accounts,
             StaleReason::TooSoon { retry_ms } => {
                 store.wait_until_ms = cx.now_ms + u64::from(retry_ms).min(MAX_WAIT_MS);
@@ -293,7 +293,8 @@ impl Outbox {
         self.asking = false;
         match answer {
             Err(Lost::Failed(Failure::Denied(denial))) if is_lasting(&denial) => {
-                let first = self.jobs.iter_mut().find(|job| !matches!(job.task, Task::Cut { .. }));
+                let first =
+                    self.jobs.iter_mut().find(|job| !matches!(job.task, Task::ChainEnd { .. }));
                 first.into_iter().for_each(|job| job.denied = Some(refusal(&denial)));
                 self.ask_retry = Retry::default();
             }

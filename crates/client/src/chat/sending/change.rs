@@ -28,7 +28,7 @@ impl Sender<'_> {
             let (chat, parents) = (self.chat, state.heads().to_vec());
             let (era, at_ms) = match wish {
                 Wish::Repeat(_) => (0, 0),
-                _ => (cx.standing.cluster_era, cx.now_ms),
+                _ => (cx.session_state.cluster_era, cx.now_ms),
             };
             let fact =
                 Fact::sign(Draft { chat, parents, era, at_ms, signer, change }, &cx.me().signing);

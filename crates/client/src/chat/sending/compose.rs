@@ -7,7 +7,7 @@ use lanternpost_crypto::{Seal, Secret, Signature};
 use lanternpost_group::Signer;
 use lanternpost_identity::AccountId;
 use lanternpost_wire::{
-    Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, Seat, Tip,
+    Append, Body, ChatId, Denial, ENTRY_VERSION, Entry, LogHash, Read, Request, RosterEntry, Tip,
 };
 
 use super::Sender;
@@ -58,7 +58,7 @@ pub enum Question {
     /// What this device's message at this `seq` says.
     OwnText(u64),
     Register(Vec<AccountId>),
-    /// Whether this out device's change of members leads to its cut.
+    /// Whether this out device's change of members leads to its chain end.
     Proof(Author, Tip),
 }
 
@@ -73,7 +73,7 @@ impl Sender<'_> {
         let (chat, job) = (self.chat, &self.outbox.jobs[index]);
         let (account, device, id) = (cx.me().account, cx.me().device, job.id);
         // A removal must be able to end its device's chain everywhere.
-        if self.log.stop.is_some() && !matches!(job.task, Task::Cut { .. }) {
+        if self.log.stop.is_some() && !matches!(job.task, Task::ChainEnd { .. }) {
             return Err(Stop::Denied(Error::Upgrade));
         }
         if !job.commands.is_empty() && self.awaits_namesake_note(cx) {
@@ -84,7 +84,8 @@ impl Sender<'_> {
         let epoch = facts::own_epoch(cx).ok_or(Stop::Wait)?;
         let (mut generation, mut hints) = (self.generation(cx), Vec::new());
         let mut group_facts = Vec::new();
-        let run = (job.is_message() && !facts::plays_thief(cx)).then(|| cx.runs.sending());
+        let run =
+            (job.is_message() && !facts::plays_thief(cx)).then(|| cx.sender_sessions.sending());
         let (body, seals) = match job.task.clone() {
             Task::Message { envelope, keyed, .. } => {
                 let key;
@@ -111,8 +112,8 @@ impl Sender<'_> {
                 hints = self.shared.last_sent.hints(cx, &self.members.roster, chat);
                 (Body::Message { generation, ciphertext }, Vec::new())
             }
-            Task::Cut { device, tip, last_fact } => {
-                (Body::Cut { device, tip, last_fact }, Vec::new())
+            Task::ChainEnd { device, tip, last_fact } => {
+                (Body::ChainEnd { device, tip, last_fact }, Vec::new())
             }
             Task::GiveBack(leaving) => {
                 self.check_repeat(cx, &Repeat::Leaving(leaving.clone()))?;
@@ -395,7 +396,7 @@ impl Sender<'_> {
         let read = self.chains.end_of(&cx.db, cx.me().device);
         match self.shared.last_sent.latest(&cx.db, self.chat).filter(|sent| *sent > read) {
             _ if self.log.has_rekeyed => Ok(false),
-            _ if cx.runs.has_found_a_copy() || self.log.has_lost_own => Ok(true),
+            _ if cx.sender_sessions.has_found_a_copy() || self.log.has_lost_own => Ok(true),
             Some(sent) if self.outbox.store.opened => Ok(sent > self.outbox.store.own_seq),
             Some(_) => Err(self.ask(cx, Question::State)),
             None => Ok(false),
@@ -510,6 +511,6 @@ pub fn bid(generation: u64) -> Parts {
 
 /// Whether a seat's epoch may follow a removal that this device has not heard of. The store could then
 /// have its key handed on to an older epoch, which looks safe here (D3).
-pub(super) fn is_unknown(cx: &mut Ctx, seat: &Seat) -> bool {
+pub(super) fn is_unknown(cx: &mut Ctx, seat: &RosterEntry) -> bool {
     matches!(facts::safety(cx, seat.account, seat.epoch), Safety::NoFacts | Safety::Unknown)
 }

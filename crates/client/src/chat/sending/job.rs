@@ -43,7 +43,7 @@ pub enum Task {
     Renew {
         over: u64,
     },
-    Cut {
+    ChainEnd {
         device: DeviceId,
         tip: Tip,
         last_fact: Option<FactId>,

@@ -6,7 +6,7 @@ use std::thread;
 use lanternpost_crypto::{Hash, KemPublic, Seal, Secret};
 use lanternpost_group::{Fact, FactId, State};
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Body, Denial, KeyRecord, Origin, Seat};
+use lanternpost_wire::{Body, Denial, KeyRecord, Origin, RosterEntry};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -15,7 +15,7 @@ use super::compose::{Parts, Question, Stop, bid, is_unknown};
 use super::job::Task;
 use super::outbox::RekeyTurn;
 use crate::api::group_event::Named;
-use crate::chat::chains::proof::THE_CUT;
+use crate::chat::chains::proof::THE_CHAIN_END;
 use crate::chat::common::facts::{self, Safety};
 use crate::chat::keys::cipher::{self, Channel};
 use crate::chat::membership::Warrant;
@@ -148,9 +148,9 @@ impl Sender<'_> {
             None => String::new(),
         };
         let (cause, question) = match doubt.entry {
-            Some((author, THE_CUT)) => (
+            Some((author, THE_CHAIN_END)) => (
                 "nothing shows when; that ends once its removal has finished, or a member who saw the change writes here",
-                Question::Proof(author, THE_CUT),
+                Question::Proof(author, THE_CHAIN_END),
             ),
             Some((author, tip)) => (
                 "its removal has not finished; that ends once another device of that account connects",
@@ -212,7 +212,7 @@ impl Sender<'_> {
     }
 
     /// Seats every member at its published epoch, which must be safe by the facts held (D3).
-    fn seats(&mut self, cx: &mut Ctx, plan: &Plan<'_>) -> Result<Vec<Seat>, Stop> {
+    fn seats(&mut self, cx: &mut Ctx, plan: &Plan<'_>) -> Result<Vec<RosterEntry>, Stop> {
         if !self.outbox.awaited.is_empty() || self.outbox.asking || self.fetch.is_reading_control()
         {
             return Err(Stop::Wait);
@@ -248,7 +248,7 @@ impl Sender<'_> {
                 Safety::NoFacts | Safety::Unknown => _ = self.await_facts(cx, account),
                 Safety::Upgrade => return Err(self.stop_for_upgrade(cx, account)),
             }
-            seats.push(Seat { account, epoch, admin: false });
+            seats.push(RosterEntry { account, epoch, admin: false });
         }
         if outdated.iter().any(|account| plan.added.contains(account)) {
             self.outbox.store.epochs.retain(|account, _| !outdated.contains(account));

@@ -58,17 +58,17 @@ impl Sender<'_> {
         if cx.online() && self.outbox.has_messages() && !self.shared.may_send {
             self.outbox.obstacle = match cx.session.is_suspended {
                 true => Error::refused(Limit::Suspended),
-                false => cx.runs.obstacle(),
+                false => cx.sender_sessions.obstacle(),
             };
         }
         self.expire(cx);
         self.settle_from_chain(cx);
         if cx.online() {
-            if !self.unsettled.is_fencing() && !self.log.checkpoints.are_doubted() {
+            if !self.unsettled.is_cancelling() && !self.log.checkpoints.are_doubted() {
                 self.pump(cx);
                 self.outbox.ahead = None;
             }
-            self.fence(cx);
+            self.cancel_attempts(cx);
         }
         self.outbox.next_deadline_ms().into_iter().for_each(|at_ms| self.alarm.set(at_ms));
     }

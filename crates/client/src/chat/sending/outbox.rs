@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lanternpost_crypto::Secret;
 use lanternpost_identity::{AccountId, EpochId};
 use lanternpost_wire::limits::PIPELINE_WINDOW;
-use lanternpost_wire::{MessageId, Seat, Tip};
+use lanternpost_wire::{MessageId, RosterEntry, Tip};
 
 use super::job::{Job, Task};
 use crate::Error;
@@ -69,7 +69,7 @@ pub struct StoreView {
 
 impl StoreView {
     /// Takes the seats that the store wants in a key record.
-    pub fn take_seats(&mut self, seats: &[Seat]) {
+    pub fn take_seats(&mut self, seats: &[RosterEntry]) {
         self.epochs.extend(seats.iter().map(|seat| (seat.account, seat.epoch)));
         self.seatable = Some(seats.iter().map(|seat| seat.account).collect());
     }
@@ -202,9 +202,9 @@ impl Outbox {
         expired
     }
 
-    /// Gives up every job but the cuts, which nothing may refuse.
+    /// Gives up every job but the chain ends, which nothing may refuse.
     pub fn deny_all(&mut self, why: &Error) {
-        let jobs = self.jobs.iter_mut().filter(|job| !matches!(job.task, Task::Cut { .. }));
+        let jobs = self.jobs.iter_mut().filter(|job| !matches!(job.task, Task::ChainEnd { .. }));
         jobs.for_each(|job| job.denied = Some(why.clone()));
     }
 

@@ -90,15 +90,16 @@ impl Sender<'_> {
             self.shared.has_caught_up && !self.holds.contains_device(self.chat, cx.me().device);
         // A device that may not read can't look for what it has forgotten, as in an outage.
         let may_not_read = cx.session.is_suspended || cx.shut_out().is_some() || cx.removed();
-        let cannot_know = why.is_passing() || may_not_read && cx.runs.may_have_forgotten();
+        let cannot_know =
+            why.is_passing() || may_not_read && cx.sender_sessions.may_have_forgotten();
         let may_be_a_copy =
-            cx.runs.has_found_a_copy() || outlives_home && cannot_know && !has_read_all;
+            cx.sender_sessions.has_found_a_copy() || outlives_home && cannot_know && !has_read_all;
         // All that is unread was then sent by this process, which knows the keys that it has used.
         let knows_its_keys = former.is_some() && has_read_all && !may_be_a_copy;
         *why != other_text()
             && ([job.id].into_iter().chain(former).any(|id| self.is_known(cx, id))
                 || job.id_taken_at.is_some()
-                || may_be_a_copy && !cx.runs.allow_sending()
+                || may_be_a_copy && !cx.sender_sessions.allow_sending()
                 || settle::was_saved(&cx.db, self.chat, job.id)
                 || settle::is_unknowable(&cx.db, self.chat, job.id)
                 || !knows_its_keys && self.has_unread_entries(cx))

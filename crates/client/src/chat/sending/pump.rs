@@ -1,7 +1,7 @@
 //! Queueing jobs, sending them in rounds, and ending them.
 
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{Denial, GroupFactId, MessageId, MissingCut, Outage, Request, Tip};
+use lanternpost_wire::{Denial, GroupFactId, MessageId, MissingChainEnd, Outage, Request, Tip};
 
 use super::compose::Stop;
 use super::job::{Draft, Job, Outcome, Task};
@@ -23,7 +23,7 @@ const MAX_JOBS: usize = 100_000;
 /// How long a device persists with an entry that no one is waiting for.
 const CHORE_MS: u64 = 10_000;
 
-/// An out device, and the fact that its first cut named.
+/// An out device, and the fact that its first chain end named.
 type NamedFact = (DeviceId, GroupFactId);
 
 impl Sender<'_> {
@@ -71,15 +71,15 @@ impl Sender<'_> {
 
     /// Ends the chain of one of this account's barred devices (S6). A removal must not wait behind
     /// messages, which may themselves wait for it.
-    pub fn add_cut(&mut self, cx: &mut Ctx, cut: MissingCut) {
+    pub fn add_chain_end(&mut self, cx: &mut Ctx, cut: MissingChainEnd) {
         self.log.learn_tip(cut.own_tip);
         self.log.attempt = self.log.attempt.max(cut.attempt);
-        // After a restore the cut may be due again before the group's facts are back.
-        let key = ChatTable::CutFacts.of(self.chat).bytes(&cut.device.0);
+        // After a restore the chain end may be due again before the group's facts are back.
+        let key = ChatTable::ChainEndFacts.of(self.chat).bytes(&cut.device.0);
         let named = cx.db.get(&key).map(|(_, fact): NamedFact| fact);
         let last_fact = named.or_else(|| self.members.fact_to_name(cx, cut.device, cut.last_fact));
         last_fact.into_iter().for_each(|fact| cx.db.put(key.clone(), &(cut.device, fact)));
-        let task = Task::Cut { device: cut.device, tip: cut.tip, last_fact };
+        let task = Task::ChainEnd { device: cut.device, tip: cut.tip, last_fact };
         if !self.is_queued(&task) {
             (self.outbox.retry, self.outbox.store.wait_until_ms) = (Retry::default(), 0);
             self.outbox.crowded = false;
@@ -88,12 +88,16 @@ impl Sender<'_> {
         }
     }
 
-    /// A store that has lost all of an out device's entries asks for no cut, so those that named
+    /// A store that has lost all of an out device's entries asks for no chain end, so those that named
     /// facts are offered again. It turns down any that it does not lack.
-    pub fn repeat_cuts(&mut self, cx: &mut Ctx) {
-        let rows = cx.db.scan::<NamedFact>(&ChatTable::CutFacts.of(self.chat), &[], usize::MAX);
+    pub fn repeat_chain_ends(&mut self, cx: &mut Ctx) {
+        let rows =
+            cx.db.scan::<NamedFact>(&ChatTable::ChainEndFacts.of(self.chat), &[], usize::MAX);
         for (_, (device, fact)) in rows {
-            self.add_chore(cx, Task::Cut { device, tip: Tip::default(), last_fact: Some(fact) });
+            self.add_chore(
+                cx,
+                Task::ChainEnd { device, tip: Tip::default(), last_fact: Some(fact) },
+            );
         }
     }
 
@@ -272,7 +276,7 @@ impl Sender<'_> {
             return Ok(job.drafts[landed].clone());
         }
         // A copy that is still on its way at the deadline would turn a refusal into a doubt.
-        let seems_down = self.outbox.outage.unwrap_or(cx.standing.unvouched);
+        let seems_down = self.outbox.outage.unwrap_or(cx.session_state.unvouched);
         if seems_down && !job.maybe && cx.now_ms > job.last_call_ms {
             return Err(Stop::Denied(passing(&self.outbox.obstacle)));
         }

@@ -84,45 +84,45 @@ impl Note {
 /// One conversation's unconfirmed sends.
 #[derive(Default)]
 pub struct Unsettled {
-    unfenced: BTreeMap<MessageId, Note>,
+    uncancelled: BTreeMap<MessageId, Note>,
     /// Fenced, but the store's latest ids do not say how it ended: the chain itself will tell.
-    fenced: Vec<MessageId>,
+    cancelled: Vec<MessageId>,
     asking: bool,
     retry: Retry,
 }
 
 impl Unsettled {
-    /// Loads the sends that an earlier run left open.
+    /// Loads the sends that an earlier sender session left open.
     pub fn resume(&mut self, db: &Db, chat: ChatId) {
         let notes = Table::Unsettled.all_of::<Note>(db, chat);
-        self.unfenced = notes.into_iter().map(|note| (note.id, note)).collect();
+        self.uncancelled = notes.into_iter().map(|note| (note.id, note)).collect();
     }
 
     pub fn has_unfenced(&self) -> bool {
-        !self.unfenced.is_empty()
+        !self.uncancelled.is_empty()
     }
 
     pub fn rewind(&mut self) {
-        self.unfenced.values_mut().for_each(|note| note.after_n = 0);
+        self.uncancelled.values_mut().for_each(|note| note.after_n = 0);
     }
 
     pub fn is_empty(&self) -> bool {
-        !self.is_fencing() && self.fenced.is_empty()
+        !self.is_cancelling() && self.cancelled.is_empty()
     }
 
     pub fn contains(&self, id: MessageId) -> bool {
-        self.unfenced.contains_key(&id) || self.fenced.contains(&id)
+        self.uncancelled.contains_key(&id) || self.cancelled.contains(&id)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = MessageId> {
-        let messages = self.unfenced.values().filter(|note| !note.is_change);
-        messages.map(|note| note.id).chain(self.fenced.iter().copied())
+        let messages = self.uncancelled.values().filter(|note| !note.is_change);
+        messages.map(|note| note.id).chain(self.cancelled.iter().copied())
     }
 
     /// Nothing more is sent in a conversation until its fence is in place, so that an unconfirmed
     /// message can only come before later ones.
-    pub fn is_fencing(&self) -> bool {
-        self.asking || !self.unfenced.is_empty()
+    pub fn is_cancelling(&self) -> bool {
+        self.asking || !self.uncancelled.is_empty()
     }
 }
 
@@ -246,7 +246,9 @@ impl Sender<'_> {
     /// A noted job has left the outbox.
     pub(super) fn close_note(&mut self, cx: &mut Ctx, id: MessageId, is_unconfirmed: bool) {
         if is_unconfirmed {
-            self.unsettled.unfenced.extend(cx.db.get(&key(self.chat, id)).map(|note| (id, note)));
+            self.unsettled
+                .uncancelled
+                .extend(cx.db.get(&key(self.chat, id)).map(|note| (id, note)));
         } else if !self.unsettled.contains(id) {
             cx.db.delete(key(self.chat, id));
         }
@@ -271,7 +273,7 @@ impl Sender<'_> {
         if !self.unsettled.contains(id) {
             let note = Note { former: task.former_id(), ..Note::new(cx, self.log, id, task, 0) };
             cx.db.put(key(self.chat, id), &note);
-            self.unsettled.unfenced.insert(id, note);
+            self.unsettled.uncancelled.insert(id, note);
         }
     }
 
@@ -279,7 +281,7 @@ impl Sender<'_> {
     /// reads no more, and has only its cache to go by.
     pub(super) fn settle_from_chain(&mut self, cx: &mut Ctx) {
         if cx.removed() || cx.online() && !self.unsettled.asking && self.has_read_own_chain(cx) {
-            for id in std::mem::take(&mut self.unsettled.fenced) {
+            for id in std::mem::take(&mut self.unsettled.cancelled) {
                 let note = cx.db.get::<Note>(&key(self.chat, id));
                 let (text, former) = note.map(|it| (it.text, it.former)).unwrap_or_default();
                 let saved = [id].into_iter().chain(former).any(|id| {
@@ -304,20 +306,26 @@ impl Sender<'_> {
     }
 
     /// Asks the store to admit no copy of the unconfirmed sends any more.
-    pub(super) fn fence(&mut self, cx: &mut Ctx) {
+    pub(super) fn cancel_attempts(&mut self, cx: &mut Ctx) {
         if self.unsettled.is_empty() {
             *self.unsettled = Unsettled::default();
-        } else if let Some(noted) = self.unsettled.unfenced.values().map(|note| note.attempt).max()
+        } else if let Some(noted) =
+            self.unsettled.uncancelled.values().map(|note| note.attempt).max()
             && !self.unsettled.asking
             && self.alarm.is_due(cx, self.unsettled.retry.due_ms)
         {
             self.unsettled.asking = true;
             let attempt = noted.max(self.log.attempt).saturating_add(1);
-            calls::call(cx, self.log, Purpose::Fence, Request::Fence { chat: self.chat, attempt });
+            calls::call(
+                cx,
+                self.log,
+                Purpose::CancelAttempts,
+                Request::CancelAttempts { chat: self.chat, attempt },
+            );
         }
     }
 
-    pub fn on_fence(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
+    pub fn on_cancelled(&mut self, cx: &mut Ctx, answer: Result<Answer, Lost>) {
         self.unsettled.asking = false;
         self.unsettled.retry.back_off(cx, 1, MAX_RETRY_MS);
         let Ok(Answer::Chat(state)) = answer else { return };
@@ -332,7 +340,7 @@ impl Sender<'_> {
         cx: &mut Ctx,
         ChatState { tip, attempt, recent, .. }: &ChatState,
     ) {
-        let ended = self.unsettled.unfenced.extract_if(.., |_, note| note.attempt < *attempt);
+        let ended = self.unsettled.uncancelled.extract_if(.., |_, note| note.attempt < *attempt);
         let forgotten_n = tip.n.saturating_sub(recent.len() as u64);
         for (id, note) in ended.collect::<Vec<_>>() {
             // A device that is out can't read its chain, but the store may have listed all of it.
@@ -350,9 +358,9 @@ impl Sender<'_> {
                 }
                 // A longer list follows.
                 None if cx.removed() && forgotten_n > 0 => {
-                    self.unsettled.unfenced.insert(id, note);
+                    self.unsettled.uncancelled.insert(id, note);
                 }
-                None => self.unsettled.fenced.push(id),
+                None => self.unsettled.cancelled.push(id),
             }
         }
     }
@@ -360,7 +368,7 @@ impl Sender<'_> {
     /// The store saved an entry whose job has ended.
     pub(super) fn on_late_save(&mut self, cx: &mut Ctx, id: MessageId, saved: Saved) {
         self.log.learn_tip(saved.tip);
-        match self.unsettled.unfenced.remove(&id) {
+        match self.unsettled.uncancelled.remove(&id) {
             Some(Note { is_change: true, .. }) => cx.db.delete(key(self.chat, id)),
             Some(_) => self.settle_saved(cx, id, &saved),
             None => {}
@@ -379,7 +387,7 @@ impl Sender<'_> {
         let (text, copies) = note.map(|note| (note.text, note.copies)).unwrap_or_default();
         match self.has_text(cx, id, text) {
             None if text.is_some() && !(cx.removed() && copies.contains(&saved.tip.hash)) => {
-                self.unsettled.fenced.push(id)
+                self.unsettled.cancelled.push(id)
             }
             is_same => self.settled(cx, id, Finding::of(is_same.unwrap_or(true))),
         }

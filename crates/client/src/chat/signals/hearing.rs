@@ -207,21 +207,21 @@ impl Watch {
             && it.members.roster.had_seat(&account, generation)
             && facts::device_status(cx, account, device) == AuthorStatus::Member;
         let key = is_member.then(|| generation::open(cx, it.keys.channel(generation)))?.ok()?;
-        let relapses = it.log.last_message & !PLACE;
+        let rollbacks = it.log.last_message & !PLACE;
         match Statement::open(signal, &key)? {
             Statement::Typing { is_typing: false, .. } => drop(self.typing.remove(&account)),
             Statement::Typing { after, .. } => {
-                self.typing.insert(account, (came_ms + TYPING_LAPSES_MS, relapses | after));
+                self.typing.insert(account, (came_ms + TYPING_LAPSES_MS, rollbacks | after));
             }
             Statement::Receipt { first, delivered, read } => {
                 let mut find = |Anchor { seq, id }| {
-                    let seq = relapses | seq & PLACE;
+                    let seq = rollbacks | seq & PLACE;
                     let found = history::before(cx, it.chat, seq + 1, 1).pop()?;
                     ((found.seq, found.id) == (seq, id)).then_some(seq)
                 };
                 let (delivered, read) = (find(delivered)?, read.map_or(Some(0), find)?);
                 // This device may hold messages that the cluster has lost, and the other never had.
-                let first = (relapses | first & PLACE).max(delivered >> ERA_SHIFT << ERA_SHIFT);
+                let first = (rollbacks | first & PLACE).max(delivered >> ERA_SHIFT << ERA_SHIFT);
                 let read = if read < first { 0 } else { read.min(delivered) };
                 self.has_news |=
                     keep(cx, it.chat, MessageReceipt { account, first, delivered, read });

@@ -155,23 +155,23 @@ fn receipt(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId, read: u64) -> 
     let held = received(cx, scheduler, chat).held.into_iter().map(|(_, after)| after);
     let (me, it) = (cx.me().account, scheduler.get(&cx.db, chat));
     let joined = it.members.roster.joined_by(it.log.head)?;
-    let (last, relapses) = (it.log.last_message, it.log.last_message & !PLACE);
-    let locked = Table::Locked.all_of::<u64>(&cx.db, chat).into_iter().filter(|it| *it > relapses);
+    let (last, rollbacks) = (it.log.last_message, it.log.last_message & !PLACE);
+    let locked = Table::Locked.all_of::<u64>(&cx.db, chat).into_iter().filter(|it| *it > rollbacks);
     let first = locked.map(|seq| (seq & PLACE) + 1).fold(joined, u64::max);
-    let end = relapses | held.fold(last & PLACE, u64::min);
+    let end = rollbacks | held.fold(last & PLACE, u64::min);
 
     let told = cx.db.get::<Statement>(&Table::OwnReceipts.of(chat));
     let mut anchor = |seq: u64| {
         let latest = history::before(cx, chat, seq + 1, OWN_MESSAGES);
         let theirs = latest.iter().rfind(|it| it.account != me);
         let Message { seq, id, .. } = *theirs.or(latest.get(OWN_MESSAGES - 1))?;
-        (seq >= relapses | first).then_some(Anchor { seq: seq & PLACE, id })
+        (seq >= rollbacks | first).then_some(Anchor { seq: seq & PLACE, id })
     };
     let read_before = match told {
         Some(Statement::Receipt { read: Some(it), .. })
-            if anchor(relapses | it.seq) == Some(it) =>
+            if anchor(rollbacks | it.seq) == Some(it) =>
         {
-            relapses | it.seq
+            rollbacks | it.seq
         }
         _ => 0,
     };

@@ -16,7 +16,7 @@ use crate::Ctx;
 use crate::calls::Purpose;
 use crate::chat::calls;
 use crate::chat::common::watchers::Topic;
-use crate::chat::rungs;
+use crate::chat::history_checkpoints;
 use crate::chat::schedule::Scheduler;
 use crate::signal::NotedHead;
 
@@ -63,7 +63,8 @@ impl FirstHeads {
     ) {
         heads.sort_by_key(|head| (head.chat, head.seq));
         for listed in heads.chunk_by(|a, b| a.chat == b.chat) {
-            let NotedHead { chat, seq, hash, by_ms, lacks_rungs } = listed[listed.len() - 1];
+            let NotedHead { chat, seq, hash, by_ms, lacks_history_checkpoints } =
+                listed[listed.len() - 1];
             self.heads.insert(chat, listed[0].seq);
             match hash.map(|hash| Checkpoint { seq, hash }) {
                 Some(end) if listed[0].seq == 0 => self.bound_unlisted(cx, scheduler, chat, end),
@@ -78,7 +79,7 @@ impl FirstHeads {
                 it.log.is_boundary_old = by_ms == 0;
             });
             let is_unread = listed[0].seq == 0 || scheduler.get(&cx.db, chat).log.split > 0;
-            if let Some(hash) = hash.filter(|_| lacks_rungs && is_unread) {
+            if let Some(hash) = hash.filter(|_| lacks_history_checkpoints && is_unread) {
                 self.unread.push(Head { chat, seq, hash, at_ms: by_ms });
             }
         }
@@ -149,19 +150,19 @@ impl FirstHeads {
         }
     }
 
-    /// From here on, whatever else is found is new. Returns how many calls for rungs it has made.
+    /// From here on, whatever else is found is new. Returns how many calls for history checkpoints it has made.
     pub fn close_history(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) -> usize {
         for chat in scheduler.all(&cx.db) {
             self.bound(cx, scheduler, chat, 0);
         }
-        let heads = rungs::pick(std::mem::take(self).unread);
+        let heads = history_checkpoints::pick(std::mem::take(self).unread);
         for head in &heads {
             let log = &scheduler.get(&cx.db, head.chat).log;
             calls::call(
                 cx,
                 log,
-                Purpose::Rungs(head.end()),
-                rungs::request(head, rungs::RUNG_ENTRIES),
+                Purpose::HistoryCheckpoints(head.end()),
+                history_checkpoints::request(head, history_checkpoints::HISTORY_CHECKPOINT_ENTRIES),
             );
         }
         scheduler.baseline().boundary = Some(0);

@@ -1,7 +1,7 @@
 //! The work that concerns all of a device's conversations at once.
 
 pub mod boundary;
-pub mod moved;
+pub mod changes;
 pub mod own_chat;
 pub mod own_sends;
 pub mod renewal;

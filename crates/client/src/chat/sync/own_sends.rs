@@ -53,25 +53,27 @@ impl FindOwnSends {
         online_ms: u64,
     ) -> bool {
         self.needs_backlog = false;
-        if std::mem::replace(&mut self.losses, cx.runs.losses) != cx.runs.losses {
+        if std::mem::replace(&mut self.losses, cx.sender_sessions.losses)
+            != cx.sender_sessions.losses
+        {
             self.lookups.clear();
         }
         if scheduler.load().messages == 0 || !cx.online() {
             return false;
         }
-        let is_alone = cx.begin_run() && cx.end_earlier_runs();
+        let is_alone = cx.begin_sender_session() && cx.end_earlier_sender_sessions();
         self.has_compared = self.has_compared || self.compare(cx, scheduler, alarm);
         if is_alone
             && self.has_compared
-            && cx.runs.may_have_forgotten()
+            && cx.sender_sessions.may_have_forgotten()
             && self.has_found_all(cx, scheduler, alarm, online_ms + SHORT_MS)
         {
-            cx.runs.found_all();
+            cx.sender_sessions.found_all();
             self.lookups.clear();
         }
-        let may_send = self.has_compared && cx.runs.allow_sending();
+        let may_send = self.has_compared && cx.sender_sessions.allow_sending();
         if may_send {
-            cx.runs.begin_sending();
+            cx.sender_sessions.begin_sending();
         }
         may_send || facts::plays_thief(cx)
     }

@@ -14,7 +14,7 @@ use crate::chat::log::Log;
 use crate::chat::schedule::Scheduler;
 use crate::chat::sending::job::Task;
 
-/// Time for the store to publish the epoch, and for a removal's cuts to go first.
+/// Time for the store to publish the epoch, and for a removal's chain ends to go first.
 const DELAY_MS: u64 = 100;
 const ACTIVE_WITHIN_MS: u64 = 14 * 24 * 60 * 60 * 1000;
 const MAX_CHATS: usize = 256;

@@ -2,14 +2,14 @@
 //!
 //! 1. The *window* is as much work as has lately ended in [`PERIOD_MS`]. By Little's law, that is
 //!    about how long work then waits.
-//! 2. Live work never queues. Once the window is full, the [`Door`] refuses messages unchecked.
+//! 2. Live work never queues. Once the window is full, the [`LoadShedder`] refuses messages unchecked.
 //! 3. Returning devices take [`Turns`]. What one asks once it has had its turn waits behind no newcomer.
 //! 4. Other work queues by [`Class`]. It starts in that order while the window is under half full,
 //!    and past that each class keeps a share.
 //! 5. History also has a budget of bytes, which shrinks while messages are slow to be saved.
 
-mod door;
 mod load;
+mod load_shedder;
 mod readers;
 #[cfg(test)]
 mod tests;
@@ -17,9 +17,9 @@ mod turns;
 
 use std::collections::VecDeque;
 
-pub(crate) use door::Spacing;
-pub use door::{Door, Visit};
 pub(crate) use load::Load;
+pub(crate) use load_shedder::Spacing;
+pub use load_shedder::{LoadShedder, Visit};
 pub(crate) use readers::Reader;
 use readers::Readers;
 pub(crate) use turns::{Turn, Turns};
@@ -184,7 +184,7 @@ impl<T> Scheduler<T> {
     /// A refused call comes back, so a queue takes all that it has the memory for.
     pub fn admits(&self, class: Class) -> bool {
         match class {
-            // Messages that got past the door have been paid for, and refusing one would void the
+            // Messages that got past the load_shedder have been paid for, and refusing one would void the
             // rest of its chain.
             Class::Write => !self.is_full() || self.admits(Class::Live),
             Class::Live => self.open_in_window() < self.most_open.min(2 * self.window),

@@ -170,9 +170,10 @@ fn reads_leave_nothing_behind_whether_they_end_expire_or_lose_their_device() {
 
 #[test]
 fn the_door_serves_a_burst_and_refuses_a_standing_queue() {
-    let mut door = Door::default();
-    let mut refuses =
-        |now_ms, waited_ms| door.visit(now_ms, waited_ms, false).put_off_message().is_some();
+    let mut load_shedder = LoadShedder::default();
+    let mut refuses = |now_ms, waited_ms| {
+        load_shedder.visit(now_ms, waited_ms, false).put_off_message().is_some()
+    };
     assert!(!refuses(1_000, 900) && !refuses(1_200, 150) && !refuses(1_210, 50));
     assert!(!refuses(2_000, 150) && refuses(2_250, 150));
     assert!(!refuses(2_260, 90) && refuses(2_270, 110));
@@ -181,9 +182,9 @@ fn the_door_serves_a_burst_and_refuses_a_standing_queue() {
 
 #[test]
 fn a_refused_device_waits_for_those_that_were_refused_before_it() {
-    let mut door = Door::default();
+    let mut load_shedder = LoadShedder::default();
     let last_wait_ms = |(now_ms, devices)| {
-        (0..devices).fold(None, |_, _| door.visit(now_ms, 0, true).put_off_message())
+        (0..devices).fold(None, |_, _| load_shedder.visit(now_ms, 0, true).put_off_message())
     };
     let waits = [(0, 1), (0, 500), (0, 9_000), (3_000, 1), (9_000, 1)].map(last_wait_ms);
     assert_eq!(waits, [250, 1_250, 4_000, 1_002, 250].map(Some));

@@ -32,7 +32,7 @@ struct Paused {
 #[derive(Default)]
 pub(crate) struct AwaitingBackup {
     paused: Vec<Paused>,
-    /// Whether to look at them although no cut has been saved since the last look.
+    /// Whether to look at them although no chain end has been saved since the last look.
     pub is_due: bool,
     saves_seen: u64,
 }
@@ -53,8 +53,8 @@ impl AwaitingBackup {
     }
 }
 
-/// What waits for a round.
-pub(crate) enum AfterRound {
+/// What waits for a ReadIndex batch.
+pub(crate) enum AfterReadIndexBatch {
     Plan(Owner, ThenConfirmed),
     /// A question that will make do with a stale answer, if it must.
     Question(Box<(Query, Waiter)>),
@@ -157,9 +157,9 @@ impl Gateway {
             (Ok(Plan::AwaitBackup(_, then)), _) => {
                 return self.run_plan(cx, owner, then(BackedUp::Unfollowed));
             }
-            (Ok(Plan::AwaitRound(then)), _) => {
-                let waiter = AfterRound::Plan(owner, then);
-                return self.rounds.join(waiter);
+            (Ok(Plan::AwaitReadIndexBatch(then)), _) => {
+                let waiter = AfterReadIndexBatch::Plan(owner, then);
+                return self.read_index_batches.join(waiter);
             }
             (Ok(Plan::Consult(then)), _) => {
                 let planned = then(&self.common.follower(), &mut self.stats);
@@ -201,11 +201,13 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn round_ended(&mut self, cx: &mut Context, leaders: &Leaders) {
-        for waiter in self.rounds.end_oldest() {
+    pub(crate) fn read_index_batch_ended(&mut self, cx: &mut Context, leaders: &Leaders) {
+        for waiter in self.read_index_batches.end_oldest() {
             match waiter {
-                AfterRound::Plan(owner, then) => self.run_plan(cx, owner, then(leaders.clone())),
-                AfterRound::Question(question) => {
+                AfterReadIndexBatch::Plan(owner, then) => {
+                    self.run_plan(cx, owner, then(leaders.clone()))
+                }
+                AfterReadIndexBatch::Question(question) => {
                     let (query, waiter) = *question;
                     let step = leaders.ask(query, Freshness::BestEffort);
                     self.route(cx, step.task(leaders.shards()), waiter);

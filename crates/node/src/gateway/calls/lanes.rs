@@ -62,8 +62,8 @@ impl Cost {
             | Request::Proposals
             | Request::Acquaintances { .. } => (Kind::Own, 1),
             Request::Facts { account, .. } if *account == user.account => (Kind::Own, 1),
-            Request::Removal | Request::EndRuns { .. } => (Kind::Removal, 1),
-            // This asks for a cut alone, and a device asks for many of those at once.
+            Request::Removal | Request::EndSenderSessions { .. } => (Kind::Removal, 1),
+            // This asks for a chain end alone, and a device asks for many of those at once.
             Request::Proof { after_n: u64::MAX, .. } => (Kind::Open, 1),
             Request::Proof { .. } | Request::GroupFacts { .. } | Request::StoreFile { .. } => {
                 (Kind::Proof, 1)
@@ -72,7 +72,7 @@ impl Cost {
             Request::Open(_)
             | Request::EarlierEntries(_)
             | Request::Check { .. }
-            | Request::Fence { .. } => (Kind::Open, 1),
+            | Request::CancelAttempts { .. } => (Kind::Open, 1),
             Request::Register { accounts, .. } => (Kind::Register, accounts.len().max(1) as u16),
             Request::ReturnFacts { facts, cuts, .. } => {
                 let credentials = facts.iter().map(|it| it.credentials.len()).sum();

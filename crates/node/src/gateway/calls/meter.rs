@@ -92,8 +92,8 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
     let stores = |chats| Usage { bytes, chats, removal_index: 0 };
     match request {
         Request::Append(append) => match &append.entry.body {
-            // The store takes one cut for each removed writer, but any number of hints beside it.
-            Body::Cut { .. } if append.hints.is_empty() => (Class::Vital, stores(0)),
+            // The store takes one chain end for each removed writer, but any number of hints beside it.
+            Body::ChainEnd { .. } if append.hints.is_empty() => (Class::Vital, stores(0)),
             // An account has one conversation with itself, which its devices begin unasked.
             Body::Key(record) if record.added.iter().any(|it| *it != append.entry.account) => {
                 (Class::Limited, stores(1))
@@ -122,17 +122,18 @@ fn classify(request: &Request, role: Role, bytes: u64) -> (Class, Usage) {
                 || changes.any(|change| !change.removed().is_empty());
             (if is_vital { Class::Vital } else { Class::Limited }, Usage::default())
         }
-        Request::Fence { .. } => (Class::Vital, stores(0)),
+        Request::CancelAttempts { .. } => (Class::Vital, stores(0)),
         Request::Subscribe(Some(_)) | Request::SetMuted { .. } => (Class::Limited, stores(0)),
         // Each makes rows whose keys are longer than the call.
         Request::SetStance { .. } | Request::StanceTurn | Request::Accept(_) => {
             (Class::Limited, Usage { bytes: 4 * bytes, ..stores(0) })
         }
         // A new device must learn where its history ends, or later messages would count as old.
-        Request::Moved { backlog: None, .. } => (Class::Vital, Usage::default()),
-        Request::Register { .. } | Request::Open(_) | Request::Read(_) | Request::Moved { .. } => {
-            (Class::Exempt, Usage::default())
-        }
+        Request::ChangesSince { backlog: None, .. } => (Class::Vital, Usage::default()),
+        Request::Register { .. }
+        | Request::Open(_)
+        | Request::Read(_)
+        | Request::ChangesSince { .. } => (Class::Exempt, Usage::default()),
         _ => (Class::Vital, Usage::default()),
     }
 }

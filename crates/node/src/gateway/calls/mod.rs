@@ -12,7 +12,7 @@ mod start;
 mod tests;
 mod withhold;
 
-pub(crate) use finish::{AfterRound, AwaitingBackup, Running};
+pub(crate) use finish::{AfterReadIndexBatch, AwaitingBackup, Running};
 pub(crate) use journals::Journals;
 pub(crate) use lanes::Lanes;
 use lanternpost_crypto::PublicKey;
@@ -115,7 +115,9 @@ fn kind(call: &Checked) -> Kind {
     match &call.request {
         Err(_) | Ok(Request::Ping) => Kind::Open,
         Ok(Request::SignIn(_)) => Kind::Session,
-        Ok(Request::Append(_) | Request::ChangeGroup { .. } | Request::Fence { .. }) => Kind::Write,
+        Ok(Request::Append(_) | Request::ChangeGroup { .. } | Request::CancelAttempts { .. }) => {
+            Kind::Write
+        }
         Ok(_) => Kind::Other,
     }
 }
@@ -157,7 +159,7 @@ impl Gateway {
             || (!session.waiting.iter().any(goes_first)
                 && self.session_allows(cx, conn, kind, &call)
                 && !self.outruns_reports(conn, &call));
-        if ready && matches!(call.request, Ok(Request::Moved { .. })) {
+        if ready && matches!(call.request, Ok(Request::ChangesSince { .. })) {
             self.start_return(cx, conn, call);
         } else if ready {
             self.start_in_turn(cx, conn, call);
@@ -288,7 +290,7 @@ impl Gateway {
             }
             Ok(request) if serves_removal(request, &user.account) => return Ok(()),
             // These wait for their turns.
-            Ok(Request::Read(_) | Request::Moved { .. }) => true,
+            Ok(Request::Read(_) | Request::ChangesSince { .. }) => true,
             // These are shed sooner, and in a way that makes no device hold its messages back.
             Ok(Request::Signals(_) | Request::WatchSignals(_)) => true,
             Ok(Request::Append(_)) => scheduler.admits(Class::Write),
@@ -353,7 +355,7 @@ impl Gateway {
 fn serves_removal(request: &Request, own: &AccountId) -> bool {
     match request {
         Request::Append(append) => {
-            matches!(append.entry.body, lanternpost_wire::Body::Cut { .. })
+            matches!(append.entry.body, lanternpost_wire::Body::ChainEnd { .. })
                 && append.hints.is_empty()
         }
         Request::Facts { account, .. } => account == own,

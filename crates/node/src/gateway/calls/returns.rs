@@ -68,7 +68,11 @@ impl Gateway {
         turns.set_distance(cx.cluster.distance_ms(), owed);
         turns.advance(cx.now_ms, owed);
         let untold = turns.take_untold(cx.now_ms).map(|(conn, call)| {
-            (*conn, call.id, matches!(call.request, Ok(Request::Moved { backlog: Some(_), .. })))
+            (
+                *conn,
+                call.id,
+                matches!(call.request, Ok(Request::ChangesSince { backlog: Some(_), .. })),
+            )
         });
         for (conn, call, is_catching_up) in Vec::from_iter(untold) {
             if let Some(user) = self.sessions.user(conn) {

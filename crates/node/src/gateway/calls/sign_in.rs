@@ -5,7 +5,7 @@ use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome};
 
-use super::{AfterRound, Caller, Kind, Waiter, Whose, kind};
+use super::{AfterReadIndexBatch, Caller, Kind, Waiter, Whose, kind};
 use crate::{
     ConnId, Output,
     gateway::{
@@ -60,10 +60,10 @@ impl Gateway {
         self.set_foreground(cx, caller.conn, background != Some(true));
         let query = Query::SignIn { account, key };
         let waiter = Waiter::SignIn { caller, nodes_version };
-        // A barrier takes fewer packets than a round, unless the round is going anyway.
-        if self.rounds.is_busy {
-            let question = AfterRound::Question(Box::new((query, waiter)));
-            self.rounds.join(question);
+        // A barrier takes fewer packets than a ReadIndex batch, unless the ReadIndex batch is going anyway.
+        if self.read_index_batches.is_busy {
+            let question = AfterReadIndexBatch::Question(Box::new((query, waiter)));
+            self.read_index_batches.join(question);
         } else {
             self.route(cx, Step::Ask(query, Freshness::BestEffort).task(shards), waiter);
         }
@@ -257,7 +257,7 @@ impl Gateway {
                 } else if user.role != Some(session.role) {
                     let by = if let Role::Barred { by } = session.role { Some(by) } else { None };
                     self.change_bar(cx, conn, by);
-                } else if session.removing && self.common.follower().has_leapt() {
+                } else if session.removing && self.common.follower().has_jumped() {
                     // Only a sign-in tells a device of a removal that has been opened again.
                     self.notify(cx, conn, Notice::Role);
                 } else if !current || session.proposals > 0 {

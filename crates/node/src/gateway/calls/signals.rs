@@ -42,7 +42,7 @@ impl Gateway {
         }
         let (shards, at_ms, limits) =
             (cx.cluster.shards()?, cx.cluster.date()?, self.config.limits);
-        let haste = if self.rounds.is_busy { Haste::Lazy } else { Haste::Urgent };
+        let haste = if self.read_index_batches.is_busy { Haste::Lazy } else { Haste::Urgent };
         let (sheds, mut shed) = (self.sheds_signals(), Vec::new());
         let rate =
             &mut self.sessions.by_account.get_mut(&account).ok_or(Denial::NotSignedIn)?.signals;

@@ -70,9 +70,9 @@ impl Gateway {
         let task = Task {
             shard: query.shard(shards),
             work: Work::Page { query, call: caller.id, barrier: Barrier::Without },
-            // Nothing fetches the rungs that a replica which is behind would leave out.
+            // Nothing fetches the history checkpoints that a replica which is behind would leave out.
             freshness: match read.filter {
-                lanternpost_wire::Filter::Rungs => Freshness::Current,
+                lanternpost_wire::Filter::HistoryCheckpoints => Freshness::Current,
                 _ => Freshness::Any,
             },
         };
@@ -132,7 +132,9 @@ impl Gateway {
             Request::PutOffer { id, ciphertext } => {
                 Start::Step(Step::Do(Command::PutOffer { id, ciphertext }))
             }
-            Request::GiveUpLink(word) => Start::Step(Step::Do(Command::GiveUpLink(word))),
+            Request::GiveUpLink(withdrawal) => {
+                Start::Step(Step::Do(Command::GiveUpLink(withdrawal)))
+            }
             Request::GetOffer(id) => {
                 Start::Plan(plan::get_offer(id, self.member(caller).map(|it| it.account)))
             }
@@ -200,7 +202,7 @@ impl Gateway {
                 let key = &self.config.receipt_key;
                 return Ok(Start::Plan(plan::return_ballots(who, ballots, times?, key)));
             }
-            Request::Fence { chat, .. } if user.role == Some(Role::Out) => {
+            Request::CancelAttempts { chat, .. } if user.role == Some(Role::Out) => {
                 return Ok(Start::Plan(plan::last_entries(chat, who)));
             }
             Request::EarlierEntries(before) if user.role == Some(Role::Out) => {
@@ -266,13 +268,19 @@ impl Gateway {
                 let call = plan::group::Return { chat, shard, era, at_ms, cuts };
                 return Ok(Start::Plan(call.plan(facts, &self.config)));
             }
-            Request::Fence { chat, attempt } => {
-                let fence = Step::Do(Command::Fence { chat, caller: who, voucher, attempt });
+            Request::CancelAttempts { chat, attempt } => {
+                let cancel_attempts =
+                    Step::Do(Command::CancelAttempts { chat, caller: who, voucher, attempt });
                 match self.byte_limit(cx, &account) {
                     Some(limit) => {
-                        return Ok(Start::Plan(plan::fence_if_joined(chat, who, fence, limit)));
+                        return Ok(Start::Plan(plan::cancel_if_joined(
+                            chat,
+                            who,
+                            cancel_attempts,
+                            limit,
+                        )));
                     }
-                    None => fence,
+                    None => cancel_attempts,
                 }
             }
             Request::SetStance { account: other, stance, turn } => {
@@ -317,17 +325,19 @@ impl Gateway {
             Request::Check { chat, checkpoints } => {
                 Step::current(Query::Check { account, asker, chat, checkpoints })
             }
-            Request::BeginRun { after, run } => {
-                Step::Do(Command::BeginRun { caller: who, after, run })
+            Request::BeginSenderSession { after, run } => {
+                Step::Do(Command::BeginSenderSession { caller: who, after, run })
             }
-            Request::EndRuns { before } => return Ok(Start::Plan(plan::end_runs(who, before))),
+            Request::EndSenderSessions { before } => {
+                return Ok(Start::Plan(plan::end_sender_sessions(who, before)));
+            }
             Request::Read(read) => return Ok(Start::Page(account, read)),
             Request::Removal => return Ok(Start::Plan(plan::removal(who, shards))),
             Request::Register { chat, accounts } => {
                 let adder = Adder { account, chat, at_ms };
                 return Ok(Start::Plan(plan::register(adder, chat.shard(shards), accounts)));
             }
-            Request::Moved { cursor, backlog } => {
+            Request::ChangesSince { cursor, backlog } => {
                 user.expects_pushes = true;
                 return Ok(Start::Plan(plan::moved((account, asker), &cursor, backlog)));
             }

@@ -1,7 +1,7 @@
 //! Keeps entries from a session whose key may have gone out unheard, until their shard allows them.
 //!
 //! The account's shard may be out of reach for long, but a conversation's shard holds the account's
-//! standing. It is asked once for each such session. Later standings come in its stream of changes.
+//! device set. It is asked once for each such session. Later device sets come in its stream of changes.
 
 use std::collections::BTreeMap;
 

@@ -14,7 +14,7 @@ use crate::gateway::receipt;
 use crate::gateway::router::Freshness;
 use crate::{Config, Invitation};
 
-/// The most missing cuts that one answer lists, which take under half a frame. The rest come once
+/// The most missing chain ends that one answer lists, which take under half a frame. The rest come once
 /// these are written.
 const MAX_CUTS: usize = 16_384;
 
@@ -261,12 +261,12 @@ pub(crate) fn removal(caller: Caller, all_shards: u16) -> Planned {
         let mut removal = Removal { facts, out, unsettled, untold, ..Removal::default() };
         let touched = shards.iter().copied().chain([account.shard(all_shards)]).collect();
         let shards = shards.into_iter().filter(|_| removing);
-        let asks = shards.map(|shard| Step::current(Query::MissingCuts { shard, caller }));
+        let asks = shards.map(|shard| Step::current(Query::MissingChainEnds { shard, caller }));
         each(asks.collect(), move |results| {
             let per_shard = (MAX_CUTS / results.len().max(1)).max(1);
             for result in results {
                 match result {
-                    Ok(Outcome::Cuts(cuts)) => {
+                    Ok(Outcome::ChainEnds(cuts)) => {
                         let room = per_shard.min(MAX_CUTS - removal.cuts.len());
                         removal.cuts.extend(cuts.into_iter().take(room));
                     }

@@ -8,14 +8,14 @@ use lanternpost_wire::{Answer, ChatId, ChatState, Denial, Failure, Limit};
 use super::{Adder, Plan, Planned, Step, all, answer, unexpected};
 use crate::gateway::router::Freshness;
 
-/// Makes sure that `shard` holds a standing of each account, and answers with their epochs (S3).
+/// Makes sure that `shard` holds a device set of each account, and answers with their epochs (S3).
 /// Each further shard makes an account's connects dearer, so it takes that account's leave.
 pub(crate) fn register(adder: Adder, shard: ShardId, accounts: Vec<AccountId>) -> Planned {
     let published = Query::Published { shard, accounts };
     Step::Ask(published.clone(), Freshness::Any).then(move |outcome| {
         let Outcome::Unregistered(missing) = outcome else { return answer(outcome) };
         adder.ask(&missing.clone(), move |_| {
-            fetch_standings(shard, missing, Step::current(published))
+            fetch_device_sets(shard, missing, Step::current(published))
         })
     })
 }
@@ -27,48 +27,54 @@ pub(crate) fn give_back_leaving(shard: ShardId, account: AccountId, append: Step
         match outcome {
             // The shard refuses it. Any other answer would tell a stranger where the account has conversations.
             Outcome::Unregistered(_) => append.last(),
-            _ => fetch_standings(shard, vec![account], append),
+            _ => fetch_device_sets(shard, vec![account], append),
         }
     })
 }
 
-/// Gives `shard` the present standings of `accounts`, and then takes the `last` step.
-pub(super) fn fetch_standings(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Planned {
+/// Gives `shard` the present device sets of `accounts`, and then takes the `last` step.
+pub(super) fn fetch_device_sets(shard: ShardId, accounts: Vec<AccountId>, last: Step) -> Planned {
     let registrations =
         accounts.iter().map(|&account| Step::Do(Command::Register { account, at: shard }));
     all(registrations.collect(), move |outcomes| {
-        let (mut bars, mut runs) = (Vec::new(), Vec::new());
-        let standing = |(account, outcome)| match outcome {
-            Outcome::Standing(standing, its_bars, its_runs) => {
+        let (mut bars, mut sender_sessions) = (Vec::new(), Vec::new());
+        let device_set = |(account, outcome)| match outcome {
+            Outcome::DeviceSet(device_set, its_bars, its_runs) => {
                 bars.extend(its_bars);
-                runs.extend(its_runs);
-                Ok((account, standing))
+                sender_sessions.extend(its_runs);
+                Ok((account, device_set))
             }
             _ => unexpected(),
         };
-        let standings =
-            accounts.into_iter().zip(outcomes).map(standing).collect::<Result<_, _>>()?;
-        Step::Do(Command::SetStandings { shard, standings, bars, runs }).then(|_| last.last())
+        let device_sets =
+            accounts.into_iter().zip(outcomes).map(device_set).collect::<Result<_, _>>()?;
+        Step::Do(Command::SetDeviceSets { shard, device_sets, bars, sender_sessions })
+            .then(|_| last.last())
     })
 }
 
 /// Ends a device's earlier runs at each shard of its account (D9). A shard that registers later is
 /// told of the latest run then.
-pub(crate) fn end_runs(caller: Caller, before: u64) -> Planned {
+pub(crate) fn end_sender_sessions(caller: Caller, before: u64) -> Planned {
     Step::current(Query::Shards { account: caller.account }).then(move |outcome| {
         let Outcome::Shards(shards) = outcome else { return unexpected() };
-        let end = |shard| Step::Do(Command::EndRuns { shard, caller, before });
+        let end = |shard| Step::Do(Command::EndSenderSessions { shard, caller, before });
         all(shards.into_iter().map(end).collect(), |_| Ok(Plan::Answer(Answer::Done)))
     })
 }
 
 /// A fence stores a row even in a conversation that doesn't exist. An account that is past a limit
-/// may still fence in its own, since its cuts wait for that.
-pub(crate) fn fence_if_joined(chat: ChatId, caller: Caller, fence: Step, limit: Limit) -> Planned {
+/// may still fence in its own, since its chain ends wait for that.
+pub(crate) fn cancel_if_joined(
+    chat: ChatId,
+    caller: Caller,
+    cancel_attempts: Step,
+    limit: Limit,
+) -> Planned {
     Step::current(Query::Open { chat, caller, asker: Asker::default() }).with_result(
         move |opened| match opened {
             Err(Failure::Denied(_)) => Err(Denial::Limit(limit).into()),
-            opened => opened.and_then(|_| fence.last()),
+            opened => opened.and_then(|_| cancel_attempts.last()),
         },
     )
 }

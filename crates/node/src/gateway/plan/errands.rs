@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Claim, Command, Leap, Outcome, Placed, Query};
+use lanternpost_store::{Claim, Command, IndexJump, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, Failure};
 
 use super::{Plan, Planned, Step, StepResult, all, each, unexpected};
@@ -15,33 +15,33 @@ pub(crate) fn errand(errand: Errand) -> Planned {
         Errand::Carry { tell, told, .. } => Step::Do(*tell).then(|_| Step::Do(*told).last()),
         Errand::WhomToWake(query, number) => super::wakeups::whom_to_wake(query, number),
         Errand::Woken(who, change) => Step::Do(Command::Wakeups(who, change)).last(),
-        Errand::Check { shard, shards, leap } => {
-            Check { shard, shards, by: leap.by, has_failed: false }.page(None)
+        Errand::Check { shard, shards, index_jump } => {
+            Check { shard, shards, by: index_jump.by, has_failed: false }.page(None)
         }
-        Errand::Assure { shard, shards, leap } => assure(shard, leap, 0..shards),
+        Errand::Assure { shard, shards, index_jump } => assure(shard, index_jump, 0..shards),
         Errand::Tick { shard, times } => Step::Do(Command::Tick { shard, times }).last(),
         Errand::Expire { shard, at_ms } => super::files::expire(shard, at_ms),
     }
 }
 
-/// Ends the doubt of `shard` once all `others` have been checked since its `leap`. One that has not
+/// Ends the doubt of `shard` once all `others` have been checked since its `index_jump`. One that has not
 /// had the operator's word is given it, since the nodes that had it may have stopped.
-fn assure(shard: ShardId, leap: Leap, mut others: Range<ShardId>) -> Planned {
+fn assure(shard: ShardId, index_jump: IndexJump, mut others: Range<ShardId>) -> Planned {
     let Some(other) = others.next() else {
-        return Step::Do(Command::Assured { shard, by: leap.by }).last();
+        return Step::Do(Command::Assured { shard, by: index_jump.by }).last();
     };
-    Step::current(Query::Leap { shard: other }).then(move |outcome| match outcome {
-        Outcome::Leap(its) if its.word < leap.word => {
-            Step::Do(Command::Leap { shard: other, word: leap.word })
-                .then(move |_| assure(shard, leap, other..others.end))
+    Step::current(Query::IndexJump { shard: other }).then(move |outcome| match outcome {
+        Outcome::IndexJump(its) if its.recovery_id < index_jump.recovery_id => {
+            Step::Do(Command::IndexJump { shard: other, recovery_id: index_jump.recovery_id })
+                .then(move |_| assure(shard, index_jump, other..others.end))
         }
-        Outcome::Leap(its) if its.is_unreconciled => Err(Failure::Unknown),
-        Outcome::Leap(_) => assure(shard, leap, others),
+        Outcome::IndexJump(its) if its.is_unreconciled => Err(Failure::Unknown),
+        Outcome::IndexJump(_) => assure(shard, index_jump, others),
         _ => unexpected(),
     })
 }
 
-/// One pass over a shard's standings and accounts. It goes on past a shard that is down, and is then repeated.
+/// One pass over a shard's device sets and accounts. It goes on past a shard that is down, and is then repeated.
 #[derive(Clone, Copy)]
 struct Check {
     shard: ShardId,
@@ -53,8 +53,8 @@ struct Check {
 impl Check {
     fn page(self, after: Option<AccountId>) -> Planned {
         let at = self.shard;
-        Step::current(Query::Standings { shard: at, after }).then(move |outcome| {
-            let Outcome::Standings(held) = outcome else { return unexpected() };
+        Step::current(Query::DeviceSets { shard: at, after }).then(move |outcome| {
+            let Outcome::DeviceSets(held) = outcome else { return unexpected() };
             let Some(&(last, _)) = held.last() else { return self.claims(None) };
             let home = |(account, _): &(AccountId, _)| account.shard(self.shards);
             let asks = held.chunk_by(|a, b| home(a) == home(b)).map(|held| {
@@ -63,7 +63,7 @@ impl Check {
             each(asks.collect(), move |results| {
                 let (check, mut steps) = (self.after(&results), Vec::new());
                 for outcome in results.into_iter().flatten() {
-                    let Outcome::Standings(astray) = outcome else { return unexpected() };
+                    let Outcome::DeviceSets(astray) = outcome else { return unexpected() };
                     let mend = |(account, held)| Step::Do(Command::Reconcile { account, at, held });
                     steps.extend(astray.into_iter().map(mend));
                 }

@@ -98,7 +98,7 @@ impl FileCall {
         })
     }
 
-    /// Lets a whole file be sent once a following backup has it, so that no cut has a message without
+    /// Lets a whole file be sent once a following backup has it, so that no chain end has a message without
     /// its file. It waits for as long as that backup makes cuts, and its device has to ask again. But one
     /// that has just started may have hours of files to copy, so that is waited for as a removal would.
     fn await_backup(self, file: FileId, waited_ms: u64) -> Planned {

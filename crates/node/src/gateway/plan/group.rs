@@ -11,7 +11,7 @@ use lanternpost_store::{Command, Outcome, Query};
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
 use lanternpost_wire::{Answer, ChatId, Denial, Entry, Failure, HeldFact};
 
-use super::chat::fetch_standings;
+use super::chat::fetch_device_sets;
 use super::{Plan, Planned, Step, StepResult, all, each, unexpected};
 use crate::{Config, gateway::receipt};
 
@@ -109,7 +109,7 @@ impl Return {
             all(missing.iter().map(register).collect(), move |_| {
                 let exists = |&account| Step::current(Query::Shards { account });
                 each(missing.iter().map(exists).collect(), move |results| {
-                    fetch_standings(shard, granted(missing, results)?, take)
+                    fetch_device_sets(shard, granted(missing, results)?, take)
                 })
             })
         })

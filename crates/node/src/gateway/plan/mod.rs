@@ -3,11 +3,11 @@
 
 mod account;
 mod ballots;
+mod changes;
 mod chat;
 mod errands;
 pub(crate) mod files;
 pub(crate) mod group;
-mod moved;
 mod requests;
 pub(crate) mod wakeups;
 
@@ -16,21 +16,21 @@ pub(crate) use account::{
 };
 pub(crate) use ballots::{cast, return_ballots};
 pub(crate) use chat::{
-    backed_up, end_runs, fence_if_joined, give_back_leaving, last_entries, register,
+    backed_up, cancel_if_joined, end_sender_sessions, give_back_leaving, last_entries, register,
 };
 pub(crate) use errands::errand;
 
+pub(crate) use changes::moved;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Command, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, BackedUp, Failure};
-pub(crate) use moved::moved;
 pub(crate) use requests::{Adder, set_stance};
 
 use super::gate::Change;
 use crate::Stats;
 use crate::gateway::allowance::Payer;
 use crate::gateway::follow::Follower;
-use crate::gateway::rounds::Leaders;
+use crate::gateway::read_index_batches::Leaders;
 use crate::gateway::router::{Freshness, Task};
 use crate::message::{Barrier, Work};
 
@@ -50,7 +50,7 @@ pub(crate) type Planned = Result<Plan, Failure>;
 pub(crate) enum Plan {
     Answer(Answer),
     /// Ends with a word for this node's own shards.
-    Wakeup(crate::wakeup::Word),
+    Wakeup(crate::wakeup::WakeupMessage),
     /// The same, as the frame for the call with a given id.
     Frame(Box<dyn FnOnce(u64) -> bytes::Bytes + Send>),
     /// Steps to take side by side, and what follows from their results, in the same order.
@@ -59,8 +59,8 @@ pub(crate) enum Plan {
     File(lanternpost_files::Task, Then),
     /// Waits until a following backup holds all that earlier steps saw of these shards.
     AwaitBackup(Vec<ShardId>, ThenBackedUp),
-    /// Waits for a round, which finds how far each shard had come by now.
-    AwaitRound(ThenConfirmed),
+    /// Waits for a ReadIndex batch, which finds how far each shard had come by now.
+    AwaitReadIndexBatch(ThenConfirmed),
     /// Looks at the summaries that this gateway follows, and counts what they save.
     Consult(WithSummaries),
     /// Goes on if the payer's rate allows the change.
@@ -139,12 +139,12 @@ pub(crate) fn unexpected<T>() -> Result<T, Failure> {
 }
 
 impl Leaders {
-    /// Asks a replica that has come as far as `index`, with no more haste than the round had.
+    /// Asks a replica that has come as far as `index`, with no more haste than the ReadIndex batch had.
     pub fn ask_from(&self, index: u64, query: Query) -> Step {
         Step::Ask(query, Freshness::AtLeast(index, self.haste))
     }
 
-    /// Asks for a current answer, if the round has confirmed the shard's leader, or else as `otherwise`.
+    /// Asks for a current answer, if the ReadIndex batch has confirmed the shard's leader, or else as `otherwise`.
     pub fn ask(&self, query: Query, otherwise: Freshness) -> Step {
         match self.at(query.shard(self.shards())) {
             Some(confirmed) => self.ask_from(confirmed.index, query),

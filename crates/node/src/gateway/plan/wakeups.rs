@@ -6,7 +6,7 @@ use lanternpost_wire::{ChatId, Denial, Subscription};
 use super::{Plan, Planned, Step, each};
 use crate::{
     gateway::router::Freshness,
-    wakeup::{PushServices, Word},
+    wakeup::{PushServices, WakeupMessage},
 };
 
 const POINT_BYTES: usize = 65;
@@ -46,7 +46,7 @@ pub(super) fn whom_to_wake(mut query: WakeupQuery, number: u64) -> Planned {
         // A deposed leader must not wake a device that has been removed since.
         Step::current(Query::Wakeups(query)).with_result(move |result| {
             let lists = if let Ok(Outcome::Wakeups(lists)) = result { Some(lists) } else { None };
-            Ok(Plan::Wakeup(Word::Lists(shard, number, lists)))
+            Ok(Plan::Wakeup(WakeupMessage::Lists(shard, number, lists)))
         })
     })
 }

@@ -19,7 +19,7 @@ use super::Context;
 use crate::{
     errand::Errand,
     message::PeerMessage,
-    wakeup::{Addressee, WakeupFate, Word},
+    wakeup::{Addressee, WakeupFate, WakeupMessage},
 };
 
 #[derive(Default)]
@@ -49,32 +49,32 @@ impl Wakeups {
         }
     }
 
-    pub fn hear(&mut self, cx: &mut Context, from: NodeId, word: &Word) {
+    pub fn hear(&mut self, cx: &mut Context, from: NodeId, word: &WakeupMessage) {
         match word {
-            Word::Watch(shard, is_on) => self.relay.want(*shard, from, *is_on, cx.now_ms),
-            Word::Connected(shard, devices) => {
+            WakeupMessage::Watch(shard, is_on) => self.relay.want(*shard, from, *is_on, cx.now_ms),
+            WakeupMessage::Connected(shard, devices) => {
                 if let Some(waker) = self.wakers.get_mut(shard) {
                     waker.connected(from, devices);
                 }
             }
-            Word::Left(who, silent_ms) => {
+            WakeupMessage::Left(who, silent_ms) => {
                 if let Some(waker) = self.waker_of(cx, &who.account) {
                     waker.left(from, *who, *silent_ms, cx.now_ms);
                 }
             }
-            Word::Saved(saved, readers) => {
+            WakeupMessage::Saved(saved, readers) => {
                 for reader in readers {
                     if let Some(waker) = self.waker_of(cx, reader) {
                         waker.note(*reader, saved, cx.now_ms);
                     }
                 }
             }
-            Word::Lists(shard, number, lists) => {
+            WakeupMessage::Lists(shard, number, lists) => {
                 if let Some(waker) = self.wakers.get_mut(shard).filter(|_| from == cx.links.me) {
                     waker.answered(cx, *number, lists.as_deref());
                 }
             }
-            Word::Ended(to, fate) => self.ended(cx, to, *fate),
+            WakeupMessage::Ended(to, fate) => self.ended(cx, to, *fate),
         }
     }
 
@@ -89,7 +89,9 @@ impl Wakeups {
             let leads = cx.leads(shard);
             match leads {
                 true => self.errands.extend(waker.sweep(cx, shard)),
-                false => cx.links.broadcast(PeerMessage::Wakeup(Word::Watch(shard, false))),
+                false => {
+                    cx.links.broadcast(PeerMessage::Wakeup(WakeupMessage::Watch(shard, false)))
+                }
             }
             leads
         });

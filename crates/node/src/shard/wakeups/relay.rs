@@ -11,7 +11,7 @@ use lanternpost_wire::{Body, Entry, MAX_CARRIED_BYTES, NodeId, cbor};
 use crate::{
     message::PeerMessage,
     shard::Context,
-    wakeup::{Saved, Word},
+    wakeup::{Saved, WakeupMessage},
 };
 
 /// How long a message is kept for a reader's shard that has no leader.
@@ -110,7 +110,8 @@ impl Relay {
             let saved =
                 Saved { cause: message.cause, age_ms: now_ms.saturating_sub(message.at_ms), entry };
             for (node, readers) in by_node {
-                cx.links.send(node, PeerMessage::Wakeup(Word::Saved(saved.clone(), readers)));
+                cx.links
+                    .send(node, PeerMessage::Wakeup(WakeupMessage::Saved(saved.clone(), readers)));
             }
         }
         let old = self.messages.partition_point(|it| it.at_ms + KEPT_MS < now_ms);

@@ -14,7 +14,7 @@ use crate::{
     errand::Errand,
     message::PeerMessage,
     shard::Context,
-    wakeup::{Saved, Word},
+    wakeup::{Saved, WakeupMessage},
 };
 
 /// The least time between two questions, each of which takes a read barrier. A new leader also gives
@@ -91,7 +91,7 @@ impl Waker {
 
     pub fn watch(&mut self, cx: &mut Context, shard: ShardId) {
         for node in Vec::from_iter(cx.links.nodes().filter(|it| self.watched.insert(*it))) {
-            cx.links.send(node, PeerMessage::Wakeup(Word::Watch(shard, true)));
+            cx.links.send(node, PeerMessage::Wakeup(WakeupMessage::Watch(shard, true)));
         }
     }
 

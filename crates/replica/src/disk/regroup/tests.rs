@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::disk::layout::TOP_TIER;
-use crate::disk::segments::Run;
+use crate::disk::segments::Extent;
 use crate::disk::tree::Change;
 use crate::disk::{Records, Snapshot, StateStore, StateWrite};
 
@@ -81,13 +81,14 @@ impl Rig {
     fn flush_as_before(&mut self) {
         let mut batch = Batch::default();
         self.draw(8).iter().for_each(|(&(log, pos), record)| batch.push(log, pos, record));
-        let runs =
+        let extents =
             Segments::new(&self.state.flushed(SLOT).dir, 0).append(batch, &mut Vec::new()).unwrap();
-        let entry = |run: Run| {
-            let place = postcard::to_stdvec(&(run.segment, run.offset, run.length)).unwrap();
-            (Index::of(SLOT, 0).put(&run).0, Change::Put(place.into()))
+        let entry = |extent: Extent| {
+            let place =
+                postcard::to_stdvec(&(extent.segment, extent.offset, extent.length)).unwrap();
+            (Index::of(SLOT, 0).put(&extent).0, Change::Put(place.into()))
         };
-        self.state.commit(runs.into_iter().map(entry).collect()).unwrap();
+        self.state.commit(extents.into_iter().map(entry).collect()).unwrap();
     }
 
     fn step(&self) -> Regrouped {
@@ -170,10 +171,11 @@ fn crashes_between_and_within_steps_lose_nothing() {
 fn old_history_ends_up_side_by_side() {
     let mut rig = Rig::new(1);
     (0..60).for_each(|_| rig.flush_as_before());
-    let runs = |rig: &Rig| rig.state.flushed(SLOT).runs(&rig.layout().generations[0], (0, 0), END);
-    assert!(runs(&rig).count() > 300);
+    let extents =
+        |rig: &Rig| rig.state.flushed(SLOT).extents(&rig.layout().generations[0], (0, 0), END);
+    assert!(extents(&rig).count() > 300);
     rig.rest();
-    assert!(runs(&rig).count() < 30);
+    assert!(extents(&rig).count() < 30);
     rig.check();
     rig.assert_no_leftovers();
 }

@@ -307,7 +307,7 @@ fn a_removed_replica_is_kept_whole_until_its_shard_has_all_its_copies() {
     restart_on(&mut world, 2, disk);
     world.run(2_000);
     assert!(voters(&mut world, 2).is_empty(), "it has learnt of its removal");
-    // The survivor is lost too. A restart opens the removed replica, in doubt.
+    // The survivor is lost too. A restart opens the removed replica, recovering.
     world.load = 0.0;
     [2, 3].into_iter().for_each(|id| world.kill(id));
     world.node(2).disk.set_free_bytes(None);

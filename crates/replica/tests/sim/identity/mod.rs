@@ -1,9 +1,9 @@
 //! Twins, old and empty disks and reboots: what each guard is there for.
 
 mod disks;
-mod leaps;
 mod members;
 mod operator;
+mod term_bumps;
 mod twins;
 
 use lanternpost_replica::{

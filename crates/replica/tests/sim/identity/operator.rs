@@ -39,10 +39,10 @@ fn return_after_being_given_up(seed: u64, told: &[NodeId]) {
     world.trust_disks(&[1, 2]);
     world.run_until(2_000, |world| world.host(3).status().leaderless == 0);
     world.run(500);
-    let fences = world.host(3).fences();
+    let incarnation_table = world.host(3).incarnation_table();
     world.kill(3);
     [1, 2].into_iter().for_each(|id| world.start(id));
-    told.iter().for_each(|id| world.host(*id).hear_fences(&fences));
+    told.iter().for_each(|id| world.host(*id).hear_incarnation_table(&incarnation_table));
     world.load = 0.2;
     assert!(!saves(&mut world), "nodes that were given up saved a command");
     world.start(3);
@@ -70,11 +70,14 @@ fn fences_change_nothing_after_a_plain_restart_or_in_another_cluster() {
     other.trust_disks(&[1, 2]);
     other.run(10);
     let mut world = World::serving(1, 3, 2, 3);
-    let heard = [world.host(3).fences(), other.host(3).fences(), b"{}".to_vec()];
+    let heard =
+        [world.host(3).incarnation_table(), other.host(3).incarnation_table(), b"{}".to_vec()];
     (1..=3).for_each(|id| world.kill(id));
     for id in [1, 2] {
         world.start(id);
-        heard.iter().for_each(|fences| world.host(id).hear_fences(fences));
+        heard
+            .iter()
+            .for_each(|incarnation_table| world.host(id).hear_incarnation_table(incarnation_table));
     }
     assert!(saves(&mut world));
 }

@@ -7,12 +7,12 @@ use super::{NewFacts, Step};
 use crate::chat::state::{Circle, Log, Writer};
 
 /// The conversation as an entry finds it.
-pub(in crate::chat) struct Scene<'a> {
+pub(in crate::chat) struct AdmissionContext<'a> {
     /// All zeros before the first entry.
     pub log: &'a Log,
     pub circle: Option<&'a Circle>,
     pub writer: &'a Writer,
-    /// The chain that a cut names.
+    /// The chain that a chain end names.
     pub target: Option<&'a Writer>,
     /// The facts that come with the entry.
     pub new: &'a NewFacts,

@@ -4,12 +4,12 @@ use lanternpost_group::{Change, Fact, Invalid, Signer};
 use lanternpost_wire::limits::MAX_GROUP_HISTORY_BYTES;
 use lanternpost_wire::{Body, Denial, Entry, Members, StaleReason, era_rank};
 
-use super::admission::{Effect, Objection, Scene, require};
+use super::admission::{AdmissionContext, Effect, Objection, require};
 use super::{Step, may_begin};
-use crate::chat::standing::{held, seats};
+use crate::chat::device_set::{held, seats};
 use crate::closure;
 
-impl Scene<'_> {
+impl AdmissionContext<'_> {
     pub(in crate::chat) fn admit_facts(&self, entry: &Entry) -> Result<Effect, Objection> {
         let mut step = Step::new(entry.chat, self.kv);
         let mut bytes = step.after.bytes as usize;

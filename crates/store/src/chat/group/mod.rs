@@ -5,9 +5,9 @@
 
 pub(super) mod admission;
 mod change;
-mod lost_cuts;
+mod lost_chain_ends;
 mod marker;
-mod repeated_cuts;
+mod repeated_chain_ends;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -22,14 +22,14 @@ use lanternpost_wire::{ChatId, FactCursor, GroupFacts, HeldFact, Member, Members
 use minicbor::{Decode, Encode};
 
 pub use crate::command::NewFacts;
-pub(crate) use lost_cuts::keep_lost_cut;
-pub(super) use lost_cuts::lost_cut;
+pub(crate) use lost_chain_ends::keep_lost_chain_end;
+pub(super) use lost_chain_ends::lost_chain_end;
 pub(crate) use marker::{LostSigners, Occasion};
-pub(super) use repeated_cuts::{cuts_to_repeat, fact_to_repeat, note_cut};
+pub(super) use repeated_chain_ends::{cuts_to_repeat, fact_to_repeat, note_chain_end};
 pub(super) use turns::take_turn;
 
+use super::device_set::last_fact_key;
 use super::shelf::Shelf;
-use super::standing::last_fact_key;
 use super::state::{Circle, Log, sorted};
 use crate::closure::{AgedFact, Closure};
 use crate::keys::{Key, Space, decode};

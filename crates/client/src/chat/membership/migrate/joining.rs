@@ -48,7 +48,7 @@ impl MemberState {
             return if removal.chained {
                 Ok(())
             } else {
-                self.check_cut(cx, removal.author, removal.tip())
+                self.check_chain_end(cx, removal.author, removal.tip())
             };
         };
         let Leaving { author, n, hash, chained, .. } = self.roster.leavings[&seq];
@@ -61,11 +61,11 @@ impl MemberState {
         if evidence.log.boundary.is_some_and(|boundary| seq > boundary) || chain.tip.n >= n {
             return Err(Wait::Record);
         }
-        self.check_cut(cx, author, Tip { n, hash })
+        self.check_chain_end(cx, author, Tip { n, hash })
     }
 
-    /// Stops unless `by` is a present device, or its entry `at` has been shown to lead to its cut.
-    fn check_cut(&self, cx: &mut Ctx, by: Author, at: Tip) -> Result<(), Wait> {
+    /// Stops unless `by` is a present device, or its entry `at` has been shown to lead to its chain end.
+    fn check_chain_end(&self, cx: &mut Ctx, by: Author, at: Tip) -> Result<(), Wait> {
         if by.status(cx) == AuthorStatus::Member || proof::is_proved(&cx.db, self.chat, &at.hash) {
             return Ok(());
         }

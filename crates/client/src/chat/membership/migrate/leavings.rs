@@ -53,7 +53,7 @@ impl MemberState {
                 AuthorStatus::Unknown => return Err(Wait::Facts(author.account)),
                 AuthorStatus::Stranger => false,
                 AuthorStatus::Member => true,
-                AuthorStatus::Out => !chains.is_past_cut(cx, &author, n),
+                AuthorStatus::Out => !chains.is_past_chain_end(cx, &author, n),
             };
             let signed = self.roster.signed.get(&seq).copied();
             let given = signed.filter(|it| it.account != author.account);
@@ -95,7 +95,7 @@ impl MemberState {
     }
 
     /// Whether a leaving that `by` gives back is from its account's present stay (D7). It is on no
-    /// chain, so no cut can vouch for it: it counts unless its author was out at its account's seat.
+    /// chain, so no chain end can vouch for it: it counts unless its author was out at its account's seat.
     fn may_come_back(
         &self,
         cx: &mut Ctx,

@@ -22,14 +22,14 @@ impl MemberState {
             earlier = rest;
             let Some(row) = self.record(&cx.db, change.generation) else { continue };
             if row.author.status(cx) != AuthorStatus::Out
-                || row.chained && chains.has_reached_cut(cx, &row.author)
+                || row.chained && chains.has_reached_chain_end(cx, &row.author)
             {
                 continue;
             }
             if !proof::is_proved(&cx.db, self.chat, &row.hash) {
                 if warrant == Warrant::Proof
                     || !self.roster.witnessed.contains(&change.generation)
-                    || chains.counting_cut(cx, &row.author).is_some()
+                    || chains.counting_chain_end(cx, &row.author).is_some()
                 {
                     return Some(row);
                 }

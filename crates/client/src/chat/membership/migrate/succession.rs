@@ -114,7 +114,7 @@ fn check_witnesses<'a>(
         match status {
             AuthorStatus::Stranger => return Err(Wait::Succession),
             AuthorStatus::Unknown => cx.want_facts(*unknown.insert(account)),
-            // Waiting for its cut would let anyone who has left stop all later joiners.
+            // Waiting for its chain end would let anyone who has left stop all later joiners.
             AuthorStatus::Member | AuthorStatus::Out => {}
         }
     }

@@ -1,4 +1,4 @@
-//! Tells devices which nodes to shun.
+//! Tells devices which nodes to avoid.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +17,7 @@ const REPEAT_MS: u64 = 10_000;
 const SWEEPS_TO_TELL: usize = 20;
 
 #[derive(Debug, Default)]
-pub(crate) struct Shun {
+pub(crate) struct Avoid {
     /// What devices are told now, as a list and as a frame.
     nodes: BTreeSet<NodeId>,
     notice: Bytes,
@@ -30,14 +30,14 @@ pub(crate) struct Shun {
     told_per_sweep: usize,
 }
 
-impl Shun {
+impl Avoid {
     pub fn new() -> Self {
         Self { notice: notice(&BTreeSet::new()), ..Self::default() }
     }
 }
 
 fn notice(nodes: &BTreeSet<NodeId>) -> Bytes {
-    encode(&FromNode::Notice(Notice::Shun(nodes.iter().copied().collect())))
+    encode(&FromNode::Notice(Notice::Avoid(nodes.iter().copied().collect())))
 }
 
 impl Gateway {
@@ -55,47 +55,47 @@ impl Gateway {
     /// Sends the list, unless the connection has it or there is nothing to say.
     pub(crate) fn advise(&mut self, cx: &mut Context, conn: ConnId) {
         let Some(session) = self.sessions.by_conn.get_mut(&conn) else { return };
-        let is_news = !self.shun.nodes.is_empty() || session.shun_version != 0;
-        if is_news && session.shun_version != self.shun.version {
-            session.shun_version = self.shun.version;
-            cx.outputs.push_back(Output::ToDevice { conn, frame: self.shun.notice.clone() });
+        let is_news = !self.avoid.nodes.is_empty() || session.avoid_version != 0;
+        if is_news && session.avoid_version != self.avoid.version {
+            session.avoid_version = self.avoid.version;
+            cx.outputs.push_back(Output::ToDevice { conn, frame: self.avoid.notice.clone() });
         }
     }
 
     /// Takes the latest list, and at once tells those who must move or need not after all.
-    pub(crate) fn shun(&mut self, cx: &mut Context, nodes: BTreeSet<NodeId>) {
+    pub(crate) fn avoid(&mut self, cx: &mut Context, nodes: BTreeSet<NodeId>) {
         let (me, now_ms) = (self.config.me, cx.now_ms);
-        let repeats = nodes.contains(&me) && now_ms >= self.shun.repeat_at_ms;
-        if nodes == self.shun.nodes && !repeats {
+        let repeats = nodes.contains(&me) && now_ms >= self.avoid.repeat_at_ms;
+        if nodes == self.avoid.nodes && !repeats {
             return;
         }
-        let changed: BTreeSet<_> = nodes.symmetric_difference(&self.shun.nodes).copied().collect();
+        let changed: BTreeSet<_> = nodes.symmetric_difference(&self.avoid.nodes).copied().collect();
         // A process that dies closes its connections. Otherwise only this tells a device that its
         // standby is gone.
         let concerns_all = nodes
-            .difference(&self.shun.nodes)
+            .difference(&self.avoid.nodes)
             .any(|node| cx.cluster.liveness(*node) != Liveness::Down);
         // Devices must hear that a zone is back, or their standbys would go on avoiding it.
-        let is_back = !self.shun.told_to_all.is_subset(&nodes);
-        self.shun.notice = notice(&nodes);
-        self.shun.nodes = nodes;
-        self.shun.version += 1;
-        self.shun.repeat_at_ms = now_ms + REPEAT_MS;
+        let is_back = !self.avoid.told_to_all.is_subset(&nodes);
+        self.avoid.notice = notice(&nodes);
+        self.avoid.nodes = nodes;
+        self.avoid.version += 1;
+        self.avoid.repeat_at_ms = now_ms + REPEAT_MS;
         let urgent = self.sessions.matching(|session| {
             changed.contains(&me) || session.watches.is_some_and(|node| changed.contains(&node))
         });
         urgent.into_iter().for_each(|conn| self.advise(cx, conn));
         if concerns_all || is_back || repeats {
-            self.shun.told_to_all = self.shun.nodes.clone();
-            self.shun.untold =
+            self.avoid.told_to_all = self.avoid.nodes.clone();
+            self.avoid.untold =
                 self.sessions.matching(|session| is_back || session.watches.is_none());
-            self.shun.told_per_sweep = self.shun.untold.len().div_ceil(SWEEPS_TO_TELL);
+            self.avoid.told_per_sweep = self.avoid.untold.len().div_ceil(SWEEPS_TO_TELL);
         }
     }
 
-    pub(crate) fn sweep_shunned(&mut self, cx: &mut Context) {
+    pub(crate) fn sweep_avoided(&mut self, cx: &mut Context) {
         self.router.leave_slow_nodes(cx.now_ms, cx.cluster);
-        let Shun { untold, told_per_sweep, .. } = &mut self.shun;
+        let Avoid { untold, told_per_sweep, .. } = &mut self.avoid;
         let told = untold.split_off(untold.len().saturating_sub(*told_per_sweep));
         told.into_iter().for_each(|conn| self.advise(cx, conn));
     }

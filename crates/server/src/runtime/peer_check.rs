@@ -27,27 +27,28 @@ const ABSENCE: Duration = Duration::from_secs(4);
 const LOOK_STEP: Duration = Duration::from_millis(250);
 const LOOK_STEPS: u32 = 8;
 
-pub(super) struct Standing {
+pub(super) struct PeerCheck {
     /// The era that this node's certificate names.
     era: Option<u64>,
     /// Why what this node saves would be lost, once that is known.
     outdated: OnceLock<String>,
     /// What a peer that looks is told. The core may be looking too, so it leaves this here.
-    fences: Mutex<Vec<u8>>,
+    incarnation_table: Mutex<Vec<u8>>,
 }
 
-impl Standing {
+impl PeerCheck {
     pub fn new(credentials: &Credentials, node: &Node) -> Self {
-        let fences = node.host().fences().into();
-        Self { era: credentials.era(), outdated: OnceLock::new(), fences }
+        let incarnation_table = node.host().incarnation_table().into();
+        Self { era: credentials.era(), outdated: OnceLock::new(), incarnation_table }
     }
 
-    pub fn fences(&self) -> Vec<u8> {
-        self.fences.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    pub fn incarnation_table(&self) -> Vec<u8> {
+        self.incarnation_table.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    pub fn note_fences(&self, node: &Node) {
-        *self.fences.lock().unwrap_or_else(PoisonError::into_inner) = node.host().fences();
+    pub fn note_incarnation_table(&self, node: &Node) {
+        *self.incarnation_table.lock().unwrap_or_else(PoisonError::into_inner) =
+            node.host().incarnation_table();
     }
 
     pub fn is_outdated(&self) -> bool {
@@ -78,7 +79,7 @@ pub(super) fn ensure_not_barred(dir: &Path) -> Result<()> {
 
 /// Stops the node before its next output, with no hand-over, in which it would go on saving.
 fn stop_outdated(shared: &Shared, why: String) {
-    shared.standing.outdated.set(why).ok();
+    shared.peer_check.outdated.set(why).ok();
 }
 
 /// When the core last ran.
@@ -143,7 +144,7 @@ pub(super) struct Own {
 impl Own {
     pub async fn of(shared: &Shared) -> Result<Self> {
         let own = input::visit(shared, |node| Self::by_map(node)).await?;
-        Ok(Self { era: own.era.or(shared.standing.era), ..own })
+        Ok(Self { era: own.era.or(shared.peer_check.era), ..own })
     }
 
     pub fn by_map(node: &Node) -> Self {
@@ -200,7 +201,7 @@ impl Verdict {
             (node.retired(), is_second)
         };
         let (retired, is_second) = input::visit(shared, look).await?;
-        let era = retired.as_ref().map(|retired| retired.era).or(shared.standing.era);
+        let era = retired.as_ref().map(|retired| retired.era).or(shared.peer_check.era);
         Ok(match retired {
             Some(retired) if retired.contains(caller) => Self::Removed,
             None if caller.id < shared.settings.first_number() => Self::Stranger,

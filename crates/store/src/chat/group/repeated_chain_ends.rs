@@ -1,6 +1,6 @@
 //! Cuts that name a fact, and are signed again when their author is removed (G8).
 //!
-//! An out device's cut counts only on its author's chain, which a restore can lose. One by a present
+//! An out device's chain end counts only on its author's chain, which a restore can lose. One by a present
 //! device stands by itself, so any member can give it back.
 
 use lanternpost_identity::DeviceId;
@@ -9,13 +9,13 @@ use lanternpost_wire::{Body, ChatId, Entry, GroupFactId};
 use serde::{Deserialize, Serialize};
 
 use crate::Caller;
-use crate::chat::standing::writer_key;
+use crate::chat::device_set::writer_key;
 use crate::keys::{Key, Space};
 
 /// So an account that keeps replacing its devices writes no more than this many cuts for each.
 const MAX_REPEATS: u8 = 16;
 
-/// The latest cut of a device in a group's log.
+/// The latest chain end of a device in a group's log.
 #[derive(Serialize, Deserialize)]
 struct NamingCut {
     author: DeviceId,
@@ -23,9 +23,9 @@ struct NamingCut {
     repeats: u8,
 }
 
-/// Notes a cut that has entered the log.
-pub(in crate::chat) fn note_cut(cut: &Entry, kv: &mut Kv) {
-    let Body::Cut { device, last_fact: Some(fact), .. } = cut.body else { return };
+/// Notes a chain end that has entered the log.
+pub(in crate::chat) fn note_chain_end(cut: &Entry, kv: &mut Kv) {
+    let Body::ChainEnd { device, last_fact: Some(fact), .. } = cut.body else { return };
     let key = key(&cut.chat, &Caller { account: cut.account, device });
     match key.get(kv).map_or(0, |earlier: NamingCut| earlier.repeats + 1) {
         MAX_REPEATS.. => key.delete(kv),
@@ -33,13 +33,13 @@ pub(in crate::chat) fn note_cut(cut: &Entry, kv: &mut Kv) {
     }
 }
 
-/// The fact that a new cut of `out` is to name, if the author of its last one awaits a cut itself.
+/// The fact that a new chain end of `out` is to name, if the author of its last one awaits a cut itself.
 pub(in crate::chat) fn fact_to_repeat(chat: &ChatId, out: &Caller, kv: &Kv) -> Option<GroupFactId> {
     let NamingCut { author, fact, .. } = key(chat, out).get(kv)?;
     writer_key(Space::Uncut, &Caller { device: author, ..*out }, chat).get(kv).map(|()| fact)
 }
 
-/// The cuts in `chat` that the account of `who` has to sign again.
+/// The chain ends in `chat` that the account of `who` has to sign again.
 pub(in crate::chat) fn cuts_to_repeat(
     chat: &ChatId,
     who: &Caller,

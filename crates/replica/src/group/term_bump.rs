@@ -1,7 +1,7 @@
 //! Telling the history that an operator has given up from the one that goes on.
 //!
 //! Such a word takes a log back, so its indexes would be used twice, while other disks may still hold
-//! the first use. The word therefore begins an era, and every replica that is given it *leaps* to that
+//! the first use. The word therefore begins an era, and every replica that is given it *jumps* to that
 //! era's first term. Raft then prefers the new log to any old one. The same term dates the list of
 //! members, the ids of new replicas and the map's version, so those are later than any old ones too.
 
@@ -11,48 +11,48 @@ use super::Group;
 use crate::Machine;
 use crate::context::Context;
 use crate::era::CHANGE_BITS;
-use crate::era::date_of_word;
+use crate::era::date_of_recovery;
 use crate::stored::{Members, Position};
 
-/// The low bits of a term count elections, and the others are the date of the last leap.
+/// The low bits of a term count elections, and the others are the date of the last term bump.
 const ELECTION_BITS: u32 = 16;
-/// The dates of leaps are past every index. Version 0.3.0 took them from a clock, from here on.
+/// The dates of jumps are past every index. Version 0.3.0 took them from a clock, from here on.
 const EARLIEST: u64 = 1 << 40;
 
-/// The date of the leap that a term follows, or 0.
-pub(super) fn leap_of(term: u64) -> u64 {
+/// The date of the term bump that a term follows, or 0.
+pub(super) fn term_bump_of(term: u64) -> u64 {
     term >> ELECTION_BITS
 }
 
 impl Position {
     /// Whether an operator has accepted a loss between this entry and `term`.
     pub fn may_be_given_up_by(self, term: u64) -> bool {
-        leap_of(term) > leap_of(self.term)
+        term_bump_of(term) > term_bump_of(self.term)
     }
 }
 
 impl Members {
     /// The date of the list that follows this one, by a change in the entry `at`.
     pub(super) fn next_date(&self, at: Position) -> u64 {
-        at.index.max(self.date.max(leap_of(at.term)) + 1)
+        at.index.max(self.date.max(term_bump_of(at.term)) + 1)
     }
 }
 
 impl<M: Machine> Group<M> {
     /// The least version that the map can have in this term of its group. A double holds it exactly.
     pub(crate) fn least_map_version(&self) -> u64 {
-        leap_of(self.term()) << 5
+        term_bump_of(self.term()) << 5
     }
 
     /// A number that sorts as its term does, and that a double holds exactly.
     pub(crate) fn short_term(&self) -> u64 {
-        let (date, elections) = (leap_of(self.term()), self.term() % (1 << ELECTION_BITS));
+        let (date, elections) = (term_bump_of(self.term()), self.term() % (1 << ELECTION_BITS));
         if date < EARLIEST { self.term() } else { date >> CHANGE_BITS << ELECTION_BITS | elections }
     }
 
     /// Moves on to the era's first term, if an operator has just given the word. Raft allows any later term.
-    pub(super) fn leap(&mut self, cx: &mut Context<M>) {
-        let term = date_of_word(cx.control.era) << ELECTION_BITS;
+    pub(super) fn term_bump(&mut self, cx: &mut Context<M>) {
+        let term = date_of_recovery(cx.control.era) << ELECTION_BITS;
         if cx.control.trust.is_some() && term > self.term() {
             self.raft.raft.become_follower(term, raft::INVALID_ID);
             self.election.note_term(term);
@@ -61,25 +61,25 @@ impl<M: Machine> Group<M> {
         }
     }
 
-    /// Its members, if the group has leapt. They tell the replicas of a lost history that they are out.
-    pub(crate) fn members_since_leap(&self) -> Option<&Members> {
-        (leap_of(self.applied.at.term) >= EARLIEST).then_some(&self.applied.members)
+    /// Its members, if the group has jumped. They tell the replicas of a lost history that they are out.
+    pub(crate) fn members_since_term_bump(&self) -> Option<&Members> {
+        (term_bump_of(self.applied.at.term) >= EARLIEST).then_some(&self.applied.members)
     }
 
-    /// Takes in another replica's list. One from before a leap that this replica's log has made says
+    /// Takes in another replica's list. One from before a term bump that this replica's log has made says
     /// nothing, since it may be of a history that was given up.
     pub(crate) fn hear_members(&mut self, members: &Members) {
         self.removed |=
-            members.have_removed(self.record.id) && members.date >= leap_of(self.last().term);
+            members.have_removed(self.record.id) && members.date >= term_bump_of(self.last().term);
     }
 
-    /// Whether it has heard of a leap that its log lacks, so that its own history may be given up.
-    pub(super) fn has_missed_leap(&self, cx: &Context<M>) -> bool {
+    /// Whether it has heard of a term bump that its log lacks, so that its own history may be given up.
+    pub(super) fn has_missed_term_bump(&self, cx: &Context<M>) -> bool {
         let claimed = cx.control.directory.get(&self.shard()).map_or(0, |(_, claim)| claim.term);
-        leap_of(claimed.max(self.term())) > leap_of(self.last().term)
+        term_bump_of(claimed.max(self.term())) > term_bump_of(self.last().term)
     }
 
-    /// Whether a leader that has leapt has other entries in place of some that are committed here.
+    /// Whether a leader that has jumped has other entries in place of some that are committed here.
     /// Raft can't take those back, and would acknowledge them as the leader's.
     pub(super) fn is_contradicted_by(&self, message: &Message) -> bool {
         let log = &self.raft.raft.raft_log;
@@ -94,7 +94,7 @@ impl<M: Machine> Group<M> {
             Ok(own) => term != own,
         };
         let entries = message.entries.iter().map(|entry| (entry.index, entry.term));
-        leap_of(message.term) > leap_of(committed_term)
+        term_bump_of(message.term) > term_bump_of(committed_term)
             && entries.chain([(message.index, message.log_term)]).any(differs)
     }
 }

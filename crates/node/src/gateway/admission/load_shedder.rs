@@ -15,7 +15,7 @@ const LATEST_RETURN_MS: u64 = 4_000;
 
 /// The part of a gateway's scheduler that runs with each set of sockets.
 #[derive(Debug, Default)]
-pub struct Door {
+pub struct LoadShedder {
     late_since_ms: Option<u64>,
     /// When a message was last refused, in the present overload.
     refused_ms: Option<u64>,
@@ -37,23 +37,23 @@ impl Spacing {
     }
 }
 
-/// The door's verdict on the calls that are read from one connection at one time.
+/// The load_shedder's verdict on the calls that are read from one connection at one time.
 #[derive(Debug)]
 pub struct Visit<'a> {
-    door: &'a mut Door,
+    load_shedder: &'a mut LoadShedder,
     now_ms: u64,
     is_shut: bool,
     retry_ms: Option<u64>,
 }
 
-impl Door {
+impl LoadShedder {
     /// For calls that have waited this long to be read, at a node that [is full](crate::Core::is_full) or not.
     pub fn visit(&mut self, now_ms: u64, waited_ms: u64, is_full: bool) -> Visit<'_> {
         self.refused_ms.take_if(|last_ms| now_ms >= *last_ms + MEMORY_MS);
         self.late_since_ms = self.late_since_ms.or(Some(now_ms)).filter(|_| waited_ms > TARGET_MS);
         let stands = |since_ms| now_ms >= since_ms + PERIOD_MS || self.refused_ms.is_some();
         let is_shut = is_full || self.late_since_ms.is_some_and(stands);
-        Visit { door: self, now_ms, is_shut, retry_ms: None }
+        Visit { load_shedder: self, now_ms, is_shut, retry_ms: None }
     }
 }
 
@@ -65,10 +65,10 @@ impl Visit<'_> {
     }
 
     pub(super) fn put_off_message(&mut self) -> Option<u64> {
-        let (door, now_ms) = (&mut *self.door, self.now_ms);
+        let (load_shedder, now_ms) = (&mut *self.load_shedder, self.now_ms);
         if self.is_shut && self.retry_ms.is_none() {
-            door.refused_ms = Some(now_ms);
-            self.retry_ms = Some(door.spacing.next_wait_ms(now_ms));
+            load_shedder.refused_ms = Some(now_ms);
+            self.retry_ms = Some(load_shedder.spacing.next_wait_ms(now_ms));
         }
         self.retry_ms
     }

@@ -169,9 +169,9 @@ fn give_up_an_unknown_majority(seed: u64) -> World {
 fn a_majority_that_no_fence_covers_saves_nothing_once_it_has_a_survivors_lists() {
     for seed in 0..4 {
         let mut world = give_up_an_unknown_majority(seed);
-        let fences = world.host(2).fences();
+        let incarnation_table = world.host(2).incarnation_table();
         world.kill(2);
-        [1, 3].into_iter().for_each(|id| world.host(id).hear_fences(&fences));
+        [1, 3].into_iter().for_each(|id| world.host(id).hear_incarnation_table(&incarnation_table));
         world.load = 0.2;
         assert!(!saves(&mut world), "nodes that were given up saved a command");
         world.start(2);
@@ -213,11 +213,12 @@ fn assert_later_nodes_are_shut_out(gone: &[NodeId], holder: bool) {
     assert!(saves(&mut world));
     rest(&mut world);
     let homes = world.host(1).map().unwrap().placement[0].clone();
-    let fences = world.host((1..=4).find(|id| homes.contains(id) == holder).unwrap()).fences();
+    let incarnation_table =
+        world.host((1..=4).find(|id| homes.contains(id) == holder).unwrap()).incarnation_table();
     (1..=4).for_each(|id| world.kill(id));
     for id in 5..=7 {
         world.start(id);
-        world.host(id).hear_fences(&fences);
+        world.host(id).hear_incarnation_table(&incarnation_table);
     }
     world.load = 0.2;
     assert!(!saves(&mut world), "nodes that were given up saved a command");
@@ -278,8 +279,8 @@ fn no_history_returns_although_the_trusted_disks_missed_an_earlier_word() {
     rest(&mut world);
     world.start(2);
     // Its list does not have node 1.
-    let fences = world.host(2).fences();
-    world.host(1).hear_fences(&fences);
+    let incarnation_table = world.host(2).incarnation_table();
+    world.host(1).hear_incarnation_table(&incarnation_table);
     world.run(5_000);
     let saved = Some(world.checker.length(0));
     let has_all = (1..=2).all(|id| world.host(id).applied(0) == saved);
@@ -426,8 +427,8 @@ fn nothing_saved_after_a_word_is_lost_whichever_nodes_return() {
             others.shuffle(&mut world.rng);
             for id in others {
                 world.start(id);
-                let fences = world.host(trusted[0]).fences();
-                world.host(id).hear_fences(&fences);
+                let incarnation_table = world.host(trusted[0]).incarnation_table();
+                world.host(id).hear_incarnation_table(&incarnation_table);
                 let ms = if seed % 4 < 2 { 0 } else { world.rng.random_range(0..3_000) };
                 world.run(ms);
             }

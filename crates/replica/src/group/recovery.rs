@@ -1,7 +1,7 @@
 //! The safe return of a replica whose disk may be an old one.
 //!
 //! An old disk looks like any restart, but it has forgotten votes and entries that others rely on.
-//! So in a new incarnation a replica takes no part until it has asked its fellows where they stand.
+//! So in a new incarnation a replica takes no part until it has asked its peer replicas where they stand.
 //! It then votes in no term that they have seen, and for no log shorter than the best of theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,13 +12,13 @@ use super::Group;
 use crate::context::Context;
 use crate::control::NodeControl;
 use crate::disk::LogOp;
-use crate::frame::{Answer, Item, Standing};
+use crate::frame::{Answer, Item, ReplicaStatus};
 use crate::incarnation::Incarnation;
 use crate::stored::{self, FORKED_KEY, Members, Position, ReplicaId, WHOLE_IN_KEY, node_of};
 use crate::{Event, Machine, NodeId};
 
 #[derive(Clone)]
-pub(crate) struct Doubt {
+pub(crate) struct Recovery {
     state: State,
     /// Each node's latest answer in this round of questions.
     pub(super) answers: BTreeMap<NodeId, Answer>,
@@ -36,7 +36,7 @@ enum State {
     Cleared,
 }
 
-impl Doubt {
+impl Recovery {
     pub(super) fn new(whole_in: Incarnation, is_cleared: bool) -> Self {
         let state = if is_cleared { State::Cleared } else { State::Waiting };
         Self { state, answers: BTreeMap::new(), whole_in, is_forked: false }
@@ -66,58 +66,61 @@ impl Doubt {
 
 impl<M: Machine> Group<M> {
     pub(crate) fn may_answer(&self) -> bool {
-        self.doubt.is_cleared()
+        self.recovery.is_cleared()
             && !self.kv.is_lost()
             && !self.backlog.loans.must_reopen
-            && (!self.limping || self.is_leader())
-            && !self.awaits_fellow()
+            && (!self.voting_damaged || self.is_leader())
+            && !self.awaits_peer_replica()
     }
 
     /// Whether it is known to have forgotten something, and has yet to catch up.
     pub(crate) fn is_old(&self, control: &NodeControl) -> bool {
-        self.doubt.is_forked || self.doubt.whole_in.number < control.incarnations.old_before
+        self.recovery.is_forked || self.recovery.whole_in.number < control.incarnations.old_before
     }
 
     /// Where it stands, for a node that has applied up to `applied`. `None` until it knows.
-    pub(crate) fn standing(
+    pub(crate) fn replica_status(
         &mut self,
         cx: &Context<M>,
         asker: NodeId,
         applied: Position,
-    ) -> Option<Standing> {
+    ) -> Option<ReplicaStatus> {
         self.note_present(asker);
         // With no leader, this may be the only way for it to learn that it has become a voter.
         if !self.is_leader() && applied.index <= self.last().index {
             self.raft.raft.raft_log.maybe_commit(applied.index, applied.term);
         }
         // A damaged one must meet the commands that need a loan while this one can still make it.
-        let limps =
-            cx.control.links.up(asker).is_some_and(|it| it.beat.limping.contains(&self.shard()));
-        if limps && applied.index < self.applied.at.index {
+        let votes_damaged = cx
+            .control
+            .links
+            .up(asker)
+            .is_some_and(|it| it.heartbeat.voting_damaged.contains(&self.shard()));
+        if votes_damaged && applied.index < self.applied.at.index {
             self.raft.ping();
         }
-        (self.applied.at.index >= self.record.commit).then(|| Standing {
+        (self.applied.at.index >= self.record.commit).then(|| ReplicaStatus {
             id: self.record.id,
             term: self.term(),
             last: self.last(),
             members: self.applied.members.clone(),
             proposed: self.proposed_members(),
-            trusted: self.doubt.is_cleared(),
+            trusted: self.recovery.is_cleared(),
             is_old: self.is_old(cx.control),
         })
     }
 
-    /// Asks every node that may hold the shard, if the replica is in doubt, may have been removed, or
+    /// Asks every node that may hold the shard, if the replica is recovering, may have been removed, or
     /// may have to go on without a majority.
     pub(crate) fn ask(&mut self, cx: &mut Context<M>) {
         let is_home = cx.control.homes(self.shard()).contains(&cx.control.me());
-        // The question also tells its fellows that a damaged replica is back.
+        // The question also tells its peer replicas that a damaged replica is back.
         let is_learner = self.applied.members.learners.contains(&self.record.id);
         let may_go_on =
             !self.lost_voters(cx).is_empty() || is_learner && cx.control.trust.is_some();
-        let may_be_out = !is_home || self.has_missed_leap(cx);
-        if self.doubt.is_cleared() && !may_be_out && !self.limping && !may_go_on {
-            return self.doubt.forget_answers();
+        let may_be_out = !is_home || self.has_missed_term_bump(cx);
+        if self.recovery.is_cleared() && !may_be_out && !self.voting_damaged && !may_go_on {
+            return self.recovery.forget_answers();
         }
         let mut nodes = self.everyone(cx);
         nodes.extend(cx.control.directory.get(&self.shard()).map(|(leader, _)| *leader));
@@ -134,13 +137,13 @@ impl<M: Machine> Group<M> {
     }
 
     pub(crate) fn take_answer(&mut self, from: NodeId, answer: Answer) {
-        match answer.standing() {
-            Some(standing) => self.hear_members(&standing.members),
+        match answer.replica_status() {
+            Some(replica_status) => self.hear_members(&replica_status.members),
             None => self
                 .missing
                 .extend(self.applied.members.voters.iter().filter(|id| node_of(**id) == from)),
         }
-        self.doubt.answers.insert(from, answer);
+        self.recovery.answers.insert(from, answer);
     }
 
     /// The other nodes that hold the shard, or should. An operator's word needs all that could: this
@@ -162,7 +165,7 @@ impl<M: Machine> Group<M> {
     /// Whether all of them have answered, but for those that an operator has given up.
     pub(super) fn has_heard_everyone(&self, cx: &Context<M>) -> bool {
         let is_heard =
-            |node| self.doubt.answers.contains_key(&node) || cx.control.is_given_up(node);
+            |node| self.recovery.answers.contains_key(&node) || cx.control.is_given_up(node);
         self.everyone(cx).into_iter().all(is_heard)
     }
 
@@ -170,15 +173,15 @@ impl<M: Machine> Group<M> {
     pub(crate) fn unanswered(&self) -> Vec<NodeId> {
         let voters = self.possible_members().into_iter().flat_map(|members| members.voters);
         let others = voters.map(node_of).filter(|node| *node != node_of(self.record.id));
-        others.filter(|node| !self.doubt.answers.contains_key(node)).collect()
+        others.filter(|node| !self.recovery.answers.contains_key(node)).collect()
     }
 
-    pub(super) fn answers(&self) -> impl Iterator<Item = &Standing> {
-        self.doubt.answers.values().filter_map(Answer::standing)
+    pub(super) fn answers(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.recovery.answers.values().filter_map(Answer::replica_status)
     }
 
-    pub(super) fn answer_of(&self, id: ReplicaId) -> Option<&Standing> {
-        self.doubt.answers.get(&node_of(id))?.standing().filter(|answer| answer.id == id)
+    pub(super) fn answer_of(&self, id: ReplicaId) -> Option<&ReplicaStatus> {
+        self.recovery.answers.get(&node_of(id))?.replica_status().filter(|answer| answer.id == id)
     }
 
     /// An old disk has an old list of members too. The first of these is the newest that anyone has
@@ -194,9 +197,9 @@ impl<M: Machine> Group<M> {
     }
 
     /// Moves on as far as the answers allow.
-    pub(crate) fn weigh_doubt(&mut self, cx: &mut Context<M>) {
-        self.leap(cx);
-        if self.doubt.is_cleared() {
+    pub(crate) fn weigh_recovery(&mut self, cx: &mut Context<M>) {
+        self.term_bump(cx);
+        if self.recovery.is_cleared() {
             return self.salvage(cx);
         }
         let lists = self.possible_members();
@@ -213,7 +216,7 @@ impl<M: Machine> Group<M> {
             // Where no majority is left, the best learner makes itself a voter.
             let outsider = self.best_outsider(cx).filter(|_| !has_enough).map(|(_, last)| last);
             let floor = best.max(outsider.unwrap_or_default());
-            match &mut self.doubt.state {
+            match &mut self.recovery.state {
                 // Any one set of answers is enough, and whoever had the longest log may have lost it.
                 State::CatchingUp(earlier) => *earlier = floor.min(*earlier),
                 _ => self.start_catching_up(cx, floor),
@@ -221,10 +224,11 @@ impl<M: Machine> Group<M> {
         }
         let log = &self.raft.raft.raft_log;
         let saved = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
-        if self.doubt.admits(saved) {
-            (self.doubt.whole_in, self.doubt.is_forked) = (cx.control.incarnations.own, false);
-            self.set_doubt(cx, State::Cleared);
-            self.save_doubt(cx);
+        if self.recovery.admits(saved) {
+            (self.recovery.whole_in, self.recovery.is_forked) =
+                (cx.control.incarnations.own, false);
+            self.set_recovery(cx, State::Cleared);
+            self.save_recovery(cx);
         }
     }
 
@@ -236,26 +240,27 @@ impl<M: Machine> Group<M> {
         self.raft.raft.become_follower(self.latest_term(), raft::INVALID_ID);
         // Whatever vote the disk shows for this term, another incarnation may have given another.
         self.raft.raft.vote = self.record.id;
-        self.set_doubt(cx, State::CatchingUp(floor));
+        self.set_recovery(cx, State::CatchingUp(floor));
     }
 
-    fn answers_of_fellows(&self, members: &Members) -> Vec<Option<&Standing>> {
-        let fellows = members.voters.iter().filter(|id| **id != self.record.id);
-        fellows.map(|id| self.answer_of(*id)).collect()
+    fn answers_of_peer_replicas(&self, members: &Members) -> Vec<Option<&ReplicaStatus>> {
+        let peer_replicas = members.voters.iter().filter(|id| **id != self.record.id);
+        peer_replicas.map(|id| self.answer_of(*id)).collect()
     }
 
     fn is_vouched_for(&self, members: &Members) -> bool {
         // This many share a voter with every majority that the replica can have been part of.
         let enough = members.voters.len() + 1 - members.majority();
-        self.answers_of_fellows(members).iter().flatten().filter(|it| it.trusted).count() >= enough
+        self.answers_of_peer_replicas(members).iter().flatten().filter(|it| it.trusted).count()
+            >= enough
     }
 
     /// As after a power cut, too few can vouch for themselves. If all are there, any one of them
     /// may have forgotten without harm, provided that no other is known to have.
     fn seems_whole(&self, cx: &Context<M>, members: &Members) -> bool {
-        let answers = self.answers_of_fellows(members);
+        let answers = self.answers_of_peer_replicas(members);
         let all_seem_whole = answers.iter().all(|answer| answer.is_some_and(|it| !it.is_old));
-        // A sole voter may have forgotten that it has had fellows since.
+        // A sole voter may have forgotten that it has had peer replicas since.
         all_seem_whole
             && !self.is_old(cx.control)
             && (!answers.is_empty() || self.has_heard_everyone(cx))
@@ -267,29 +272,29 @@ impl<M: Machine> Group<M> {
     }
 
     /// Takes over the doubt of the same replica's earlier state.
-    pub(crate) fn inherit(&mut self, cx: &mut Context<M>, doubt: Doubt) {
-        self.doubt = doubt;
-        self.save_doubt(cx);
+    pub(crate) fn inherit(&mut self, cx: &mut Context<M>, recovery: Recovery) {
+        self.recovery = recovery;
+        self.save_recovery(cx);
     }
 
     /// Goes on into an incarnation that follows the last with nothing forgotten.
     pub(crate) fn carry_over(&mut self, cx: &mut Context<M>) {
-        if self.doubt.is_cleared() {
-            self.doubt.whole_in = cx.control.incarnations.own;
-            self.save_doubt(cx);
+        if self.recovery.is_cleared() {
+            self.recovery.whole_in = cx.control.incarnations.own;
+            self.save_recovery(cx);
         }
     }
 
-    pub(super) fn save_doubt(&mut self, cx: &mut Context<M>) {
+    pub(super) fn save_recovery(&mut self, cx: &mut Context<M>) {
         cx.shared.log.ops.push(LogOp::Put(
             self.kv.slot(),
             WHOLE_IN_KEY,
-            stored::encode(&self.doubt.whole_in),
+            stored::encode(&self.recovery.whole_in),
         ));
         cx.shared.log.ops.push(LogOp::Put(
             self.kv.slot(),
             FORKED_KEY,
-            stored::encode(&self.doubt.is_forked),
+            stored::encode(&self.recovery.is_forked),
         ));
         self.save_without_promises(cx);
     }
@@ -300,13 +305,13 @@ impl<M: Machine> Group<M> {
         self.raft.raft.msgs.clear();
         self.unsynced.iter_mut().for_each(|round| round.messages.clear());
         self.abandon(cx);
-        self.set_doubt(cx, State::Waiting);
+        self.set_recovery(cx, State::Waiting);
     }
 
-    /// Leaves a removed replica in doubt, so that a restart gives it no vote.
+    /// Leaves a removed replica recovering, so that a restart gives it no vote.
     pub(crate) fn shelve(&mut self, cx: &mut Context<M>) {
-        self.doubt.state = State::Waiting;
-        self.save_doubt(cx);
+        self.recovery.state = State::Waiting;
+        self.save_recovery(cx);
     }
 
     /// Stops counting the votes and acknowledgements of a node's earlier incarnations.
@@ -321,10 +326,10 @@ impl<M: Machine> Group<M> {
         self.fail_barriers(cx);
     }
 
-    fn set_doubt(&mut self, cx: &mut Context<M>, state: State) {
-        let was_cleared = self.doubt.is_cleared();
-        self.doubt.state = state;
-        if was_cleared != self.doubt.is_cleared() {
+    fn set_recovery(&mut self, cx: &mut Context<M>, state: State) {
+        let was_cleared = self.recovery.is_cleared();
+        self.recovery.state = state;
+        if was_cleared != self.recovery.is_cleared() {
             cx.shared.report(self.shard(), Event::Reset { shard: self.shard() });
         }
         self.election.note_term(self.term());
@@ -348,7 +353,7 @@ impl<M: Machine> Group<M> {
 }
 
 #[cfg(test)]
-impl Doubt {
+impl Recovery {
     pub(crate) fn has_answers(&self) -> bool {
         !self.answers.is_empty()
     }

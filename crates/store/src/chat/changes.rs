@@ -134,7 +134,8 @@ impl Chats {
         };
         let [heads, muted] =
             [heads, muted].map(|all| all.iter().map(|(_, head, _)| *head).collect());
-        let moved = move |backlog| Ok(Outcome::Moved { heads, cursor, more, backlog, muted });
+        let moved =
+            move |backlog| Ok(Outcome::ChangesSince { heads, cursor, more, backlog, muted });
         // The cursor's conversation has grown, so only its history says whether the entry stands.
         // The device checks whatever is listed, so that matters only if something is not.
         let mut unproved = history.filter(|_| !are_all_listed).map(|(listed, shelf)| {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_wire::{Answer, ChatId, Denial, Limit, Moved, Request, WantedBacklog};
+use lanternpost_wire::{Answer, ChangesSince, ChatId, Denial, Limit, Request, WantedBacklog};
 use serde::{Deserialize, Serialize};
 
 use super::boundary::FirstHeads;
@@ -51,11 +51,11 @@ pub struct Heads {
     has_warned: bool,
     #[serde(skip)]
     first_heads: FirstHeads,
-    /// The calls for rungs that are open. A device that stopped before their answers would have none.
+    /// The calls for history checkpoints that are open. A device that stopped before their answers would have none.
     #[serde(skip)]
-    pub awaited_rungs: usize,
+    pub awaited_history_checkpoints: usize,
     #[serde(skip)]
-    round: Round,
+    round: SyncPass,
     #[serde(skip)]
     retry: Retry,
     /// How far each unlisted conversation had been seen when the open question was asked.
@@ -64,7 +64,7 @@ pub struct Heads {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Round {
+enum SyncPass {
     #[default]
     Due,
     Asked,
@@ -91,25 +91,25 @@ impl Heads {
 
     /// Whether the head of every conversation is known, and kept up by pushes.
     pub fn are_known(&self) -> bool {
-        self.round == Round::Done
+        self.round == SyncPass::Done
     }
 
     pub fn are_asked(&self) -> bool {
-        matches!(self.round, Round::Asked | Round::Outdated)
+        matches!(self.round, SyncPass::Asked | SyncPass::Outdated)
     }
 
-    pub fn begin_round(&mut self) {
+    pub fn begin_sync_pass(&mut self) {
         self.retry = Retry::default();
         self.round = match self.round {
-            Round::Asked | Round::Outdated => Round::Outdated,
-            Round::Due | Round::Done => Round::Due,
+            SyncPass::Asked | SyncPass::Outdated => SyncPass::Outdated,
+            SyncPass::Due | SyncPass::Done => SyncPass::Due,
         };
     }
 
     /// The store may lose data unseen from now on.
     pub fn on_interruption(&mut self) {
         (self.is_reset, self.has_warned) = (false, false);
-        self.begin_round();
+        self.begin_sync_pass();
     }
 
     /// Entries up to `heads` are history. With `None`, the device takes the heads itself.
@@ -133,7 +133,7 @@ impl Heads {
                 for chat in scheduler.all(&cx.db) {
                     scheduler.update(cx, chat, |_, conversation, _| conversation.on_new_era());
                 }
-                cx.runs.forget(&mut cx.db);
+                cx.sender_sessions.forget(&mut cx.db);
                 self.reset(cx, scheduler);
                 self.has_warned = true;
             }
@@ -160,18 +160,18 @@ impl Heads {
         }
         scheduler.shared.has_heard_heads = false;
         (self.cursor, self.resets, self.is_reset) = (Bytes::new(), self.resets + 1, true);
-        self.begin_round();
+        self.begin_sync_pass();
         self.save(&mut cx.db);
     }
 
     pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
-        if self.round == Round::Due && alarm.is_due(cx, self.retry.due_ms) {
+        if self.round == SyncPass::Due && alarm.is_due(cx, self.retry.due_ms) {
             if !self.knows_boundary && self.began_ms.is_none() {
-                self.began_ms = Some(cx.standing.signed_in_ms);
+                self.began_ms = Some(cx.session_state.signed_in_ms);
                 self.save(&mut cx.db);
             }
             // Bare heads are given to a suspended account too, so they vouch for no pushes.
-            self.round = if self.knows_boundary { Round::Asked } else { Round::Outdated };
+            self.round = if self.knows_boundary { SyncPass::Asked } else { SyncPass::Outdated };
             let unlisted = std::mem::take(&mut scheduler.unlisted);
             let seen = |chat| {
                 let log = &scheduler.get(&cx.db, chat).log;
@@ -180,9 +180,9 @@ impl Heads {
             self.expected = unlisted.into_iter().filter_map(seen).collect();
             scheduler.unlisted = self.expected.keys().copied().collect();
             let backlog = self.knows_boundary.then(|| self.wanted_backlog(cx, scheduler));
-            let request = Request::Moved { cursor: self.cursor.clone(), backlog };
+            let request = Request::ChangesSince { cursor: self.cursor.clone(), backlog };
             scheduler.shared.questions.asked += 1;
-            cx.request(Tag::Moved { resets: self.resets }, request);
+            cx.request(Tag::ChangesSince { resets: self.resets }, request);
         }
     }
 
@@ -200,17 +200,17 @@ impl Heads {
         WantedBacklog::with_places(self.latest_ms, places)
     }
 
-    pub fn on_moved(
+    pub fn on_changes(
         &mut self,
         cx: &mut Ctx,
         scheduler: &mut Scheduler,
         resets: u64,
         answer: Result<Answer, Lost>,
     ) {
-        let is_fresh = std::mem::take(&mut self.round) == Round::Asked;
+        let is_fresh = std::mem::take(&mut self.round) == SyncPass::Asked;
         let mut expected = std::mem::take(&mut self.expected);
-        let Moved { heads, cursor, complete, backlog, muted } = match answer {
-            Ok(Answer::Moved(moved)) if resets == self.resets => moved,
+        let ChangesSince { heads, cursor, complete, backlog, muted } = match answer {
+            Ok(Answer::ChangesSince(moved)) if resets == self.resets => moved,
             _ => {
                 self.is_late |= answer.is_err();
                 if matches!(calls::denial(&answer), Some(Denial::Limit(Limit::Suspended))) {
@@ -288,7 +288,7 @@ impl Heads {
             if !self.first_heads.is_taking {
                 // The next answer lists every conversation again.
                 self.cursor = Bytes::new();
-                self.begin_round();
+                self.begin_sync_pass();
             }
             return;
         }
@@ -296,7 +296,7 @@ impl Heads {
             self.close_history(cx, scheduler);
         }
         if complete && is_fresh {
-            self.round = Round::Done;
+            self.round = SyncPass::Done;
         }
         if cursor != self.cursor {
             self.cursor = cursor;
@@ -305,7 +305,7 @@ impl Heads {
     }
 
     fn close_history(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {
-        self.awaited_rungs = self.first_heads.close_history(cx, scheduler);
+        self.awaited_history_checkpoints = self.first_heads.close_history(cx, scheduler);
         self.knows_boundary = true;
         self.save(&mut cx.db);
     }

@@ -2,7 +2,7 @@
 //!
 //! A gateway asks every node for its terms, and counts the majorities itself. That takes two messages
 //! for each pair of nodes, however many devices return. A quiet gateway sends them at once. A busy one
-//! lets them ride with other traffic, and so too the questions that follow a round, and their answers.
+//! lets them ride with other traffic, and so too the questions that follow a ReadIndex batch, and their answers.
 //! Then a returning device costs no packets of its own between nodes.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,13 +19,13 @@ use crate::view::ClusterView;
 /// How far ahead of its rate of questions a burst may run, and how long the gateway then counts as busy.
 const BURST_MS: u64 = 2_000;
 const BUSY_MS: u64 = 500;
-/// The least time between a busy gateway's rounds, for each peer that they ask.
+/// The least time between a busy gateway's ReadIndex batches, for each peer that they ask.
 const GAP_PER_PEER_MS: u64 = 1;
-/// How long a round waits for a node that seems well. Shards that it leaves out are asked one by one.
+/// How long a ReadIndex batch waits for a node that seems well. Shards that it leaves out are asked one by one.
 /// That is far more work, so a busy node's patience stretches it.
 const PATIENCE_MS: u64 = 400;
 
-/// What a round has found. A shard that is missing needs a barrier of its own.
+/// What a ReadIndex batch has found. A shard that is missing needs a barrier of its own.
 #[derive(Clone)]
 pub(crate) struct Leaders {
     by_shard: Arc<[Option<Confirmed>]>,
@@ -42,12 +42,12 @@ impl Leaders {
     }
 }
 
-/// One core's calls that wait for rounds.
+/// One core's calls that wait for ReadIndex batches.
 pub(crate) struct Waiters<W> {
     /// Those that the hub has yet to hear of.
     next: Vec<W>,
     asked: VecDeque<Vec<W>>,
-    /// As [`Rounds::is_busy`].
+    /// As [`ReadIndexBatches::is_busy`].
     pub is_busy: bool,
 }
 
@@ -76,7 +76,7 @@ impl<W> Waiters<W> {
     }
 }
 
-struct Round<W> {
+struct ReadIndexBatch<W> {
     number: u64,
     began_ms: u64,
     haste: Haste,
@@ -84,21 +84,21 @@ struct Round<W> {
 }
 
 /// `W` says who waits.
-pub(crate) struct Rounds<W> {
-    /// Those who came after the last round began.
+pub(crate) struct ReadIndexBatches<W> {
+    /// Those who came after the last ReadIndex batch began.
     next: Vec<W>,
-    open: VecDeque<Round<W>>,
+    open: VecDeque<ReadIndexBatch<W>>,
     last_number: u64,
-    /// When a busy gateway's next round may begin.
+    /// When a busy gateway's next ReadIndex batch may begin.
     next_at_ms: u64,
     questions: Bucket,
     questions_per_s: u32,
     busy_until_ms: u64,
-    /// Each linked node's latest answer, and the round that it was for.
+    /// Each linked node's latest answer, and the ReadIndex batch that it was for.
     answers: BTreeMap<NodeId, (u64, Terms)>,
 }
 
-impl<W> Rounds<W> {
+impl<W> ReadIndexBatches<W> {
     pub fn new(questions_per_s: u32) -> Self {
         Self {
             next: Vec::new(),
@@ -121,7 +121,7 @@ impl<W> Rounds<W> {
         self.next.push(waiter);
     }
 
-    /// Whether calls come so fast that they share lazy rounds.
+    /// Whether calls come so fast that they share lazy ReadIndex batches.
     pub fn is_busy(&self, now_ms: u64) -> bool {
         now_ms < self.busy_until_ms || self.questions_per_s == 0
     }
@@ -130,7 +130,7 @@ impl<W> Rounds<W> {
         (!self.next.is_empty()).then_some(self.next_at_ms)
     }
 
-    /// Begins a round, if someone waits for one and it is due.
+    /// Begins a ReadIndex batch, if someone waits for one and it is due.
     pub fn begin(&mut self, now_ms: u64, links: &mut Links) {
         if self.next.is_empty() {
             return;
@@ -142,28 +142,28 @@ impl<W> Rounds<W> {
         self.last_number += 1;
         self.next_at_ms = now_ms + GAP_PER_PEER_MS * links.peers();
         let (number, waiters) = (self.last_number, std::mem::take(&mut self.next));
-        self.open.push_back(Round { number, began_ms: now_ms, haste, waiters });
-        links.broadcast(PeerMessage::AskTerms { round: number, haste });
+        self.open.push_back(ReadIndexBatch { number, began_ms: now_ms, haste, waiters });
+        links.broadcast(PeerMessage::AskTerms { read_index_batch: number, haste });
     }
 
-    pub fn hear_answer(&mut self, from: NodeId, round: u64, terms: Terms) {
-        self.answers.insert(from, (round, terms));
+    pub fn hear_answer(&mut self, from: NodeId, read_index_batch: u64, terms: Terms) {
+        self.answers.insert(from, (read_index_batch, terms));
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
         self.answers.remove(&peer);
     }
 
-    /// The oldest round, if it has ended.
+    /// The oldest ReadIndex batch, if it has ended.
     pub fn next_ended(
         &mut self,
         now_ms: u64,
         cluster: ClusterView,
         links: &Links,
     ) -> Option<(Vec<W>, Leaders)> {
-        let Round { number, began_ms, haste, .. } = *self.open.front()?;
+        let ReadIndexBatch { number, began_ms, haste, .. } = *self.open.front()?;
         let is_awaited = |node: NodeId| {
-            self.answers.get(&node).is_none_or(|(round, _)| *round < number)
+            self.answers.get(&node).is_none_or(|(read_index_batch, _)| *read_index_batch < number)
                 && cluster.liveness(node) == Liveness::Up
                 && (node == links.me || cluster.slow_nodes().all(|slow| slow.node != node))
         };
@@ -171,7 +171,8 @@ impl<W> Rounds<W> {
         if now_ms < began_ms + patience_ms && links.nodes().any(is_awaited) {
             return None;
         }
-        let fresh = self.answers.iter().filter(|(_, (round, _))| *round >= number);
+        let fresh =
+            self.answers.iter().filter(|(_, (read_index_batch, _))| *read_index_batch >= number);
         let leaders = Terms::confirm(&fresh.map(|(node, (_, terms))| (*node, terms)).collect());
         let shards = cluster.map().map_or(1, |map| map.placement.len() as ShardId);
         let by_shard = (0..shards).map(|shard| leaders.get(&shard).copied()).collect();

@@ -3,39 +3,39 @@
 use lanternpost_group::FactId;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv};
-use lanternpost_wire::{Answer, ChatId, Denial, Member, Members, Origin, Seat};
+use lanternpost_wire::{Answer, ChatId, Denial, Member, Members, Origin, RosterEntry};
 
 use super::Chats;
 use super::state::{Access, KeyState, Listing, Status, Writer};
 use crate::cache::{Cache, Slot};
 use crate::keys::{Key, Space, decode};
-use crate::{Asker, Bar, Caller, Outcome, Standing};
+use crate::{Asker, Bar, Caller, DeviceSet, Outcome};
 
 /// How many writers are looked at at once.
 const BAR_BATCH: usize = 64;
 
 impl Chats {
-    /// Applies `standing` unless a newer one is held, and returns the epoch that is then published.
+    /// Applies `device_set` unless a newer one is held, and returns the epoch that is then published.
     /// Adds the conversations whose keys it makes stale to `outdated`.
-    pub(crate) fn set_standing(
+    pub(crate) fn set_device_set(
         &mut self,
         account: &AccountId,
-        standing: &Standing,
+        device_set: &DeviceSet,
         bars: &[Bar],
         outdated: &mut Vec<ChatId>,
         kv: &mut Kv,
     ) -> EpochId {
         let held = held(account, kv);
-        if let Some(held) = held.as_ref().filter(|held| held.index >= standing.index) {
+        if let Some(held) = held.as_ref().filter(|held| held.index >= device_set.index) {
             return held.epoch;
         }
-        Space::Standing.of(account).put(kv, standing);
+        Space::DeviceSet.of(account).put(kv, device_set);
         self.bars.set(account, bars, kv);
-        if held.is_none_or(|held| held.epoch != standing.epoch) {
+        if held.is_none_or(|held| held.epoch != device_set.epoch) {
             outdated.extend(self.outdate_keys(account, kv));
         }
-        self.bar_writers(account, standing, kv);
-        standing.epoch
+        self.bar_writers(account, device_set, kv);
+        device_set.epoch
     }
 
     /// Returns the conversations whose keys were current until now.
@@ -53,18 +53,18 @@ impl Chats {
         outdated
     }
 
-    /// The standing names who is left, not who went: a device may have come and gone since the
+    /// The device set names who is left, not who went: a device may have come and gone since the
     /// last one. So this visits every device that has written, skipping over the members' keys.
-    fn bar_writers(&mut self, account: &AccountId, standing: &Standing, kv: &mut Kv) {
+    fn bar_writers(&mut self, account: &AccountId, device_set: &DeviceSet, kv: &mut Kv) {
         let mut after: Option<Vec<u8>> = None;
         loop {
             let page = Space::Unbarred.of(account).page(kv, after.as_deref(), BAR_BATCH);
             let last_page = page.len() < BAR_BATCH;
             for (mut rest, voucher) in page {
                 let (device, chat) = (DeviceId(rest.take()), ChatId(rest.take()));
-                let skip = standing.devices.contains(&device);
+                let skip = device_set.devices.contains(&device);
                 after = Some([&device.0[..], if skip { &[u8::MAX; 16] } else { &chat.0 }].concat());
-                if standing.bars(&device, decode(&voucher)) {
+                if device_set.bars(&device, decode(&voucher)) {
                     self.bar(&Caller { account: *account, device }, &chat, kv);
                 }
             }
@@ -75,19 +75,25 @@ impl Chats {
     }
 
     /// A restore can lose all the entries of an admin's device, whose facts then come back. It is
-    /// listed among the writers again, so that a cut will name those.
+    /// listed among the writers again, so that a chain end will name those.
     pub(super) fn enrol_signer(&mut self, who: &Caller, chat: ChatId, kv: &mut Kv) {
-        if let Some(standing) = held(&who.account, kv).filter(|it| it.devices.contains(&who.device))
+        if let Some(device_set) =
+            held(&who.account, kv).filter(|it| it.devices.contains(&who.device))
             && self.writers.load(&(chat, who.device), kv).is_none()
         {
             let writer = Writer::new(who.account, Status::Unbarred);
-            enrol(&mut self.writers, (chat, who.device), writer, standing.index, kv);
+            enrol(&mut self.writers, (chat, who.device), writer, device_set.index, kv);
         }
     }
 
-    /// The chain that a cut would end. It is empty if only the device's facts came back after a loss,
+    /// The chain that a chain end would end. It is empty if only the device's facts came back after a loss,
     /// when it was out already.
-    pub(super) fn cut_target(&mut self, who: &Caller, chat: ChatId, kv: &Kv) -> Option<Writer> {
+    pub(super) fn chain_end_target(
+        &mut self,
+        who: &Caller,
+        chat: ChatId,
+        kv: &Kv,
+    ) -> Option<Writer> {
         let known = self.writers.load(&(chat, who.device), kv).map(|it| Writer::clone(it));
         known.or_else(|| {
             last_fact(&who.account, &chat, &who.device, kv)?;
@@ -112,7 +118,7 @@ pub(super) fn writer_key(space: Space, who: &Caller, chat: &ChatId) -> Key {
 }
 
 /// The account's devices that have written on this shard, but for those whose chains have been cut.
-/// A standing would not do: it names no device that has been linked since it was told.
+/// A device set would not do: it names no device that has been linked since it was told.
 pub(super) fn writing_devices(account: &AccountId, kv: &Kv) -> impl Iterator<Item = DeviceId> {
     [Space::Unbarred, Space::Uncut].into_iter().flat_map(move |space| {
         let next = move |after: Option<&DeviceId>| {
@@ -131,14 +137,14 @@ pub(super) fn newcomer(who: &Caller, voucher: u64, kv: &Kv) -> Writer {
 }
 
 /// Refuses a session whose device is known to be out, when this shard is at `index`. As with bars, only
-/// a standing since the last restore counts, since the account's shard may have lost an earlier one.
+/// a device set since the last restore counts, since the account's shard may have lost an earlier one.
 pub(crate) fn check_reader(
     account: &AccountId,
     asker: Asker,
     index: u64,
     kv: &Kv,
 ) -> Result<(), Denial> {
-    let is_out = |held: Standing| {
+    let is_out = |held: DeviceSet| {
         held.index >> INDEX_ERA_SHIFT >= index >> INDEX_ERA_SHIFT
             && held.bars(&asker.device, asker.voucher)
     };
@@ -146,7 +152,7 @@ pub(crate) fn check_reader(
     if is_out { Err(Denial::Removed) } else { Ok(()) }
 }
 
-/// Stores a [`newcomer`], where later standings will find it.
+/// Stores a [`newcomer`], where later device sets will find it.
 pub(super) fn enrol<'a>(
     writers: &'a mut Cache<Writer>,
     (chat, device): (ChatId, DeviceId),
@@ -161,13 +167,13 @@ pub(super) fn enrol<'a>(
     writers.insert((chat, device), writer)
 }
 
-/// `members` at their published epochs. A group goes on without those that have no standing here,
+/// `members` at their published epochs. A group goes on without those that have no device set here,
 /// since their accounts are lost. In any other conversation they are the error.
-pub(super) fn seats(members: &Members, kv: &Kv) -> Result<Vec<Seat>, Vec<AccountId>> {
+pub(super) fn seats(members: &Members, kv: &Kv) -> Result<Vec<RosterEntry>, Vec<AccountId>> {
     let (mut seats, mut missing) = (Vec::with_capacity(members.list.len()), Vec::new());
     for &Member { account, admin } in &members.list {
         match held(&account, kv) {
-            Some(standing) => seats.push(Seat { account, epoch: standing.epoch, admin }),
+            Some(device_set) => seats.push(RosterEntry { account, epoch: device_set.epoch, admin }),
             None => missing.push(account),
         }
     }
@@ -188,18 +194,18 @@ fn epochs(
     let (mut found, mut missing) = (Vec::new(), Vec::new());
     for account in accounts {
         match held(&account, kv) {
-            Some(standing) => found.push((account, standing.epoch)),
+            Some(device_set) => found.push((account, device_set.epoch)),
             None => missing.push(account),
         }
     }
     if missing.is_empty() { Ok(found) } else { Err(missing) }
 }
 
-pub(super) fn held(account: &AccountId, kv: &Kv) -> Option<Standing> {
-    Space::Standing.of(account).get(kv)
+pub(super) fn held(account: &AccountId, kv: &Kv) -> Option<DeviceSet> {
+    Space::DeviceSet.of(account).get(kv)
 }
 
-/// The last fact that a device has signed as an admin of `chat`, which its cut is to name.
+/// The last fact that a device has signed as an admin of `chat`, which its chain end is to name.
 pub(super) fn last_fact(
     account: &AccountId,
     chat: &ChatId,

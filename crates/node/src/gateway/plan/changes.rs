@@ -1,19 +1,19 @@
 //! Answers a returning device: which of its account's conversations have grown?
 //!
-//! A round makes this gateway's summaries current. Only the shards that they can't rule out are asked.
+//! A ReadIndex batch makes this gateway's summaries current. Only the shards that they can't rule out are asked.
 
 use bytes::Bytes;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Asker, Commit, Outcome, Placed, Query, ShardCursor};
 use lanternpost_wire::{
-    Answer, EncodedBacklog, Moved, WantedBacklog, limits::PAGE_BYTES, to_bytes,
+    Answer, ChangesSince, EncodedBacklog, WantedBacklog, limits::PAGE_BYTES, to_bytes,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Plan, Planned, StepResult, each, unexpected};
 use crate::{
-    gateway::{follow::Follower, rounds::Leaders, router::Freshness},
+    gateway::{follow::Follower, read_index_batches::Leaders, router::Freshness},
     summary::Tag,
 };
 
@@ -55,7 +55,7 @@ pub(crate) fn moved(
         _ if cursor.is_empty() => Vec::new(),
         _ => return Ok(forked()),
     };
-    Ok(Plan::AwaitRound(Box::new(move |leaders| {
+    Ok(Plan::AwaitReadIndexBatch(Box::new(move |leaders| {
         leaders.ask(Query::Shards { account }, Freshness::Current).then(move |outcome| {
             let Outcome::Shards(shards) = outcome else { return unexpected() };
             let Some(mut places) = places(&shards, known) else { return Ok(forked()) };
@@ -71,7 +71,7 @@ pub(crate) fn moved(
                     let Place { shard, cursor, .. } = places[question.at];
                     let backlog =
                         backlog.as_ref().map(|all| part(all, shard, &leaders, share_bytes));
-                    let query = Query::Moved { shard, account, asker, cursor, backlog };
+                    let query = Query::ChangesSince { shard, account, asker, cursor, backlog };
                     match question.index {
                         Some(index) => leaders.ask_from(index, query),
                         None => leaders.ask(query, Freshness::Current),
@@ -137,7 +137,7 @@ fn gather(
     for (Question { at, period, .. }, result) in questions.into_iter().zip(results) {
         match result {
             Ok(Outcome::Forked) => return forked(),
-            Ok(Outcome::Moved { heads, cursor, more, backlog, muted })
+            Ok(Outcome::ChangesSince { heads, cursor, more, backlog, muted })
                 if all_heads.len() + all_muted.len() < MOST_HEADS =>
             {
                 all_muted.extend(muted);
@@ -155,11 +155,12 @@ fn gather(
     all_heads.sort_by_key(|head| std::cmp::Reverse(head.at_ms));
     places.retain(|place| place.cursor.has_listed() || place.period.is_some());
     let cursor = to_bytes(&(CURSOR_VERSION, places)).into();
-    let moved = Moved { heads: all_heads, cursor, complete, backlog: Vec::new(), muted: all_muted };
+    let moved =
+        ChangesSince { heads: all_heads, cursor, complete, backlog: Vec::new(), muted: all_muted };
     Plan::Frame(Box::new(move |call| EncodedBacklog::frame(call, moved, &backlogs)))
 }
 
 /// The cursor means nothing here. The empty one that replaces it says so, and lists everything.
 fn forked() -> Plan {
-    Plan::Answer(Answer::Moved(Moved::default()))
+    Plan::Answer(Answer::ChangesSince(ChangesSince::default()))
 }
