@@ -8,8 +8,8 @@ import { avatar, button, coalesce, fill, h } from "./dom.js";
 import { changeGroup, groupDetails } from "./group.js";
 import { canWriteIn, chatNamed, loadChats, model } from "./model.js";
 import { outbox } from "./outbox.js";
-import { activity } from "./receipts.js";
 import { called, face, profileOf } from "./profiles.js";
+import { activity } from "./receipts.js";
 import { Timeline } from "./timeline.js";
 import { backToList, isTouch } from "./touch.js";
 

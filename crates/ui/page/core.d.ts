@@ -18,10 +18,13 @@ export class Device {
      */
     leave(commands: string): void;
     /**
+     * As `preview_keys`, for a user who wants no previews. They only tell whom a muted group mentions.
+     */
+    mention_keys(has_last: boolean): Promise<Uint8Array | undefined>;
+    /**
      * What `notification` needs for previews, encrypted. Nothing if the caller `has_last` and that still holds.
      */
     preview_keys(has_last: boolean): Promise<Uint8Array | undefined>;
-    mention_keys(has_last: boolean): Promise<Uint8Array | undefined>;
     /**
      * Drops the connections, and dials at once.
      */
@@ -93,6 +96,7 @@ export interface InitOutput {
     readonly __wbg_store_free: (a: number, b: number) => void;
     readonly device_exchange: (a: number, b: number, c: number, d: number, e: number) => any;
     readonly device_leave: (a: number, b: number, c: number) => [number, number];
+    readonly device_mention_keys: (a: number, b: number) => any;
     readonly device_preview_keys: (a: number, b: number) => any;
     readonly device_reconnect: (a: number) => void;
     readonly device_run: (a: number, b: number, c: number, d: number, e: number, f: any) => number;

@@ -58,6 +58,15 @@ export class Device {
         }
     }
     /**
+     * As `preview_keys`, for a user who wants no previews. They only tell whom a muted group mentions.
+     * @param {boolean} has_last
+     * @returns {Promise<Uint8Array | undefined>}
+     */
+    mention_keys(has_last) {
+        const ret = wasm.device_mention_keys(this.__wbg_ptr, has_last);
+        return ret;
+    }
+    /**
      * What `notification` needs for previews, encrypted. Nothing if the caller `has_last` and that still holds.
      * @param {boolean} has_last
      * @returns {Promise<Uint8Array | undefined>}
@@ -780,7 +789,7 @@ function __wbg_get_imports() {
             return ret;
         }, arguments); },
         __wbindgen_generic_0000000000000001: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 123, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 120, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959);
             return ret;
         },
@@ -790,7 +799,7 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_0000000000000003: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 287, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 289, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412);
             return ret;
         },

@@ -5,8 +5,8 @@ import { backLink } from "./chat.js";
 import { exportButtons, personDetails } from "./details.js";
 import { button, coalesce, field, form, h, input, reconcile } from "./dom.js";
 import { linkTo } from "./model.js";
-import { privacySwitches } from "./receipts.js";
 import { called, editProfile, face, profileOf } from "./profiles.js";
+import { privacySwitches } from "./receipts.js";
 import { revealShare, SHARE_STATES } from "./shares.js";
 
 /**
