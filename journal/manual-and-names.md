@@ -17,6 +17,28 @@ The manual now has about 40,000 words in pages that each serve one task. Most of
 [Earlier figures](earlier-figures.md) and [the tests of each promise](promises-and-their-tests.md) came here. The price is that the specification is in two places, so the author of a second client has to follow links into four crates.
 CI now checks every link and heading, since so many moved.
 
+## The names
+
+One commit changed about 3,000 lines in 371 files, and no behaviour or format. Older entries of this journal use the words on the left.
+
+| Before | Now |
+|---|---|
+| standing | device set, replica status, peer check, session state or contact status |
+| cut | chain end, or consistent cut in a backup |
+| run | sender session, or extent on a disk |
+| leap | term bump, index jump or clock jump |
+| round | ReadIndex batch, or sync pass |
+| fence, fences | cancel attempts, incarnation table |
+| rung | history checkpoint |
+| seat | roster entry |
+| beat, fellow, door | heartbeat, peer replica, load shedder |
+| doubt, limping | recovery, voting damaged |
+| relapse, shun | rollback, avoid |
+| `Moved`, `Scene` | `ChangesSince`, `AdmissionContext` |
+
+We kept *stance*, *bar*, *era*, *place* and *give back*, which the manual of 0.3.0 shows. A global replacement could not work, since most of these words had several meanings and are also plain English.
+So a script applied each rule to a list of files, and the compiler found what it missed. Some local variables and comments still have an old word.
+
 ## The cycles
 
 We call it a cycle when sibling modules lead back to each other, and count what a module's children import as its own. Each step under `migrate` stands alone, since that folder is only a shelf.
