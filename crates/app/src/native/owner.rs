@@ -81,7 +81,7 @@ impl Owner {
         let exit = Exit::default();
         let mut followers = JoinSet::new();
         // Most commands end before the first look, and so never pay for a watch.
-        let mut folders = FolderWatch::timer();
+        let mut folders = FolderWatch::new();
         link.overdue.remove_drafts();
         self.hand_in(None, link, &mut followers, &exit).await;
         let pause = loop {
@@ -102,10 +102,13 @@ impl Owner {
                 }
                 Some(_) = followers.join_next() => {}
                 () = folders.changed() => {
-                    folders = self.folders(link).map_or_else(FolderWatch::timer, FolderWatch::new);
+                    folders.watch(self.folders(link));
                     self.hand_in(None, link, &mut followers, &exit).await;
                     if !self.rendezvous.can_be_found(&self.home) {
                         self.listener = self.rendezvous.listen(&self.home).ok();
+                    }
+                    if self.listener.is_none() || !link.overdue.ids().is_empty() {
+                        folders.look_again();
                     }
                 }
             }
@@ -139,11 +142,11 @@ impl Owner {
     }
 
     /// Where its socket or lock file can be cleaned away, or an overdue send can be left.
-    fn folders(&self, link: &Link) -> Option<impl Iterator<Item = PathBuf>> {
-        let socket = self.listener.as_ref().and(self.rendezvous.folder())?;
+    fn folders(&self, link: &Link) -> impl Iterator<Item = PathBuf> {
+        let socket = self.rendezvous.folder().map(PathBuf::from);
         // This is tested only once the home is watched, where its making would show.
         let overdue = std::iter::once(link.overdue.folder()).filter(|it| it.exists());
-        Some([socket.into(), self.home.clone()].into_iter().chain(overdue))
+        socket.into_iter().chain([self.home.clone()]).chain(overdue)
     }
 
     /// Tells the device of overdue sends, which can wait for the disk. A process that has joined, or

@@ -2,7 +2,7 @@
 //!
 //! The socket is in a private temporary folder, because a home's path may be too long for one and
 //! because a socket would break tools that copy the home. Systems clean such folders away, so the
-//! owner keeps looking whether it can still be found.
+//! owner watches whether it can still be found.
 
 use std::env;
 use std::fs::{self, File, Permissions};
