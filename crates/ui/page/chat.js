@@ -55,7 +55,11 @@ function noticeOf(name) {
     return [h("span", "", `You have blocked ${name}. What they write is hidden.`), unblock];
   }
   if (!chat?.left) return chat?.request ? requestBar(chat) : [];
-  return ["You are no longer in this group."];
+  const archive = () => one({ archive: { chat: name } }).then(loadChats);
+  return [
+    h("span", "", "You are no longer in this group."),
+    !chat.archived && button("Archive", archive, "for-members"),
+  ];
 }
 
 /**
@@ -121,7 +125,14 @@ export function chatPane(name, seq) {
     const chat = chatNamed(name);
     const { title = name.startsWith("@") ? name : "", group = false, members = [] } = chat ?? {};
     const profile = group || chat?.request ? undefined : profileOf(title);
-    const state = JSON.stringify([title, profile, members.length, chat?.request, canWriteIn(name)]);
+    const state = JSON.stringify([
+      title,
+      profile,
+      members.length,
+      chat?.request,
+      chat?.archived,
+      canWriteIn(name),
+    ]);
     if (state === drawn) return;
     drawn = state;
     const under = group ? `Group of ${members.length}` : "End-to-end encrypted";

@@ -16,10 +16,11 @@ import {
   input,
   reconcile,
 } from "./dom.js";
+import { frontChoice } from "./front.js";
 import { storageState } from "./install.js";
-import { keptLink } from "./link.js";
+import { keptLink, ownLink } from "./link.js";
 import { lockButtons } from "./lock.js";
-import { loadStatus, model } from "./model.js";
+import { loadStatus, loneRemover, model } from "./model.js";
 import { previewsButton, wakeupsState } from "./notify.js";
 import { page, section } from "./people.js";
 import { qrCode, scanButton } from "./scan.js";
@@ -91,8 +92,8 @@ export function deviceName(id, labels) {
   return isShared ? `${label} (${id.slice(0, 8)})` : label;
 }
 
-/** @param {string} link */
-function showLink(link) {
+function showLink() {
+  const link = keptLink() ?? "";
   const how = `Scan this with the new device, or open the link there. Choose “Link to my account” and give the name ${model.me.name}. Then enter its code here.`;
   dialog("On the new device", () => [
     h("p", "", how),
@@ -204,8 +205,7 @@ export function devicesPane() {
       "",
       h("span", "grow lines", name, h("small", "", about, linkedAs)),
       !model.me.removed && device.this && button("Rename", () => rename(device), "quiet"),
-      // A device that was removed by just one other has three days to answer.
-      (!model.me.removed || model.me.removed_by.includes(device.device)) && removal,
+      (!model.me.removed || loneRemover() === device.device) && removal,
     );
   };
 
@@ -337,16 +337,17 @@ export function devicesPane() {
     field("Link code", code, hint),
     scanButton("Scan the code", code),
   );
-  const link = keptLink();
+  const adding = section(
+    ADD,
+    keptLink() && button("Show the link to open on it", showLink),
+    approval,
+  );
+  adding.classList.add("for-members");
   const node = page(
     "Devices",
     toSign,
     section("Your devices", stale, unfinished, progress, list),
-    section(
-      "Add a device",
-      link && button("Show the link to open on it", () => showLink(link)),
-      approval,
-    ),
+    adding,
     section(
       "Keys and recovery",
       h("p", "muted", atRest),
@@ -354,9 +355,9 @@ export function devicesPane() {
       h(
         "div",
         "row",
-        button("Entrust a share", entrustShare),
-        button("Replace the shares", replaceShares),
-        button("Rotate the keys", rotate),
+        button("Entrust a share", entrustShare, "for-members"),
+        button("Replace the shares", replaceShares, "for-members"),
+        button("Rotate the keys", rotate, "for-members"),
         ...lockButtons(),
       ),
     ),
@@ -364,6 +365,7 @@ export function devicesPane() {
       ? [section("Notifications", wakeupsState, h("div", "row", previewsButton()))]
       : []),
     ...(inBrowser ? [section("Storage", storageState())] : []),
+    ...(inBrowser && !ownLink() ? [section("Connection", frontChoice())] : []),
     section("Latest changes", log),
   );
   toSign.hidden = entrusted.hidden = true;

@@ -1,14 +1,14 @@
 // The link that names a cluster, and perhaps invites to it. The device reads its terms.
 
-import { all, inBrowser, NoAnswer } from "./api.js";
+import { inBrowser, NoAnswer } from "./api.js";
 
 const LINK = "link";
 
 /** @type {(link: string) => URLSearchParams} */
-const termsOf = (link) => new URLSearchParams(link.split("#")[1]);
+export const termsOf = (link) => new URLSearchParams(link.split("#")[1]);
 
 /** The link that the app was published with. */
-function ownLink() {
+export function ownLink() {
   const link = document.querySelector("meta[name=cluster]")?.getAttribute("content");
   return link ? new URL(link, location.origin).href : null;
 }
@@ -53,7 +53,7 @@ export function checkAllowed(link) {
  * Keeps the cluster's link, without the invitation, to show to the account's next device.
  * @param {string} link
  */
-function keepLink(link) {
+export function keepLink(link) {
   if (inBrowser) localStorage.setItem(LINK, link.replace(/&invitation=[^&]*/, ""));
 }
 
@@ -71,14 +71,6 @@ export async function joinBy(link, join) {
     else localStorage.removeItem(LINK);
     throw error;
   });
-}
-
-/** Takes the device to the front that the app is now published with. It may connect to no other. */
-export async function followFront() {
-  const link = ownLink();
-  if (!link) return;
-  await all({ device: { use_link: { link } } });
-  if (hostOf(link) !== hostOf(keptLink())) keepLink(link);
 }
 
 export function keptLink() {

@@ -6,11 +6,12 @@ import { tellOfDroppedEdit } from "./composer.js";
 import { deviceName, devicesPane } from "./devices.js";
 import { button, coalesce, fill, h, toast } from "./dom.js";
 import { follow } from "./follow.js";
+import { followFront } from "./front.js";
 import { drawHeld } from "./held.js";
 import { askToPersist } from "./install.js";
-import { followFront, takeLink } from "./link.js";
+import { takeLink } from "./link.js";
 import { unlock } from "./lock.js";
-import { linkTo, loadChats, loadStatus, model, modelEvents, nameAt } from "./model.js";
+import { linkTo, loadChats, loadStatus, loneRemover, model, modelEvents, nameAt } from "./model.js";
 import { notify, renewWakeups } from "./notify.js";
 import { keepOffline } from "./offline.js";
 import { peoplePane } from "./people.js";
@@ -96,6 +97,7 @@ async function shell(root) {
   let offline = false;
   let removers = "";
   const drawBanner = () => {
+    root.classList.toggle("removed", model.me.removed);
     const removed = `This device was removed by ${removers}. To return, ${inBrowser ? "erase it under Devices, and link or recover" : "link or recover in a new home folder"}.`;
     const barred = `${removers} has asked to remove this device, which can't read or send until that is settled.`;
     const answer = [
@@ -103,10 +105,9 @@ async function shell(root) {
       h("a", { href: "#/devices" }, "Answer it"),
     ];
     const waiting = offline && "Not up to date. Connecting and catching up…";
-    const { removed: out, barred_by, removed_by } = model.me;
-    const byOne =
-      removed_by.length === 1 && ![model.me.device, "recovery"].includes(removed_by[0] ?? "");
-    if (out) fill(banner, removed, ...(byOne ? answer : []));
+    const { removed: out, barred_by } = model.me;
+    const unknown = ". This device is not told how that ends.";
+    if (out) fill(banner, removed, ...(loneRemover() ? [...answer, unknown] : []));
     else fill(banner, ...(barred_by ? [barred, ...answer] : [waiting]));
   };
   let notified = model.chats;

@@ -56,6 +56,12 @@ export function canWriteIn(name) {
   return !(model.me.removed || chatNamed(name)?.left || model.blocked.includes(name));
 }
 
+/** The device that has removed this one by itself. This one has three days to answer it. */
+export function loneRemover() {
+  const [first, second] = model.me.removed_by;
+  return second || first === model.me.device || first === "recovery" ? undefined : first;
+}
+
 /** @type {Map<string, string>} What stands in an address for each person who has no chat yet. */
 const aliases = new Map();
 

@@ -163,7 +163,7 @@ export function sidebar() {
   });
   const list = h("nav", { className: "entries", ariaLabel: "Chats" });
   const none = h("p", "muted none");
-  const toSign = h("span", "badge");
+  const toSign = h("span", "badge for-members");
 
   const own = Object.assign(button("", editProfile, "quiet own"), {
     ariaLabel: "Your profile",
@@ -230,7 +230,7 @@ export function sidebar() {
       "div",
       "tools",
       query,
-      h("div", "row", button("New chat", newChat), button("New group", newGroup)),
+      h("div", "row for-members", button("New chat", newChat), button("New group", newGroup)),
     ),
     storageWarning(),
     none,

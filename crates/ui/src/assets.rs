@@ -25,6 +25,7 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "files.css",
     "follow.js",
     "forward.js",
+    "front.js",
     "group.js",
     "held.js",
     "icon-192.png",

@@ -58,6 +58,9 @@ test("a removed device and a barred one outvote the thief", async () => {
 
   await removed.locator(".banner").getByText("This device was removed by stolen").waitFor();
   await removed.getByRole("link", { name: "Answer it" }).click();
+  await removed.getByRole("button", { name: "Remove stolen" }).waitFor();
+  assert.deepEqual(await removed.locator("main button:visible").allInnerTexts(), ["Remove"]);
+  assert(await removed.getByText("New chat").isHidden());
   await remove(removed, "stolen");
   await removed.getByText("This device's vote is in").waitFor();
 

@@ -75,3 +75,15 @@ test("one who is removed can still copy and discard their draft", async () => {
   await press(page, "Discard the draft");
   await box(page).waitFor({ state: "hidden" });
 });
+
+test("a request from which one has been removed can be put away", async () => {
+  for (const name of ["uma", "val"]) stage.signUp(name);
+  stage.run("uma", ["group", "create", "offers", "val"]);
+  stage.run("uma", ["send", "offers", "buy now"]);
+  const page = await stage.open("val");
+  await entry(page, "offers").click();
+  await page.getByText("Someone you don't know").waitFor();
+  stage.run("uma", ["group", "remove", "offers", "val"]);
+  await press(page, "Archive");
+  await entry(page, "offers").waitFor({ state: "detached" });
+});

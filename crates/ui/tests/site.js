@@ -62,6 +62,8 @@ export class Site extends Stage {
   url = "";
   /** How long bytes take between a browser and a front, each way. */
   delayMs = 0;
+  /** Whether the app is exported with the cluster's link. */
+  namesCluster = true;
   push = new PushService();
   /** @type {{child: import("node:child_process").ChildProcess, port: number}[]} The first takes all callers. */
   #fronts = [];
@@ -109,7 +111,12 @@ export class Site extends Stage {
     this.cutOff(false);
     this.#balancer = createBalancer({ noDelay: true }, (caller) => this.#pass(caller));
     this.url = `${this.url.split("&front=")[0]}&front=${await listen(this.#balancer)}`;
-    this.run("operator", ["web", "export", files, "--cluster", this.url]);
+    this.run("operator", [
+      "web",
+      "export",
+      files,
+      ...(this.namesCluster ? ["--cluster", this.url] : []),
+    ]);
     appendFileSync(join(files, "sw.js"), BYTES_FROM_TEXT);
     if (this.#module) this.useModule(this.#module);
     const listed = readFileSync(join(files, "_headers"), "utf8").matchAll(/^ +(.*?): (.*)$/gm);

@@ -180,3 +180,32 @@ test("a browser follows its app to a front with a new address", async () => {
   await Promise.all([page.waitForEvent("load"), press(page, "Restart")]);
   await say(page, "after the move");
 });
+
+test("an app for no cluster takes a front's new link, opened or pasted, and no other cluster's", async (context) => {
+  const open = Object.assign(new Site(), { namesCluster: false });
+  context.after(() => open.stop());
+  await open.start();
+  open.signUp("lou");
+  const { page } = await open.join("kay");
+  await fillDialog(page, "New chat", { "Their name": "lou" });
+  await say(page, "before the move");
+
+  await open.moveFront();
+  await page.goto(open.url);
+  await press(page, "Connect");
+  await entry(page, "@lou").click();
+  await say(page, "by an opened link");
+
+  await open.moveFront();
+  await openDevices(page);
+  await press(page, "Use a new link");
+  await page.getByLabel("Cluster link").fill(site.url);
+  await press(page, "Connect");
+  await page.getByText("That link is for another cluster.").waitFor();
+  await page.getByLabel("Cluster link").fill(` ${open.url}`);
+  await press(page, "Connect");
+  await page.getByText(`connects through ${open.url.split("front=http://")[1]}.`).waitFor();
+  await page.reload();
+  await entry(page, "@lou").click();
+  await say(page, "by a pasted link");
+});
