@@ -291,3 +291,15 @@ export async function until(test) {
 export function box(page) {
   return page.getByRole("textbox", { name: "Message" });
 }
+
+/**
+ * Playwright keeps every tab visible.
+ * @param {Page} page
+ * @param {boolean} value
+ */
+export function setHidden(page, value) {
+  return page.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  }, value);
+}

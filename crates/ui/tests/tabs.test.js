@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
-import { box, entry, fillDialog, message, press, say, type, until } from "./harness.js";
+import { box, entry, fillDialog, message, press, say, setHidden, type, until } from "./harness.js";
 import { anotherTab, killBrowser, Site } from "./site.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -35,18 +35,6 @@ async function pair(me, other, options) {
       .split("\n")
       .flatMap((line) => JSON.parse(line).text ?? []);
   return { page, tell, saved };
-}
-
-/**
- * Playwright keeps every tab visible.
- * @param {Page} page
- * @param {boolean} value
- */
-function setHidden(page, value) {
-  return page.evaluate((value) => {
-    Object.defineProperty(document, "hidden", { value, configurable: true });
-    document.dispatchEvent(new Event("visibilitychange"));
-  }, value);
 }
 
 /** @param {Page} page */

@@ -3,12 +3,13 @@
 
 import assert from "node:assert/strict";
 import { cpSync, readFileSync, rmSync } from "node:fs";
-import { firstRun } from "./harness.js";
+import { firstRun, setHidden, until } from "./harness.js";
 import { processesOf, Site } from "./site.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
 const ROUNDS = 3;
+const TOUCH = { hasTouch: true, isMobile: true };
 const [scenario = "", ...folders] = process.argv.slice(2);
 const site = new Site();
 
@@ -44,7 +45,7 @@ async function tablet() {
   site.signUp("bob");
   site.run("bob", ["send", "@ada", "hello"]);
   site.run("ada", ["accept", "@bob"]);
-  const page = await site.browse("tablet");
+  const page = await site.browse("tablet", TOUCH);
   await firstRun(page, "Link to my account", { "Your name": "ada" });
   site.run("ada", ["device", "approve", await page.locator("code.secret").innerText()]);
   await shownAt(page, "hello");
@@ -52,7 +53,7 @@ async function tablet() {
 }
 
 /**
- * Opens copies of the tablet's closed profile.
+ * Opens copies of the tablet's closed profile, which must download the app again.
  * @param {(page: Page) => Promise<string>} measure
  */
 async function inTurns(measure) {
@@ -62,7 +63,7 @@ async function inTurns(measure) {
       // The service worker would keep the first module.
       const filter = (/** @type {string} */ path) => !path.includes("Service Worker");
       cpSync(site.profile("tablet"), site.profile("copy"), { recursive: true, filter });
-      const page = await site.browse("copy");
+      const page = await site.browse("copy", TOUCH);
       console.log(await measure(page), `${await megabytes(page)} MB`, folder);
       await page.context().close();
       rmSync(site.profile("copy"), { recursive: true });
@@ -100,24 +101,44 @@ const SCENARIOS = {
     await page.waitForFunction(hasAll, null, { polling: 1000, timeout: 600_000 });
     await page.context().close();
     await inTurns(async (page) => `list at ${await shownAt(page, "note 99999:")} ms,`);
-  },
-
-  /** From a change of network until a missed message shows, with round trips of 150 ms. */
-  async resume(page) {
-    site.delayMs = 75;
     for (let round = 0; round < ROUNDS; round++) {
-      site.cutOff(true);
-      site.run("bob", ["send", "@ada", `missed ${round}`]);
-      site.cutOff(false);
-      const from = await page.evaluate(
-        () => dispatchEvent(new Event("online")) && performance.now(),
-      );
-      console.log(
-        `current after ${(await shownAt(page, `missed ${round}`)) - Math.round(+from)} ms`,
-      );
+      const page = await site.browse("tablet", TOUCH);
+      const at = await shownAt(page, "note 99999:");
+      console.log(`with the app kept, list at ${at} ms, ${await megabytes(page)} MB`);
+      await timeReturns(page, round);
+      await page.context().close();
     }
   },
+
+  async resume(page) {
+    for (let round = 0; round < ROUNDS; round++) await timeReturns(page, round);
+  },
 };
+
+/**
+ * From a change of network, and from resuming, until a missed message shows. Round trips take 150 ms.
+ * @param {Page} page
+ * @param {number} round
+ */
+async function timeReturns(page, round) {
+  /** @type {(what: string, begin: () => Promise<unknown>) => Promise<void>} */
+  const time = async (what, begin) => {
+    site.cutOff(true);
+    site.run("bob", ["send", "@ada", `${what} ${round}`]);
+    site.cutOff(false);
+    const from = Math.round(await page.evaluate(() => performance.now()));
+    await begin();
+    console.log(`${what}: current after ${(await shownAt(page, `${what} ${round}`)) - from} ms`);
+  };
+  site.run("bob", ["send", "@ada", `connected ${round}`]);
+  await shownAt(page, `connected ${round}`);
+  site.delayMs = 75;
+  await time("new network", () => page.evaluate(() => dispatchEvent(new Event("online"))));
+  await setHidden(page, true);
+  await until(() => page.workers().length === 0);
+  await time("resumed", () => setHidden(page, false));
+  site.delayMs = 0;
+}
 
 /** @param {string} chat */
 async function countHistory(chat) {
