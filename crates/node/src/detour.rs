@@ -2,51 +2,20 @@
 //!
 //! A *detour* stands in only while the runtime has no link, and the next one replaces it. Like any link, it
 //! delivers in order or breaks: its frames are numbered, and a gap ends it. The third node keeps no state.
+//!
+//! No certificate proves who is at the far end, so all three nodes must be in the cluster by this node's map.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use lanternpost_cbor as cbor;
 use lanternpost_wire::NodeId;
-use minicbor::{Decode, Encode};
 
 use crate::Channel;
+use crate::message::{DetourBody as Body, DetourPacket as Packet};
 
 /// How long an offer waits for its answer, and how long a detour may stay silent.
 const OFFER_MS: u64 = 2_000;
 const SILENCE_MS: u64 = 5_000;
-
-/// What travels on a detour.
-#[derive(Debug, Encode, Decode)]
-pub(crate) struct Packet {
-    #[n(0)]
-    from: NodeId,
-    #[n(1)]
-    to: NodeId,
-    #[n(2)]
-    id: u64,
-    #[n(3)]
-    body: Body,
-}
-
-#[derive(Debug, Encode, Decode)]
-enum Body {
-    #[n(0)]
-    Offer,
-    #[n(1)]
-    Accept,
-    #[n(2)]
-    Frame {
-        #[n(0)]
-        number: u64,
-        #[n(1)]
-        is_for_replicas: bool,
-        #[cbor(n(2), with = "cbor::bytes")]
-        frame: Bytes,
-    },
-    #[n(3)]
-    Close,
-}
 
 /// What a packet means for the link to its sender.
 #[derive(Debug, PartialEq, Eq)]
@@ -69,6 +38,8 @@ struct Detour {
 pub(crate) struct Detours {
     me: NodeId,
     direct: BTreeSet<NodeId>,
+    /// The nodes of the cluster. A removed one keeps its links for a while.
+    pub members: BTreeSet<NodeId>,
     all: BTreeMap<NodeId, Detour>,
     /// Each with the peer to hand it to.
     pub outgoing: VecDeque<(NodeId, Packet)>,
@@ -95,11 +66,11 @@ impl Detours {
         }
     }
 
-    /// Ends those that are overdue or have lost their third node, and returns the peers that were linked.
+    /// Ends those that are overdue or have lost a node, and returns the peers that were linked.
     pub fn expire(&mut self, now_ms: u64) -> Vec<NodeId> {
-        let has_ended = |it: &Detour| now_ms >= it.ends_ms || !self.direct.contains(&it.via);
-        let mut peers =
-            Vec::from_iter(self.all.iter().filter(|it| has_ended(it.1)).map(|it| *it.0));
+        let ended = (self.all.iter())
+            .filter(|(peer, it)| now_ms >= it.ends_ms || !self.may_speak_for(it.via, **peer));
+        let mut peers = Vec::from_iter(ended.map(|(peer, _)| *peer));
         peers.retain(|peer| self.close(*peer));
         peers
     }
@@ -121,7 +92,7 @@ impl Detours {
     /// Takes a packet that `via` has handed over.
     pub fn take(&mut self, via: NodeId, packet: Packet, now_ms: u64) -> Option<(NodeId, Arrival)> {
         let Packet { from, to, id, .. } = packet;
-        if !self.direct.contains(&via) || from == self.me {
+        if !self.may_speak_for(via, from) {
             return None;
         } else if to != self.me {
             self.outgoing
@@ -163,6 +134,12 @@ impl Detours {
         Some((from, arrival?))
     }
 
+    fn may_speak_for(&self, via: NodeId, peer: NodeId) -> bool {
+        peer != self.me
+            && self.direct.contains(&via)
+            && [via, peer].iter().all(|node| self.members.contains(node))
+    }
+
     /// Says whether it was open.
     fn close(&mut self, peer: NodeId) -> bool {
         let Some(Detour { via, id, is_open, .. }) = self.all.remove(&peer) else { return false };
@@ -184,7 +161,7 @@ mod tests {
     /// Nodes 1 and 2, which both reach node 3, once they have made offers at the same time.
     fn linked() -> [Detours; 2] {
         let [mut one, mut two] = [1, 2].map(|me| {
-            let mut node = Detours::new(me);
+            let mut node = Detours { members: [1, 2, 3].into(), ..Detours::new(me) };
             node.set_direct(3, true);
             node.offer(3 - me, 3, me.into(), 0);
             node
@@ -209,6 +186,21 @@ mod tests {
         let first = Arrival::Frame(Channel::Gateway, "first".into());
         assert_eq!(pass(&mut one, &mut two), [first, Arrival::Down]);
         assert_eq!(pass(&mut two, &mut one), [Arrival::Down]);
+    }
+
+    #[test]
+    fn a_removed_node_neither_speaks_through_another_nor_for_one() {
+        for removed in [1, 3] {
+            let [mut one, mut two] = linked();
+            two.members.remove(&removed);
+            let packet = one.wrap(2, Channel::Replica, &"vote".into());
+            one.outgoing.extend(packet);
+            assert_eq!(pass(&mut one, &mut two), []);
+            assert_eq!(two.expire(0), [1]);
+            assert_eq!(pass(&mut two, &mut one), [Arrival::Down]);
+            one.offer(2, 3, 9, 0);
+            assert_eq!(pass(&mut one, &mut two), []);
+        }
     }
 
     #[test]

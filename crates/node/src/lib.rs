@@ -11,7 +11,7 @@
 //! | `message` | What gateways and shards say to each other |
 //! | `read` | Reads that run on other threads |
 //! | `api` | Settings and outputs |
-//! | `links` | One ordered link to each node |
+//! | `links`, `detour` | One ordered link to each node, through a third if need be |
 //! | `time` | The date and the running time, as nodes agree on them |
 //! | `view` | What is known of the cluster without asking |
 //! | `gateway`, `shard` | Sessions, calls and pushes; the work that they bring to replicas |

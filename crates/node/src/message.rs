@@ -103,7 +103,39 @@ pub(crate) enum PeerMessage {
     #[n(131)]
     Receipt(#[n(0)] ShardId, #[n(1)] KeptReceipt),
     #[n(135)]
-    Detour(#[n(0)] crate::detour::Packet),
+    Detour(#[n(0)] DetourPacket),
+}
+
+/// What travels between two nodes by way of a third.
+#[derive(Debug, Encode, Decode)]
+pub(crate) struct DetourPacket {
+    #[n(0)]
+    pub from: NodeId,
+    #[n(1)]
+    pub to: NodeId,
+    #[n(2)]
+    pub id: u64,
+    #[n(3)]
+    pub body: DetourBody,
+}
+
+#[derive(Debug, Encode, Decode)]
+pub(crate) enum DetourBody {
+    #[n(0)]
+    Offer,
+    #[n(1)]
+    Accept,
+    #[n(2)]
+    Frame {
+        #[n(0)]
+        number: u64,
+        #[n(1)]
+        is_for_replicas: bool,
+        #[cbor(n(2), with = "cbor::bytes")]
+        frame: Bytes,
+    },
+    #[n(3)]
+    Close,
 }
 
 /// A signal on its way to one gateway.

@@ -12,10 +12,10 @@ use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 use crate::{
     Channel, Config, Core, Host, Inquiry, Output, Priority, ReadDone, Stats, Time,
     backup::{Answering, Ask, Lag, Pin, Point, Reader},
-    detour::{Arrival, Detours, Packet},
+    detour::{Arrival, Detours},
     gateway::{self, Gateway, Heard, Relay},
     links::{self, Links},
-    message::PeerMessage,
+    message::{DetourPacket, PeerMessage},
     post::{self, Outgoing, Post, ToCore, ToHub, lock},
     shard::{self, Backups, ShardSet, ShardShare, Shards},
     time::{Moment, Timekeeper},
@@ -124,7 +124,7 @@ impl Node {
         self.inputs.push_back(Input::LinkDown(peer));
     }
 
-    fn take_packet(&mut self, via: NodeId, packet: Packet) {
+    fn take_packet(&mut self, via: NodeId, packet: DetourPacket) {
         match self.detours.take(via, packet, self.now_ms()) {
             Some((peer, Arrival::Up)) => {
                 tracing::warn!("there is no link to node {peer}; going through node {via}");
@@ -139,6 +139,9 @@ impl Node {
 
     fn tend_detours(&mut self) {
         let now = self.time.now;
+        let nodes = self.host.map().into_iter().flat_map(|map| map.nodes.values());
+        self.detours.members =
+            nodes.filter(|it| it.state.is_in_cluster()).map(|it| it.info.id).collect();
         self.detours.expire(now.steady_ms).into_iter().for_each(|peer| self.close_link(peer));
         for (peer, via) in self.host.needed_detours() {
             self.detours.offer(peer, via, now.unix_ms ^ now.steady_ms << 42, now.steady_ms);

@@ -67,6 +67,8 @@ pub(crate) struct NodeControl {
     map_changed_ms: u64,
     /// Since when it has lacked a link that half or more of its peers have.
     cut_since_ms: Option<u64>,
+    /// The same, for a link that any peer has.
+    bridged_since_ms: Option<u64>,
 }
 
 /// An operator's word that the disks within reach will do.
@@ -172,6 +174,7 @@ impl NodeControl {
             earlier_maps: VecDeque::new(),
             map_changed_ms: 0,
             cut_since_ms: None,
+            bridged_since_ms: None,
         })
     }
 

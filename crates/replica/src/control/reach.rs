@@ -6,10 +6,13 @@ use std::collections::BTreeSet;
 
 use super::{Context, NodeControl};
 use crate::links::Peer;
-use crate::{Liveness, Machine, NodeId};
+use crate::stored::MAP_GROUP;
+use crate::{Liveness, Machine, NodeId, ShardId};
 
 /// How long a cut must last. Links open and peers notice a death at slightly different moments.
 const CUT_MS: u64 = 3_000;
+/// By then, whatever can be handed over has been.
+const DETOUR_MS: u64 = 2 * CUT_MS;
 
 impl NodeControl {
     /// The cluster's nodes that this one has no working link to.
@@ -23,18 +26,24 @@ impl NodeControl {
         if is_detour { Liveness::Down } else { self.liveness(node) }
     }
 
+    /// The peers that are up on links of this node's own.
+    fn neighbours(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        let up = self.others().filter_map(|node| Some((node, self.links.up(node)?)));
+        up.filter(|(_, peer)| !peer.is_detour)
+    }
+
     pub fn needed_detours(&self) -> Vec<(NodeId, NodeId)> {
-        let has_lasted = self.cut_since_ms.is_some_and(|it| self.now_ms >= it + 2 * CUT_MS);
+        let has_lasted = self.bridged_since_ms.is_some_and(|it| self.now_ms >= it + DETOUR_MS);
         let Some(map) = self.map().filter(|_| has_lasted) else { return Vec::new() };
-        let hidden = (0..).zip(&map.placement).filter(|(shard, _)| self.leader(*shard).is_none());
-        let homes = BTreeSet::from_iter(hidden.flat_map(|(_, homes)| homes).copied());
+        let groups = (0..map.placement.len() as ShardId).chain([MAP_GROUP]);
+        let hidden = groups.filter(|group| self.leader(*group).is_none());
+        let homes = BTreeSet::from_iter(hidden.flat_map(|group| map.homes(group)).copied());
         let way_to = |node| {
-            let reaches = |peer: &Peer| {
-                !peer.is_detour
-                    && peer.heartbeat.map_version == map.version
+            let ways = self.neighbours().filter(|(_, peer)| {
+                peer.heartbeat.map_version == map.version
                     && !peer.heartbeat.unreached.contains(&node)
-            };
-            Some((node, self.others().find(|via| self.links.up(*via).is_some_and(reaches))?))
+            });
+            Some((node, ways.map(|(via, _)| via).min_by_key(|via| self.speeds.is_slow(*via))?))
         };
         self.others()
             .filter(|it| homes.contains(it) && !self.is_up(*it))
@@ -55,15 +64,18 @@ impl NodeControl {
         let (unreached, now_ms) = (self.unreached(), self.now_ms);
         cx.shared.news |= self.heartbeat.unreached != unreached;
         let version = self.map().map(|map| map.version);
-        let heartbeats: Vec<_> = self.others().filter_map(|node| self.links.up(node)).collect();
-        let is_cut = unreached.iter().any(|node| {
-            let heartbeats_with = heartbeats.iter().filter(|peer| {
+        let reaching = |node| {
+            let neighbours = self.neighbours().filter(|(_, peer)| {
                 // A peer with another map may not know that node, which is no news either way.
                 (Some(peer.heartbeat.map_version) == version || self.cut_since_ms.is_some())
                     && !peer.heartbeat.unreached.contains(node)
             });
-            2 * heartbeats_with.count() >= heartbeats.len().max(1)
-        });
+            neighbours.count()
+        };
+        let most_reaching = unreached.iter().map(reaching).max().unwrap_or(0);
+        let is_cut = 2 * most_reaching >= self.neighbours().count().max(1);
+        self.bridged_since_ms =
+            (most_reaching > 0).then(|| self.bridged_since_ms.unwrap_or(now_ms));
         self.cut_since_ms = is_cut.then(|| self.cut_since_ms.unwrap_or(now_ms));
         self.cut_since_ms.is_some_and(|since_ms| now_ms >= since_ms + CUT_MS)
     }

@@ -1,6 +1,8 @@
-//! One link between two nodes is cut, and the other nodes reach both.
+//! Links between nodes are cut, and other nodes reach both ends.
 
+use lanternpost_replica::{Admin, NodeInfo};
 use lanternpost_sim::{Setup, World};
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 fn leaders(world: &World, node: u16) -> Vec<Option<u16>> {
     let host = world.node(node).expect("it runs").host();
@@ -126,4 +128,56 @@ fn messages_and_removals_go_round_cut_links_while_the_third_node_changes() {
     assert!(world.run_until(20_000, |world| leaders(world, 1) == before));
     world.sync(bob);
     assert_eq!(world.shown(bob).len(), 4 * groups.len());
+}
+
+/// Up to `most` pairs of nodes, so that the two of each still have a neighbour in common.
+fn random_cuts(seed: u64, nodes: u16, most: usize) -> Vec<(u16, u16)> {
+    let mut pairs = Vec::from_iter((1..=nodes).flat_map(|a| (1..a).map(move |b| (a, b))));
+    pairs.shuffle(&mut StdRng::seed_from_u64(seed));
+    let mut cuts = Vec::new();
+    for pair in pairs {
+        cuts.push(pair);
+        let is_linked = |a: u16, b: u16| !cuts.contains(&(a.max(b), a.min(b)));
+        let is_bridged =
+            |&(a, b): &_| (1..=nodes).any(|via| is_linked(a, via) && is_linked(via, b));
+        if cuts.len() > most || !cuts.iter().all(is_bridged) {
+            cuts.pop();
+        }
+    }
+    cuts
+}
+
+#[test]
+fn every_node_serves_and_the_map_changes_while_any_two_nodes_have_a_neighbour_in_common() {
+    for seed in 0..12 {
+        let nodes = 4 + seed as u16 % 4;
+        let mut world = World::new(seed, nodes);
+        let (ada, bob) = (world.sign_up("ada").0, world.sign_up("bob").0);
+        let groups = Vec::from_iter((0..8).map(|n| format!("club {n}")));
+        groups.iter().for_each(|group| _ = world.create_group(ada, group, &["bob"]));
+        world.run_for(3_000);
+        let cuts = random_cuts(seed, nodes, 3 << (seed % 3));
+        cuts.iter().for_each(|&(a, b)| world.set_blocked(a, b, true));
+        world.run_for(12_000);
+        for group in &groups {
+            for node in 1..=nodes {
+                assert!(
+                    !leaders(&world, node).contains(&None),
+                    "seed {seed}, node {node}: {cuts:?}"
+                );
+            }
+            world.say(ada, group, "round");
+            world.run_for(1_000);
+        }
+        assert_eq!(world.shown(bob).len(), groups.len(), "seed {seed}");
+        for node in 1..=nodes {
+            let listed =
+                |world: &World| world.node(node).unwrap().host().map().unwrap().nodes.clone();
+            let (id, name) = (100 + node, format!("new{node}"));
+            let info = NodeInfo { id, addr: name.clone(), name, ..listed(&world)[&1].info.clone() };
+            world.admin(node, Admin::Reserve(info));
+            let is_made = world.run_until(3_000, |world| listed(world).contains_key(&id));
+            assert!(is_made, "seed {seed}, node {node}: {cuts:?}");
+        }
+    }
 }
