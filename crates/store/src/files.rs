@@ -164,7 +164,7 @@ impl Files {
                 if file.upload.number != number || !file.counts_at(index) {
                     return Err(Denial::NoSuchFile);
                 }
-                self.complete(file, index, at_ms, kv);
+                return Ok(self.complete(file, index, at_ms, kv).outcome(self));
             }
             FileCommand::Expire { at_ms, .. } => return Ok(self.expire(index, at_ms, kv)),
             FileCommand::BackedUp { position, has_caught_up, .. } => {
@@ -190,13 +190,14 @@ impl Files {
         self.save(kv);
     }
 
-    fn complete(&mut self, mut file: File, index: u64, at_ms: u64, kv: &mut Kv) {
+    fn complete(&mut self, mut file: File, index: u64, at_ms: u64, kv: &mut Kv) -> File {
         if !file.is_whole() {
             file.expiry_key().delete(kv);
             (file.logged, file.expiry_ms) = (Some(index), self.expiry_from(at_ms));
             file.save(kv);
-            self.log(index, &FileEvent::Whole(file.upload), kv);
+            self.log(index, &FileEvent::Whole(file.upload.clone()), kv);
         }
+        file
     }
 
     fn expiry_from(&mut self, now_ms: u64) -> u64 {

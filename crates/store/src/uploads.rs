@@ -86,6 +86,7 @@ pub enum FileCommand {
         pieces: Vec<Piece>,
     },
     /// Says that a majority holds each piece of the upload with this `number`. Safe to repeat.
+    /// Answered [`Outcome::File`](crate::Outcome::File).
     #[n(3)]
     Complete {
         #[n(0)]

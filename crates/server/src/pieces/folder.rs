@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use lanternpost_files::{PieceDisk, PieceName, Progress};
@@ -25,8 +25,14 @@ const LISTED_PIECES: usize = 64;
 pub struct PieceFolder {
     root: PathBuf,
     reserve_bytes: Option<u64>,
-    /// Folders whose own names are known to be on the disk.
+    /// Folders that this process has synced, with their own names and whatever an earlier one left in them.
     durable: Mutex<BTreeSet<PathBuf>>,
+    /// Files whose names may not be on the disk yet, once for each write that is under way.
+    unsynced: Mutex<Vec<PathBuf>>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -39,7 +45,7 @@ fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 impl PieceFolder {
     /// It takes no piece while the disk has less free than `reserve_bytes`, or the default.
     pub fn new(root: PathBuf, reserve_bytes: Option<u64>) -> Self {
-        Self { root, reserve_bytes, durable: Mutex::default() }
+        Self { root, reserve_bytes, durable: Mutex::default(), unsynced: Mutex::default() }
     }
 
     /// Deletes what an earlier writer had begun. No other may be running.
@@ -62,7 +68,7 @@ impl PieceFolder {
     }
 
     fn make_folder(&self, folder: &Path) -> io::Result<()> {
-        let mut durable = self.durable.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut durable = lock(&self.durable);
         if !folder.exists() || !durable.contains(folder) {
             durable.remove(folder);
             fs::create_dir_all(folder)?;
@@ -79,8 +85,23 @@ impl PieceFolder {
         file.write_all(bytes)?;
         file.as_file().sync_data()?;
         self.make_folder(folder)?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        lock(&self.unsynced).push(path.into());
+        let named = file.persist(path).map_err(io::Error::from);
+        let synced = named.and_then(|_| File::open(folder)?.sync_all());
+        if synced.is_err() {
+            lock(&self.durable).remove(folder);
+        }
+        lock(&self.unsynced).extract_if(.., |it| it == path).next();
+        synced
+    }
+
+    /// The folders to sync before these files, which have just been seen, can be counted on.
+    fn in_doubt<'a>(&self, files: impl Iterator<Item = &'a PathBuf>) -> BTreeSet<&'a Path> {
+        let in_doubt = |file: &'a PathBuf| {
+            let is_being_written = lock(&self.unsynced).contains(file);
+            file.parent().filter(|it| is_being_written || !lock(&self.durable).contains(*it))
+        };
+        files.filter_map(in_doubt).collect()
     }
 
     fn shard_folder(&self, shard: ShardId) -> PathBuf {
@@ -106,12 +127,8 @@ impl PieceDisk for PieceFolder {
     fn has(&self, names: &[PieceName]) -> io::Result<Vec<bool>> {
         let paths = Vec::from_iter(names.iter().map(|name| self.path(name)));
         let found = paths.iter().map(fs::exists).collect::<io::Result<Vec<_>>>()?;
-        // Whoever wrote one may not have got as far as syncing its name.
-        let folders = paths
-            .iter()
-            .zip(&found)
-            .filter_map(|(path, is_there)| path.parent().filter(|_| *is_there));
-        BTreeSet::from_iter(folders).iter().try_for_each(|it| File::open(it)?.sync_all())?;
+        let seen = paths.iter().zip(&found).filter(|(_, is_there)| **is_there).map(|it| it.0);
+        self.in_doubt(seen).iter().try_for_each(|it| File::open(it)?.sync_all())?;
         Ok(found)
     }
 
@@ -167,6 +184,19 @@ mod tests {
         folder.delete(&name(9))?;
         assert_eq!(folder.has(&[9, 70_000].map(name))?, [false, true]);
         assert_eq!((folder.read(&name(70_000))?, folder.progress(3).held), (Some(bytes), 7));
+        Ok(())
+    }
+
+    #[test]
+    fn a_name_is_in_doubt_until_this_process_has_synced_it() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let [writer, restarted] = [(); 2].map(|()| PieceFolder::new(dir.path().into(), Some(0)));
+        let name = PieceName { shard: 0, upload: 1, hash: Piece::of(b"").hash };
+        writer.write(&name, &Bytes::new())?;
+        let path = [writer.path(&name)];
+        assert_eq!([&writer, &restarted].map(|it| it.in_doubt(path.iter()).len()), [0, 1]);
+        lock(&writer.unsynced).extend(path.clone());
+        assert_eq!(writer.in_doubt(path.iter()).len(), 1);
         Ok(())
     }
 

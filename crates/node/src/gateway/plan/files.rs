@@ -63,14 +63,11 @@ impl FileCall {
     }
 
     fn store(self, pieces: Vec<Piece>) -> Planned {
-        let Self { account, asker, chat, .. } = self;
-        let file = FileId::of(&chat, &account, &pieces);
-        Step::current(Query::OwnFile { account, asker, chat, file }).with_result(move |found| {
-            match found {
-                Ok(Outcome::File(upload, stage)) => self.resume(file, &upload, stage),
-                Err(Failure::Denied(Denial::NoSuchFile)) => self.reserve(file, pieces),
-                found => found.and_then(|_| unexpected()),
-            }
+        let file = FileId::of(&self.chat, &self.account, &pieces);
+        self.own(file).with_result(move |found| match found {
+            Ok(Outcome::File(upload, stage)) => self.resume(file, &upload, stage),
+            Err(Failure::Denied(Denial::NoSuchFile)) => self.reserve(file, pieces),
+            found => found.and_then(|_| unexpected()),
         })
     }
 
@@ -89,40 +86,48 @@ impl FileCall {
         let (Self { chat, shard, at_ms, .. }, number) = (self, upload.number);
         run(Task::Check(shard, PieceName::all(shard, upload), stage), move |outcome| match &outcome
         {
-            Outcome::Answer(Answer::MissingPieces(missing)) if missing.is_empty() => match stage {
-                FileStage::Reserved => change(FileCommand::Complete { chat, file, number, at_ms })
-                    .then(move |_| self.await_backup(file, 0)),
-                _ => self.await_backup(file, 0),
-            },
+            Outcome::Answer(Answer::MissingPieces(missing)) if missing.is_empty() => {
+                let latest = match stage {
+                    FileStage::Reserved => {
+                        change(FileCommand::Complete { chat, file, number, at_ms })
+                    }
+                    _ => self.own(file),
+                };
+                latest.then(move |now| self.await_backup(file, 0, now))
+            }
             _ => answer(outcome),
         })
     }
 
-    /// Lets a whole file be sent once a following backup has it, so that no chain end has a message without
+    /// Lets a whole file be sent once a following backup has it, so that no cut has a message without
     /// its file. It waits for as long as that backup makes cuts, and its device has to ask again. But one
     /// that has just started may have hours of files to copy, so that is waited for as a removal would.
-    fn await_backup(self, file: FileId, waited_ms: u64) -> Planned {
-        let Self { account, asker, chat, at_ms, has_bucket, .. } = self;
+    fn await_backup(self, file: FileId, waited_ms: u64, latest: Outcome) -> Planned {
+        let Outcome::File(_, stage) = latest else { return unexpected() };
         let ready = || Ok(Plan::Answer(Answer::MissingPieces(Vec::new())));
         let after_cut = move |backed_up| match backed_up {
-            BackedUp::Yes => self.await_backup(file, waited_ms + ROUND_MS),
+            BackedUp::Yes => {
+                self.own(file).then(move |now| self.await_backup(file, waited_ms + ROUND_MS, now))
+            }
             BackedUp::No | BackedUp::Unfollowed => ready(),
         };
-        Step::current(Query::OwnFile { account, asker, chat, file }).then(move |outcome| {
-            let Outcome::File(_, stage) = outcome else { return unexpected() };
-            let must_wait = match stage {
-                FileStage::NeedsBackup => true,
-                FileStage::AwaitsBackup(since_ms) => {
-                    since_ms.abs_diff(at_ms + waited_ms) < STOPPED_MS
-                }
-                FileStage::Reserved | FileStage::Ready => false,
-            };
-            match must_wait && !has_bucket {
-                false => ready(),
-                true if waited_ms >= BACKUP_WAIT_MS => Err(unavailable(Outage::BackupBehind)),
-                true => Ok(Plan::AwaitBackup(vec![self.shard], Box::new(after_cut))),
+        let must_wait = match stage {
+            FileStage::NeedsBackup => true,
+            FileStage::AwaitsBackup(since_ms) => {
+                since_ms.abs_diff(self.at_ms + waited_ms) < STOPPED_MS
             }
-        })
+            FileStage::Reserved | FileStage::Ready => false,
+        };
+        match must_wait && !self.has_bucket {
+            false => ready(),
+            true if waited_ms >= BACKUP_WAIT_MS => Err(unavailable(Outage::BackupBehind)),
+            true => Ok(Plan::AwaitBackup(vec![self.shard], Box::new(after_cut))),
+        }
+    }
+
+    fn own(self, file: FileId) -> Step {
+        let Self { account, asker, chat, .. } = self;
+        Step::current(Query::OwnFile { account, asker, chat, file })
     }
 }
 
