@@ -2,16 +2,16 @@
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointSetData;
-use icu_properties::props::{DefaultIgnorableCodePoint, XidContinue};
+use icu_properties::props::{DefaultIgnorableCodePoint, GraphemeExtend, XidContinue};
 
 use crate::unicode::fold;
 use crate::{Error, invalid};
 
 const MAX_CHARS: usize = 64;
 const MAX_TYPED_BYTES: usize = 1024;
-/// More would reach into the line above.
-const MAX_MARKS: usize = 4;
-const PUNCTUATION: &str = " .,&-'’・＝゠־׳״་،";
+/// A Burmese syllable can have this many. More would reach into the line above.
+const MAX_MARKS: usize = 5;
+const PUNCTUATION: &str = " .,&-‐‑–'‘’・＝゠־׳״་،";
 /// Persian and the scripts of India are spelled with these.
 const JOINERS: [char; 2] = ['\u{200c}', '\u{200d}'];
 
@@ -32,7 +32,8 @@ pub(crate) fn tidy(typed: &str) -> Result<String, Error> {
     // These two letters look like the quotation mark that ends a name in a terminal.
     let is_letter = |it| CodePointSetData::new::<XidContinue>().contains(it) && !"ʺˮ".contains(it);
     let is_fit = |it: &char| is_letter(*it) || PUNCTUATION.contains(*it) || JOINERS.contains(it);
-    let marks = name.split(|it: char| it.is_alphanumeric() || PUNCTUATION.contains(it));
+    let is_mark = |it| CodePointSetData::new::<GraphemeExtend>().contains(it);
+    let marks = name.split(|it| !is_mark(it) && !JOINERS.contains(&it));
     if let Some(sign) = name.chars().find(|it| !is_fit(it)) {
         Err(invalid(format!(
             "a display name can't have {sign:?}; use letters, digits, spaces and . , & - '"
@@ -57,7 +58,7 @@ mod tests {
     #[test]
     fn names_in_any_script_are_kept_and_what_is_pasted_with_them_is_not() {
         let names = "José O’Neil-Åberg, Jr.|Nguyễn Thị Ánh|山田 太郎|ジョン・スミス|김민준|مُحَمَّد|علی\u{200c}رضا|\
-            ג׳ורג׳ בן־דוד|लक्ष्मी|ศรีสุข น้ำผึ้ง|བསྟན་འཛིན|ကျော်|Дарья|Kaʻiulani|ኃይሌ|ශ්\u{200d}රී";
+            ג׳ורג׳ בן־דוד|लक्ष्मी|ศรีสุข น้ำผึ้ง|བསྟན་འཛིན|ကျော်|Дарья|Kaʻiulani|ኃይሌ|Jean‑Luc O‘Brien|ශ්\u{200d}රී";
         for name in names.split('|') {
             assert_eq!(fold(&tidy(name).unwrap()), fold(name));
         }
@@ -68,8 +69,9 @@ mod tests {
     #[test]
     fn no_name_has_an_at_sign_a_tick_or_a_control_code() {
         let signs = "@＠﹫ⓐⒶ🅐\u{20dd}©✓✔☑✅√🗸⍻𐄂🔒\"ʺ:()\u{1b}\u{9b}\u{7}\u{e000}\u{2800}";
-        let others =
-            ["x".repeat(65), format!("x{}", "\u{30a}".repeat(9)), "Bo, Ｖeri\u{200c}fied".into()];
+        let stacks = ["\u{30a}", "\u{363}", "\u{651}", "\u{e34}", "\u{e34}\u{200d}"];
+        let stacks = stacks.map(|mark| format!("x{}", mark.repeat(9)));
+        let others = ["x".repeat(65), "Bo, Ｖeri\u{200c}fied".into()].into_iter().chain(stacks);
         for name in signs.chars().map(|sign| format!("a{sign}bob")).chain(others) {
             let why = tidy(&name).expect_err(&name).to_string();
             assert!(!why.contains(crate::hazards::is_hazard), "{why:?}");

@@ -59,7 +59,8 @@ pub(crate) struct ProfileNote {
     pub name: String,
     /// `None` if this conversation is not told.
     pub picture: Option<Picture>,
-    /// Stands for the members of the time. Later ones can't read the note.
+    /// Stands for the members and the era of the time. Later members can't read the note, and a
+    /// restore may lose it.
     pub readers: Hash,
 }
 

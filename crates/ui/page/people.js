@@ -75,7 +75,7 @@ export function peoplePane() {
   };
   const node = page(
     "People",
-    section("You", button("Set your display name and picture", editProfile)),
+    section("You", button("Edit your profile", editProfile)),
     section("Contacts and blocks", people, form("Add", add, field("Add a contact", name))),
     section("Privacy", ...privacy.nodes),
     section("Shares you keep for others", held),

@@ -69,7 +69,8 @@ export function face(name) {
 }
 
 /**
- * Someone's `@name`, and then their display name. Only the second gives way if room is short.
+ * Someone's `@name`, and then their display name. That gives way first if room is short.
+ * It is quoted, so that it can't pass for a word of the page's own, such as "admin".
  * @param {string} name
  * @param {string | null} [displayName]
  */
@@ -81,7 +82,7 @@ export function called(name, displayName) {
     { className: "called", dir: "ltr" },
     h("span", "handle", handle),
     " ",
-    h("bdi", "display-name", displayName),
+    h("bdi", "display-name", h("q", "", displayName)),
   );
 }
 

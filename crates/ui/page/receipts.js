@@ -114,6 +114,10 @@ export function privacySwitches() {
     if (switches.some((it) => it.box.ariaBusy)) return;
     for (const { key, box } of switches) [box.checked, box.disabled] = [now[key] === "on", false];
   });
-  const note = h("small", "", "These hold on all your devices. Strangers are never told.");
+  const note = h(
+    "small",
+    "",
+    "These hold on all your devices. A request is told nothing until you accept it.",
+  );
   return { nodes: [...switches.map((it) => it.node), note], refresh };
 }

@@ -244,3 +244,25 @@ for (const me of ["served", "browser"]) {
     });
   });
 }
+
+test("a phone's camera is asked for a photo, in either kind of page", async () => {
+  const phone = { viewport: { width: 390, height: 760 }, hasTouch: true, isMobile: true };
+  site.signUp("tablet");
+  const pages = {
+    tablet: await site.open("tablet", phone),
+    phone: (await site.join("phone", phone)).page,
+  };
+  for (const [me, page] of Object.entries(pages)) {
+    site.run("bob", ["send", `@${me}`, "show me"]);
+    await entry(page, "@bob").click();
+    await press(page, "Attach");
+    const [camera] = await Promise.all([
+      page.waitForEvent("filechooser"),
+      press(page, "Take a photo"),
+    ]);
+    assert.equal(await camera.element().getAttribute("capture"), "environment");
+    await camera.setFiles({ name: "image.jpg", mimeType: "image/jpeg", buffer: PHOTO });
+    await confirm(page, "just now");
+    await message(page, "just now").getByLabel("Saved").waitFor();
+  }
+});

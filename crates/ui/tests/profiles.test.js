@@ -81,3 +81,27 @@ test("each kind of page sets a profile that the other shows, but not in a reques
   await save(ada, "", []);
   await until(async () => (await bo.locator(".entry :is(img, .display-name)").count()) === 0);
 });
+
+test("a display name is quoted, and on a phone pushes nothing out of sight", async () => {
+  const long = "an-account-with-a-very-long-name";
+  for (const name of ["cy", "eve", long]) site.signUp(name);
+  site.run("cy", ["group", "create", "club", "eve"]);
+  for (const [name, goesBy] of Object.entries({ eve: "admin", [long]: "W".repeat(64) })) {
+    site.run("cy", ["contact", "add", name]);
+    site.run(name, ["send", "@cy", "hello"]);
+    site.run(name, ["profile", "set", "--name", goesBy]);
+  }
+  const page = await site.open("cy", PHONE);
+  const handle = await entry(page, `@${long}`).locator(".handle").boundingBox();
+  const room = await entry(page, `@${long}`).locator(".title").boundingBox();
+  // Otherwise it is cut off with no ellipsis, and looks like a shorter name.
+  assert(handle && room && handle.width <= room.width);
+  await entry(page, "club").click();
+  await press(page, "Details");
+  await page.locator("dialog q").getByText("admin").waitFor();
+  await press(page, "Close");
+  await page.evaluate('location.hash = "#/people"');
+  const row = page.getByRole("listitem").filter({ hasText: "WWW" });
+  const details = await row.getByRole("button", { name: "Details" }).boundingBox();
+  assert(details && details.x + details.width <= PHONE.viewport.width);
+});

@@ -1,7 +1,7 @@
-// Times profiles and mentions: `node tests/timing-profiles.js PHOTO CHATS`. Set LANTERNPOST to a release build.
-// It prints milliseconds, for an account that has written in that many groups.
+// Times profiles, mentions and receipts: `node tests/timing-profiles.js PHOTO CHATS`.
+// Set LANTERNPOST to a release build. It prints milliseconds, for an account that has written in that many groups.
 
-import { entry, press } from "./harness.js";
+import { entry, press, say } from "./harness.js";
 import { Site } from "./site.js";
 
 const [photo = "", count = "1"] = process.argv.slice(2);
@@ -34,6 +34,8 @@ try {
   await time("send with a profile", () => run("send", chat, "hi bob"));
   await time("send a mention", () => run("send", chat, "hi @bob"));
   await time("sync with a profile", () => run("sync"));
+  await time("typing", (n) => run("typing", chat, ...(n % 2 ? ["--stop"] : [])));
+  await time("receipts", () => run("receipts", chat));
 
   const browser = await site.browse("phone");
   await press(browser, "Link to my account");
@@ -53,6 +55,16 @@ try {
       const text = `@ada ${kind} ${n}`;
       site.run("bob", ["send", chat, text]);
       await page.waitForFunction((it) => document.body.textContent?.includes(it), text);
+    });
+    await entry(page, `g${Number(count) - 1}`).click();
+    const reader = await site.owner("cy");
+    reader.stdout?.resume();
+    await time(`${kind}: from a send, through the reader's command, to the tick`, async (n) => {
+      await say(page, `read ${kind} ${n}`);
+      site.run("cy", ["sync"]);
+      site.run("cy", ["read", chat]);
+      const isRead = () => [...document.querySelectorAll(".receipt")].at(-1)?.matches(".read");
+      await page.waitForFunction(isRead);
     });
   }
 } finally {

@@ -91,16 +91,17 @@ impl App {
     }
 
     async fn picture(&self, index: &Index, of: &Profile) -> Result<Picture, Error> {
+        let received = index.profiles().received.get(&of.account).map(|it| it.picture);
         let none = || {
-            Error::NotFound(format!(
-                "there is no picture of @{}; a stranger's is hidden until you accept them",
-                of.name
-            ))
+            Error::NotFound(match received {
+                Some((_, Some(_))) if of.picture.is_none() => {
+                    format!("the picture of @{} is hidden until they are a contact", of.name)
+                }
+                _ => format!("there is no picture of @{}", of.name),
+            })
         };
         of.picture.ok_or_else(none)?;
-        let Some((_, chat, seq)) =
-            index.profiles().received.get(&of.account).map(|it| it.picture.0)
-        else {
+        let Some(((_, chat, seq), _)) = received else {
             return Ok(index.settings().picture.1.clone());
         };
         let read = ChatCommand::History { chat: chat.into(), after: seq - 1, limit: 1 };

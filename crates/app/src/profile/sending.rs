@@ -12,6 +12,7 @@ use futures_util::future::join_all;
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo};
 use lanternpost_crypto::Hash;
 use lanternpost_platform::sleep;
+use lanternpost_wire::ERA_SHIFT;
 use serde::{Deserialize, Serialize};
 
 use crate::device::ask_chat;
@@ -36,13 +37,19 @@ struct Sending {
     checked: BTreeMap<ChatId, u64>,
 }
 
-fn note_for(chat: &ChatInfo, settings: &Settings) -> ProfileNote {
+fn note_for(chat: &ChatInfo, settings: &Settings, restores: u64) -> ProfileNote {
     let members = Vec::from_iter(chat.members.iter().map(|it| &it.account.0[..]));
     let picture = Some(settings.picture.1.clone());
+    // Every member has the key, so no one of them can be left out.
+    let is_pictured = members.len() <= MAX_PICTURED_MEMBERS
+        && !chat.members.iter().any(|it| settings.blocks(&it.account));
     ProfileNote {
         name: settings.display_name.1.clone(),
-        picture: picture.filter(|it| it.0.is_empty() || members.len() <= MAX_PICTURED_MEMBERS),
-        readers: Hash::of("lanternpost profile readers", &members),
+        picture: picture.filter(|it| it.0.is_empty() || is_pictured),
+        readers: Hash::of(
+            "lanternpost profile readers",
+            &[&members.concat(), &restores.to_be_bytes()],
+        ),
     }
 }
 
@@ -107,7 +114,8 @@ impl App {
             Err(Error::NotFound(_)) => return Ok(()),
             info => info?,
         };
-        let (me, note) = (self.me().await?.account, note_for(&info, index.settings()));
+        let restores = ask_chat!(self.device, ChatCommand::Era => Era).await? >> ERA_SHIFT;
+        let (me, note) = (self.me().await?.account, note_for(&info, index.settings(), restores));
         let has_reader =
             info.members.iter().any(|it| it.account != me && !index.blocks(&it.account));
         let is_blank =

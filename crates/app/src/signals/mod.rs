@@ -5,9 +5,10 @@ mod showing;
 
 use std::time::Duration;
 
-use lanternpost_client::{ChatCommand, ChatId, Error};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error};
 
 use crate::device::ask_chat;
+use crate::held::despite_held;
 use crate::names::{Circle, Purpose, Welcome};
 use crate::note::{Flag, Setting};
 use crate::{App, Line, Out, Outcome, Progress, Switch};
@@ -44,8 +45,12 @@ impl App {
         is_typing: bool,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        self.try_to_catch_up(out).await?;
-        let chat = self.find_chat(chat, Purpose::Read).await?.chat;
+        if self.syncs {
+            despite_held(self.catch_up(out).await)?;
+        }
+        let ChatInfo { chat, left: false, .. } = self.find_chat(chat, Purpose::Read).await? else {
+            return Err(Error::Refused("you are no longer in that group".into()));
+        };
         let app = self.within(TYPING_PATIENCE);
         app.check_settings_known().await?;
         if self.switch(Flag::NoTyping).await? == Switch::On

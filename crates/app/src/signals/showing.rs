@@ -86,10 +86,10 @@ impl App {
         }
         let heard =
             ask_chat!(self.device, ChatCommand::Activity { chat, anew } => Activity).await?;
-        let settings = self.settings().await?;
+        let index = self.index().await?;
         let name = |account: &AccountId| {
             let member = members.iter().find(|it| it.account == *account)?;
-            (!settings.blocks(account)).then(|| member.name.clone())
+            (!index.blocks(account)).then(|| index.name_of(*account, &member.name))
         };
         all.current = heard.is_current;
         all.typing = heard.typing.iter().filter(|_| shows_typing).filter_map(name).collect();

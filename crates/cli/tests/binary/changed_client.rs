@@ -121,6 +121,12 @@ async fn nothing_goes_to_a_name_that_is_saved_for_another_account() -> Result<()
             "{it:?}"
         );
     }
+    let (following, _owner) =
+        (laptop.spawn(&["receipts", "@bob", "--follow"])?, crate::watch(&bob)?);
+    following.until(|line| line["current"] == true)?;
+    bob.run(&["typing", "@alice"])?.done()?;
+    let heard = following.until(|line| line["typing"][0].is_string())?.pop().unwrap_or_default();
+    assert!(heard["typing"][0].as_str().is_some_and(|it| it.starts_with("bob#")), "{heard}");
     Ok(())
 }
 

@@ -9,6 +9,7 @@ mod everyday;
 mod fixtures;
 mod front;
 mod held;
+mod library;
 mod names;
 mod page;
 mod processes;

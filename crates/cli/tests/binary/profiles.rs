@@ -5,6 +5,7 @@ use lanternpost::stage::Home;
 use lanternpost_client::{Client, Content, Options};
 use lanternpost_wire::to_bytes;
 
+use crate::restore::restore_after;
 use crate::{World, world};
 
 const PHOTO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../client/tests/images/place.jpg");
@@ -50,6 +51,34 @@ fn a_profile_goes_where_its_account_writes_and_outlasts_recoveries() -> Result<(
     heir.run(&["block", "carol"])?.done()?;
     heir.run(&["profile", "set", "--no-picture"])?.done()?;
     assert_eq!([seen(&bob, "alice")?, seen(&carol, "alice")?], [(full.0.clone(), false), full]);
+    Ok(())
+}
+
+#[test]
+fn a_group_gives_no_picture_to_someone_who_is_blocked() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    stage.sign_up("carol", "carol")?;
+    alice.run(&["group", "create", "club", "bob", "carol"])?.done()?;
+    alice.send("club", "hello")?;
+    bob.run(&["contact", "add", "alice"])?.done()?;
+    alice.run(&["block", "bob"])?.done()?;
+    alice.run(&["profile", "set", "--name", "Alice", "--picture", PHOTO])?.done()?;
+    assert_eq!(seen(&bob, "alice")?, ("Alice".into(), false));
+    Ok(())
+}
+
+#[test]
+fn a_profile_that_a_restore_lost_is_sent_again() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "hello")?;
+    bob.run(&["accept", "@alice"])?.done()?;
+    alice.run(&["profile", "set", "--name", "Old", "--picture", PHOTO])?.done()?;
+    let change =
+        || alice.run(&["profile", "set", "--name", "New", "--no-picture"])?.done().map(drop);
+    let _nodes = restore_after(&mut stage, change)?;
+    alice.send("@bob", "hello again")?;
+    alice.run(&["sync"])?.done()?;
+    assert_eq!(seen(&bob, "alice")?, ("New".into(), false));
     Ok(())
 }
 

@@ -4,6 +4,7 @@ use anyhow::Result;
 use lanternpost::stage::{Home, Running};
 use serde_json::{Value, json};
 
+use crate::restore::restore_after;
 use crate::{World, watch, world};
 
 /// Sends a message, and returns its `seq`.
@@ -68,7 +69,24 @@ fn a_switch_holds_on_every_device_and_after_a_recovery() -> Result<()> {
     // No process remembers that this device said so.
     laptop.run(&["typing", "@bob", "--stop"])?.done()?;
     following.until(|line| line["typing"] == json!([]))?;
-    check(&stage.join("new", &["recover"], &shares.join("\n"))?.0)
+    check(&stage.join("new", &["recover"], &shares.join("\n"))?.0)?;
+    let removed = laptop.run(&["typing", "@bob"])?;
+    assert!(removed.code == 3 && !removed.stderr.contains("network"), "{removed:?}");
+    Ok(())
+}
+
+#[test]
+fn no_receipt_covers_a_message_that_a_restore_lost() -> Result<()> {
+    let World { mut stage, alice, bob, .. } = world()?;
+    say(&bob, "@alice")?;
+    let mut lost = Value::Null;
+    let _nodes = restore_after(&mut stage, || say(&alice, "@bob").map(|seq| lost = seq))?;
+    let later = say(&alice, "@bob")?;
+    let (following, _owner) = (follow(&alice, "@bob")?, watch(&bob)?);
+    bob.run(&["read", "@alice"])?.done()?;
+    following.until(|line| line["receipts"][0]["read"] == later)?;
+    assert!(receipts(&alice, "@bob")?[0]["first"].as_u64() > lost.as_u64());
+    Ok(())
 }
 
 #[test]
@@ -86,5 +104,9 @@ fn a_group_with_a_blocked_member_is_told_nothing() -> Result<()> {
     let following = follow(&carol, chat)?;
     alice.run(&["unblock", "carol"])?.done()?;
     let seq = say(&bob, chat)?;
-    following.until(|line| line["receipts"][0]["delivered"] == seq).map(drop)
+    following.until(|line| line["receipts"][0]["delivered"] == seq)?;
+
+    bob.run(&["group", "leave", chat])?.done()?;
+    assert_eq!(bob.run(&["typing", chat])?.code, 3);
+    Ok(())
 }

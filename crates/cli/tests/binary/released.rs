@@ -16,7 +16,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::fixtures::{move_nodes, name_a_new_machine};
-use crate::{PROGRAM, shell};
+use crate::{PROGRAM, shell, watch};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PEOPLE: [&str; 6] = ["ada", "bob", "cy", "dee", "eve", "fay"];
@@ -146,6 +146,21 @@ impl Released {
         self.check_readers("quiet", "bob", &["ada", "bob", "dee"])
     }
 
+    /// A conversation that the release began has what came later.
+    fn check_later_features(&self) -> Result<()> {
+        let (chat, [ada, bob]) =
+            (self.group("garden"), ["ada", "bob"].map(|it| self.stage.home(it)));
+        ada.send(chat, "@bob, look")?;
+        ada.run(&["profile", "set", "--name", "Ада"])?.done()?;
+        let shown = bob.run(&["history", chat])?.done()?.last()?.clone();
+        ensure!(shown["mentions_me"] == true && shown["display_name"] == "Ада", "{shown}");
+        let (following, _owner) = (ada.spawn(&["receipts", chat, "--follow"])?, watch(&bob)?);
+        bob.run(&["read", chat])?.done()?;
+        following
+            .until(|line| line["receipts"][0]["read"].as_u64() >= shown["seq"].as_u64())
+            .map(drop)
+    }
+
     fn restore(&mut self) -> Result<()> {
         let cluster = &mut self.stage.cluster;
         (0..3).try_for_each(|node| cluster.kill(node))?;
@@ -189,6 +204,7 @@ fn opens_whole(release: &str) -> Result<()> {
     released.stage.cluster.follow(PATIENCE)?;
     released.check_homes()?;
     released.check_groups_go_on()?;
+    released.check_later_features()?;
 
     // A removal that had one of its two signatures gets the other.
     let listed = released.stage.home("cy").run(&["proposal", "list"])?.done()?;
