@@ -472,6 +472,27 @@ def an_outsider_fetches_a_file(f: Forgery) -> None:
     f.change(f.call("download", is_outside), code=0)
 
 
+@plant("A11")
+def an_outsider_has_a_message(f: Forgery) -> None:
+    seen = f.seen("watch", lambda s: not s.send.lossy)
+    call = f.call("receipts", lambda c: c.home == seen.call.home and c.start > seen.at and c.last)
+    receipt = {"name": "outsider", "delivered": seen.row["seq"], "read": 0}
+    f.rewrite(call, call.last, chat=seen.row["chat"], receipts=[receipt])
+
+
+@plant("A12")
+def an_outsider_is_typing(f: Forgery) -> None:
+    call = f.call("receipts", lambda call: call.last)
+    f.rewrite(call, call.last, typing=["outsider"])
+
+
+@plant("A13")
+def a_message_bears_anothers_display_name(f: Forgery) -> None:
+    named = f.seen("export", lambda s: s.row.get("display_name"))
+    other = f.seen("export", lambda s: s.send.account != named.send.account)
+    f.rewrite(other.call, other.row, display_name=named.row["display_name"])
+
+
 def save_at(f: Forgery, send: Send, at: float) -> None:
     call, answer = send.attempts[0].call, send.attempts[0].answer
     saved = at, answer | {"status": "saved"}

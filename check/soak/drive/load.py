@@ -6,7 +6,7 @@ import random
 import signal
 import time
 
-from check.soak.drive import files
+from check.soak.drive import files, signals
 from check.soak.drive.home import Home
 from check.soak.drive.world import World
 
@@ -113,6 +113,8 @@ def errand(world: World, home: Home, dice: random.Random) -> None:
     chat, roll = pick_chat(world, home, dice), dice.random()
     if "files" in world.faults and dice.random() < 0.12:
         files.errand(world, home, chat, dice)
+    if "signals" in world.faults and dice.random() < 0.3:
+        signals.errand(world, home, chat, dice)
     if roll < 0.25:
         keyed_send(world, home, chat, dice)
     elif roll < 0.45:

@@ -26,7 +26,7 @@ SCHEDULED: dict[str, Fault] = NODE_FAULTS | STORIES | group_stories.STORIES
 SCHEDULED |= {"kill_front": fronts.kill_front, "rolling_upgrade": upgrades.rolling_upgrade}
 ONCE = {"grow_and_drain", "roll_back_all", "overload", "rollback_beside_follower"}
 ONCE |= {"rolling_upgrade", *(name for name in STORIES if "restore" in name)}
-THROUGHOUT = [*people.CHURN, "load", "groups", "admins", "files"]
+THROUGHOUT = [*people.CHURN, "load", "groups", "admins", "files", "signals"]
 CALM_SECS = 33
 OLD_RELEASE_SECS = 25
 

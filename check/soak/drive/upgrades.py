@@ -15,7 +15,7 @@ from check.soak.drive.faults import harm
 from check.soak.drive.stories import look_in
 from check.soak.drive.world import World, each
 
-UNKNOWN_TO_OLD = {"files", "admins"}
+UNKNOWN_TO_OLD = {"files", "signals", "admins"}
 """What the load leaves out while the old release runs."""
 
 
