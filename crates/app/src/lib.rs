@@ -32,6 +32,8 @@ mod drafts;
 mod entrusting;
 mod files;
 mod flags;
+#[doc(hidden)]
+pub mod fuzzing;
 mod groups;
 mod hazards;
 mod held;

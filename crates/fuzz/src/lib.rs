@@ -18,6 +18,8 @@ pub mod messages;
 pub mod pieces;
 pub mod signals;
 
+use lanternpost_app::fuzzing as notes;
+use lanternpost_node::fuzzing as gateways;
 use lanternpost_replica::fuzzing;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -47,6 +49,8 @@ pub const TARGETS: &[Target] = &[
     Target { name: "messages", check: messages::check, seeds: messages::seeds },
     Target { name: "history", check: fuzzing::check_history, seeds: fuzzing::history_seeds },
     Target { name: "peers", check: fuzzing::check_peers, seeds: fuzzing::peers_seeds },
+    Target { name: "gateways", check: gateways::check, seeds: gateways::seeds },
+    Target { name: "notes", check: notes::check, seeds: notes::seeds },
 ];
 
 fn rng() -> ChaCha8Rng {

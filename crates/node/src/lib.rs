@@ -24,6 +24,8 @@ pub mod backup;
 mod cores;
 mod detour;
 mod errand;
+#[doc(hidden)]
+pub mod fuzzing;
 mod gateway;
 mod invitation;
 mod links;

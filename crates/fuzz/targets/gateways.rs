@@ -1,0 +1,6 @@
+//! Runs [`lanternpost_node::fuzzing::check`] under libFuzzer.
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    lanternpost_node::fuzzing::check(input);
+});
