@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 /// How long a fresh answer is waited for if there is an earlier one.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// How long an answer is used without asking again. A front dials thousands of times a second, and
+/// each look-up starts a thread.
+const FRESH: Duration = Duration::from_millis(250);
 
 pub(crate) static SYSTEM: Resolver =
     Resolver::new(|host| Ok((host, 0).to_socket_addrs()?.collect()));
@@ -33,6 +36,8 @@ pub(crate) struct Resolver {
 #[derive(Default)]
 struct Name {
     is_asked: bool,
+    /// When the look-up that gave `addrs` began.
+    as_of: Option<Instant>,
     addrs: Vec<SocketAddr>,
     failure: String,
 }
@@ -89,14 +94,15 @@ impl Resolver {
     fn begin(&self, host: &str) -> io::Result<watch::Receiver<Name>> {
         let mut names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
         let name = names.entry(host.to_owned()).or_default();
-        if name.send_if_modified(|it| !std::mem::replace(&mut it.is_asked, true)) {
+        let is_fresh = name.borrow().as_of.is_some_and(|at| at.elapsed() < FRESH);
+        if !is_fresh && name.send_if_modified(|it| !std::mem::replace(&mut it.is_asked, true)) {
             let (ask, host, answered) = (self.ask, host.to_owned(), name.clone());
             let look_up = move || {
-                let answer = ask(&host);
+                let (began, answer) = (Instant::now(), ask(&host));
                 answered.send_modify(|it| {
                     it.is_asked = false;
                     match answer {
-                        Ok(addrs) => it.addrs = addrs,
+                        Ok(addrs) => (it.addrs, it.as_of) = (addrs, Some(began)),
                         Err(cause) => it.failure = cause.to_string(),
                     }
                 });
@@ -133,6 +139,19 @@ mod tests {
             assert_eq!(found.unwrap(), [([127, 0, 0, 1], port).into()]);
         }
         assert!(within(Duration::ZERO, pending::<io::Result<()>>()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn dials_in_quick_succession_share_an_answer_until_it_is_old() {
+        static ASKED: AtomicU32 = AtomicU32::new(0);
+        let resolver =
+            Resolver::new(|_| Ok(vec![(ASKED.fetch_add(1, Relaxed).to_be_bytes(), 0).into()]));
+        let began = Instant::now();
+        let first = resolver.resolve("node:1").await.unwrap();
+        while resolver.resolve("node:1").await.unwrap() == first {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        assert!(began.elapsed() >= FRESH);
     }
 
     #[tokio::test]

@@ -29,7 +29,8 @@ pub use self::stage::{Stage, plaintext};
 use crate::fleet::{Fleet, Offset};
 use crate::light::{self, LightCrowd};
 use crate::nodes::{Servers, watch};
-use crate::record::Record;
+use crate::record::{self, Record};
+use crate::report::Spread;
 use crate::schedule::Schedule;
 use crate::workload::Workload;
 use crate::{DeviceNo, Micros, SECOND_US, User};
@@ -108,6 +109,19 @@ pub async fn conclude(
         watched.add_to(&mut record, nodes);
     }
     Ok(record)
+}
+
+/// The report has only all generators' lag together, which does not show whose machine is to blame.
+fn log_lag(sends: &[record::Send], phase_ends_us: &[Micros]) {
+    let p99_ms = |(&from_us, &until_us)| {
+        let due = sends.iter().filter(|send| (from_us..until_us).contains(&send.due_us));
+        Spread::of(due.map(|send| send.handed_us - send.due_us)).p99_ms
+    };
+    let phases = std::iter::once(&0).chain(phase_ends_us).zip(phase_ends_us);
+    tracing::info!(
+        "this generator's p99 lag by phase: {:.1?} ms",
+        Vec::from_iter(phases.map(p99_ms))
+    );
 }
 
 impl Crowd {
@@ -208,6 +222,7 @@ impl Crowd {
         if let Some(light) = &self.light {
             light.finish(&mut record).await;
         }
+        log_lag(&record.sends, &schedule.phase_ends_us);
         record.run.answers = self.stage.tally.totals();
 
         let (before, after) =

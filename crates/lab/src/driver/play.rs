@@ -33,9 +33,11 @@ impl Crowd {
         let plays = |user| {
             self.people.contains_key(&user) || self.light.as_ref().is_some_and(|it| it.plays(user))
         };
-        let own = || schedule.steps.iter().filter(|step| plays(schedule.actor(&step.action)));
+        // Sorted out now, since passing over other generators' steps would delay those that fall due together.
+        let own = schedule.steps.iter().filter(|step| plays(schedule.actor(&step.action)));
+        let own = Vec::from_iter(own);
         let mut operations_left = HashMap::<User, usize>::new();
-        for step in own() {
+        for step in &own {
             if let Action::Operate(user, _) = step.action {
                 *operations_left.entry(user).or_default() += 1;
             }
@@ -44,7 +46,7 @@ impl Crowd {
             self.chores.spawn(self.clone().await_agreement(user, None));
         }
         let mut latest = HashMap::<User, JoinHandle<()>>::new();
-        for &Step { at_us, ref action } in own() {
+        for &Step { at_us, ref action } in own {
             std::thread::sleep(clock.until(at_us));
             if self.light.as_ref().is_some_and(|light| light.act(action, at_us)) {
                 continue;
