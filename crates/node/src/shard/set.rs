@@ -254,9 +254,9 @@ impl ShardSet {
             let had_mail = !inbox.mail.is_empty();
             to_wake.extend((!mail.is_empty() || had_mail && is_fresh).then_some(share));
             if !had_mail {
-                inbox.since_ms = cx.now_ms;
+                inbox.since_ms = cx.host.share_clock_ms();
             }
-            self.must_recall |= cx.now_ms >= inbox.since_ms + SHARE_PATIENCE_MS;
+            self.must_recall |= cx.host.share_clock_ms() >= inbox.since_ms + SHARE_PATIENCE_MS;
             (inbox.now_ms, inbox.running) = (cx.now_ms, *cx.running);
             inbox.mail.append(mail);
         }

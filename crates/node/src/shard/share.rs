@@ -72,7 +72,7 @@ pub(super) struct State {
 #[derive(Default)]
 pub(super) struct Inbox {
     pub mail: Vec<Mail>,
-    /// When the first of it came.
+    /// When the first of it came, by the host's clock for shares.
     pub since_ms: u64,
     /// The times of the hub's last turn.
     pub now_ms: u64,

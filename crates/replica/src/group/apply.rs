@@ -20,10 +20,10 @@ use crate::backup::commands;
 use crate::context::Context;
 use crate::job::Work;
 use crate::kv::{Loaded, Read};
-use crate::stored::{self, Position};
+use crate::stored::{self, MAP_GROUP, Position};
 use crate::{Event, Fate, Job, Machine};
 
-/// About the most that is applied in one round, so that no round is long.
+/// About the most that one replica applies in a round, so that no round is long.
 const ROUND_BYTES: usize = 32 << 10;
 /// With this much committed and not yet applied, a replica takes no more.
 const BACKLOG_BYTES: usize = 4 << 20;
@@ -73,23 +73,27 @@ impl Backlog {
     pub(super) fn note_flushed(&mut self) {
         self.dry_run_index = 0;
     }
-
-    pub(super) fn is_full(&self) -> bool {
-        self.bytes > BACKLOG_BYTES
-    }
 }
 
 impl<M: Machine> Group<M> {
+    /// Raft hands committed entries over a few at a time, and the rest wait in the log's cache.
+    pub(super) fn has_full_backlog(&self) -> bool {
+        self.backlog.bytes > BACKLOG_BYTES
+            || self.is_behind() && self.raft.store().cache_bytes > BACKLOG_BYTES
+    }
+
     pub(super) fn apply_backlog(&mut self, cx: &mut Context<M>) {
         if self.backlog.loans.must_reopen && !(self.backlog.is_ready() && self.reopen(cx)) {
             return;
         }
         let mut bytes = 0;
         while bytes < ROUND_BYTES
+            && (cx.apply_bytes > 0 || self.shard() == MAP_GROUP)
             && self.backlog.is_ready()
             && !self.kv.is_lost()
             && let Some(entry) = self.backlog.entries.pop_front()
         {
+            cx.apply_bytes = cx.apply_bytes.saturating_sub(entry.data.len());
             if !self.apply(cx, &entry) {
                 self.backlog.entries.push_front(entry);
                 break;
@@ -239,9 +243,11 @@ impl<M: Machine> Group<M> {
         for index in done + 1..=applied + AHEAD_ENTRIES {
             let entry = self.raft.store().cached(index);
             let Backlog { loading, loaded, .. } = &self.backlog;
-            let has_room = loading.len() < AHEAD_READS && loaded.bytes() < AHEAD_BYTES;
+            let has_room =
+                cx.apply_bytes > 0 && loading.len() < AHEAD_READS && loaded.bytes() < AHEAD_BYTES;
             let Some(entry) = entry.filter(|_| has_room) else { break };
             self.backlog.dry_run_index = index;
+            cx.apply_bytes = cx.apply_bytes.saturating_sub(entry.data.len());
             if entry.entry_type == EntryType::EntryNormal {
                 let missed = self.dry_run(commands(&entry.data.clone()));
                 self.load(cx, missed);

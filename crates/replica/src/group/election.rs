@@ -111,7 +111,7 @@ impl<M: Machine> Group<M> {
             return Some(Refusal::DiskFull);
         }
         let is_overloaded =
-            cx.is_backed_up(4) || cx.shared.proposed_bytes > 32 << 20 || self.backlog.is_full();
+            cx.is_backed_up(4) || cx.shared.proposed_bytes > 32 << 20 || self.has_full_backlog();
         (is_overloaded || self.must_pause() || self.holds_still(cx)).then_some(Refusal::Busy)
     }
 

@@ -24,9 +24,17 @@ impl Machine for Blank {
 
 /// Starts the only node of a cluster, and lets a second pass.
 pub(super) fn run(id: NodeId, disk: Disk) -> Result<Host<Blank>, OpenError> {
+    run_shards(id, 1, disk)
+}
+
+pub(super) fn run_shards(
+    id: NodeId,
+    shards: ShardId,
+    disk: Disk,
+) -> Result<Host<Blank>, OpenError> {
     let me = NodeInfo { id, name: format!("n{id}"), addr: String::new(), zone: String::new() };
     let (founders, tuning) = (vec![me.clone()], Default::default());
-    let config = Config { me, founders, shards: 1, replicas: 1, seed: 1, version: 4, tuning };
+    let config = Config { me, founders, shards, replicas: 1, seed: 1, version: 4, tuning };
     let mut host = Host::open(config, (), disk, 0)?;
     work(&mut host);
     Ok(host)

@@ -121,6 +121,7 @@ impl<M: Machine> Host<M> {
         if self.hub.is_some() {
             return self.advance_share();
         }
+        self.shares.pass_time(now_ms.saturating_sub(self.control.clock_ms));
         self.routine(|it, cx| it.advance_clock(cx, now_ms));
         let is_tick = self.control.now_ms >= self.control.next_tick_ms;
         if is_tick || !self.advance_spread() {
@@ -146,7 +147,11 @@ impl<M: Machine> Host<M> {
         if is_tick || self.shared.must_review {
             self.review();
         }
-        self.rafts(RaftHost::advance_groups);
+        let apply_bytes = self.shares.hubs_apply_bytes();
+        self.rafts(|it, cx| {
+            cx.apply_bytes = apply_bytes;
+            it.advance_groups(cx)
+        });
         if let Some(map) = self.shared.applied_map.take() {
             self.on_timer(|it, cx| it.adopt_map(cx, map));
         }

@@ -1,10 +1,10 @@
 use raft::eraftpb::{Message, MessageType};
 
-use super::identity_tests::{Blank, run, work};
+use super::identity_tests::{Blank, run, run_shards, work};
 use super::*;
 use crate::frame::{Header, RaftMessage};
 use crate::incarnation::Incarnation;
-use crate::{Job, Lane, MemoryDisk};
+use crate::{Job, Lane, MemoryDisk, ShardId};
 
 /// A routine frame from node 2, unless it is changed. Its message is answered with `Missing`.
 fn frame(host: &Host<Blank>, change: impl FnOnce(&mut Header)) -> Bytes {
@@ -41,7 +41,11 @@ fn spread() -> (Host<Blank>, Share<Blank>) {
 }
 
 fn round(host: &mut Host<Blank>) -> Vec<Event<()>> {
-    host.advance(host.control.clock_ms + 1);
+    round_after(host, 1)
+}
+
+fn round_after(host: &mut Host<Blank>, ms: u64) -> Vec<Event<()>> {
+    host.advance(host.control.clock_ms + ms);
     std::iter::from_fn(|| host.next_event()).collect()
 }
 
@@ -54,7 +58,11 @@ fn begin_write(hub: &mut Host<Blank>) -> Job {
 }
 
 fn answers(hub: &mut Host<Blank>) -> usize {
-    let items = round(hub).into_iter().flat_map(|event| match event {
+    answers_in(round(hub))
+}
+
+fn answers_in(events: Vec<Event<()>>) -> usize {
+    let items = events.into_iter().flat_map(|event| match event {
         Event::Send { frame, .. } => frame::parse(&frame).unwrap().1,
         _ => Vec::new(),
     });
@@ -121,4 +129,32 @@ fn the_hub_reads_the_mail_of_a_share_that_does_not_run() {
     hub.receive(2, frame(&hub, |_| ()));
     let waited_ms = (0..100).find(|_| (answers(&mut hub), hub.spread()).0 > 0);
     assert!(waited_ms >= Some(SHARE_PATIENCE_MS));
+}
+
+#[test]
+fn a_long_round_of_the_hubs_does_not_give_it_the_shares_mail() {
+    let (mut hub, share) = spread();
+    hub.receive(2, frame(&hub, |_| ()));
+    assert_eq!(answers_in(round_after(&mut hub, 2 * SHARE_PATIENCE_MS)), 0);
+    hub.spread();
+    share.turn(round).unwrap();
+    assert_eq!(answers(&mut hub), 1);
+}
+
+#[test]
+fn a_tick_leaves_the_replicas_backlogs_to_their_share() {
+    const SHARDS: ShardId = 8;
+    let mut hub = run_shards(1, SHARDS, MemoryDisk::new().disk()).unwrap();
+    let share = hub.make_shares(1).remove(0);
+    (0..SHARDS).for_each(|shard| _ = hub.propose(shard, vec![0; 40 << 10].into()).unwrap());
+    let write = begin_write(&mut hub);
+    hub.job_done(write.run());
+    hub.spread();
+    assert!(hub.is_spread());
+
+    let is_applied = |event: &Event<()>| matches!(event, Event::Applied { .. });
+    let tick_ms = hub.control.tick_ms();
+    assert_eq!(round_after(&mut hub, tick_ms).into_iter().filter(is_applied).count(), 1);
+    hub.spread();
+    assert_eq!(share.turn(round).unwrap().into_iter().filter(is_applied).count(), 7);
 }

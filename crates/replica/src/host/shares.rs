@@ -28,6 +28,11 @@ use crate::{Done, Machine, NodeId, share_of};
 
 /// The hub reads mail that has waited for this long, so a thread that is starved holds nothing up.
 pub const SHARE_PATIENCE_MS: u64 = 50;
+/// The most of that wait which one round counts for. Otherwise a long round, in which no share could run,
+/// would leave their work to the next, and make that long too. See `journal/full-size.md`.
+const ROUND_MS: u64 = SHARE_PATIENCE_MS / 2;
+/// What a hub applies in a round between two spreadings. It leaves the rest to the shares.
+const GATHERED_APPLY_BYTES: usize = 32 << 10;
 
 /// What the hub has of its shares.
 pub(super) struct Shares<M: Machine> {
@@ -36,6 +41,10 @@ pub(super) struct Shares<M: Machine> {
     stage: Stage,
     /// Those that have been given work since the driver last asked.
     to_wake: BTreeSet<usize>,
+    /// See [`Host::share_clock_ms`].
+    clock_ms: u64,
+    /// When the groups were last spread, unless a share has failed to run since.
+    spread_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,7 +125,26 @@ impl DerefMut for Control {
 
 impl<M: Machine> Default for Shares<M> {
     fn default() -> Self {
-        Self { all: Vec::new(), common: Arc::default(), stage: Stage::Whole, to_wake: [].into() }
+        Self {
+            all: Vec::new(),
+            common: Arc::default(),
+            stage: Stage::Whole,
+            to_wake: [].into(),
+            clock_ms: 0,
+            spread_at_ms: None,
+        }
+    }
+}
+
+impl<M: Machine> Shares<M> {
+    pub fn pass_time(&mut self, passed_ms: u64) {
+        self.clock_ms += passed_ms.min(ROUND_MS);
+    }
+
+    /// How much the hub may apply in this round.
+    pub fn hubs_apply_bytes(&self) -> usize {
+        let has_help = self.spread_at_ms.is_some_and(|at_ms| self.clock_ms <= at_ms + ROUND_MS);
+        if has_help { GATHERED_APPLY_BYTES } else { usize::MAX }
     }
 }
 
@@ -171,6 +199,11 @@ impl<M: Machine> Host<M> {
         self.shares.stage == Stage::Spread
     }
 
+    /// The clock by which [`SHARE_PATIENCE_MS`] runs out.
+    pub fn share_clock_ms(&self) -> u64 {
+        self.shares.clock_ms
+    }
+
     /// Whether the node is fit to spread. What a full disk may still take is counted in one place.
     pub fn can_spread(&self) -> bool {
         !self.shares.all.is_empty()
@@ -187,7 +220,7 @@ impl<M: Machine> Host<M> {
         }
         let count = self.shares.all.len();
         let Some(parts) = self.rafts.get_mut().split(count) else { return };
-        let Shares { all, common, stage, to_wake } = &mut self.shares;
+        let Shares { all, common, stage, to_wake, .. } = &mut self.shares;
         let next_write = self.shared.log.next_write;
         let may_wait = |it: &RaftHost<M>| it.awaits_write() || it.due_ms().is_some();
         let awaited = parts.iter().map(|it| if may_wait(it) { next_write } else { 0 });
@@ -213,6 +246,7 @@ impl<M: Machine> Host<M> {
             return;
         }
         self.shares.stage = Stage::Gathered;
+        self.shares.spread_at_ms = Some(self.shares.clock_ms);
         self.shares.common.is_gathering.store(true, SeqCst);
         self.shares.to_wake.clear();
         let mut ended = Vec::new();
@@ -238,12 +272,13 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    /// Reads all the mail of each share that has some from before that time.
-    fn read_mail_up_to(&mut self, then_ms: u64) {
+    /// Reads all the mail of each share that has some from before that time, and says whether one had.
+    fn read_mail_up_to(&mut self, then_ms: u64) -> bool {
         let all = take(&mut self.shares.all);
         let is_due = |it: &&Share<M>| lock(&it.desk.inbox).first().is_some_and(|it| it.0 < then_ms);
-        all.iter().filter(is_due).for_each(|share| share.read_mail(self));
+        let count = all.iter().filter(is_due).inspect(|share| share.read_mail(self)).count();
         self.shares.all = all;
+        count > 0
     }
 
     pub(super) fn gather_for_round(&mut self) {
@@ -252,7 +287,9 @@ impl<M: Machine> Host<M> {
             return self.recall();
         }
         self.shares.stage = Stage::Advanced;
-        self.read_mail_up_to(self.control.clock_ms.saturating_sub(SHARE_PATIENCE_MS));
+        if self.read_mail_up_to(self.shares.clock_ms.saturating_sub(SHARE_PATIENCE_MS)) {
+            self.shares.spread_at_ms = None;
+        }
     }
 
     /// Whether routine work goes by mail.
@@ -261,7 +298,7 @@ impl<M: Machine> Host<M> {
     }
 
     fn post(&mut self, to: usize, mail: Mail) {
-        lock(&self.shares.all[to].desk.inbox).push((self.control.clock_ms, mail));
+        lock(&self.shares.all[to].desk.inbox).push((self.shares.clock_ms, mail));
         self.shares.to_wake.insert(to);
     }
 

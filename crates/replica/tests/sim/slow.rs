@@ -402,3 +402,21 @@ fn a_starved_node_on_each_side_of_a_cut_does_not_delay_a_zones_failover() {
         assert!(took_ms < 300, "seed {seed}: {took_ms} ms");
     }
 }
+
+#[test]
+fn a_follower_that_applies_slowly_stops_taking_entries() {
+    let mut world = World::new(19, 3, 1, 3);
+    world.miss_rate = 1.0;
+    world.config.tuning.retain_log_bytes = 1 << 30;
+    (1..=3).for_each(|id| world.start(id));
+    world.settle();
+    let follower = world.host(1).leader(0).unwrap() % 3 + 1;
+    world.node(follower).drag.stutter_ms = Some((59, 60));
+    (world.load, world.command_bytes) = (1.0, 32 << 10);
+    world.run(8_000);
+    let leader = world.host(1).leader(0).unwrap();
+    let held = [follower, leader].map(|id| world.host(id).status().log_bytes >> 20);
+    assert!(held[0] < 16 && held[1] > 32, "{held:?} MiB");
+    (world.load, world.node(follower).drag) = (0.0, NONE);
+    world.settle();
+}
