@@ -43,8 +43,17 @@ No node's text log had an endpoint's path or a message's text. The filter of add
 The browser test of previews had failed once. It passed 34 further runs, and then failed 3 of 12 with six copies on two cores. The test cut the browser's socket and ran two commands that block its own process,
 so its balancer closed the other half only after them. The cluster thus saw the device leave too late for the message to be carried. A cut now closes both halves at once, and 24 of 24 such runs passed at their first attempt.
 
+## A thief's mutes
+
+A thief's list of mutes used to stay at the cluster after its removal, until a device that had subscribed or muted something next synced. A sleeping phone does not sync, so it could stay silent for good.
+
+The store now records which device sent the list. It ignores the list while that device is barred, and empties it in the step that puts the device out. That needs no other device, and holds when a lost removal comes back after a restore.
+Having every remover send the list again would have missed bars, programs on the library, and a command that is cut short.
+`mutes_end_with_the_device_that_told_of_them_also_after_a_restore` and `a_barred_devices_mutes_do_not_count` show both.
+
+The cost is that an honest device's list ends with it too, so muted chats wake a phone until another device of the app syncs. A mute that a thief saved as a setting comes back then, like any setting, and every device shows it.
+
 ## What is left
 
 - A device says that it shows messages once it has stored them, which is a moment before it prints them. A running `ui` counts as showing them even with no tab open.
-- By reading, a thief's mutes stay at the cluster until it is removed and a device that has subscribed or muted something next syncs. Alerts still come.
 - Four services that stall together still fill a node's queue.

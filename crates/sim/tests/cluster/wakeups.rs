@@ -210,6 +210,46 @@ fn a_barred_device_is_alerted_and_woken_for_no_message() {
 }
 
 #[test]
+fn mutes_end_with_the_device_that_told_of_them_also_after_a_restore() {
+    let (mut world, phone, bob) = friends(11);
+    let (thief, chats) = (world.link(&[phone]), vec![direct(&mut world, phone, bob)]);
+    let [laptop, old] = [(); 2].map(|()| world.link(&[phone, thief]));
+    world.call(thief, Command::SetMuted { chats, turn: u64::MAX }).unwrap();
+    sleep(&mut world, phone);
+    let is_woken = |world: &mut World| {
+        world.say(bob, "@ada", "are you there?");
+        woken(world, phone, 60_000).iter().any(|it| matches!(it, Wakeup::Messages { .. }))
+    };
+    world.remove(&[laptop, thief], old);
+    assert!(!is_woken(&mut world), "another device's removal ended the mute");
+    let backup = world.back_up();
+    world.set_online(phone, true);
+    world.remove(&[laptop, phone], thief);
+    sleep(&mut world, phone);
+    assert!(is_woken(&mut world));
+    world.restore(&backup);
+    world.run_for(10_000);
+    [laptop, bob].into_iter().for_each(|who| world.sync(who));
+    woken(&mut world, phone, 60_000);
+    assert!(is_woken(&mut world));
+}
+
+#[test]
+fn a_barred_devices_mutes_do_not_count() {
+    let (mut world, phone, bob) = friends(12);
+    let (thief, chats) = (world.link(&[phone]), vec![direct(&mut world, phone, bob)]);
+    let [laptop, accomplice] = [(); 2].map(|()| world.link(&[phone, thief]));
+    world.call(thief, Command::SetMuted { chats, turn: u64::MAX }).unwrap();
+    sleep(&mut world, phone);
+    let both = [thief, accomplice].map(|who| world.keys(who).1.id());
+    world.call(laptop, Command::Remove(both.into())).unwrap();
+    assert_eq!(world.status(laptop).members.len(), 4);
+    assert_eq!(woken(&mut world, phone, 20_000), [Wakeup::Alert]);
+    world.say(bob, "@ada", "are you there?");
+    assert_eq!(woken(&mut world, phone, 20_000).len(), 1);
+}
+
+#[test]
 fn an_alert_outlasts_an_outage_of_the_push_service_and_of_every_node() {
     let (mut world, phone, _) = friends(6);
     let laptop = world.link(&[phone]);

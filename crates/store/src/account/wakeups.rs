@@ -1,6 +1,6 @@
 //! An account's subscriptions to wake-ups, and what deserves one.
 
-use lanternpost_identity::{AccountId, MAX_MEMBERS};
+use lanternpost_identity::{AccountId, DeviceId, MAX_MEMBERS};
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::{ChatId, Denial, Stance};
 use minicbor::{Decode, Encode};
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Accounts, Dispute, require_holder};
 use crate::keys::Space;
+use crate::migrate::v1_rows::{Fields, Row};
 use crate::wakeups::{Cause, Subscriber, WakeupChange, WakeupList};
 use crate::{AccountChange, Caller, Change, Quota, closure, strangers};
 
@@ -23,6 +24,21 @@ pub struct WakeupQuery {
     /// Whether to add every account that is owed an alert.
     #[n(2)]
     pub with_alerts: bool,
+}
+
+/// The conversations that wake none of an account's devices.
+#[derive(Default, Serialize)]
+struct Mutes {
+    turn: u64,
+    chats: Vec<ChatId>,
+    /// That device may be a thief's, so the list counts only while it is neither out nor barred.
+    by: Option<DeviceId>,
+}
+
+impl Row for Mutes {
+    fn read(fields: &mut Fields) -> postcard::Result<Self> {
+        Ok(Self { turn: fields.take()?, chats: fields.take()?, by: fields.added()? })
+    }
 }
 
 fn load(account: &AccountId, kv: &Kv) -> Vec<Subscriber> {
@@ -70,7 +86,7 @@ impl Accounts {
             WakeupChange::Mute(chats, turn) => {
                 let (key, turn) = (Space::Muted.of(account), turn.min(index));
                 if key.get::<u64>(kv) <= Some(turn) {
-                    key.put(kv, &(turn, chats));
+                    key.put(kv, &Mutes { turn, chats, by: Some(device) });
                 }
                 return Ok(None);
             }
@@ -91,6 +107,13 @@ impl Accounts {
 /// In the step that removes or bars a device, alerts them all. If a thief has removed it, its owner has
 /// three days to answer, and may have no other device.
 pub(crate) fn follow(change: &AccountChange, index: u64, kv: &mut Kv) {
+    let key = Space::Muted.of(change.account);
+    if !change.out.is_empty()
+        && let Some(Mutes { turn, by: Some(by), .. }) = key.get(kv)
+        && change.out.contains(&by.key())
+    {
+        key.put(kv, &Mutes { turn, ..Mutes::default() });
+    }
     if !change.out.is_empty() || change.bars.iter().any(|(_, by)| by.is_some()) {
         edit(&change.account, kv, |all| {
             // A push service that takes no alert must not make the row grow for ever.
@@ -118,7 +141,9 @@ fn list(account: AccountId, causes: &[Cause], kv: &Kv) -> WakeupList {
     if subscribers.is_empty() || closure::check_open(&account, &[account], kv).is_err() {
         return WakeupList { account, ..WakeupList::default() };
     }
-    let (_, muted): (u64, Vec<ChatId>) = Space::Muted.of(account).get(kv).unwrap_or_default();
+    let dispute = Dispute::load(&account, kv);
+    let counts = |it: &Mutes| it.by.is_none_or(|by| dispute.barred_by(by).is_none());
+    let muted = Space::Muted.of(account).get(kv).filter(counts).unwrap_or_default().chats;
     let deserves = |cause: &Cause| match strangers::stance(&account, &cause.author, kv) {
         Stance::Known => true,
         Stance::Stranger => !cause.is_unanswered,
@@ -130,7 +155,6 @@ fn list(account: AccountId, causes: &[Cause], kv: &Kv) -> WakeupList {
     let gets_through =
         |it: &Cause| it.mention.is_some() && muted.contains(&it.chat) && deserves(it);
     let mentions = (0..causes.len()).filter(|at| gets_through(&causes[*at])).collect();
-    let dispute = Dispute::load(&account, kv);
     let barred =
         subscribers.iter().filter(|it| it.is_out || dispute.barred_by(it.device).is_some());
     let barred = barred.map(|it| it.device).collect();
