@@ -44,8 +44,8 @@ and the journal's property tests now draw counts, and compare with the reference
 
 **Cost.** One byte in such a fact. After each restore, the first `policy set` needs its signatures even if it changes nothing.
 
-The count tells only of restores. If every disk is put back with no `cluster restore`, two policies still go by rank: `known_issue_a_policy_that_a_rollback_lost_does_not_undo_one_that_was_set_since`.
-Devices that never saw the lost fact are then in the very state of devices whose cluster lost nothing. Only a clock could order the two, and a fast one would let a given-up policy beat later ones.
+The count tells only of restores. If every disk is put back with no `cluster restore`, two policies still went by rank, [until they got dates](#a-policy-that-a-rollback-has-lost).
+Devices that never saw the lost fact are then in the very state of devices whose cluster lost nothing. Only a clock could order the two, and we feared that a fast one would let a given-up policy beat later ones.
 
 A thief can't use `Resubmit` to void a policy alone (`a_thief_cannot_void_a_policy_by_calling_its_back_dated_removal_lost`). By reading, enough stolen devices to remove others can, within three days of a restore. They could remove every other device anyway.
 
@@ -57,6 +57,17 @@ The same tester noted that no one checked the number, and that only the last sig
 A node now refuses a fact with no receipt that names a later restore than its own. Naming an earlier one only weakens the signer's own fact.
 
 `a_lost_policy_undoes_no_later_one_although_the_last_restore_counts_from_old_copies` and `a_policy_cannot_name_a_restore_that_has_not_happened` show both.
+
+## A policy that a rollback has lost
+We had called this impossible, and tried nothing. But a rollback puts back the nodes, and not the devices' clocks. A policy now also carries its last signer's time, which is compared after the restore's and before the rank.
+
+The fear of a fast clock was unfounded. The store still refuses a given-up policy that crosses another, a descendant inherits the highest date in its past, and a restore outranks any time.
+So the clock only decides what the depth and the hash decided before. A thief who claims the highest time leaves later policies tied, which is the old behaviour. The three tests of thieves' policies now claim that time.
+
+`a_policy_that_a_rollback_lost_does_not_undo_one_that_was_set_since` was expected to fail before, and now plays six seeds. The journal's property tests draw both numbers.
+With the first signer's clock an hour ahead, the story still fails, as `limit_a_policy_that_a_rollback_lost_*`. A clock that was once far ahead leaves the account's policies tied until then, or until a restore.
+
+**Cost.** Seven bytes in such a fact, and contacts can see when it was signed. Older facts and checkpoints keep their bytes.
 
 ## With a follower
 Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.

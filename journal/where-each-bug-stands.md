@@ -179,7 +179,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [The lab waited for ever for a send that had ended as unconfirmed](bug-new-lab-waits-for-an-unknowable-send.md) | fixed † |  |
 | [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md) | fixed |  |
 | [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md) | fixed |  |
-| [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one: *impossible*. |
+| [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one if a signer's clock was wrong, or if the later one changed nothing and was not written: *impossible*. |
 | [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md) | fixed | |
 | [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md) | fixed |  |
 | [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md) | fixed |  |

@@ -11,7 +11,7 @@ use crate::kv::Overlay;
 use crate::sabotage::{Rule, broken};
 use crate::{
     AccountId, Change, DeviceId, EpochId, FACT_VERSION, Fact, FactSecrets, FullFact, HolderKeys,
-    Invalid, Journal, Keyring, Kv, Link, MAX_LINKS, MemoryKv, Policy, Proposal,
+    Invalid, Journal, Keyring, Kv, Link, MAX_LINKS, MemoryKv, Policy, PolicyDate, Proposal,
 };
 
 /// Writes an account's first fact. Its [`account`](Fact::account) is the new account's id.
@@ -41,7 +41,7 @@ pub fn create_account(
         attestations: Vec::new(),
         note: Vec::new(),
     };
-    complete(device, proposal, &holders, &[], note, 0, rng)
+    complete(device, proposal, &holders, &[], note, PolicyDate::default(), rng)
 }
 
 impl Keyring {
@@ -92,14 +92,14 @@ impl Keyring {
         note: &[u8],
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<FullFact, Invalid> {
-        self.author_after(0, kv, journal, proposal, note, rng)
+        self.author_after(PolicyDate::default(), kv, journal, proposal, note, rng)
     }
 
-    /// As [`author`](Self::author), in a cluster that was last restored at that time. A policy then
-    /// outranks any that a restore has lost (J5).
+    /// As [`author`](Self::author), with a date. A policy then outranks any earlier one that the
+    /// cluster has lost (J5).
     pub fn author_after(
         &self,
-        restored_ms: u64,
+        date: PolicyDate,
         kv: &(impl Kv + ?Sized),
         journal: &Journal,
         proposal: &Proposal,
@@ -125,7 +125,7 @@ impl Keyring {
             self.unreached(kv, journal, &journal.positions_of(&proposal.parents)?, &[]).to_link;
         // Only a flood of junk links gets here. The oldest matter most; the next fact links the rest.
         older.drain(..older.len().saturating_sub(if broken(Rule::K1) { 0 } else { MAX_LINKS }));
-        complete(self.keys(), proposal, &holders, &older, note, restored_ms, rng)
+        complete(self.keys(), proposal, &holders, &older, note, date, rng)
     }
 
     /// Proposes and completes, on today's heads, a change that this holder can sign alone.
@@ -190,7 +190,7 @@ fn complete(
     holders: &[(DeviceId, KemPublic)],
     older: &[(EpochId, Secret)],
     note: &[u8],
-    restored_ms: u64,
+    date: PolicyDate,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<FullFact, Invalid> {
     let secret = Secret::generate(rng);
@@ -215,8 +215,5 @@ fn complete(
     let Proposal { account, parents, change, attestations, .. } = proposal;
     let header = Header { version: FACT_VERSION, account, parents, author: author.id() };
     let body = Body { change, attestations, epoch_key, secrets: secrets.hash() };
-    Ok(FullFact {
-        fact: Fact::sign_bytes(fact::encode(&header, &body, restored_ms), author)?,
-        secrets,
-    })
+    Ok(FullFact { fact: Fact::sign_bytes(fact::encode(&header, &body, date), author)?, secrets })
 }

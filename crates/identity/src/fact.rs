@@ -37,12 +37,23 @@ pub(crate) struct Body {
     pub secrets: Hash,
 }
 
-/// The bytes of a fact. The time of the last restore follows a policy that devices set, unless it is 0.
-pub(crate) fn encode(header: &Header, body: &Body, restored_ms: u64) -> Vec<u8> {
+/// When devices set a policy. It orders two that know nothing of each other, since the cluster lost one (J5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PolicyDate {
+    /// When the cluster had last been restored.
+    pub restored_ms: u64,
+    /// The author's clock. Facts from before 0.4.0 have 0.
+    pub set_ms: u64,
+}
+
+/// The bytes of a fact. Its date follows a policy that devices set, less any zeros at the end.
+pub(crate) fn encode(header: &Header, body: &Body, date: PolicyDate) -> Vec<u8> {
     let is_dated = matches!(body.change, Change::PolicyChanged { recovery: None, .. });
     let mut bytes = crate::encode(&(header, body));
-    if is_dated && restored_ms > 0 {
-        bytes.extend(crate::encode(&restored_ms));
+    if is_dated && date.set_ms > 0 {
+        bytes.extend(crate::encode(&date));
+    } else if is_dated && date.restored_ms > 0 {
+        bytes.extend(crate::encode(&date.restored_ms));
     }
     bytes
 }
@@ -60,7 +71,7 @@ struct Parsed {
     id: FactId,
     header: Header,
     body: Option<Body>,
-    restored_ms: u64,
+    date: PolicyDate,
     verdict: OnceLock<Result<(), Invalid>>,
 }
 
@@ -98,7 +109,12 @@ impl Fact {
     /// When the cluster had last been restored as devices set this policy (J5). It is 0 for any
     /// other change.
     pub fn restored_ms(&self) -> u64 {
-        self.0.restored_ms
+        self.0.date.restored_ms
+    }
+
+    /// The whole date of such a policy.
+    pub fn date(&self) -> PolicyDate {
+        self.0.date
     }
 
     /// The account's name, if this is its first fact.
@@ -183,20 +199,22 @@ impl Fact {
     fn parse(bytes: Vec<u8>, signature: Signature) -> Result<Self, Invalid> {
         let (header, rest) =
             postcard::take_from_bytes::<Header>(&bytes).map_err(|_| Invalid::Malformed)?;
-        let (body, restored_ms) = match header.version {
+        let (body, date) = match header.version {
             0 => return Err(Invalid::Malformed),
             FACT_VERSION => {
                 let (body, rest) =
                     postcard::take_from_bytes(rest).map_err(|_| Invalid::Malformed)?;
-                (Some(body), postcard::from_bytes(rest).unwrap_or(0))
+                let (restored_ms, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+                let set_ms = postcard::from_bytes(rest).unwrap_or(0);
+                (Some(body), PolicyDate { restored_ms, set_ms })
             }
-            _ => (None, 0),
+            _ => (None, PolicyDate::default()),
         };
-        if body.as_ref().is_some_and(|body| encode(&header, body, restored_ms) != bytes) {
+        if body.as_ref().is_some_and(|body| encode(&header, body, date) != bytes) {
             return Err(Invalid::Malformed);
         }
         let (id, verdict) = (id_of(&bytes), OnceLock::new());
-        Ok(Self(Arc::new(Parsed { bytes, signature, id, header, body, restored_ms, verdict })))
+        Ok(Self(Arc::new(Parsed { bytes, signature, id, header, body, date, verdict })))
     }
 }
 

@@ -29,7 +29,7 @@ mod secrets;
 pub use author::create_account;
 pub use change::{Change, MAX_NAME_BYTES, Policy, is_valid_name};
 pub use error::{Corrupt, Invalid, Refusal};
-pub use fact::{FACT_VERSION, Fact};
+pub use fact::{FACT_VERSION, Fact, PolicyDate};
 pub use holder::{DeviceId, Enrolment, HolderKeys};
 pub use ids::{AccountId, EpochId, FactId};
 pub use journal::{

@@ -4,7 +4,8 @@ mod decline;
 mod voting;
 
 use lanternpost_identity::{
-    Change, DeviceId, FullFact, Invalid, Journal, MAX_MEMBERS, Policy, Proposal, ProposalId,
+    Change, DeviceId, FullFact, Invalid, Journal, MAX_MEMBERS, Policy, PolicyDate, Proposal,
+    ProposalId,
 };
 use lanternpost_wire::{Answer, Denial, Pending, Request, restored_ms};
 
@@ -404,9 +405,9 @@ fn author_now(
     let me = cx.session_state.me.as_ref().ok_or(Error::NoAccount)?;
     let journal = cx.contacts.journal(&me.account).ok_or(Error::NotCurrent)?;
     let bytes = note.encode_with_ends(cx.now_ms, &ends);
-    let restored = restored_ms(cx.session_state.cluster_era);
-    let full =
-        me.keyring.author_after(restored, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
+    let date =
+        PolicyDate { restored_ms: restored_ms(cx.session_state.cluster_era), set_ms: cx.now_ms };
+    let full = me.keyring.author_after(date, &cx.db, journal, &proposal, &bytes, &mut cx.rng)?;
     let (signers, leaves) =
         (full.fact.signers().count(), proposal.change.removed().contains(&me.device));
     // A device that is out can't learn how its removal ends. The others see it through.

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use super::view::{Effect, Role, Seat, Setting, View};
 use super::{Journal, Positions, Record, Seats};
-use crate::{Change, DeviceId, Fact, FactId, Invalid, MAX_MEMBERS, Proposal};
+use crate::{Change, DeviceId, Fact, FactId, Invalid, MAX_MEMBERS, PolicyDate, Proposal};
 
 impl Journal {
     /// How many more members must sign `proposal` before the store would admit it, if `also`
@@ -76,9 +76,9 @@ impl Journal {
     pub(super) fn is_superseded(&self, fact: &Fact) -> bool {
         let Ok(parents) = self.positions_of(fact.parents()) else { return false };
         let past = self.view_of(&parents);
-        fact.restored_ms().max(self.restored_in(&past)) == 0
+        fact.date().max(self.date_in(&past)).restored_ms == 0
             && fact.signers().count() >= past.policy.grant.into()
-            && self.policies_beside(&past).all(|setting| setting.restored_ms() > 0)
+            && self.policies_beside(&past).all(|setting| setting.date().restored_ms > 0)
     }
 
     /// The policies that are not among the facts behind `view`.
@@ -92,7 +92,7 @@ impl Journal {
 
     /// When the cluster had last been restored as devices last set a policy.
     pub fn restored_ms(&self) -> u64 {
-        self.restored_in(&self.summary.today)
+        self.date_in(&self.summary.today).restored_ms
     }
 
     /// This journal as `removal` would leave it. `None` if it removes no one.
@@ -130,7 +130,7 @@ impl Journal {
             }
             return Err(Invalid::UnknownVersion);
         };
-        self.judge_change((fact.id(), fact.restored_ms()), parents, change, &signers)
+        self.judge_change((fact.id(), fact.date()), parents, change, &signers)
     }
 
     /// The holders after `change`, each with the fact that enrolled it (`None` for this one).
@@ -140,12 +140,8 @@ impl Journal {
         change: &Change,
         signers: &[DeviceId],
     ) -> Result<Vec<(DeviceId, Option<FactId>)>, Invalid> {
-        let record = self.judge_change(
-            (FactId::default(), 0),
-            self.positions_of(parents)?,
-            change,
-            signers,
-        )?;
+        let record =
+            self.judge_change(Default::default(), self.positions_of(parents)?, change, signers)?;
         let old = record.view.holders.iter().filter(|seat| seat.grant != self.end());
         let old = old.map(|seat| (self.key(*seat), Some(self.id_at(seat.grant))));
         let mut holders: Vec<_> =
@@ -156,7 +152,7 @@ impl Journal {
 
     fn judge_change(
         &self,
-        (id, restored_ms): (FactId, u64),
+        (id, date): (FactId, PolicyDate),
         parents: Positions,
         change: &Change,
         signers: &[DeviceId],
@@ -166,7 +162,7 @@ impl Journal {
             after: past.tips.clone(),
             device: change.device().map(Into::into),
             recovery: change.recovery().map(Into::into),
-            setting: Setting::new(change.policy(), restored_ms.max(self.restored_in(&past))),
+            setting: Setting::new(change.policy(), date.max(self.date_in(&past))),
             ..Effect::default()
         };
         let mut author = Seat { grant: self.end(), role: Role::Device };

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Journal, Position, Positions, Seats};
 use crate::sabotage::{Rule, broken};
-use crate::{DeviceId, Enrolment, Policy};
+use crate::{DeviceId, Enrolment, Policy, PolicyDate};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Role {
@@ -64,13 +64,16 @@ pub(super) enum Setting {
     Sets(Policy),
     /// With the latest restore that is named in the fact and its past.
     AfterRestore(Option<Policy>, u64),
+    /// With the latest date in the fact and its past.
+    Dated(Option<Policy>, PolicyDate),
 }
 
 impl Setting {
-    pub fn new(policy: Option<Policy>, restored_ms: u64) -> Self {
-        match restored_ms {
-            0 => policy.map_or(Self::Keeps, Self::Sets),
-            _ => Self::AfterRestore(policy, restored_ms),
+    pub fn new(policy: Option<Policy>, date: PolicyDate) -> Self {
+        match (date.restored_ms, date.set_ms) {
+            (0, 0) => policy.map_or(Self::Keeps, Self::Sets),
+            (restored_ms, 0) => Self::AfterRestore(policy, restored_ms),
+            _ => Self::Dated(policy, date),
         }
     }
 
@@ -78,12 +81,16 @@ impl Setting {
         match self {
             Self::Keeps => None,
             Self::Sets(policy) => Some(policy),
-            Self::AfterRestore(policy, _) => policy,
+            Self::AfterRestore(policy, _) | Self::Dated(policy, _) => policy,
         }
     }
 
-    pub fn restored_ms(self) -> u64 {
-        if let Self::AfterRestore(_, restored_ms) = self { restored_ms } else { 0 }
+    pub fn date(self) -> PolicyDate {
+        match self {
+            Self::Keeps | Self::Sets(_) => PolicyDate::default(),
+            Self::AfterRestore(_, restored_ms) => PolicyDate { restored_ms, set_ms: 0 },
+            Self::Dated(_, date) => date,
+        }
     }
 }
 
@@ -185,7 +192,7 @@ impl Journal {
                 effect.signers.iter().filter(|signer| replay.is_sound(**signer, at)).count();
             if sound >= effect.need.into() || broken(Rule::J4) {
                 effect.grants(at).for_each(|(seat, _)| replay.history(seat).in_force.push(seat));
-                let rank = (effect.setting.restored_ms(), self.rank(at));
+                let rank = (effect.setting.date(), self.rank(at));
                 best_policy = best_policy.max(policy.map(|_| (rank, at)));
             }
         }
@@ -202,9 +209,9 @@ impl Journal {
         )
     }
 
-    /// The latest restore that is named among the facts behind `view`.
-    pub(super) fn restored_in(&self, view: &View) -> u64 {
-        view.tips.iter().map(|tip| self.effect(*tip).setting.restored_ms()).max().unwrap_or(0)
+    /// The latest date among the facts behind `view`.
+    pub(super) fn date_in(&self, view: &View) -> PolicyDate {
+        view.tips.iter().map(|tip| self.effect(*tip).setting.date()).max().unwrap_or_default()
     }
 
     /// `from` and the facts with effects in its past, back as far as position `floor`.

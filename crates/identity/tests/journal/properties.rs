@@ -99,9 +99,12 @@ impl Schedule {
         let is_counted = matches!(change, Change::PolicyChanged { recovery: None, .. });
         let salt: u64 = rng.random();
         let fact = forge::fact(*account, &parents, change, &signers, salt);
-        match [0, 0, 1, 1_800_000_000_001_u64][salt as usize % 4] {
-            restored_ms @ 1.. if is_counted => {
-                let date = postcard::to_stdvec(&restored_ms).expect("it encodes");
+        let dates: [&[u64]; 8] =
+            [&[], &[], &[1], &[1_800_000_000_001], &[0, 5], &[0, u64::MAX], &[1, 3], &[1, 7]];
+        match dates[salt as usize % 8] {
+            date @ [_, ..] if is_counted => {
+                let encode = |ms| postcard::to_stdvec(ms).expect("it encodes");
+                let date = Vec::from_iter(date.iter().flat_map(encode));
                 Fact::sign_bytes([fact.bytes(), &date].concat(), signers[0]).expect("it parses")
             }
             _ => fact,

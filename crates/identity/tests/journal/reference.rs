@@ -97,12 +97,9 @@ impl Reference {
         (self.0[&id].depth, id)
     }
 
-    fn restored_ms(&self, valid: &Valid) -> u64 {
-        valid
-            .past
-            .iter()
-            .map(|id| self.0[id].fact.restored_ms())
-            .fold(valid.fact.restored_ms(), u64::max)
+    fn date(&self, valid: &Valid) -> (u64, u64) {
+        let all = valid.past.iter().map(|id| self.0[id].fact.date()).chain([valid.fact.date()]);
+        all.map(|it| (it.restored_ms, it.set_ms)).max().unwrap_or_default()
     }
 
     /// J3 to J5.
@@ -137,7 +134,7 @@ impl Reference {
             policy: in_force
                 .iter()
                 .filter(|valid| valid.change().policy().is_some())
-                .max_by_key(|valid| (self.restored_ms(valid), self.rank(valid.fact.id())))
+                .max_by_key(|valid| (self.date(valid), self.rank(valid.fact.id())))
                 .and_then(|valid| valid.change().policy())
                 .expect("the first fact has one"),
             joined: ranked.iter().flat_map(|valid| valid.grants()).collect(),

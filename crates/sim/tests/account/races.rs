@@ -1,7 +1,9 @@
 //! Changes that cross, and a thief who signs on old views.
 
 use lanternpost_client::{ChangeStatus, Command, Error, Quorum, Reply, Secrets};
-use lanternpost_identity::{Change, FullFact, HolderKeys, Journal, Keyring, MemoryKv, ProposalId};
+use lanternpost_identity::{
+    Change, FullFact, HolderKeys, Journal, Keyring, MemoryKv, PolicyDate, ProposalId,
+};
 use lanternpost_sim::{Frame, Verdict, Who, World};
 use lanternpost_wire::{Answer, FromNode, Notice, Request};
 
@@ -749,9 +751,37 @@ fn the_restored_policy_is_signed_once_however_late_and_then_outlasts_a_longer_lo
 }
 
 #[test]
+fn a_policy_that_a_rollback_lost_does_not_undo_one_that_was_set_since() {
+    (75..81).for_each(|seed| set_policies_around_a_rollback(seed, 0));
+}
+
+#[test]
 #[should_panic(expected = "a lost policy has undone a later one")]
-fn known_issue_a_policy_that_a_rollback_lost_does_not_undo_one_that_was_set_since() {
-    let (mut world, devices @ [a, b, c, d], _) = ada_with(75);
+fn limit_a_policy_that_a_rollback_lost_undoes_no_later_one_although_its_clock_was_ahead() {
+    set_policies_around_a_rollback(75, 3_600_000);
+}
+
+#[test]
+fn a_policy_from_a_clock_that_was_ahead_gives_way_to_the_next_and_to_one_after_a_restore() {
+    let (mut world, devices @ [a, b, c, d], _) = ada_with(81);
+    let backup = world.back_up();
+    [c, d].into_iter().for_each(|who| world.crash(who));
+    world.skew_device_clock(b, 3_600_000);
+    assert_eq!(world.change(&[a, b], set_grant(1)), ChangeStatus::Done);
+    assert_eq!(world.change(&[a], set_grant(2)), ChangeStatus::Done);
+    assert_eq!(world.status(a).grant, 2);
+    [a, b].into_iter().for_each(|who| world.crash(who));
+    crate::restores::restore(&mut world, &backup);
+    [c, d].into_iter().for_each(|who| world.restart(who));
+    assert_eq!(world.change(&[c, d], set_grant(3)), ChangeStatus::Done);
+    [a, b].into_iter().for_each(|who| world.restart(who));
+    world.run_for(10_000);
+    assert_eq!(assert_agree(&mut world, &devices).grant, 3);
+}
+
+fn set_policies_around_a_rollback(seed: u64, first_ahead_ms: i64) {
+    let (mut world, devices @ [a, b, c, d], _) = ada_with(seed);
+    world.skew_device_clock(b, first_ahead_ms);
     let disks = world.copy_disks();
     [c, d].into_iter().for_each(|who| world.crash(who));
     world.change(&[a], Command::Rotate);
@@ -809,6 +839,11 @@ fn a_lost_policy_undoes_no_later_one_although_the_last_restore_counts_from_old_c
     }
 }
 
+/// The best date that a thief can give a policy which names that restore.
+fn latest(restored_ms: u64) -> PolicyDate {
+    PolicyDate { restored_ms, set_ms: u64::MAX }
+}
+
 #[test]
 fn a_policy_cannot_name_a_restore_that_has_not_happened() {
     for submit in [Request::Submit, Request::Resubmit] {
@@ -820,7 +855,7 @@ fn a_policy_cannot_name_a_restore_that_has_not_happened() {
         let proposal = keyring.propose(&kv, &journal, change, b"", &mut world.rng);
         for restored_ms in [u64::MAX, 1, 0] {
             let FullFact { fact, secrets } = keyring
-                .author_after(restored_ms, &kv, &journal, &proposal, b"", &mut world.rng)
+                .author_after(latest(restored_ms), &kv, &journal, &proposal, b"", &mut world.rng)
                 .unwrap();
             let answer = world.ask(1, account, &keys, submit(vec![(fact, secrets)]));
             assert_eq!(answer.is_ok(), restored_ms == 0, "{answer:?}");
@@ -846,7 +881,7 @@ fn a_thief_cannot_outrank_a_lost_policy_by_calling_the_one_in_force_lost() {
     let change = Change::PolicyChanged { policy, recovery: None };
     let proposal = keyring.propose(&kv, &journal, change, b"", &mut world.rng);
     let FullFact { fact, secrets } =
-        keyring.author_after(1, &kv, &journal, &proposal, b"", &mut world.rng).unwrap();
+        keyring.author_after(latest(1), &kv, &journal, &proposal, b"", &mut world.rng).unwrap();
     let answer = world.ask(1, account, &keys, Request::Resubmit(vec![(fact, secrets)]));
     devices.into_iter().for_each(|who| world.restart(who));
     world.run_for(10_000);
@@ -870,7 +905,14 @@ fn a_thief_that_kept_a_signed_policy_gets_it_in_only_where_later_ones_outrank_it
         let change = Change::PolicyChanged { policy, recovery: None };
         let mut proposal = keyring.propose(&kv, &journal, change, b"", &mut world.rng);
         proposal.attest(&world.keys(d).1);
-        let full = keyring.author_after(restored_ms, &kv, &journal, &proposal, b"", &mut world.rng);
+        let full = keyring.author_after(
+            latest(restored_ms),
+            &kv,
+            &journal,
+            &proposal,
+            b"",
+            &mut world.rng,
+        );
         let FullFact { fact, secrets } = full.unwrap();
         let answer = world.ask(1, account, &keys, Request::Resubmit(vec![(fact, secrets)]));
         assert_eq!(answer.is_ok(), restored_ms == 0 && !is_raised_early, "{answer:?}");
