@@ -16,11 +16,13 @@ mod restores;
 mod returns;
 mod rollbacks;
 mod safety;
+mod signals;
 mod sleepers;
 mod slow;
 mod thief;
 mod thieves;
 mod upgrades;
+mod wakeups;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -210,6 +212,9 @@ impl Run {
                 16..=18 if self.mode == Mode::Slow => self.slow_fault(),
                 _ => self.device_fault(),
             }
+            if self.world.chance(0.25) {
+                self.open_a_chat();
+            }
             if self.mode == Mode::Upgrades {
                 self.upgrade_step();
             }
@@ -244,6 +249,7 @@ impl Run {
                 self.await_every_node(mended_ms)?;
             }
         }
+        self.check_receipts()?;
         self.marks.insert("a device said \"current\", and was", self.world.current_claims());
         files.iter().try_for_each(|files| self.check_files(files))?;
         Ok(Passed { digest: self.world.digest(), marks: self.marks, agreed_ms })

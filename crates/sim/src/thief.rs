@@ -14,6 +14,15 @@ use lanternpost_wire::{Body, Entry, MessageId};
 ///
 /// `facts` must cover the senders' accounts too, whose root commitments go into ratchet keys.
 pub fn opens(secrets: &Secrets, facts: &[FullFact], entries: &[SavedEntry]) -> BTreeSet<MessageId> {
+    opens_with_keys(secrets, facts, entries).0
+}
+
+/// The same, and every channel key that it found on the way.
+pub(crate) fn opens_with_keys(
+    secrets: &Secrets,
+    facts: &[FullFact],
+    entries: &[SavedEntry],
+) -> (BTreeSet<MessageId>, Vec<Secret>) {
     let (mut journals, mut kv) = (BTreeMap::<AccountId, Journal>::new(), MemoryKv::new());
     for FullFact { fact, .. } in facts {
         let journal =
@@ -54,7 +63,8 @@ pub fn opens(secrets: &Secrets, facts: &[FullFact], entries: &[SavedEntry]) -> B
             .find_map(|key| channel.decrypt(key, &at, ciphertext))
             .map(|_| entry.id)
     };
-    entries.iter().filter_map(|saved| decrypts(&saved.entry)).collect()
+    let read = entries.iter().filter_map(|saved| decrypts(&saved.entry)).collect();
+    (read, keys.into_values().collect())
 }
 
 /// Every channel key within reach, by its commitment.

@@ -23,6 +23,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 pub use backup::Backup;
 pub use connections::{Frame, Verdict};
+pub(crate) use currency::messages;
 pub use devices::{Ticket, Who};
 pub use drag::Drag;
 use lanternpost_replica::Tuning;

@@ -20,6 +20,9 @@ fn every_promise_holds_through_bad_traffic_and_theft() {
         "a send was unconfirmed",
         "a thief wrote junk links",
         "a removed device read an earlier message",
+        "a removed device failed to read a later signal",
+        "a receipt was shown",
+        "a device was woken before its removal",
     ];
     all_pass(Mode::Devices, 100, &reached);
 }
@@ -40,6 +43,7 @@ fn every_promise_holds_through_node_faults() {
             "a node's disk hung",
             "a node joined",
             "a node ran twice",
+            "a node took a detour",
         ],
     );
 }

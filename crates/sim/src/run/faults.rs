@@ -3,6 +3,7 @@
 use lanternpost_client::Command;
 use lanternpost_replica::{Admin, DiskError, MemoryDisk, NodeId};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::Run;
 use super::ledger::{Hands, Intent};
@@ -116,7 +117,7 @@ impl Run {
         let (ids, lasts_ms) = (self.world.node_ids(), self.duration_ms());
         let [id, other] = [(); 2].map(|()| ids[self.world.rng.random_range(0..ids.len())]);
         let start = move |world: &mut World| world.start_node(id);
-        match self.world.rng.random_range(0..24) {
+        match self.world.rng.random_range(0..25) {
             0..=2 => {
                 self.mark("a node was killed");
                 self.world.kill_node(id);
@@ -191,11 +192,28 @@ impl Run {
                 self.world.after(2 * lasts_ms, move |_| disk.set_hung(false));
             }
             21..=23 => self.slow_down(id, 1_000 + lasts_ms),
+            24 if ids.len() > 3 => self.cut_links(ids, lasts_ms),
             _ => {
                 let skew_ms = self.skew_ms();
                 self.world.skew_clock(id, skew_ms);
             }
         }
+    }
+
+    /// Leaves the nodes linked in a ring, for so long that some need a detour to reach a leader.
+    fn cut_links(&mut self, mut ring: Vec<NodeId>, lasts_ms: u64) {
+        self.mark("several links were cut");
+        self.wait(lasts_ms);
+        ring.shuffle(&mut self.world.rng);
+        for (at, &from) in ring.iter().enumerate() {
+            (2..ring.len() - 1)
+                .for_each(|by| self.world.set_blocked(from, ring[(at + by) % ring.len()], true));
+        }
+        self.wait(9_000);
+        if self.world.has_detour() {
+            self.mark("a node took a detour");
+        }
+        self.world.after(1_000 + lasts_ms, World::heal);
     }
 
     pub(super) fn slow_down(&mut self, id: NodeId, lasts_ms: u64) {

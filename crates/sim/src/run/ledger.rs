@@ -11,6 +11,7 @@ use lanternpost_wire::{Append, ChatId, MessageId, Request};
 
 use super::Run;
 use super::liar::Liar;
+use super::signals::Signals;
 use crate::{Frame, Verdict, Who};
 
 pub(super) struct Person {
@@ -81,6 +82,8 @@ pub(super) enum Intent {
     Remove(Vec<DeviceId>),
     /// A sync in this life of the device.
     Sync(u32),
+    /// A look at this conversation's receipts.
+    Activity(ChatId),
     Other,
 }
 
@@ -92,13 +95,15 @@ pub(super) struct Wire {
     /// Each stolen device, and how many of `entries` there were when it was stolen.
     pub thefts: BTreeMap<DeviceId, usize>,
     pub liar: Option<Liar>,
+    pub signals: Signals,
 }
 
 impl Run {
     pub(super) fn watch_wire(&mut self) {
         let wire = self.wire.clone();
-        self.world.filter(move |_, frame| {
+        self.world.filter(move |who, frame| {
             let mut wire = wire.borrow_mut();
+            wire.signals.watch(who, &frame);
             match frame {
                 Frame::Up(call) => match &call.request {
                     Request::SignUp(new) => wire
@@ -211,6 +216,13 @@ impl Run {
             }
             (Intent::Sync(life), Ok(_)) if life == self.actors[&who].life => {
                 _ = self.actor(who).live_since.get_or_insert(moment)
+            }
+            (Intent::Activity(chat), Ok(Reply::Chat(ChatReply::Activity(it)))) => {
+                self.wire
+                    .borrow_mut()
+                    .signals
+                    .shown
+                    .extend(it.receipts.iter().map(|it| (who, chat, *it)));
             }
             (Intent::Remove(devices), Ok(Reply::Change(ChangeStatus::Confirmed))) => {
                 self.mark("a removal was confirmed");

@@ -38,6 +38,9 @@ impl Run {
         if self.world.chance(0.7) {
             self.groups.push(self.world.create_group(Who(0), "first", &NAMES[1..count]));
         }
+        if self.world.chance(0.5) {
+            self.subscribe_all();
+        }
     }
 
     /// Someone starts something, and does not wait for it to end.
@@ -141,8 +144,8 @@ impl Run {
                 known_out,
             });
             self.world.note(format_args!("d{} sends m{n} to {chat:?}", who.0));
-            let send =
-                ChatCommand::Send { chat: by.clone(), content: format!("m{n}").into(), key: None };
+            let text = if n % 4 == 3 { format!("m{n} @{}", NAMES[other]) } else { format!("m{n}") };
+            let send = ChatCommand::Send { chat: by.clone(), content: text.into(), key: None };
             self.begin(who, Command::Chat(send), Intent::Send(n));
         }
     }

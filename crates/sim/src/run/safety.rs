@@ -14,7 +14,7 @@ use crate::SendOrder;
 
 /// Which send a message is, by its text.
 pub(super) fn send_number(message: &Message) -> Option<usize> {
-    message.content.text()?.strip_prefix('m')?.parse().ok()
+    message.content.text()?.strip_prefix('m')?.split(' ').next()?.parse().ok()
 }
 
 /// Entries that are written while a group has no members, such as cuts, are given to no reader.
@@ -211,8 +211,10 @@ impl Run {
                 .with_device(thief, |device, _| device.secrets().ok())
                 .flatten()
                 .unwrap_or(bare);
-            let [of_sent, of_saved] =
-                [&sent, &saved].map(|entries| crate::thief::opens(&secrets, &facts, entries));
+            let [(of_sent, keys), (of_saved, _)] = [&sent, &saved]
+                .map(|entries| crate::thief::opens_with_keys(&secrets, &facts, entries));
+            self.check_signals_closed_to(thief, device, &keys)?;
+            self.check_not_woken(thief, device)?;
             let mut closed = 0;
             for (n, send) in self.sends.iter().enumerate().filter(|(_, send)| send.who != thief) {
                 for (barred, read, whose) in [

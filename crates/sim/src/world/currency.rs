@@ -193,7 +193,8 @@ fn held(storage: &MemoryStorage) -> BTreeSet<Message> {
     recorded.into_iter().map(|(_, message)| (message.chat, message.id)).collect()
 }
 
-fn messages(frame: &FromNode) -> impl Iterator<Item = Message> {
+/// The messages that `frame` hands to a device.
+pub(crate) fn messages(frame: &FromNode) -> impl Iterator<Item = Message> {
     let entries = match frame {
         FromNode::Notice(Notice::Entry(stored)) => std::slice::from_ref(stored),
         FromNode::Answer { result: Ok(Answer::Page(page)), .. } => &page.entries,

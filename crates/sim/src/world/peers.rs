@@ -96,6 +96,16 @@ impl World {
         self.pairs().into_iter().for_each(|(a, b)| self.set_blocked(a, b, false));
     }
 
+    /// Whether some node hears another although their own link is cut.
+    pub(crate) fn has_detour(&mut self) -> bool {
+        self.pairs().into_iter().any(|(a, b)| {
+            self.is_blocked(b, a)
+                && self
+                    .node(a)
+                    .is_some_and(|it| it.host().liveness(b) == lanternpost_replica::Liveness::Up)
+        })
+    }
+
     /// How many frames between nodes have been worth a packet of their own.
     pub fn urgent_frames(&self) -> u64 {
         self.peers.routes.values().map(|route| route.urgent_frames).sum()
