@@ -40,6 +40,7 @@ impl Liar {
                     page.facts.extend(self.forged.iter().filter(asked).cloned());
                 }
                 Answer::Secrets(secrets) => self.list(secrets),
+                Answer::Signals(signals) => self.list(signals),
                 Answer::GroupFacts(page) => {
                     self.list(&mut page.facts);
                     if let Some(last) = page.facts.last_mut().filter(|_| self.lies()) {

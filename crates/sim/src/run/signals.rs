@@ -42,6 +42,11 @@ impl Signals {
     }
 }
 
+/// Less what a device adds for each rollback that a lying store has claimed.
+fn place(seq: u64) -> u64 {
+    seq % (1 << Message::RELAPSE_SHIFT)
+}
+
 impl Run {
     /// Someone looks at a conversation that has been written in, reads some of it, and types.
     pub(super) fn open_a_chat(&mut self) {
@@ -58,7 +63,7 @@ impl Run {
             let known_out = self.removals_known_to(who).filter(|_| hands == Hands::Owner);
             signals.known_out.insert(who, known_out.collect());
             let most = signals.read.entry((self.people[person].account, chat)).or_default();
-            *most = read.max(*most);
+            *most = place(read).max(*most);
         }
         for (command, intent) in [
             (ChatCommand::Activity { chat, anew: true }, Intent::Activity(chat)),
@@ -82,7 +87,7 @@ impl Run {
         let is_honest = self.wire.borrow().liar.is_none();
         for &(who, chat, receipt) in &signals.shown {
             let MessageReceipt { account, first, delivered, read } = receipt;
-            if read > signals.read.get(&(account, chat)).copied().unwrap_or(0) {
+            if place(read) > signals.read.get(&(account, chat)).copied().unwrap_or(0) {
                 return Err(format!("a receipt says \"read\" falsely: {receipt:?} (d{})", who.0));
             }
             let was_handed = |it: &Message| {

@@ -21,6 +21,7 @@ mod missed;
 mod new_admins;
 mod old_groups;
 mod order;
+mod past_admins;
 mod receiving;
 mod removal;
 mod restores;
