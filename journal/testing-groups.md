@@ -61,6 +61,16 @@ The doubts are worked out at most twice. Repeating that until nothing changes wo
 
 One wrong guess: the story of two removals was to fail at once, and passed. The rebuilt device had not yet heard of a recovery from moments before. The test now lets a minute go by first.
 
+## A past admin tries to stay
+
+Earlier attempts to get a removed member to read had each succeeded after some restore, and each was followed by a fix. So a model that wrote none of that code tried again, with random stories in the simulator (`past_admins.rs`).
+
+An admin, who is the founder in a third of them, is removed, leaves or is closed. The cluster is then restored three times, also from before the group or one of its accounts existed. She comes first each time, mostly on a home from before she went.
+She adds a friend, and the two appoint each other, hand over, remove members, leave, return and recover their accounts. The honest members meanwhile change the group, replace their devices, lose their caches, and are closed and reopened.
+The mode `restores` has no recoveries, lost caches or closings. Once one device that saw her go has connected, neither of the two may have a message saved, or open a later one with all their devices' keys and every saved byte.
+
+The attempt failed in all 900 stories, which had 8,972 such messages. With the giving back of facts switched off, it succeeds. The two use the ordinary client, so forged facts are left to the scripted stories.
+
 ## Times
 
 These are whole commands in a group of 1,000, from a release build, on 32 cores with a load of about 120. Each was run once or twice.
