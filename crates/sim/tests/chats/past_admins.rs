@@ -202,7 +202,7 @@ fn record(world: &mut World) -> Rc<RefCell<(Vec<FullFact>, Vec<SavedEntry>)>> {
 /// Returns how many later messages were kept from eve.
 fn attempt(seed: u64) -> usize {
     let mut story = Story::new(seed);
-    let early = story.saves(WITNESS, "early").unwrap();
+    let early = story.saves(WITNESS, "early").expect("nothing has gone wrong yet");
     story.act_among(&[0, 1, 2, WITNESS], 6);
     let eve = story.people[EVE].0;
     story.world.sync(eve);
@@ -230,7 +230,11 @@ fn attempt(seed: u64) -> usize {
     }
     for who in story.hostile {
         story.world.restart(who);
-        let keys = story.world.with_device(who, |it, _| it.secrets().unwrap()).unwrap();
+        let keys = story
+            .world
+            .with_device(who, |it, _| it.secrets().ok())
+            .flatten()
+            .expect("it has joined");
         let (facts, entries) = &*story.saved.borrow();
         let read = thief::opens(&keys, facts, entries);
         assert!(who != eve || read.contains(&early.id), "seed {seed}: the check opens nothing");
