@@ -216,6 +216,10 @@ pub(crate) trait StateStore: Send + Sync {
     ) -> Result<Regrouped, DiskError>;
     /// Does one step of background merging, and says whether there was one to do.
     fn compact(&self) -> Result<bool, DiskError>;
+    /// The free space that such a step needs. It reads no disk.
+    fn compaction_bytes(&self) -> u64 {
+        tree::TABLES_PER_COMPACTION * tree::TABLE_BYTES
+    }
     fn slots(&self) -> Result<Vec<Slot>, DiskError>;
     fn checkpoint(&self, slot: Slot) -> Result<Option<Bytes>, DiskError>;
     fn get(&self, slot: Slot, key: &[u8]) -> Result<Option<Bytes>, DiskError>;

@@ -243,6 +243,10 @@ impl StateStore for State {
         self.condemn_if_damaged(self.tree.compact())
     }
 
+    fn compaction_bytes(&self) -> u64 {
+        super::tree::TABLES_PER_COMPACTION * self.tree.table_bytes()
+    }
+
     fn regroup(&self, slots: &[Slot], tiers: Tiers, room: u64) -> Result<Regrouped, DiskError> {
         self.regroup_step(slots, tiers, room)
     }

@@ -30,7 +30,9 @@ use super::turn::Turn;
 use super::{DiskError, Pairs, read_twice, strays};
 
 const OPEN_FILES: usize = 256;
-const TABLE_BYTES: u64 = 16 << 20;
+pub(super) const TABLE_BYTES: u64 = 16 << 20;
+/// About the most that one step of compaction writes before it frees any.
+pub(super) const TABLES_PER_COMPACTION: u64 = 16;
 /// Tables grow so that a tree has about this many at most. Choosing a compaction blocks flushes, and takes
 /// time by the square of their number. See `journal/faults-at-full-size.md`.
 const MOST_TABLES: u64 = 2_048;
@@ -252,11 +254,17 @@ impl Tree {
         self.tidy_after(self.merge_tables())
     }
 
+    /// How large compaction makes a table.
+    pub(super) fn table_bytes(&self) -> u64 {
+        let bytes: u64 = self.version().runs.iter().flatten().map(|it| it.metadata.file_size).sum();
+        TABLE_BYTES.max(bytes / MOST_TABLES)
+    }
+
     fn merge_tables(&self) -> Result<bool, DiskError> {
         let _turn = self.compacting.lock().unwrap_or_else(PoisonError::into_inner);
         let before = self.tree.current_version().id();
         let strategy = Leveled::default()
-            .with_table_target_size(TABLE_BYTES.max(self.tree.disk_space() / MOST_TABLES))
+            .with_table_target_size(self.table_bytes())
             .with_l0_threshold(FRESH_TABLES.0);
         let strategy = Arc::new(strategy);
         read_twice(|| self.in_turn(|| Ok(self.tree.compact(strategy.clone(), SeqNo::MAX)?)))?;

@@ -30,8 +30,6 @@ const STATE_STALL_MS: u64 = 60_000;
 const BATCH_MS: u64 = 3;
 /// So many waiting chores get their turn between two flushes, each of which leaves up to two.
 const CHORES_PER_FLUSH: usize = 4;
-/// Room for one step of compaction. One that runs out of space leaves its files until the next start.
-const COMPACTION_BYTES: u64 = 256 << 20;
 /// A file of the log can go only once a purge has copied forward the old entries that groups still hold.
 /// That pays if at most one group in this many holds any.
 const GROUPS_PER_HOLDER: usize = 4;
@@ -675,7 +673,8 @@ impl<M: Machine> RaftHost<M> {
 
     fn surveyed(&mut self, cx: &mut Context<M>, space: Space) {
         self.storage.log_bytes = space.log_bytes;
-        self.storage.room_bytes = space.free_bytes.saturating_sub(COMPACTION_BYTES);
+        self.storage.room_bytes =
+            space.free_bytes.saturating_sub(cx.shared.disk.state.compaction_bytes());
         // Once every shard serves, the cluster needs nothing that was set aside or left over. Until
         // then the log may be an old one, and a leftover the last copy of a shard.
         let shards = cx.control.map().map_or(0, |map| map.placement.len() as ShardId);
