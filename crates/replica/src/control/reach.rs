@@ -38,17 +38,17 @@ impl NodeControl {
         let groups = (0..map.placement.len() as ShardId).chain([MAP_GROUP]);
         let hidden = groups.filter(|group| self.leader(*group).is_none());
         let homes = BTreeSet::from_iter(hidden.flat_map(|group| map.homes(group)).copied());
-        let way_to = |node| {
-            let ways = self.neighbours().filter(|(_, peer)| {
-                peer.heartbeat.map_version == map.version
-                    && !peer.heartbeat.unreached.contains(&node)
-            });
-            Some((node, ways.map(|(via, _)| via).min_by_key(|via| self.speeds.is_slow(*via))?))
-        };
-        self.others()
-            .filter(|it| homes.contains(it) && !self.is_up(*it))
-            .filter_map(way_to)
-            .collect()
+        let unreached = self.others().filter(|it| homes.contains(it) && !self.is_up(*it));
+        unreached.filter_map(|node| Some((node, self.way_to(node)?))).collect()
+    }
+
+    pub fn way_to(&self, node: NodeId) -> Option<NodeId> {
+        let version = self.map()?.version;
+        let ways = self.neighbours().filter(|(via, Peer { heartbeat, .. })| {
+            *via != node && heartbeat.map_version == version && !heartbeat.unreached.contains(&node)
+        });
+        let best = ways.map(|(via, _)| via).min_by_key(|via| self.speeds.is_slow(*via));
+        best.filter(|_| self.others().any(|it| it == node))
     }
 
     fn others(&self) -> impl Iterator<Item = NodeId> {

@@ -274,6 +274,11 @@ impl<M: Machine> Host<M> {
         self.control(|it, _| it.links.entry(peer, it.now_ms).is_detour = is_detour)
     }
 
+    /// Another peer that has working links to both this node and `peer`.
+    pub fn way_to(&self, peer: NodeId) -> Option<NodeId> {
+        self.control.way_to(peer)
+    }
+
     /// The nodes that may lead a shard which a cut link hides from this one, each with a peer that reaches it.
     pub fn needed_detours(&self) -> Vec<(NodeId, NodeId)> {
         self.control.needed_detours()

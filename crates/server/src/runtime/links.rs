@@ -23,6 +23,8 @@ const TURN_BYTES: usize = 256 * 1024;
 /// Failover doesn't wait for this. It only rids the link of TCP's long waits between retries.
 /// It is long, since closing a link to a peer that is merely starved would start elections.
 const SILENCE: Duration = Duration::from_secs(15);
+/// The same, for a peer that another node still hears. No detour opens while the link is there.
+const CUT_SILENCE: Duration = Duration::from_secs(5);
 /// How long the node with the higher number waits between dials.
 const REDIAL: Duration = Duration::from_millis(100);
 /// The other node dials too, in case it is unknown to the first, but late, so that they seldom cross.
@@ -268,7 +270,10 @@ impl Links {
                 match self.banned.get(peer).is_some_and(|&since| now - since > FAREWELL) {
                     true => Some((*peer, "it has left the cluster")),
                     false => {
-                        (now - link.silent_since() > SILENCE).then_some((*peer, "it went silent"))
+                        let is_cut =
+                            now - link.heard > CUT_SILENCE && node.host().way_to(*peer).is_some();
+                        (is_cut || now - link.silent_since() > SILENCE)
+                            .then_some((*peer, "it went silent"))
                     }
                 }
             })
