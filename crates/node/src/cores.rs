@@ -202,6 +202,7 @@ impl Core {
         self.now_ms = self.now_ms.max(self.bulletin.moment.at.steady_ms);
         self.gateway.set_others_load(self.bulletin.load.combine(self.load, usize::wrapping_sub));
         self.gateway.set_read_index_batches_busy(self.bulletin.are_read_index_batches_busy);
+        self.gateway.set_headroom(self.bulletin.has_headroom);
     }
 
     fn hear(&mut self, mail: ToCore) {

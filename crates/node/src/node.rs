@@ -99,6 +99,11 @@ impl Node {
         self.shards.should_spread = should_spread;
     }
 
+    /// Says whether its machine has processor time to spare, in which returning devices are served sooner.
+    pub fn set_headroom(&mut self, has_headroom: bool) {
+        lock(&self.post.bulletin).has_headroom = has_headroom && self.host.patience() == 1;
+    }
+
     /// A link to `peer` is open. It replaces any other.
     pub fn link_up(&mut self, peer: NodeId) {
         if self.detours.set_direct(peer, true) {

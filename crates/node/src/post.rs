@@ -57,6 +57,7 @@ pub(crate) struct Bulletin {
     pub snapshot: Arc<Snapshot>,
     pub moment: Moment,
     pub are_read_index_batches_busy: bool,
+    pub has_headroom: bool,
     /// The sum over all cores, which they keep themselves.
     pub load: Load,
 }
@@ -88,8 +89,14 @@ impl Post {
     pub fn new(cores: usize, snapshot: Arc<Snapshot>) -> Self {
         let (moment, load) = Default::default();
         Self {
-            bulletin: Bulletin { snapshot, moment, are_read_index_batches_busy: false, load }
-                .into(),
+            bulletin: Bulletin {
+                snapshot,
+                moment,
+                are_read_index_batches_busy: false,
+                has_headroom: false,
+                load,
+            }
+            .into(),
             hub: Mutex::default(),
             cores: (0..cores).map(|_| Pigeonhole::default()).collect(),
         }

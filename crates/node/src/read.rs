@@ -11,9 +11,20 @@ use crate::message::{Asker, Ended};
 pub struct ReadJob {
     pub(crate) read: Read,
     pub(crate) recipient: Recipient,
-    pub(crate) is_bulk: bool,
+    pub(crate) urgency: Urgency,
     /// The share that waits for it.
     pub(crate) share: usize,
+}
+
+/// Who waits for a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A message may be.
+    Live,
+    /// A returning device. A crowd of those is let in until its reads queue.
+    Return,
+    /// A reader of history. It may be long, so others should not queue behind it.
+    Bulk,
 }
 
 /// A [`ReadJob`]'s result.
@@ -59,9 +70,9 @@ pub(crate) struct Recipient {
 }
 
 impl ReadJob {
-    /// Whether it may be long, so that others should not queue behind it.
-    pub fn is_bulk(&self) -> bool {
-        self.is_bulk
+    /// What it may queue behind.
+    pub fn urgency(&self) -> Urgency {
+        self.urgency
     }
 
     /// Does the reading.

@@ -56,8 +56,8 @@ pub(crate) struct User {
     pub checking_epoch: bool,
     /// Whether the device counts on pushes of entries since some answer.
     pub expects_pushes: bool,
-    /// Whether it has been told to wait for its turn to catch up. That turn brings all that is saved
-    /// meanwhile, for less than pushes would cost.
+    /// Whether it has been told to wait for its turn to catch up, by a node with no time to spare. That
+    /// turn brings all that is saved meanwhile, for less than pushes would cost.
     pub is_in_line: bool,
     /// Whether the device shows what it gets here, so that it is not woken.
     pub is_foreground: bool,

@@ -15,7 +15,7 @@ use crate::{
     Output,
     links::Links,
     message::{Asker, Barrier, Ended, Work},
-    read::{Done, Read, ReadDone, ReadJob, Recipient, Waiting},
+    read::{Done, Read, ReadDone, ReadJob, Recipient, Urgency, Waiting},
 };
 
 /// How many entries may wait for the disk before they are proposed.
@@ -118,7 +118,7 @@ impl Server {
                 let recipient = Recipient { asker: queue[0].0, call: None, committed: false };
                 self.queued += queue.len();
                 self.queues.insert(at, queue);
-                return self.start(Read::Keys(at, load), recipient, false, cx);
+                return self.start(Read::Keys(at, load), recipient, Urgency::Live, cx);
             }
             Some(Err(_)) => Refusal::Busy,
             None => cx.host.why_not(shard),
@@ -143,7 +143,7 @@ impl Server {
     /// Answers a command, and says which node brought it.
     pub fn applied(&mut self, token: Token, work: store::Work, cx: &mut Context) -> Option<NodeId> {
         let asker = self.proposed.remove(&token)?;
-        self.answer(Recipient { asker, call: None, committed: true }, work, false, cx);
+        self.answer(Recipient { asker, call: None, committed: true }, work, Urgency::Live, cx);
         Some(asker.node)
     }
 
@@ -201,7 +201,11 @@ impl Server {
         loaded: Loaded,
         cx: &mut Context,
     ) {
-        let is_bulk = matches!(query, Query::Read { read, .. } if !read.is_short());
+        let (of_state, of_history) = match &query {
+            Query::Read { read, .. } if !read.is_short() => (Urgency::Return, Urgency::Bulk),
+            Query::ChangesSince { .. } | Query::Shards { .. } => (Urgency::Return, Urgency::Return),
+            _ => (Urgency::Live, Urgency::Live),
+        };
         match cx.host.try_read(shard, loaded, |machine, kv| machine.query(&query, kv)) {
             Some(Ok(store::Work::Ready(Ok(Outcome::Listeners(them))))) => match query {
                 // No one waits for an answer.
@@ -216,24 +220,30 @@ impl Server {
                 }
                 _ => unreachable!("no other query has listeners"),
             },
-            Some(Ok(work)) => self.answer(recipient, work, is_bulk, cx),
+            Some(Ok(work)) => self.answer(recipient, work, of_history, cx),
             Some(Err(load)) => {
                 let waiting = Waiting { shard, query, applied: cx.host.applied(shard) };
-                self.start(Read::State(Box::new(waiting), load), recipient, false, cx)
+                self.start(Read::State(Box::new(waiting), load), recipient, of_state, cx)
             }
             None => cx.links.answer(recipient.asker, Ended::Refused(Refusal::NotLeader(None))),
         }
     }
 
-    fn start(&mut self, read: Read, recipient: Recipient, is_bulk: bool, cx: &mut Context) {
+    fn start(&mut self, read: Read, recipient: Recipient, urgency: Urgency, cx: &mut Context) {
         self.common.open_reads.fetch_add(1, Relaxed);
-        cx.outputs.push_back(Output::Read(ReadJob { read, recipient, is_bulk, share: self.share }));
+        cx.outputs.push_back(Output::Read(ReadJob { read, recipient, urgency, share: self.share }));
     }
 
-    fn answer(&mut self, recipient: Recipient, work: store::Work, is_bulk: bool, cx: &mut Context) {
+    fn answer(
+        &mut self,
+        recipient: Recipient,
+        work: store::Work,
+        urgency: Urgency,
+        cx: &mut Context,
+    ) {
         match work {
             store::Work::Ready(reply) => cx.links.answer(recipient.asker, recipient.ended(reply)),
-            store::Work::Job(read) => self.start(Read::History(read), recipient, is_bulk, cx),
+            store::Work::Job(read) => self.start(Read::History(read), recipient, urgency, cx),
         }
     }
 }

@@ -23,6 +23,7 @@ mod file_service;
 mod front;
 mod gates;
 mod gathering;
+mod headroom;
 mod health;
 mod http;
 mod input;

@@ -69,7 +69,7 @@ impl Handshakes {
 }
 
 /// A rate a second, brought up to date with the `new` amount of the time that has `passed`.
-fn blend(rate: f64, new: f64, passed: Duration) -> f64 {
+pub(super) fn blend(rate: f64, new: f64, passed: Duration) -> f64 {
     (rate * MEMORY.as_secs_f64() + new) / (MEMORY + passed).as_secs_f64()
 }
 

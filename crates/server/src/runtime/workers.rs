@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lanternpost_node::ReadJob;
+use lanternpost_node::{ReadJob, Urgency};
 use lanternpost_replica::{Done, Job, Lane};
 
 use super::queue::Queue;
@@ -53,8 +53,11 @@ impl Workers {
     }
 
     pub fn read(&self, job: ReadJob) {
-        let pool = if job.is_bulk() { &self.pages } else { &self.reads };
-        pool.push(job);
+        match job.urgency() {
+            Urgency::Live => self.reads.push(job),
+            Urgency::Return => self.reads.push_behind(job),
+            Urgency::Bulk => self.pages.push(job),
+        }
     }
 }
 

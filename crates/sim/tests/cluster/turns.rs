@@ -288,3 +288,31 @@ fn devices_move_back_one_by_one_to_a_node_that_has_returned() {
     assert!(before > 10 && counts[9] == 0 && counts[44] == before, "{before}, {counts:?}");
     assert!(counts.windows(2).all(|pair| pair[1] - pair[0] <= 5), "{counts:?}");
 }
+
+#[test]
+fn a_node_with_time_to_spare_serves_a_line_sooner_and_pushes_to_it_meanwhile() {
+    let [without, with] = [false, true].map(|has_headroom| {
+        let mut world = one_node();
+        let writer = world.sign_up("writer").0;
+        let crowd = crowd_away(&mut world, writer);
+        world.operate(1, move |node| node.set_headroom(has_headroom));
+        let seen = watch(&mut world);
+        crowd.iter().for_each(|who| world.set_online(*who, true));
+        world.run_for(1_000);
+        let last = *seen.borrow().in_line.last().expect("some wait");
+        let at = crowd.iter().position(|who| *who == last).unwrap();
+        world.say(writer, &format!("@user{at}"), "meanwhile");
+        world.run_for(50);
+        assert!(!seen.borrow().answered.contains(&last));
+        assert_eq!(seen.borrow().entries.contains(&last), has_headroom);
+        let began_ms = world.now_ms();
+        assert!(
+            world.run_until(60_000, |_| crowd.iter().all(|it| seen.borrow().answered.contains(it)))
+        );
+        let took_ms = world.now_ms() - began_ms;
+        world.sync(last);
+        assert_eq!(world.shown(last).len(), 3);
+        took_ms
+    });
+    assert!(2 * with < without, "{with} against {without} ms");
+}

@@ -40,6 +40,8 @@ const MOST_BYTES: usize = 4 << 20;
 const LEAST_BYTES: usize = 256 << 10;
 /// History may double the time that a message takes to be saved, and add this.
 const SLACK_MS: u64 = 20;
+/// If even the quickest message of a period took this long to be saved, a queue stands somewhere.
+const SLOW_SAVE_MS: u64 = 100;
 /// With fewer messages in a period, there is no one to yield to.
 const FEW_MESSAGES: u64 = 2;
 /// The best time creeps up by this each period, since the network may have changed.
@@ -96,6 +98,7 @@ struct Period {
     least_open: usize,
     saved: u64,
     saving_ms: u64,
+    has_quick_save: bool,
 }
 
 /// `T` is a piece of work.
@@ -113,6 +116,7 @@ pub(crate) struct Scheduler<T> {
     budget_bytes: usize,
     /// The least that saving a message has taken, as the mean of a period.
     best_us: u64,
+    pub are_all_saves_slow: bool,
     /// With a budget of less than a page, bulk work rests between pages.
     rest_until_ms: u64,
 }
@@ -130,6 +134,7 @@ impl<T> Scheduler<T> {
             floor: FIRST_FLOOR,
             budget_bytes: MOST_BYTES,
             best_us: u64::MAX,
+            are_all_saves_slow: false,
             rest_until_ms: 0,
         }
     }
@@ -281,6 +286,7 @@ impl<T> Scheduler<T> {
             Yield::Saved => {
                 self.period.saved += 1;
                 self.period.saving_ms += took_ms;
+                self.period.has_quick_save |= took_ms < SLOW_SAVE_MS;
             }
             Yield::Page(page_bytes) => {
                 bytes = page_bytes;
@@ -310,8 +316,10 @@ impl<T> Scheduler<T> {
         }
         let ever = self.ended + self.others.ended;
         let next = Period { began_ms: now_ms, ended: ever, least_open: open, ..Period::default() };
-        let Period { ended, least_open, saved, saving_ms, .. } =
+        let Period { ended, least_open, saved, saving_ms, has_quick_save, .. } =
             std::mem::replace(&mut self.period, next);
+        self.are_all_saves_slow =
+            !has_quick_save && self.queues[Class::Write as usize].open >= FEW_MESSAGES as usize;
 
         let ended = ((ever - ended) as u64 * PERIOD_MS / passed_ms) as usize;
         let floor = if least_open > ended { self.floor * 3 / 4 } else { self.floor * 9 / 8 };

@@ -7,12 +7,17 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A turn that ends within this time shows room for more, and one that does not shows too many.
 const PROMPT_MS: u64 = 500;
+/// With processor time to spare, it has this many times as long. It then mostly waits for the
+/// slowest node or for a failover, and fewer places would not hasten those.
+const HEADROOM_TIMES: u64 = 3;
 /// Between distant nodes a turn takes up to five round trips with no load at all, so it has this many.
 const PROMPT_TRIPS: u64 = 6;
 /// A turn that takes this many times as long is waiting for a shard that is down, and gives its place up.
 const STUCK_TIMES: u64 = 4;
 /// A node that has had no line has this many places beyond twice those that it uses.
 const SPARE_PLACES: usize = 8;
+/// Or beyond this many times those, if it has time to spare.
+const HEADROOM_PLACES: usize = 6;
 const LEAST_PLACES: usize = 4;
 /// A device is told that it waits just before it would begin to doubt the node.
 const TELL_AFTER_MS: u64 = 700;
@@ -39,6 +44,8 @@ pub(crate) struct Turns<T> {
     /// Each core has a line and places of its own, and may borrow those that the others don't use.
     cores: usize,
     pub spare_elsewhere: usize,
+    /// Whether the node has processor time to spare. A line then doubles the places with each round of turns.
+    pub has_headroom: bool,
 }
 
 impl<T> Turns<T> {
@@ -53,6 +60,7 @@ impl<T> Turns<T> {
             least_places: LEAST_PLACES.div_ceil(cores),
             cores,
             spare_elsewhere: 0,
+            has_headroom: false,
             prompt_ms: PROMPT_MS,
         }
     }
@@ -103,15 +111,17 @@ impl<T> Turns<T> {
         self.count_late(now_ms);
         self.open.remove(&number);
         if number > self.last_late {
+            let times = if self.has_headroom { HEADROOM_PLACES } else { 2 };
             let is_needed = !self.line.is_empty()
-                || self.halves / 2 < 2 * self.open.len() + self.share(SPARE_PLACES);
+                || self.halves / 2 < times * self.open.len() + self.share(SPARE_PLACES);
             self.halves = if is_needed { self.halves + 1 } else { self.halves - 1 };
+            self.halves += usize::from(self.has_headroom && !self.line.is_empty());
         }
     }
 
     fn count_late(&mut self, now_ms: u64) {
         let unjudged = self.open.range(self.last_late + 1..);
-        let prompt_ms = self.prompt_ms;
+        let prompt_ms = self.prompt_ms * if self.has_headroom { HEADROOM_TIMES } else { 1 };
         for (&number, _) in unjudged.take_while(|(_, began_ms)| now_ms > **began_ms + prompt_ms) {
             (self.last_late, self.halves) =
                 (number, (self.halves - 1).max(2 * self.share(LEAST_PLACES)));

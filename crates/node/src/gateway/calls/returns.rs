@@ -62,11 +62,17 @@ impl Gateway {
         true
     }
 
+    /// A crowd could also fill a narrow link, and every message would then be slow to be saved.
+    pub(crate) fn set_headroom(&mut self, has_headroom: bool) {
+        self.returns.turns.has_headroom = has_headroom && !self.router.scheduler.are_all_saves_slow;
+    }
+
     pub(crate) fn sweep_returns(&mut self, cx: &mut Context) {
         let turns = &mut self.returns.turns;
         let owed = self.router.scheduler.least_turns();
         turns.set_distance(cx.cluster.distance_ms(), owed);
         turns.advance(cx.now_ms, owed);
+        let pauses_pushes = !turns.has_headroom;
         let untold = turns.take_untold(cx.now_ms).map(|(conn, call)| {
             (
                 *conn,
@@ -76,7 +82,7 @@ impl Gateway {
         });
         for (conn, call, is_catching_up) in Vec::from_iter(untold) {
             if let Some(user) = self.sessions.user(conn) {
-                user.is_in_line |= is_catching_up;
+                user.is_in_line |= is_catching_up && pauses_pushes;
                 self.notify(cx, conn, Notice::Queued { call });
             }
         }
