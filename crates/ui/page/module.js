@@ -1,9 +1,12 @@
-// Loads the Rust module, in the device's worker or in the service worker.
+// Compiles the device's module.
 
-import load from "./core.js";
+export const MODULE = "/core.wasm";
 
 /** @param {Response} file */
-export async function loadModule(file) {
+export async function compile(file) {
   if (!file.ok) throw new Error("The app could not be downloaded. Reload the page.");
-  await load({ module_or_path: file });
+  // An old host may not know the type, without which a browser won't compile a stream.
+  return file.headers.get("content-type") === "application/wasm"
+    ? WebAssembly.compileStreaming(file)
+    : WebAssembly.compile(await file.arrayBuffer());
 }

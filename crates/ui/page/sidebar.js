@@ -27,6 +27,9 @@ import { drafts, unsent } from "./unsent.js";
 /** @typedef {{href: string, title: string, group: boolean, line: string, time: string, badge: string, open: boolean, flag: string, mentioned: boolean, profile?: import("./types").Profile}} Entry */
 
 const RESULTS = 50;
+/** A screenful of a long list is painted before the rest is made. */
+const FIRST_DRAWN = 30;
+const PAINT_MS = 30;
 const FLAGS = {
   sending: "",
   waiting: "Waiting",
@@ -197,6 +200,10 @@ export function sidebar() {
     });
     const { entries, hasMore } = words ? await search(words, limit) : listed();
     more.hidden = !hasMore;
+    if (!list.firstChild && entries.length > FIRST_DRAWN) {
+      reconcile(list, entries.slice(0, FIRST_DRAWN), entryNode);
+      await new Promise((drawn) => setTimeout(drawn, PAINT_MS));
+    }
     reconcile(list, entries, entryNode);
     fill(
       none,

@@ -2,7 +2,7 @@
 // It also shows a notification for each wake-up. It never runs the device.
 
 import * as core from "./core.js";
-import { loadModule } from "./module.js";
+import { compile, MODULE } from "./module.js";
 import { readPreviewKeys } from "./previews.js";
 
 const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
@@ -37,14 +37,20 @@ scope.addEventListener("message", (event) => {
   if (event.data === "take over") event.waitUntil(scope.skipWaiting());
 });
 
+let isLoaded = false;
+
+async function load() {
+  const held = await caches.match(MODULE, { cacheName: APP.version, ignoreVary: true });
+  await core.default({ module_or_path: await compile(held ?? (await fetch(MODULE))) });
+  isLoaded = true;
+}
+
 /**
  * @param {PushEvent} event
  * @returns {Promise<{title: string, body: string, chat?: string, alert?: boolean, mentions?: string}>}
  */
 async function notificationOf({ data }) {
-  const path = "/core.wasm";
-  const held = await caches.match(path, { cacheName: APP.version, ignoreVary: true });
-  await loadModule(held ?? (await fetch(path)));
+  if (!isLoaded) await load();
   const message = new Uint8Array(data?.arrayBuffer() ?? new ArrayBuffer(0));
   return JSON.parse(await core.notification(message, await readPreviewKeys()));
 }

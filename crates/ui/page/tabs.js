@@ -1,5 +1,7 @@
 // The device in this browser. One tab at a time runs its worker, and every tab sends that its commands.
 
+import { compile, MODULE } from "./module.js";
+
 /** @typedef {"previews" | "mentions" | ""} KeysFor What the service worker is left keys for. */
 /**
  * @typedef {object} State What a worker tells all tabs.
@@ -51,6 +53,8 @@ export class Tab {
   /** @type {{worker: Worker, end: () => void} | undefined} */
   #owned;
   #script = workerScript();
+  /** @type {Promise<WebAssembly.Module | Error> | undefined} It outlasts a worker, so the next starts sooner. */
+  #module;
   /** Fires `state` when a worker has told its state. */
   #events = new EventTarget();
 
@@ -210,8 +214,10 @@ export class Tab {
   #volunteer() {
     if (this.#isFrozen || this.#isResting || this.#crashes === MAX_CRASHES) {
       this.#bid?.abort();
-      if (this.#isFrozen) this.#owned?.end();
-      else this.#owned?.worker.postMessage("stop");
+      const owned = this.#owned;
+      if (this.#isFrozen) owned?.end();
+      // The order to stop must not overtake the one to start.
+      else this.#module?.then(() => owned?.worker.postMessage("stop"));
       return;
     }
     this.#greet();
@@ -248,7 +254,10 @@ export class Tab {
         end();
         if (this.#crashes === MAX_CRASHES) this.#fail(message ?? "The app could not be started.");
       };
-      worker.postMessage({ key: this.#key });
+      this.#module ??= fetch(MODULE)
+        .then(compile)
+        .catch((error) => error);
+      this.#module.then((module) => worker.postMessage({ key: this.#key, module }));
     });
   }
 }

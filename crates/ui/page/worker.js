@@ -1,13 +1,13 @@
 // Runs the device for every tab of this origin. Only the tab with the device's lock starts it.
 
-import { Store } from "./core.js";
-import { loadModule } from "./module.js";
+import load, { Store } from "./core.js";
 import { erasePreviewKeys, writePreviewKeys } from "./previews.js";
 import { removeAllPieces } from "./spool.js";
 
 /** @typedef {import("./tabs.js").Request} Request */
 /** @typedef {import("./tabs.js").State} State */
 /** @typedef {import("./core.js").Running} Running */
+/** @typedef {{key?: Uint8Array, module: WebAssembly.Module | Error}} Start */
 
 const requests = new BroadcastChannel("device requests");
 const states = new BroadcastChannel("device states");
@@ -27,12 +27,13 @@ function announce(change) {
   states.postMessage(state);
 }
 
-/** @param {Uint8Array} [key] */
-async function start(key) {
+/** @param {Start} order */
+async function start({ key, module }) {
   await navigator.storage.getDirectory().catch(() => {
     throw new Error("This window gives the app no storage. If it is a private one, use another.");
   });
-  await loadModule(await fetch(new URL("core.wasm", import.meta.url)));
+  if (module instanceof Error) throw module;
+  await load({ module_or_path: module });
   store = await Store.mount();
   device = await store.start(key);
   announce(device ? { phase: "open", key } : { phase: "locked" });
@@ -139,13 +140,10 @@ requests.onmessage = ({ data }) => {
 
 /** @type {Promise<void> | undefined} */
 let starting;
-/** @param {MessageEvent<{key?: Uint8Array} | "stop">} event From the owning tab. */
+/** @param {MessageEvent<Start | "stop">} event From the owning tab. */
 self.onmessage = ({ data }) => {
   if (data === "stop") starting?.then(() => finish());
-  else
-    starting = start(data.key).catch(({ message }) =>
-      announce({ phase: "failed", error: message }),
-    );
+  else starting = start(data).catch(({ message }) => announce({ phase: "failed", error: message }));
 };
 
 // After a panic the module is unusable. As an error of the worker, it makes the tab start another.

@@ -60,6 +60,9 @@ impl WebApp {
     <meta charset="utf-8">
     <meta http-equiv="Content-Security-Policy" content="{policy}">
     <meta name="cluster" content="{link}">
+    <link rel="modulepreload" href="/api.js">
+    <link rel="modulepreload" href="/tabs.js">
+    <link rel="modulepreload" href="/module.js">
     <script type="module" async src="/early.js"></script>
     <link rel="manifest" href="/manifest.json">
     <link rel="apple-touch-icon" href="/icon-192.png">"#
