@@ -16,6 +16,8 @@ The store refused the batch, since the key had joined before. But a node had see
 Every new fact leaves through one function, which now refuses to offer a key that the device knows to be out. The user gets the same refusal as before.
 `a_slow_approval_seals_nothing_to_a_device_that_has_come_and_gone_meanwhile` fails without it.
 
+A second model ran the seed at `1697420c` with only this change, and it passed. By J3 and J4, nothing but a new grant of that very key can bring back a key that is out, so no other pending fact can have a rotation sealed to one.
+
 ## A wrong guess
 
 The first script removed the new device by name. That leaks nothing: a revocation stands whatever crosses it, so the rotation was never sealed to that key. Only a void key can be given a second grant.

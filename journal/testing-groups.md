@@ -69,7 +69,7 @@ An admin, who is the founder in a third of them, is removed, leaves or is closed
 She adds a friend, and the two appoint each other, hand over, remove members, leave, return and recover their accounts. The honest members meanwhile change the group, replace their devices, lose their caches, and are closed and reopened.
 The mode `restores` has no recoveries, lost caches or closings. Once one device that saw her go has connected, neither of the two may have a message saved, or open a later one with all their devices' keys and every saved byte.
 
-The attempt failed in all 900 stories, which had 8,972 such messages. With the giving back of facts switched off, it succeeds. The two use the ordinary client, so forged facts are left to the scripted stories.
+The attempt failed in all 3,000 stories, which had 29,742 such messages. With the giving back of facts switched off, it succeeds. The two use the ordinary client, so forged facts are left to the scripted stories.
 
 ## Times
 

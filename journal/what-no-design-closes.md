@@ -27,6 +27,7 @@ could tell the runs apart. A third also asked whether one answer would be right 
 | A message passes for a write in a log that 0.2.0 left in a crash. | That write was made, and confirmed. | Holds, since [the files are the same](bug-61-planted-batch.md#the-file-that-020-was-writing). We once thought it too wide for one crashed node beside clean ones, but one of those may be an old disk. |
 | A used invitation works after a rollback with no follower. | It was never used, and there was a power cut. | Holds. [Refusing it is wrong in that run](bug-new-invitation-open-after-a-restore.md). |
 | A policy that a rollback lost undoes a later one. | The two were set in the other order, and the other one was lost. | **Too wide.** [Their signers' clocks tell](bug-new-late-policy-undoes-a-later-one.md#a-policy-that-a-rollback-has-lost). It holds if a clock is wrong. It also holds for a command that asks for the policy in force and so needs no second signature, as it must not after a power cut. |
+| A send that was shown is called refused after a rollback that lost nothing else. | It was lost on its way, and there was a power cut. | Holds, by a second reader. Leaving it unconfirmed breaks C2 in that run. [Saving it again](bug-new-shown-send-called-refused.md) was built for restores, and failed for a sender who could no longer write. |
 | A shard stops when a command needs a damaged key that its only fellow has flushed past. | None is needed: no disk holds the value. | **Too wide.** It holds only if the key was overwritten, the result fell into the fellow's own damage, and no old values are kept. [An unchanged key is now lent](bug-18-flipped-bits.md#a-fellow-that-has-flushed-past-the-command), and the rest is a known issue. |
 | A node sees a refused message under an old key. | No change was made. | Holds for a message that crosses the change. It was **too wide** for a connected contact who sends later, and [the store now tells it](bug-47-replaced-shares-read-on.md#telling-the-contacts). |
 | A device that 0.2.0 linked takes news for history after a rollback and a restore. | There was no rollback, and those messages are history. | **Too wide** for messages of 0.4.0, whose format shows them to be later. Those are now news. For older ones it holds, [even if the approver is connected](bug-new-history-ends-in-a-lost-log.md#a-restore-after-a-rollback-that-leaves-no-rung). A second model read that part and found no gap, but did not check it against 0.2.0's source. It has no test. |

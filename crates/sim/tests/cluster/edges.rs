@@ -224,9 +224,27 @@ fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_the_one_befor
 
 #[test]
 #[should_panic(expected = "a message that was shown is called refused")]
-fn known_issue_a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else() {
+fn limit_a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else() {
     let ends = end_after_a_rollback(false);
     assert_eq!(ends, [SendStatus::Unconfirmed], "a message that was shown is called refused");
+}
+
+/// The sender and every disk end as in the story above, and here the refusal is owed.
+#[test]
+fn a_send_that_was_lost_on_its_way_is_refused_after_a_power_cut() {
+    let (mut world, [ada, bob, _], _) = club(16);
+    world.say(ada, "club", "before");
+    world.sync(ada);
+    world.filter(move |who, _| if who == ada { Verdict::Drop } else { Verdict::Pass });
+    assert_eq!(world.send(ada, "club", "in doubt").status, SendStatus::Unconfirmed);
+    world.crash(ada);
+    world.release();
+    world.node_ids().into_iter().for_each(|node| world.cut_power(node));
+    world.node_ids().into_iter().for_each(|node| world.start_node(node));
+    world.restart(ada);
+    world.run_for(30_000);
+    assert!(matches!(settled(&world, ada)[..], [SendStatus::Refused(_)]));
+    assert_eq!(world.shown(bob), ["before"]);
 }
 
 #[test]
