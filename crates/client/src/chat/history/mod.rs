@@ -240,8 +240,11 @@ impl Feed {
             let later = block.entries().filter(|&(at, (position, _))| {
                 position > after && (position == self.last || only.is_none_or(|it| it == at.chat))
             });
-            let kept = later.filter_map(|(at, (position, trail))| {
-                let row = places::follow(&cx.db, at);
+            let (later, room) = (Vec::from_iter(later), limit - found.len());
+            let wanted = Vec::from_iter(later.iter().take(room).map(|(at, _)| *at));
+            let mut rows = places::follow_all(&cx.db, &wanted).into_iter();
+            let kept = later.into_iter().filter_map(|(at, (position, trail))| {
+                let row = rows.next().unwrap_or_else(|| places::follow(&cx.db, at));
                 if row.is_none() && cx.config.keep_messages.is_none() {
                     cx.db.fail(cx.db.damaged("the cache lacks a message that it lists"));
                 }
@@ -252,7 +255,6 @@ impl Feed {
                 };
                 Some((position, message))
             });
-            let room = limit - found.len();
             found.extend(kept.take(room));
             after = block.last;
         }

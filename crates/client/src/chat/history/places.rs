@@ -7,11 +7,13 @@ use super::{History, Row, Text, last_placeholder};
 use crate::api::chat::{ChatEvent, Message};
 use crate::chat::common::tables::Table;
 use crate::chat::log::Log;
-use crate::storage::{Db, Key};
+use crate::storage::{Db, Direction, Key};
 use crate::{Ctx, Event};
 
 const SHIFT: u32 = Message::RELAPSE_SHIFT;
 const PAGE_ROWS: usize = 256;
+/// Messages this far apart are still neighbours, as with a marker and a key record between them.
+const NEIGHBOUR_SEQS: u64 = 4;
 
 fn move_key(from: Position) -> Key {
     Table::Moves.of(from.chat).u64(from.seq)
@@ -25,6 +27,30 @@ pub(super) fn follow(db: &Db, mut at: Position) -> Option<(Position, Row)> {
             None => at.seq = db.get(&move_key(at))?,
         }
     }
+}
+
+/// [`follow`] for each of `places`. Neighbours are read in one scan, which costs far less.
+pub(super) fn follow_all(db: &Db, places: &[Position]) -> Vec<Option<(Position, Row)>> {
+    let are_near = |a: &Position, b: &Position| {
+        a.chat == b.chat && a.seq < b.seq && b.seq - a.seq <= NEIGHBOUR_SEQS
+    };
+    let mut found = Vec::with_capacity(places.len());
+    for neighbours in places.chunk_by(are_near) {
+        let mut rows = Vec::new();
+        if let [first, .., last] = neighbours {
+            let [from, to] = [first.seq, last.seq.saturating_add(1)].map(u64::to_be_bytes);
+            let prefix = Table::Messages.of(first.chat);
+            rows = db.range(&prefix, (&from, &to), Direction::Forward, usize::MAX);
+        }
+        let mut rows = rows.into_iter().peekable();
+        found.extend(neighbours.iter().map(|&at| {
+            let seq = at.seq.to_be_bytes();
+            while rows.next_if(|(key, _)| key[..] < seq[..]).is_some() {}
+            let row = rows.next_if(|(key, _)| *key == seq);
+            row.map(|(_, row)| (at, row)).or_else(|| follow(db, at))
+        }));
+    }
+    found
 }
 
 /// The last messages held below `at`, newest first, each with its `seq`.
