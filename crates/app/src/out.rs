@@ -10,7 +10,8 @@ use tokio_util::sync::CancellationToken;
 use crate::shown::Claim;
 use crate::{Error, Line, Outcome};
 
-const QUEUED_LINES: usize = 256;
+/// A whole batch of `sync` fits, or the reader would wake the command for every line.
+const QUEUED_LINES: usize = 512;
 
 /// Tells a command that a line, and so every earlier one, has been shown.
 type Receipt = oneshot::Sender<()>;

@@ -68,7 +68,10 @@ impl Shown {
     /// Makes sure that no message up to `last` is shown again after a power cut. False if another
     /// reader has moved on meanwhile.
     pub async fn reserve(&mut self, device: &Device, last: u64) -> Result<bool, Error> {
-        Ok(last <= self.reserved || self.row.replace(device, &last, Vec::new()).await?)
+        if last > self.reserved && self.row.replace(device, &last, Vec::new()).await? {
+            self.reserved = last;
+        }
+        Ok(last <= self.reserved)
     }
 
     /// Voids every claim that has been made, and holds the place until the list has this reader's new

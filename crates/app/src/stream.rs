@@ -512,6 +512,12 @@ impl<'a> Reader<'a> {
                 continue;
             }
             let is_full = lines.len() == BATCH;
+            // The device would answer this only after reading the next batch, with the printer idle.
+            if let Some(shown) = shown.as_mut().filter(|_| is_full && !out.is_stopped())
+                && !shown.reserve(&app.device, last).await?
+            {
+                continue;
+            }
             let next =
                 async { if is_full { self.batch(last).await } else { Ok(Batch::default()) } };
             let (printed, next) = tokio::join!(print(lines, shown, app, out), next);

@@ -24,15 +24,15 @@ const BUFFER_BYTES: usize = 64 * 1024;
 /// Standard output, written so that no wait for its reader outlasts a request to stop.
 struct Stdout<F> {
     unwritten: Vec<u8>,
-    piece_bytes: usize,
+    /// A file takes any amount at once, so it is never waited for.
+    is_file: bool,
     is_stopped: F,
 }
 
 /// Prints lines as they come, until there are no more.
 pub(crate) fn print(mut lines: Lines, json: bool, is_stopped: impl Fn() -> bool) -> io::Result<()> {
     let is_file = stdout_file()?.is_some();
-    let piece_bytes = if is_file { usize::MAX } else { PIECE_BYTES };
-    let mut stdout = Stdout { unwritten: Vec::new(), piece_bytes, is_stopped };
+    let mut stdout = Stdout { unwritten: Vec::new(), is_file, is_stopped };
     let printed = print_to(&mut stdout, &mut lines, json);
     // A line that lacks only its end has been shown.
     if stdout.unwritten.len() > 1 && !lines.give_back() {
@@ -83,10 +83,11 @@ fn print_to(
 
 impl<F: Fn() -> bool> Stdout<F> {
     fn flush(&mut self) -> io::Result<()> {
+        let piece_bytes = if self.is_file { usize::MAX } else { PIECE_BYTES };
         let mut is_in_line = false;
         while !self.unwritten.is_empty() {
             self.await_room(if is_in_line { LAST_WAITS_IN_A_LINE } else { 1 })?;
-            let piece = &self.unwritten[..self.piece_bytes.min(self.unwritten.len())];
+            let piece = &self.unwritten[..piece_bytes.min(self.unwritten.len())];
             let end =
                 piece.iter().rposition(|byte| *byte == b'\n').map_or(piece.len(), |at| at + 1);
             match rustix::io::write(io::stdout(), &piece[..end]) {
@@ -102,6 +103,9 @@ impl<F: Fn() -> bool> Stdout<F> {
 
     /// Waits until it takes more, but only so many `last_waits` once the command is stopped.
     fn await_room(&self, mut last_waits: u32) -> io::Result<()> {
+        if self.is_file {
+            return Ok(());
+        }
         let stdout = io::stdout();
         let mut polled = [PollFd::new(&stdout, PollFlags::OUT)];
         while rustix::io::retry_on_intr(|| poll(&mut polled, Some(&LAST_WAIT)))? == 0 {

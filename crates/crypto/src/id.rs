@@ -98,7 +98,10 @@ macro_rules! id_type {
 }
 
 pub fn to_hex(bytes: &[u8]) -> String {
-    hex::encode(bytes)
+    // `hex::encode` grows its string by one character at a time.
+    let mut digits = vec![0; 2 * bytes.len()];
+    hex::encode_to_slice(bytes, &mut digits).expect("each byte has room for two digits");
+    String::from_utf8(digits).expect("digits are ASCII")
 }
 
 pub fn from_hex<const N: usize>(text: &str) -> Result<[u8; N], ParseIdError> {
