@@ -180,3 +180,37 @@ impl History {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::MemoryStorage;
+
+    #[test]
+    fn a_scan_finds_what_single_reads_do_among_gaps_moves_and_uncommitted_rows() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut db, mut places) = (Db::new(Box::new(MemoryStorage::default())), Vec::new());
+        for n in 1..2_000 {
+            let at = Position { chat: ChatId([(n / 50 % 2) as u8; _]), seq: n };
+            let (id, account, device, at_ms, position, former_seqs, has_moved) = Default::default();
+            let text = Text::Envelope("hello".into());
+            let row = Row { id, account, device, n, at_ms, position, text, former_seqs, has_moved };
+            match rng.random_range(0..20) {
+                0 => db.commit().unwrap(),
+                1 => {
+                    db.put(move_key(at), &(n << 20));
+                    db.put(Row::key(Position { seq: n << 20, ..at }), &row);
+                }
+                _ => db.put(Row::key(at), &row),
+            }
+            places.extend(std::iter::repeat_n(at, rng.random_range(2..=10) / 5));
+        }
+        let name = |found: Option<(Position, Row)>| found.map(|(at, row)| (at, row.n));
+        assert_eq!(
+            Vec::from_iter(follow_all(&db, &places).into_iter().map(name)),
+            Vec::from_iter(places.iter().map(|at| name(follow(&db, *at))))
+        );
+    }
+}
