@@ -30,14 +30,14 @@ pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
         mi_option_set_default(PURGE_DELAY, if is_roomy { ROOMY_KEEP_MS } else { TIGHT_KEEP_MS })
     };
     if !is_roomy {
-        #[cfg(target_os = "linux")]
-        rustix::thread::disable_transparent_huge_pages(true).ok();
+        forgo_huge_pages();
         return Ok(());
     }
     let most_bytes = limits.memory_share(4) as u64 * 3;
     process::spawn("memory", move || {
         while let Some(usage) = measure(std::process::id()) {
             if usage.memory_bytes > most_bytes {
+                forgo_huge_pages();
                 // SAFETY: any thread may call it at any time.
                 unsafe { mi_collect(true) };
             }
@@ -45,4 +45,10 @@ pub(super) fn prepare(limits: &Limits) -> io::Result<()> {
         }
         Ok(())
     })
+}
+
+/// One is resident as a whole while any part of it is in use. See `journal/memory-budget.md`.
+fn forgo_huge_pages() {
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true).ok();
 }

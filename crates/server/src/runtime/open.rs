@@ -107,7 +107,7 @@ fn private_disk(data: &Path, cache_bytes: u64) -> Result<Disk, DiskError> {
 /// A host divides the cache among the replicas that it holds. A restore has no host, so it asks for
 /// one of `parts`.
 pub fn store_config(settings: &Settings, parts: u16) -> lanternpost_store::Config {
-    let cache_bytes = settings.limits.memory_share(6) / usize::from(parts);
+    let cache_bytes = settings.limits.memory_share(8) / usize::from(parts);
     lanternpost_store::Config { cache_bytes }
 }
 
@@ -117,7 +117,7 @@ pub fn host_config(settings: &Settings) -> Config {
     tuning.flush_after_bytes =
         tuning.flush_after_bytes.min(settings.limits.memory_share(32) as u64);
     tuning.recent_history_bytes = tuning.recent_history_bytes.min(settings.limits.memory_share(8));
-    tuning.row_cache_bytes = tuning.row_cache_bytes.min(settings.limits.memory_share(8));
+    tuning.row_cache_bytes = tuning.row_cache_bytes.min(settings.limits.memory_share(12));
     tuning.retain_log_bytes = tuning.retain_log_bytes.min(settings.limits.memory_share(1) as u64);
     Config {
         me: settings.node.clone(),
