@@ -140,7 +140,7 @@ impl<W> ReadIndexBatches<W> {
             return;
         }
         self.last_number += 1;
-        self.next_at_ms = now_ms + lanternpost_replica::knob(5, GAP_PER_PEER_MS) * links.peers();
+        self.next_at_ms = now_ms + GAP_PER_PEER_MS * links.peers();
         let (number, waiters) = (self.last_number, std::mem::take(&mut self.next));
         self.open.push_back(ReadIndexBatch { number, began_ms: now_ms, haste, waiters });
         links.broadcast(PeerMessage::AskTerms { read_index_batch: number, haste });

@@ -269,9 +269,7 @@ impl<M: Machine> Group<M> {
 
     fn load(&mut self, cx: &mut Context<M>, mut reads: Vec<Read>) {
         if reads.iter().any(Read::is_of_keys) {
-            let more =
-                self.backlog.cold_until.max(self.applied.commands) + crate::knob(3, COLD_COMMANDS);
-            self.backlog.cold_until = more.min(self.applied.commands + COLD_COMMANDS);
+            self.backlog.cold_until = self.applied.commands + COLD_COMMANDS;
         }
         reads.retain(|read| self.backlog.loading.insert(read.clone()));
         cx.shared.reads.misses += reads.len() as u64;

@@ -89,13 +89,9 @@ impl Crew {
 impl Shared {
     pub fn tell_core(&self, core: usize, input: Input) {
         let desk = &self.crew.desks[core];
-        let can_wait =
-            lanternpost_replica::knob(9, 0) > 0 && matches!(input, Input::Adopt(_, None));
         lock(&desk.mail).push(input);
         desk.has_mail.store(true, SeqCst);
-        if !can_wait {
-            self.ring(self.crew.thread_of(core));
-        }
+        self.ring(self.crew.thread_of(core));
     }
 
     /// Leaves a core for the thread that is to have it.

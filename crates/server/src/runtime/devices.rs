@@ -180,8 +180,6 @@ pub(super) struct Sockets {
     /// A thread waits for this poll within its own, so the core changes threads without its sockets.
     poll: Poll,
     pub has_events: bool,
-    pub is_registered: bool,
-    held: Vec<(ConnId, Parsed)>,
     events: Events,
     mail: Vec<Input>,
     /// A fault: nothing is read or written.
@@ -217,8 +215,6 @@ impl Sockets {
             core,
             poll: Poll::new()?,
             has_events: false,
-            is_registered: false,
-            held: Vec::new(),
             events: Events::with_capacity(EVENTS),
             mail: Vec::new(),
             is_cut_off: false,
@@ -239,32 +235,11 @@ impl Sockets {
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        (self.has_events, self.is_registered) = (true, true);
+        self.has_events = true;
         registry.register(&mut SourceFd(&self.poll.as_raw_fd()), token, Interest::READABLE)
     }
 
-    pub fn hold(&mut self, calls: &mut Vec<Parsed>, from: usize, is_wave: bool) {
-        if is_wave && self.held.is_empty()
-            || !is_wave && calls.len() == from && self.ended.is_empty()
-        {
-            return;
-        }
-        self.held.extend(self.batch.conns.drain(..).zip(calls.drain(from..)));
-        let urgent =
-            Vec::from_iter(self.held.iter().filter(|it| !it.1.is_message()).map(|it| it.0));
-        for (conn, call) in self
-            .held
-            .extract_if(.., |it| is_wave || urgent.contains(&it.0) || self.ended.contains(&it.0))
-        {
-            self.batch.conns.push(conn);
-            calls.push(call);
-        }
-    }
-
-    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        if !std::mem::take(&mut self.is_registered) {
-            return Ok(());
-        }
+    pub fn deregister(&self, registry: &Registry) -> io::Result<()> {
         registry.deregister(&mut SourceFd(&self.poll.as_raw_fd()))
     }
 

@@ -60,18 +60,8 @@ impl Handshakes {
 
     /// What is left of the round.
     fn rest(&mut self, now: Instant) -> Duration {
-        let is_busy = self.per_s >= MANY_HANDSHAKES_PER_S || lanternpost_replica::knob(4, 0) > 0;
-        let end = if is_busy {
-            now.max(
-                self.round_began
-                    + Duration::from_micros(lanternpost_replica::knob(
-                        4,
-                        HANDSHAKE_ROUND.as_micros() as u64,
-                    )),
-            )
-        } else {
-            now
-        };
+        let is_busy = self.per_s >= MANY_HANDSHAKES_PER_S;
+        let end = if is_busy { now.max(self.round_began + HANDSHAKE_ROUND) } else { now };
         let passed = end - std::mem::replace(&mut self.round_began, end);
         self.per_s = blend(self.per_s, std::mem::take(&mut self.new) as f64, passed);
         end - now

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use lanternpost_node::{Core, Gate};
-use lanternpost_replica::knob;
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token};
 
@@ -31,7 +30,6 @@ pub(super) struct Shift {
     /// When the last round ended, and how many frames it had for devices.
     ended: Instant,
     frames: usize,
-    wave_at: Option<Instant>,
 }
 
 /// Starts a thread for each of the polls of [`Crew::new`](super::crew::Crew::new).
@@ -48,28 +46,19 @@ pub(super) fn start(shared: &Arc<Shared>, polls: Vec<Poll>) -> io::Result<()> {
 impl Shift {
     pub fn new(shared: Arc<Shared>, thread: usize) -> Self {
         let (sets, ended) = ((0..shared.crew.cores()).map(|_| None).collect(), Instant::now());
-        Self {
-            shared,
-            thread,
-            sets,
-            gathering: Gathering::new(ended),
-            ended,
-            frames: 0,
-            wave_at: None,
-        }
+        Self { shared, thread, sets, gathering: Gathering::new(ended), ended, frames: 0 }
     }
 
     fn run(mut self, mut poll: Poll) -> io::Result<()> {
         let (shared, mut events) = (self.shared.clone(), Events::with_capacity(MAX_CORES + 1));
         let mut began = Instant::now();
         loop {
-            let round = Duration::from_micros(shared.round_us.load(Relaxed) * knob(2, 1));
+            let round = Duration::from_micros(shared.round_us.load(Relaxed));
             let due_in = self.due_in(self.ended);
             let rest = (began + round - self.ended).max(self.gathering.read_pause()).min(due_in);
             std::thread::sleep(rest);
             let bell = &shared.crew.bells[self.thread - 1];
-            bell.wait(&mut poll, &mut events, self.before_wave(due_in - rest), &mut Vec::new())?;
-            self.meet_wave();
+            bell.wait(&mut poll, &mut events, due_in - rest, &mut Vec::new())?;
             began = Instant::now();
             events.iter().for_each(|event| _ = self.note(event));
             self.take_in(poll.registry(), began)?;
@@ -77,17 +66,6 @@ impl Shift {
             self.sets.iter_mut().flatten().for_each(|set| set.core.advance(time));
             self.give_out(began);
         }
-    }
-
-    /// A poll counts whole milliseconds, so it has to end early.
-    pub fn before_wave(&self, timeout: Duration) -> Duration {
-        let left = self.wave_at.map(|at| (at - Instant::now()).as_millis() as u64);
-        left.map_or(timeout, |ms| timeout.min(Duration::from_millis(ms)))
-    }
-
-    pub fn meet_wave(&self) {
-        let left = self.wave_at.map(|at| at - Instant::now());
-        std::thread::sleep(left.filter(|it| it.as_millis() == 0).unwrap_or_default());
     }
 
     /// False if the event is not for a core.
@@ -102,23 +80,8 @@ impl Shift {
         self.gathering.note(began, began - self.ended, self.frames);
         self.follow_crew(registry)?;
         let (bytes, mut calls) = (BATCH_BYTES / self.count(), Vec::new());
-        let (hard, soft) = (knob(7, 0), knob(8, 0));
-        let is_wave = self.wave_at.is_none_or(|at| at <= began);
-        if is_wave {
-            let us = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-            let left = us.checked_rem(hard + soft).map(|past| hard + soft - past);
-            self.wave_at = left.map(|us| Instant::now() + Duration::from_micros(us));
-        }
         for set in self.sets.iter_mut().flatten() {
-            if hard > 0 {
-                set.deregister(registry)?;
-                set.has_events |= is_wave;
-            } else if !set.is_registered {
-                set.register(registry, Token(FIRST_TOKEN + set.core.index()))?;
-            }
-            let from = calls.len();
             set.take_in(began, bytes, &mut calls)?;
-            set.hold(&mut calls, from, is_wave || soft == 0);
         }
         let checked = (!calls.is_empty()).then(|| Gate::verify_batch(calls));
         let mut checked = checked.into_iter().flatten();
@@ -159,7 +122,7 @@ impl Shift {
     fn follow_crew(&mut self, registry: &Registry) -> io::Result<()> {
         for (core, place) in self.sets.iter_mut().enumerate() {
             let is_own = self.shared.crew.thread_of(core) == self.thread;
-            if let Some(mut set) = place.take_if(|_| !is_own) {
+            if let Some(set) = place.take_if(|_| !is_own) {
                 set.deregister(registry)?;
                 self.shared.pass_on(set);
             } else if is_own && place.is_none() {
