@@ -4,6 +4,9 @@ use std::time::{Duration, Instant};
 
 /// A thread that works for more of its time than this gets help.
 const STRAINED: f64 = 0.8;
+/// The hub gets its first only if that holds twice in a row. A flush strains it once, and the cores then
+/// cost a seventh more for as long as they are away.
+const SPELLS_FOR_FIRST: u32 = 2;
 /// Threads go back to sleep if the rest would then work for less than this.
 const AT_EASE: f64 = 0.6;
 /// For how long that must hold. Help comes at once, since a queue costs more than a thread.
@@ -12,6 +15,8 @@ const CALM: Duration = Duration::from_millis(500);
 pub(super) struct Staffing {
     cores: usize,
     hands: usize,
+    /// How many times in a row a thread with cores has been strained.
+    spells: u32,
     counted_at: Instant,
     /// The time since calm was last judged, and the work that would have to be shared by fewer.
     passed: Duration,
@@ -20,7 +25,14 @@ pub(super) struct Staffing {
 
 impl Staffing {
     pub fn new(cores: usize, now: Instant) -> Self {
-        Self { cores, hands: 0, counted_at: now, passed: Duration::ZERO, worked: Duration::ZERO }
+        Self {
+            cores,
+            hands: 0,
+            spells: 0,
+            counted_at: now,
+            passed: Duration::ZERO,
+            worked: Duration::ZERO,
+        }
     }
 
     /// Takes how long each thread has `worked` since the last call, the hub's first. Waiting for a
@@ -31,7 +43,9 @@ impl Staffing {
         let fewer = self.hands.next_power_of_two() / 2;
         self.passed += passed;
         self.worked += with_cores(fewer).sum::<Duration>();
-        if with_cores(self.hands).any(|worked| *worked > passed.mul_f64(STRAINED)) {
+        let is_strained = with_cores(self.hands).any(|worked| *worked > passed.mul_f64(STRAINED));
+        self.spells = if is_strained { self.spells.saturating_add(1) } else { 0 };
+        if is_strained && (self.hands > 0 || self.spells >= SPELLS_FOR_FIRST) {
             self.hands = (2 * self.hands).clamp(1, self.cores);
         } else if self.passed < CALM {
             return self.hands;
@@ -67,10 +81,20 @@ mod tests {
             all
         };
         assert_eq!(hands_under(0.3, 0.4), [0]);
-        assert_eq!(hands_under(0.9, 0.3), [1]);
+        assert_eq!(hands_under(0.9, 0.3), [0, 1]);
         assert_eq!(hands_under(0.9, 9.0), [2, 4, 6]);
         assert_eq!(hands_under(0.5, 1.0), [6, 4, 2]);
         assert_eq!(hands_under(0.3, 0.4), [2, 1]);
         assert_eq!(hands_under(0.2, 0.3), [1, 0]);
+    }
+
+    #[test]
+    fn one_strained_spell_brings_no_thread_and_two_do() {
+        let start = Instant::now();
+        let mut staffing = Staffing::new(6, start);
+        let spell = |(nth, ms)| {
+            staffing.hands(&[Duration::from_millis(ms)], start + nth * Duration::from_millis(50))
+        };
+        assert_eq!(Vec::from_iter((1_u32..).zip([50, 20, 50, 50]).map(spell)), [0, 0, 0, 1]);
     }
 }
