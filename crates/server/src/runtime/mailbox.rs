@@ -18,7 +18,7 @@ pub(super) struct Mailbox<T> {
 struct State<T> {
     items: Vec<T>,
     /// Whether there is work that is no item.
-    is_history_checkpoint: bool,
+    is_rung: bool,
     asleep: bool,
 }
 
@@ -26,8 +26,7 @@ impl<T> Mailbox<T> {
     /// A mailbox, and the poll on which its owner waits.
     pub fn new() -> io::Result<(Self, Poll)> {
         let poll = Poll::new()?;
-        let state =
-            Mutex::new(State { items: Vec::new(), is_history_checkpoint: false, asleep: false });
+        let state = Mutex::new(State { items: Vec::new(), is_rung: false, asleep: false });
         Ok((Self { state, waker: Waker::new(poll.registry(), MAIL)? }, poll))
     }
 
@@ -41,7 +40,7 @@ impl<T> Mailbox<T> {
 
     /// Has the owner take a round.
     pub fn ring(&self) {
-        self.deliver(|state| state.is_history_checkpoint = true);
+        self.deliver(|state| state.is_rung = true);
     }
 
     fn deliver(&self, add: impl FnOnce(&mut State<T>)) {
@@ -63,7 +62,7 @@ impl<T> Mailbox<T> {
         mail: &mut Vec<T>,
     ) -> io::Result<()> {
         let mut state = self.state();
-        state.asleep = state.items.is_empty() && !state.is_history_checkpoint && !timeout.is_zero();
+        state.asleep = state.items.is_empty() && !state.is_rung && !timeout.is_zero();
         let timeout = if state.asleep { timeout } else { Duration::ZERO };
         drop(state);
         match poll.poll(events, Some(timeout)) {
@@ -71,7 +70,7 @@ impl<T> Mailbox<T> {
             other => other?,
         }
         let mut state = self.state();
-        (state.asleep, state.is_history_checkpoint) = (false, false);
+        (state.asleep, state.is_rung) = (false, false);
         std::mem::swap(&mut state.items, mail);
         Ok(())
     }
