@@ -132,6 +132,7 @@ impl Driver {
                 self.node.host_mut().set_busy(is_busy);
                 headroom.measure(now);
                 self.node.set_headroom(!is_busy && headroom.is_ample());
+                self.node.host_mut().set_append_gap(pace.append_gap_ms());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
                 if self.has_stopped(now) {
                     match self.node.host().leading() {

@@ -20,6 +20,8 @@ const QUIET_PER_S: f64 = 200.0;
 const SPARSE_PER_S: f64 = 1_000.0;
 const SPARSE_SHARES: (f64, f64) = (0.25, 0.4);
 const SPARSE_ROUND: Duration = Duration::from_millis(1);
+/// A sync costs several messages' work, so such work shares one among this many rounds.
+const SPARSE_ROUNDS_PER_SYNC: u32 = 4;
 /// The usual round is at its longest from this many, if the node also works for this share.
 const BUSY_PER_S: f64 = 2_500.0;
 const BUSY_SHARE: f64 = 0.33;
@@ -86,6 +88,8 @@ pub(super) struct Pace {
     /// The processor time that the core has had, and its share of late.
     cpu: Duration,
     cpu_share: f64,
+    /// How much of the round is for sparse work.
+    sparse: Duration,
 }
 
 impl Pace {
@@ -98,6 +102,7 @@ impl Pace {
             busy: 0.0,
             cpu: thread_cpu(),
             cpu_share: 0.0,
+            sparse: Duration::ZERO,
         }
     }
 
@@ -124,8 +129,13 @@ impl Pace {
         let by_rate = ((self.per_s - SPARSE_PER_S) / (BUSY_PER_S - SPARSE_PER_S)).clamp(0.0, 1.0);
         let (from, to) = SPARSE_SHARES;
         let need = ((self.busy - from) / (to - from)).min(self.per_s / QUIET_PER_S - 1.0);
-        let sparse = SPARSE_ROUND.mul_f64(need.clamp(0.0, 1.0 - by_rate));
-        LONGEST_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE)) + sparse
+        self.sparse = SPARSE_ROUND.mul_f64(need.clamp(0.0, 1.0 - by_rate));
+        LONGEST_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE)) + self.sparse
+    }
+
+    /// The least time between two writes of entries to the log, to go with that round.
+    pub fn append_gap_ms(&self) -> u64 {
+        (SPARSE_ROUNDS_PER_SYNC * self.sparse).as_millis() as u64
     }
 }
 
