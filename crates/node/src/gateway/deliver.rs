@@ -108,7 +108,8 @@ impl Gateway {
             for (conn, user) in conns {
                 pushed += 1;
                 if user.trust == Trust::Watched {
-                    cx.outputs.push_back(Output::ToDevice { conn, frame: frame.clone() });
+                    let frame = frame.clone();
+                    cx.outputs.push_back(Output::ToDevice { conn, frame, can_wait: true });
                 } else {
                     doubted.push((conn, frame.clone()));
                 }
@@ -246,6 +247,10 @@ impl Gateway {
     }
 
     pub(crate) fn notify(&mut self, cx: &mut Context, conn: ConnId, notice: Notice) {
-        cx.outputs.push_back(Output::ToDevice { conn, frame: encode(&FromNode::Notice(notice)) });
+        cx.outputs.push_back(Output::ToDevice {
+            conn,
+            frame: encode(&FromNode::Notice(notice)),
+            can_wait: false,
+        });
     }
 }

@@ -134,6 +134,7 @@ impl Driver {
                 self.node.set_headroom(!is_busy && headroom.is_ample());
                 self.node.host_mut().set_append_gap(pace.append_gap_ms());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
+                self.shared.push_gap_us.store(pace.push_gap().as_micros() as u64, Relaxed);
                 if self.has_stopped(now) {
                     match self.node.host().leading() {
                         0 => tracing::info!("stopped, having handed over all it led"),
