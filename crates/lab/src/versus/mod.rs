@@ -222,7 +222,6 @@ pub struct Outcome {
     #[serde(skip)]
     pub savings: Vec<Delivery>,
     /// The full report.
-    #[serde(skip)]
     pub report: Report,
 }
 

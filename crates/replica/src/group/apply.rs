@@ -272,7 +272,8 @@ impl<M: Machine> Group<M> {
 
     fn load(&mut self, cx: &mut Context<M>, mut reads: Vec<Read>) {
         if reads.iter().any(Read::is_of_keys) {
-            let until = self.backlog.cold_until.max(self.applied.commands) + DRY_RUNS_PER_MISS;
+            let until = self.backlog.cold_until.max(self.applied.commands)
+                + crate::knob(3, DRY_RUNS_PER_MISS);
             self.backlog.cold_until = until.min(self.applied.commands + COLD_COMMANDS);
         }
         reads.retain(|read| self.backlog.loading.insert(read.clone()));
