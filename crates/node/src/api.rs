@@ -113,8 +113,6 @@ pub enum Output {
         conn: ConnId,
         /// An encoded `FromNode`.
         frame: Bytes,
-        /// Whether a busy node may hold it for a moment, to share a write with later ones.
-        can_wait: bool,
     },
     /// Close a connection once its frames are sent. The node has already forgotten it.
     Close(ConnId),

@@ -78,14 +78,3 @@ pub use rafts::{Confirmed, Terms};
 pub use speed::{Cause, Slow};
 pub use status::{ReadCounts, Role, ShardStatus, Status};
 pub use stored::Position;
-
-/// For a trial: values that change while a node runs.
-pub static KNOBS: [std::sync::atomic::AtomicU64; 16] =
-    [const { std::sync::atomic::AtomicU64::new(0) }; 16];
-
-/// One of [`KNOBS`], or `default` if it is 0.
-pub fn knob(at: usize, default: u64) -> u64 {
-    Some(KNOBS[at].load(std::sync::atomic::Ordering::Relaxed))
-        .filter(|it| *it > 0)
-        .unwrap_or(default)
-}

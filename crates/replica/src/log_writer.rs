@@ -93,7 +93,7 @@ impl LogWriter {
         self.ops.push(LogOp::Put(NODE_SLOT, MARK_KEY, stored::encode(&mark)));
         self.next_write += 1;
         self.writing = Some((mark.writes, now_ms));
-        self.write_at_ms = now_ms + if is_steady { crate::knob(9, 2) * gap_ms } else { gap_ms };
+        self.write_at_ms = now_ms + if is_steady { 2 * gap_ms } else { gap_ms };
         self.append_at_ms = now_ms + self.append_gap_ms;
         Some((mark, std::mem::take(&mut self.ops)))
     }

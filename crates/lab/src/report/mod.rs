@@ -150,8 +150,6 @@ pub struct Timeline {
     pub p99_ms: Vec<f64>,
     /// The same for bystanders' sends.
     pub bystanders_p99_ms: Vec<f64>,
-    /// The median.
-    pub p50_ms: Vec<f64>,
 }
 
 impl Timeline {
@@ -167,10 +165,7 @@ impl Timeline {
             let p99 = |s| Spread::between(deliveries, s * SECOND_US, (s + 1) * SECOND_US).p99_ms;
             (0..count).map(p99).collect()
         };
-        let p50_ms = (0..count)
-            .map(|s| Spread::between(all, s * SECOND_US, (s + 1) * SECOND_US).p50_ms)
-            .collect();
-        Self { saved, p50_ms, p99_ms: p99s(all), bystanders_p99_ms: p99s(bystanders) }
+        Self { saved, p99_ms: p99s(all), bystanders_p99_ms: p99s(bystanders) }
     }
 }
 

@@ -222,6 +222,7 @@ pub struct Outcome {
     #[serde(skip)]
     pub savings: Vec<Delivery>,
     /// The full report.
+    #[serde(skip)]
     pub report: Report,
 }
 

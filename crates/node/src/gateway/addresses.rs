@@ -64,11 +64,7 @@ impl Gateway {
         let Addresses { notice, untold, .. } = &mut self.addresses;
         for conn in untold.drain(untold.len().saturating_sub(TOLD_PER_SWEEP)..) {
             if self.sessions.by_conn.contains_key(&conn) {
-                cx.outputs.push_back(Output::ToDevice {
-                    conn,
-                    frame: notice.clone(),
-                    can_wait: false,
-                });
+                cx.outputs.push_back(Output::ToDevice { conn, frame: notice.clone() });
             }
         }
     }

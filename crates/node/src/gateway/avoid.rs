@@ -49,7 +49,7 @@ impl Gateway {
         self.stats.calls += 1;
         self.advise(cx, conn);
         let frame = encode(&FromNode::Answer { id: call, result: Ok(Answer::Done) });
-        cx.outputs.push_back(Output::ToDevice { conn, frame, can_wait: false });
+        cx.outputs.push_back(Output::ToDevice { conn, frame });
     }
 
     /// Sends the list, unless the connection has it or there is nothing to say.
@@ -58,11 +58,7 @@ impl Gateway {
         let is_news = !self.avoid.nodes.is_empty() || session.avoid_version != 0;
         if is_news && session.avoid_version != self.avoid.version {
             session.avoid_version = self.avoid.version;
-            cx.outputs.push_back(Output::ToDevice {
-                conn,
-                frame: self.avoid.notice.clone(),
-                can_wait: false,
-            });
+            cx.outputs.push_back(Output::ToDevice { conn, frame: self.avoid.notice.clone() });
         }
     }
 

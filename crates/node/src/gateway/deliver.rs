@@ -108,8 +108,7 @@ impl Gateway {
             for (conn, user) in conns {
                 pushed += 1;
                 if user.trust == Trust::Watched {
-                    let frame = frame.clone();
-                    cx.outputs.push_back(Output::ToDevice { conn, frame, can_wait: true });
+                    cx.outputs.push_back(Output::ToDevice { conn, frame: frame.clone() });
                 } else {
                     doubted.push((conn, frame.clone()));
                 }
@@ -247,10 +246,6 @@ impl Gateway {
     }
 
     pub(crate) fn notify(&mut self, cx: &mut Context, conn: ConnId, notice: Notice) {
-        cx.outputs.push_back(Output::ToDevice {
-            conn,
-            frame: encode(&FromNode::Notice(notice)),
-            can_wait: false,
-        });
+        cx.outputs.push_back(Output::ToDevice { conn, frame: encode(&FromNode::Notice(notice)) });
     }
 }

@@ -27,10 +27,7 @@ use crate::{Event, Fate, Job, Machine};
 const ROUND_BYTES: usize = 32 << 10;
 /// With this much committed and not yet applied, a replica takes no more.
 const BACKLOG_BYTES: usize = 4 << 20;
-/// A dry run costs as much as applying, so a missed key earns only this many commands one. Replicas
-/// that seldom miss then seldom make one. See `journal/a-flat-profile.md`.
-const DRY_RUNS_PER_MISS: u64 = 6;
-/// However many were earned, they end once this many commands in a row have missed no key.
+/// Dry runs end once this many commands in a row have missed no key.
 const COLD_COMMANDS: u64 = 64;
 /// They go this many entries past the last that was applied, and pause while this many reads are out,
 /// or this much is kept for entries that are yet to be applied.
@@ -272,9 +269,7 @@ impl<M: Machine> Group<M> {
 
     fn load(&mut self, cx: &mut Context<M>, mut reads: Vec<Read>) {
         if reads.iter().any(Read::is_of_keys) {
-            let until = self.backlog.cold_until.max(self.applied.commands)
-                + crate::knob(3, DRY_RUNS_PER_MISS);
-            self.backlog.cold_until = until.min(self.applied.commands + COLD_COMMANDS);
+            self.backlog.cold_until = self.applied.commands + COLD_COMMANDS;
         }
         reads.retain(|read| self.backlog.loading.insert(read.clone()));
         cx.shared.reads.misses += reads.len() as u64;

@@ -52,7 +52,7 @@ impl BadLink {
             return Some(output);
         }
         let (connection, bytes) = match &output {
-            Output::ToDevice { conn, frame, .. } => (Connection::Device(*conn), frame.len()),
+            Output::ToDevice { conn, frame } => (Connection::Device(*conn), frame.len()),
             Output::Close(conn) => (Connection::Device(*conn), 0),
             Output::ToPeer { to, frame, priority: Priority::Bulk, .. } => {
                 (Connection::Bulk(*to), frame.len())
@@ -133,8 +133,7 @@ mod tests {
     fn arrivals_ms(faults: LinkFaults, count: u64) -> Vec<u128> {
         let (mut link, start) = (BadLink { faults, ..Default::default() }, Instant::now());
         for nth in 0..count {
-            let frame = vec![nth as u8; 1250].into();
-            let output = Output::ToDevice { conn: 1, frame, can_wait: false };
+            let output = Output::ToDevice { conn: 1, frame: vec![nth as u8; 1250].into() };
             assert!(link.pass(output, start + Duration::from_millis(nth)).is_none());
         }
         let arrive = |nth| {

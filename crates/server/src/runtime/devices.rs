@@ -19,7 +19,6 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::Shared;
 use super::bad_link::BadLink;
-use super::held_pushes::{HeldPushes, Hold};
 use super::pings::Pings;
 use super::seats::Seat;
 use super::stream::{Scratch, Stream};
@@ -71,7 +70,6 @@ pub(super) struct Device {
     decoder: Decoder,
     gate: Gate,
     pings: Pings,
-    hold: Hold,
     /// Whether it is in the set's queue to be read, and in that to be written.
     to_read: bool,
     to_write: bool,
@@ -98,7 +96,6 @@ impl Device {
             decoder: Decoder::default(),
             gate,
             pings: Pings::default(),
-            hold: Hold::default(),
             to_read: false,
             to_write: false,
             closed: false,
@@ -195,7 +192,6 @@ pub(super) struct Sockets {
     to_write: VecDeque<usize>,
     /// Those with pages or key records waiting, which take turns between rounds of messages.
     bulk: VecDeque<usize>,
-    held_pushes: HeldPushes,
     load_shedder: LoadShedder,
     /// When this round began.
     now: Instant,
@@ -228,7 +224,6 @@ impl Sockets {
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
             bulk: VecDeque::new(),
-            held_pushes: HeldPushes::default(),
             load_shedder: LoadShedder::default(),
             now: Instant::now(),
             batch: Batch::default(),
@@ -257,7 +252,6 @@ impl Sockets {
             self.has_writes().then_some(write_in),
             self.core.wake_at_ms().map(|at_ms| self.shared.until(at_ms, now)),
             self.bad_link.due_at().map(|at| at - now),
-            self.held_pushes.due_at().map(|at| at - now),
         ];
         dues.into_iter().flatten().min()
     }
@@ -344,8 +338,7 @@ impl Sockets {
 
     fn obey(&mut self, output: Output) {
         match output {
-            Output::ToDevice { conn, frame, can_wait: false } => self.send(conn, frame),
-            Output::ToDevice { conn, frame, can_wait: true } => self.push(conn, frame),
+            Output::ToDevice { conn, frame } => self.send(conn, frame),
             Output::Close(conn) => self.close(conn),
             Output::WakeHub => self.shared.ring(HUB),
             Output::File(ticket, task) => {
@@ -363,7 +356,7 @@ impl Sockets {
         if self.open(conn).is_some() {
             let mut device = self.devices.remove(slot_of(conn));
             self.held_bytes -= std::mem::take(&mut device.held_bytes);
-            (device.to_read, device.to_write, device.hold) = (false, false, Hold::default());
+            (device.to_read, device.to_write) = (false, false);
             if device.stream.deregister(self.poll.registry()).is_ok() {
                 self.shared.tell_core(departure.to, Input::Adopt(device, Some(departure)));
             }
@@ -372,11 +365,6 @@ impl Sockets {
 
     /// Makes so many small `writes` and a few bulky ones, and drops the connections that have to go.
     pub fn give_out(&mut self, writes: usize) {
-        while let Some(conn) = self.held_pushes.next_due(self.now) {
-            if self.open(conn).is_some() {
-                self.schedule(slot_of(conn));
-            }
-        }
         if !self.is_cut_off {
             self.write(writes);
             self.write_bulk();
@@ -415,8 +403,7 @@ impl Sockets {
         if device.stream.is_readable() && !std::mem::replace(&mut device.to_read, true) {
             self.to_read.push_back((slot, self.now));
         }
-        let is_due = device.hold.is_due(device.stream.unsent_bytes(), self.now);
-        if is_due && !std::mem::replace(&mut device.to_write, true) {
+        if device.stream.unsent_bytes() > 0 && !std::mem::replace(&mut device.to_write, true) {
             self.to_write.push_back(slot);
         }
         self.count(slot);
@@ -440,16 +427,6 @@ impl Sockets {
     fn send(&mut self, conn: ConnId, frame: Bytes) {
         if let Some(device) = self.open(conn) {
             device.stream.push(BINARY, frame);
-            self.schedule(slot_of(conn));
-        }
-    }
-
-    fn push(&mut self, conn: ConnId, frame: Bytes) {
-        if self.open(conn).is_some() {
-            let Device { stream, hold, .. } = &mut *self.devices[slot_of(conn)];
-            let before = stream.unsent_bytes();
-            stream.push(BINARY, frame);
-            self.held_pushes.offer(conn, hold, (before, stream.unsent_bytes()), self.now);
             self.schedule(slot_of(conn));
         }
     }
@@ -543,8 +520,6 @@ impl Sockets {
             return;
         };
         device.to_write = false;
-        let gap = Duration::from_micros(self.shared.push_gap_us.load(Relaxed));
-        device.hold = Hold::after_write(self.now, gap);
         let flushed = device.stream.flush(&mut self.scratch, websocket::header);
         let unsent = device.stream.unsent_bytes();
         device.stalled = match flushed {

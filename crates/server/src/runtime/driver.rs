@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use lanternpost_node::{Node, Output};
-use lanternpost_replica::{AdminError, Token, knob};
+use lanternpost_replica::{AdminError, Token};
 use mio::{Events, Poll};
 use tokio::sync::oneshot;
 
@@ -104,13 +104,6 @@ impl Driver {
             self.links.read(&mut self.node, now);
             if now >= tend_at {
                 tend_at = now + TEND_EVERY;
-                let knobs =
-                    std::env::var("KNOBS").ok().and_then(|it| std::fs::read_to_string(it).ok());
-                for (knob, value) in
-                    lanternpost_replica::KNOBS.iter().zip(knobs.unwrap_or_default().split(' '))
-                {
-                    knob.store(value.parse().unwrap_or(0), Relaxed);
-                }
                 self.shared
                     .hub_seen_ms
                     .store((now - self.shared.started).as_millis() as u64, Relaxed);
@@ -125,27 +118,22 @@ impl Driver {
                 }
                 let worked = self.shared.crew.take_work();
                 // The cores leave the hub's thread first, since a message crosses to them less often.
-                let by_hub = if self.shared.crew.hands() > 0 && knob(6, 0) == 0 {
-                    worked[HUB]
-                } else {
-                    Duration::ZERO
-                };
+                let by_hub =
+                    if self.shared.crew.hands() > 0 { worked[HUB] } else { Duration::ZERO };
                 self.shard_threads.staff(&mut self.node, by_hub, now);
-                let needed = staffing.hands(&worked, now).min(knob(6, 99) as usize - 1);
+                let needed = staffing.hands(&worked, now);
                 let is_forced = self.faults.forces_gateway_threads;
                 self.shared.set_hands(if is_forced { self.shared.crew.cores() } else { needed });
                 self.links.tend(&mut self.node, now);
                 self.shared.peer_check.note_incarnation_table(&self.node);
                 pace.note(worked.iter().sum());
                 round = pace.round(self.node.stats().saved, now);
-                round = Duration::from_micros(knob(0, round.as_micros() as u64));
                 let is_busy = pace.is_saturated() || self.shard_threads.are_saturated();
                 self.node.host_mut().set_busy(is_busy);
                 headroom.measure(now);
                 self.node.set_headroom(!is_busy && headroom.is_ample());
-                self.node.host_mut().set_append_gap(knob(1, pace.append_gap_ms()));
+                self.node.host_mut().set_append_gap(pace.append_gap_ms());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
-                self.shared.push_gap_us.store(1000 * knob(7, 0), Relaxed);
                 if self.has_stopped(now) {
                     match self.node.host().leading() {
                         0 => tracing::info!("stopped, having handed over all it led"),

@@ -25,7 +25,6 @@ mod gates;
 mod gathering;
 mod headroom;
 mod health;
-mod held_pushes;
 mod http;
 mod input;
 mod link;
@@ -118,8 +117,6 @@ struct Shared {
     hub_seen_ms: AtomicU64,
     /// The least time between two of a thread's rounds.
     round_us: AtomicU64,
-    /// For how long after a write to a device its pushes wait.
-    push_gap_us: AtomicU64,
     faults: watch::Sender<Faults>,
     offsets: clock::Offsets,
     wire: bad_link::Wire,
@@ -196,7 +193,6 @@ fn serve(dir: &Path) -> Result<()> {
         hub_seen_ms: AtomicU64::new(0),
         backup_lacked_files: Default::default(),
         round_us: AtomicU64::new(0),
-        push_gap_us: AtomicU64::new(0),
         faults: watch::Sender::new(faults),
         offsets: Default::default(),
         wire: Default::default(),

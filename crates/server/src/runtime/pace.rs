@@ -26,9 +26,6 @@ const SPARSE_ROUNDS_PER_SYNC: u32 = 4;
 const BUSY_PER_S: f64 = 2_500.0;
 const BUSY_SHARE: f64 = 0.33;
 const LONGEST_ROUND: Duration = Duration::from_micros(600);
-/// Between these many entries a second, pushes to a device that has just been written to begin to wait.
-const FLOODED_PER_S: (f64, f64) = (5_000.0, 10_000.0);
-const LONGEST_PUSH_GAP: Duration = Duration::from_millis(40);
 /// A core that has a processor for this share of the time keeps others waiting.
 const SATURATED_SHARE: f64 = 0.7;
 /// How far back the load is averaged, so that one device's burst of sends doesn't slow it down.
@@ -134,12 +131,6 @@ impl Pace {
         let need = ((self.busy - from) / (to - from)).min(self.per_s / QUIET_PER_S - 1.0);
         self.sparse = SPARSE_ROUND.mul_f64(need.clamp(0.0, 1.0 - by_rate));
         LONGEST_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE)) + self.sparse
-    }
-
-    /// For how long after a write to a device its pushes wait.
-    pub fn push_gap(&self) -> Duration {
-        let (from, to) = FLOODED_PER_S;
-        LONGEST_PUSH_GAP.mul_f64(((self.per_s - from) / (to - from)).clamp(0.0, 1.0))
     }
 
     /// The least time between two writes of entries to the log, to go with that round.

@@ -45,10 +45,7 @@ impl Staffing {
         self.worked += with_cores(fewer).sum::<Duration>();
         let is_strained = with_cores(self.hands).any(|worked| *worked > passed.mul_f64(STRAINED));
         self.spells = if is_strained { self.spells.saturating_add(1) } else { 0 };
-        if is_strained
-            && (self.hands > 0
-                || u64::from(self.spells) >= lanternpost_replica::knob(8, SPELLS_FOR_FIRST.into()))
-        {
+        if is_strained && (self.hands > 0 || self.spells >= SPELLS_FOR_FIRST) {
             self.hands = (2 * self.hands).clamp(1, self.cores);
         } else if self.passed < CALM {
             return self.hands;

@@ -432,7 +432,7 @@ impl World {
         let (run, outputs) = (process.run, std::mem::take(&mut process.unpaid));
         for (core, output) in outputs {
             match output {
-                Output::ToDevice { conn, frame, .. } => {
+                Output::ToDevice { conn, frame } => {
                     self.hold_down(id, conn, frame.len());
                     self.send_down(conn, &frame)
                 }

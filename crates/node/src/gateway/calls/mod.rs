@@ -346,7 +346,7 @@ impl Gateway {
         }
         if let Some(session) = self.sessions.by_conn.get_mut(&conn) {
             session.open_calls -= 1;
-            cx.outputs.push_back(Output::ToDevice { conn, frame, can_wait: false });
+            cx.outputs.push_back(Output::ToDevice { conn, frame });
         }
     }
 }

@@ -95,7 +95,7 @@ impl Gateway {
         };
         for (conn, _) in self.sessions.of(reader).filter(is_due) {
             let frame = encode(&FromNode::Notice(Notice::Signal(relayed.signal.clone())));
-            cx.outputs.push_back(Output::ToDevice { conn, frame, can_wait: false });
+            cx.outputs.push_back(Output::ToDevice { conn, frame });
         }
     }
 }

@@ -61,9 +61,7 @@ impl Gateway {
         };
         let leaves = self.withheld.leaves.entry(conn).or_default();
         match leaves.get_mut(&shard) {
-            Some(Leave::Given) => {
-                cx.outputs.push_back(Output::ToDevice { conn, frame, can_wait: false })
-            }
+            Some(Leave::Given) => cx.outputs.push_back(Output::ToDevice { conn, frame }),
             Some(Leave::Asked(_, frames)) => frames.push(frame),
             None => {
                 self.withheld.last_question += 1;
@@ -110,11 +108,7 @@ impl Gateway {
 
     fn push_withheld(&mut self, cx: &mut Context, conn: ConnId, frames: Vec<Bytes>) {
         if self.sessions.user(conn).is_some_and(|user| user.takes_pushes()) {
-            cx.outputs.extend(frames.into_iter().map(|frame| Output::ToDevice {
-                conn,
-                frame,
-                can_wait: false,
-            }));
+            cx.outputs.extend(frames.into_iter().map(|frame| Output::ToDevice { conn, frame }));
         }
     }
 }
