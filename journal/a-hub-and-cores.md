@@ -26,7 +26,7 @@ Only the star was built. The hub has the links, and does once for the node what 
 The first design pinned a thread to each core. That would have made light load dearer, since a hand-over to a sleeping thread costs 20 to 36 µs. A core is a value instead, with its
 sockets in a poll of its own, and a thread waits for that poll within its own. So moving a core costs two system calls, however many sockets it has.
 
-The hub's thread runs every core within the hub's turn, until it works for 80% of 50 ms. Then the cores go to one other thread, and that number doubles whenever one of those is as busy.
+The hub's thread runs every core within the hub's turn, until it works for 80% of 50 ms ([now twice in a row](a-flat-profile.md)). Then the cores go to one other thread, and that number doubles whenever one of those is as busy.
 It halves once the rest would have been under 60% for half a second. Waiting for a processor counts as work, so a starved hub sheds its devices to threads of lower priority.
 
 The simulator runs the same values. With `Setup::threads`, each core runs before, within or after the hub's turn in a seeded order, and any of them stalls for up to 40 ms.
