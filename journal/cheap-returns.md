@@ -60,3 +60,7 @@ An idle `watch` should wake at most 60 times a minute. These are its threads' vo
 We had suspected the pings, but there are only five or six a minute, and they are unchanged, so failover is too. `strace` showed that one Tokio timer costs three or four
 wake-ups, since it stops at each level of its wheel. A timer that is moved later still wakes a worker at its old time, and workers wake each other. A ping took eleven wake-ups, and now takes five.
 Moving the sockets to the device's thread too was not built: a slow commit would then look like a silent node.
+
+A second model found that the first version made a new inotify instance for each look. `strace` showed its closing block the owner for 22 ms, just as another command asked to join, so the instance is now kept.
+By reading, it also found that an overdue send which the vault had refused was no longer offered again. No test shows that.
+With inotify's instances or watches made to run out, the owner went back to a look every 2 s, and replaced a deleted socket.

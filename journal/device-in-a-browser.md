@@ -42,9 +42,13 @@ Every tab, that one included, reaches it by a `BroadcastChannel`, so there is on
 | `"z"`, with the cryptography at 3 and SQLite at `"s"` | 2.20 MB |
 | Without time zones' rules and the commands for scripts, and with Zopfli; these three were not measured apart | 1.98 MB |
 | Not taken, each tried on the 2.20 MB: `wasm-opt -Oz`; the same without inlining; merging similar functions | 2.20; 2.19; 2.26 MB |
-| Not taken, likewise: Zstandard; Brotli; xz | 1.76; 1.66; 1.61 MB |
+| Not taken then, likewise: Zstandard; Brotli; xz | 1.76; 1.66; 1.61 MB |
+| With files and wake-ups: Zopfli; Brotli, which we then took | 2.11; 1.66 MB |
+| With receipts, mentions and profiles, in Brotli | 1.72 MB |
 
 Chromium 156's `DecompressionStream` has neither Brotli nor Zstandard. A decoder of our own would slow every start to shorten one download, and `Content-Encoding` needs a host that is set up for it.
+We took that in the end, since nothing else kept the whole app under 2 MB. The cost falls on a host that compresses nothing, where a first visit takes 6.5 MB and took 2.6.
+On Python's `http.server` the app worked, fetched its module once, and took over from a kept version that had the module in gzip.
 The largest parts, compressed, were the client (355 kB), SQLite (309), the app (298), and copies of B-trees and sorting (218).
 
 ## Speed

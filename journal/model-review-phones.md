@@ -14,9 +14,12 @@ It began at `eaa40031`, with debug builds on a machine that was overloaded, so t
 | A phone without a network was told to run `device use-cluster`. | Signing up while cut off. | The page drops that sentence in a browser. |
 | Chromium can drop a notification that is put up while the list of them is read. | The test of notifications, which polled that list, failed once in 12 runs. In a trial, 30 of 40 were lost with polling and none without. The page reads the list to close a chat's last notification, just as it shows the next. | The page does both under one lock. No test shows the page's own loss. |
 
-A member follows only the app's own link, and never one that is opened. Anyone can write a link with the cluster's key and a front of
+A member follows only the app's own link without asking. Anyone can write a link with the cluster's key and a front of
 their own, and it would show them the device's address and let them cut it off. The command is also not `use-cluster`, which reads
 files and forgets the retired nodes, and so must not run at every start.
+
+An app that was exported for no cluster has no link of its own, so at first its devices were still cut off. It now asks before it takes an opened link
+with its cluster's key, and says what a front can do. An installed app on an iPhone gets no opened links, so **Devices** takes a pasted one too.
 
 ## Notifications that outlast the device
 
@@ -41,7 +44,6 @@ The page also takes back the link that it keeps for the account's next device.
 
 ## What is left
 
-- An app that was exported for no cluster has no link of its own, so its devices can't follow a front.
 - Some rarer messages still name a command or a home.
 - A link with another cluster's key takes the whole timeout of 10 s to be refused, with the right cause.
 - A bidi override reorders the rest of its own message or label. In a message it reached neither the time nor the text of a link.

@@ -305,3 +305,17 @@ These are told in the files of the designs that mended them. Those with a file o
 | [A returning device sealed a new key to a stale epoch](bug-new-new-key-sealed-to-a-stale-epoch.md) | fixed |  |
 | [Compaction starved a copy, which filled its sender's disk](full-size.md#what-making-the-accounts-showed) | partly fixed | A slow copy still pins the whole tree, and compares again under a new leader: *not reached*. |
 | [A visit that showed no messages cancelled a wake-up](model-review-wake-ups.md#visits-in-the-background) | fixed |  |
+
+## Rough edges of 0.3.0
+
+These are not counted above. A model that had written none of the first fixes checked them, and mended the last three faults in the page's row.
+
+| Edge | Verdict | How we know, and what stays open |
+|---|---|---|
+| A read-only `/tmp`, a backup on a new disk, a follower as process 1, a roster with a byte order mark, other keyboard layouts, and [an idle device's work](cheap-returns.md#a-phone-that-has-nothing-to-do) | fixed | The scripts that showed them now pass on real processes. |
+| [A withdrawn `link` waited](bug-new-approved-link-dropped.md). [A load could not resume, and a follower lost moved nodes](bug-new-operator-steps-need-a-hand.md). [`watch` said `offline` late](bug-new-watch-starts-silent-in-an-outage.md). Only its owner could read `authority.crt`. | fixed | Each has a test. |
+| No alert covered a failed scrape, and a term in JSON was too large for a double. | fixed | This is from reading. |
+| [A send stayed unconfirmed](bug-new-shown-send-called-refused.md). [SIGSTOP held a home](bug-75-stalled-reader-ignores-sigterm.md). | partly fixed | What stays is *impossible*, as their rows above say. |
+| [Distant nodes defeated backups](bug-73-distant-backup.md). | partly fixed | A handshake still has 3 s: *not reached*. A longer wait would also delay a follower's return to a rebooted node, which waits only 8 s for it. |
+| [A copy of a killed `dev` cluster waits](bug-new-dev-counts-its-end-as-a-reboot.md). | not reached | Keeping the counters in its folder would mend it. But a copy that was made while the nodes ran could then pass for whole, and a twin in another folder would not meet their lock. |
+| In the page: search results, the reply bar at 390 px, stale details and quotes, missing words of success, wrong words for codes, shares and links, a removed device's controls, an outvoted device's, and a request that could not be put away | partly fixed | Most were tried in Chromium, and the rest were read. A removed device's banner outlasts the thief's removal, and now says that the device is not told of that. An approver hears only that a dropped link no longer waits, and not why. Both are *not reached*. |
