@@ -474,8 +474,12 @@ def an_outsider_fetches_a_file(f: Forgery) -> None:
 
 @plant("A11")
 def an_outsider_has_a_message(f: Forgery) -> None:
-    seen = f.seen("watch", lambda s: not s.send.lossy)
-    call = f.call("receipts", lambda c: c.home == seen.call.home and c.start > seen.at and c.last)
+    asked = {call.home: call for call in f.model.calls if call.verb == "receipts" and call.last}
+    seen = f.seen(
+        "watch",
+        lambda s: not s.send.lossy and s.call.home in asked and s.at < asked[s.call.home].start,
+    )
+    call = asked[seen.call.home]
     receipt = {"name": "outsider", "delivered": seen.row["seq"], "read": 0}
     f.rewrite(call, call.last, chat=seen.row["chat"], receipts=[receipt])
 

@@ -1,6 +1,8 @@
 """Admins who act at the same time, and a member who will not take removal for an answer."""
 
 import random
+import signal
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -76,4 +78,27 @@ def removed_member(world: World, dice: random.Random) -> None:
         intrude(recovered)
 
 
-STORIES: dict[str, Fault] = {story.__name__: story for story in (crossed_admins, removed_member)}
+def removed_listener(world: World, dice: random.Random) -> None:
+    """All members follow a group's typing and receipts. One is removed, and goes on."""
+    ada, *others = everyone = cast(world, "ada", "bo", "cy")
+    group, homes = groups.create(ada, [p.name for p in others]), [p.homes[0] for p in everyone]
+
+    def chatter() -> None:
+        each(lambda home: home.send(group.id, world.text()), homes)
+        each(lambda home: home.run("read", group.id), homes)
+        each(lambda home: home.run("typing", group.id, chat=group.id), homes)
+        time.sleep(1)
+
+    each(lambda home: succeed(lambda: home.run("sync")), homes)
+    listeners = [home.start("receipts", group.id, "--follow", chat=group.id) for home in homes]
+    chatter()
+    groups.insist(ada, "remove", group, others[-1].name, dice)
+    chatter()
+    for listener in listeners:
+        listener.tell(signal.SIGKILL)
+        listener.wait()
+
+
+STORIES: dict[str, Fault] = {
+    story.__name__: story for story in (crossed_admins, removed_member, removed_listener)
+}

@@ -26,17 +26,17 @@ def receipts(model: Model, v: Verdicts) -> None:
 def typing(model: Model, v: Verdicts) -> None:
     """A12: whoever is shown as typing has said so there, while both accounts were members."""
     said: dict[tuple[str, str], list[Call]] = defaultdict(list)
-    calls = [call for call in model.calls if call.verb in ("typing", "receipts")]
-    for call in sorted(calls, key=lambda call: call.start if call.verb == "typing" else call.end):
+    for call in (call for call in model.calls if call.verb == "typing"):
+        account = model.devices[call.home].account
+        said[account, model.chat_key(account, call.about["chat"])].append(call)
+    for call in (call for call in model.calls if call.verb == "receipts"):
         account = model.devices[call.home].account
         chat = model.chat_key(account, call.about["chat"])
-        if call.verb == "typing":
-            said[account, chat].append(call)
-        for name in call.last.get("typing", []):
+        for at, name in ((at, name) for at, row in call.outputs for name in row["typing"]):
             seats = (
-                [model.is_member(who, chat, word.start, call.end) for who in (name, account)]
+                [model.is_member(who, chat, word.start, at) for who in (name, account)]
                 for word in said[name, chat]
-                if word.end > call.start - TYPING_S
+                if word.start < at < word.end + TYPING_S
             )
             if not v.holds("A12", any(False not in pair for pair in seats)):
                 v.broken("A12", f"{call} says that {name} is typing")
