@@ -14,9 +14,7 @@ const NODES: NodeId = 4;
 /// The input is read twice. As a frame, it must mean the same once written again. As steps for four
 /// nodes, it must not make a detour skip, repeat or reorder a frame.
 pub fn check(input: &[u8]) -> bool {
-    let mut network = Network::default();
-    network.nodes.extend((0..NODES).map(|me| (me, Detours::new(me))));
-    input.iter().for_each(|step| network.step(*step));
+    let mut network = Network::after(input);
 
     let messages = links::parse(input).unwrap_or_default();
     let is_accepted = !messages.is_empty();
@@ -62,6 +60,19 @@ struct Network {
 }
 
 impl Network {
+    /// The nodes begin in a ring, so each has two ways round to the one opposite.
+    fn after(steps: &[u8]) -> Self {
+        let mut network = Self::default();
+        for me in 0..NODES {
+            let node = network.nodes.entry(me).or_insert(Detours::new(me));
+            node.members.extend(0..NODES);
+            node.set_direct((me + 1) % NODES, true);
+            node.set_direct((me + NODES - 1) % NODES, true);
+        }
+        steps.iter().for_each(|step| network.step(*step));
+        network
+    }
+
     fn node(&mut self, id: NodeId) -> &mut Detours {
         self.nodes.get_mut(&id).expect("one of the four")
     }
@@ -112,5 +123,15 @@ impl Network {
             }
             Some((_, Arrival::Down)) | None => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn steps_can_carry_a_frame_over_a_detour() {
+        let [offer, there, back, send] = [&[0x54][..], &[0xb9, 0xba], &[0xb1, 0xb0], &[0x84]];
+        let network = super::Network::after(&[offer, there, back, send, there].concat());
+        assert_eq!(network.received[&(0, 2)][1], 1);
     }
 }
