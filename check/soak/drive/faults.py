@@ -131,6 +131,19 @@ def one_way(world: World, dice: random.Random) -> None:
         mend(world)
 
 
+def line(world: World, dice: random.Random) -> None:
+    """Each node reaches only its neighbours, until detours have opened. Then an inner one dies."""
+    nodes, _ = some(world, dice, len(world.cluster.nodes))
+    with harm(world, "line"):
+        for at, node in enumerate(nodes):
+            node.set_faults(deaf_to=numbers([n for i, n in enumerate(nodes) if abs(i - at) > 1]))
+        time.sleep(12)
+        nodes[1].kill()
+        nodes[1].start()
+        time.sleep(dice.choice([0, 6]))
+        mend(world)
+
+
 def wipe(world: World, dice: random.Random) -> None:
     node = dice.choice(world.cluster.nodes)
     with harm(world, "wipe"):
@@ -298,7 +311,7 @@ NODE_FAULTS: dict[str, Fault] = {
     **{
         fault.__name__: fault
         for fault in (
-            *(partition, split, one_way, wipe, old_disk, rolling_restart, clock_jump),
+            *(partition, split, one_way, line, wipe, old_disk, rolling_restart, clock_jump),
             *(grow_and_drain, overload, majority_returns, old_disk_partition, twin, roll_back_all),
         )
     },
