@@ -212,7 +212,7 @@ impl Core {
             }
             ToCore::Delivery(at, delivery) => self.gateway(|it, cx| it.deliver(cx, at, &delivery)),
             ToCore::Signal(reader, relayed) => {
-                self.gateway(|it, cx| it.push_signal(cx, &reader, &relayed))
+                self.gateway(|it, cx| it.relay_signal(cx, reader, relayed))
             }
             ToCore::ReadIndexBatch(leaders) => {
                 self.gateway(|it, cx| it.read_index_batch_ended(cx, &leaders))

@@ -87,6 +87,7 @@ pub(crate) struct Gateway {
     router: Router<Waiter>,
     common: Arc<Common>,
     read_index_batches: Waiters<AfterReadIndexBatch>,
+    signal_batches: calls::SignalBatches,
     sessions: Sessions,
     avoid: Avoid,
     homes: Homes,
@@ -128,6 +129,7 @@ impl Gateway {
             router: Router::new(config.limits.open_calls, place),
             common,
             read_index_batches: Waiters::new(),
+            signal_batches: Default::default(),
             sessions: Sessions::default(),
             avoid: Avoid::new(),
             homes: Homes::new(place),
@@ -311,6 +313,7 @@ impl Gateway {
         self.close_idle_guests(cx);
         self.sweep_avoided(cx);
         self.sweep_homes(cx);
+        self.sweep_signals(cx);
         self.tell_new_watchers(cx);
     }
 

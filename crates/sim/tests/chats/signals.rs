@@ -309,3 +309,19 @@ fn a_busy_node_sheds_signals_while_it_still_takes_every_other_call() {
     assert!(answers.contains(&Ok(Answer::Shed(vec![chat]))));
     assert_eq!(world.ask(1, account, &keys, signals), Ok(Answer::Shed(vec![])));
 }
+
+#[test]
+fn a_burst_of_signals_is_pushed_in_a_batch_and_in_order() {
+    let (mut world, ada, bo, chat) = friends(10);
+    let [sent, given] = record(&mut world);
+    activity(&mut world, ada, chat, true);
+    receipt(&mut world, bo, chat, 0);
+    let (like, (account, keys)) = (sent.take().remove(0).1, world.keys(bo));
+    let burst = Vec::from_iter((0..60).map(|generation| Signal { generation, ..like.clone() }));
+    given.take();
+    world.ask(1, account, &keys, Request::Signals(burst.clone())).expect("they are taken");
+    world.run_for(200);
+    assert!((1..20).contains(&given.borrow().len()));
+    world.run_for(600);
+    assert!(given.take().into_iter().map(|it| it.1).eq(burst));
+}

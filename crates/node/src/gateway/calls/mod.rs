@@ -23,6 +23,7 @@ use lanternpost_wire::{
 };
 pub(crate) use meter::Meter;
 pub(crate) use returns::Returns;
+pub(crate) use signals::SignalBatches;
 pub(crate) use withhold::Withheld;
 
 use crate::{

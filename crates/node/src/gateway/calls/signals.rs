@@ -2,6 +2,9 @@
 //!
 //! A signal is sent once and forgotten, so it holds no place in the window, even if its shard is down.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Liveness;
 use lanternpost_store::{Asker, Placed, Query};
@@ -25,6 +28,18 @@ use crate::{
 const NO_TICKET: u64 = u64::MAX;
 /// Of one account at one node. The rest are shed.
 const SIGNALS_PER_S: u32 = 200;
+/// So many signals in one sweep are pushed at once. Further ones are batched.
+const PROMPT_PER_SWEEP: usize = 8;
+/// How long a batch gathers signals. A group answers each message with a receipt from every device.
+const BATCH_MS: u64 = 500;
+
+/// Signals that wait to share a packet, since writing to sockets is most of their cost.
+#[derive(Default)]
+pub(crate) struct SignalBatches {
+    by_reader: BTreeMap<AccountId, Vec<Arc<Relayed>>>,
+    due: VecDeque<(u64, AccountId)>,
+    pushed_promptly: usize,
+}
 
 impl Gateway {
     fn sheds_signals(&self) -> bool {
@@ -85,7 +100,37 @@ impl Gateway {
         Ok(Task { shard: chat.shard(shards), work, freshness: Freshness::Any })
     }
 
-    pub(crate) fn push_signal(&mut self, cx: &mut Context, reader: &AccountId, relayed: &Relayed) {
+    pub(crate) fn relay_signal(&mut self, cx: &mut Context, reader: AccountId, it: Arc<Relayed>) {
+        let SignalBatches { by_reader, due, pushed_promptly } = &mut self.signal_batches;
+        if due.is_empty() && *pushed_promptly < PROMPT_PER_SWEEP {
+            *pushed_promptly += 1;
+            return self.push_signal(cx, &reader, &it);
+        }
+        let batch = by_reader.entry(reader).or_default();
+        if batch.is_empty() {
+            due.push_back((cx.now_ms + BATCH_MS, reader));
+        }
+        batch.push(it);
+        self.push_due_signals(cx);
+    }
+
+    pub(crate) fn sweep_signals(&mut self, cx: &mut Context) {
+        self.signal_batches.pushed_promptly = 0;
+        self.push_due_signals(cx);
+    }
+
+    fn push_due_signals(&mut self, cx: &mut Context) {
+        while let Some(&(due_ms, reader)) = self.signal_batches.due.front()
+            && due_ms <= cx.now_ms
+        {
+            self.signal_batches.due.pop_front();
+            for relayed in self.signal_batches.by_reader.remove(&reader).unwrap_or_default() {
+                self.push_signal(cx, &reader, &relayed);
+            }
+        }
+    }
+
+    fn push_signal(&mut self, cx: &mut Context, reader: &AccountId, relayed: &Relayed) {
         let is_due = |(_, user): &(_, &User)| {
             user.watched_chats.contains(&relayed.signal.chat)
                 && user.takes_pushes()
