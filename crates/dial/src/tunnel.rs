@@ -9,7 +9,7 @@ use lanternpost_wire::{MAX_TUNNEL_MESSAGE_BYTES, UntrustedFront};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, NamedGroup, RootCertStore};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::Message;
@@ -21,6 +21,9 @@ use crate::{Proxies, connect};
 
 /// Small, because a front holds a buffer of this size in each direction of every tunnel.
 const BUFFER_BYTES: usize = 4096;
+/// A tunnel that has carried this much, as for a file, sends larger messages. Each costs a browser a task.
+const BULK_AFTER_BYTES: u64 = 1 << 20;
+const BULK_BUFFER_BYTES: usize = MAX_TUNNEL_MESSAGE_BYTES / 2;
 /// An end that takes nothing for this long is gone.
 const STALL: Duration = Duration::from_secs(120);
 
@@ -103,12 +106,17 @@ pub async fn carry(
     socket: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin>,
     bytes: impl AsyncRead + AsyncWrite,
 ) -> io::Result<()> {
-    let ((mut sink, mut messages), (reader, mut writer)) =
+    let ((mut sink, mut messages), (mut reader, mut writer)) =
         (socket.split(), tokio::io::split(bytes));
     let wrap = async {
-        let mut chunks = ReaderStream::with_capacity(reader, BUFFER_BYTES);
-        while let Some(chunk) = chunks.next().await {
-            timeout(STALL, sink.send(Message::Binary(chunk?))).await?.map_err(io::Error::other)?;
+        for (most, buffer_bytes) in
+            [(BULK_AFTER_BYTES, BUFFER_BYTES), (u64::MAX, BULK_BUFFER_BYTES)]
+        {
+            let mut chunks = ReaderStream::with_capacity((&mut reader).take(most), buffer_bytes);
+            while let Some(chunk) = chunks.next().await {
+                let sent = timeout(STALL, sink.send(Message::Binary(chunk?))).await?;
+                sent.map_err(io::Error::other)?;
+            }
         }
         timeout(STALL, sink.close()).await?.map_err(io::Error::other)
     };
@@ -130,10 +138,26 @@ pub async fn carry(
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, duplex};
+    use tokio::io::duplex;
     use tokio_tungstenite::tungstenite::protocol::Role;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_long_stream_arrives_whole_in_messages_that_grow() {
+        let ((near, far), (mut node, outer)) = (duplex(1024), duplex(4 << 20));
+        let sent = Vec::from_iter((0..2 * BULK_AFTER_BYTES).map(|at| (at % 251) as u8));
+        node.write_all(&sent).await.unwrap();
+        drop(node);
+        let open = |socket, role| WebSocketStream::from_raw_socket(socket, role, Some(config()));
+        tokio::spawn(carry(open(far, Role::Server).await, outer));
+        let (mut device, mut chunks) = (open(near, Role::Client).await, Vec::new());
+        while let Some(Ok(Message::Binary(chunk))) = device.next().await {
+            chunks.push(chunk);
+        }
+        assert!(chunks.concat() == sent && chunks[0].len() == BUFFER_BYTES);
+        assert!(chunks.iter().any(|it| it.len() == BULK_BUFFER_BYTES));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_end_that_does_not_read_holds_up_the_other_and_is_given_up_in_the_end() {
