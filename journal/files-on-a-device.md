@@ -56,6 +56,21 @@ The second column was taken at about twice the load, after three changes.
 - The served page posts a `Blob`, and not a copy of its bytes. Some of that gain may be the test driver's, which watches requests.
 - A browser's tunnel may hold 1 MiB unsent, where 128 KiB in each poll of 10 ms capped it at under 20 MB/s.
 
+On an otherwise idle 32-vCPU machine, before `385143bb`, the same scripts gave this. The commands ran seven times, and the pages three.
+
+| | Up | Down |
+|---|---|---|
+| Command, 100 MiB | 0.47–0.55 s, 60–63 MiB | 0.24–0.30 s, 44–46 MiB |
+| Served page, 100 MiB | 0.95–1.07 s | 0.69–0.75 s |
+| Browser's device, 100 MiB | 4.1–4.5 s | 4.6–5.1 s |
+| Command, a photo of 183 KB | 44–59 ms | 30–37 ms |
+| Served page, the photo | 88–124 ms | 11–12 ms |
+| Browser's device, the photo | 117–152 ms | 29–45 ms |
+
+We had expected a browser's download to be bound by its cryptography, but a profile showed that to be under 1 s, and the worker's own code idle for two thirds of the time. The front was sending messages of 4 KiB.
+After its first mebibyte, a tunnel now sends 32 KiB, so idle ones take no more memory. In three pairs of development builds at a load of about 120, the download fell from 9.5, 10.4 and 8.4 s to 7.0, 4.1 and 4.2 s.
+It has not been timed again on an idle machine. An upload is as it was: it is encrypted twice in WebAssembly, and is stored whole before it leaves.
+
 The module grew from 1.99 to 2.08 MB. Thumbnails are made by the browser there, and by the `image` crate in a process.
 
 ## One failure that we did not explain

@@ -104,7 +104,20 @@ The photos came from `lanternpost-lab files --cluster FILE --senders 26 --rate 1
 | 100 MiB fetched: median of three, ms | 225, 207, 197; the slowest of all 226 |
 
 The photos raise the nodes' CPU by 47%, or 1.9 cores, which is about 14 ms for each. Under that load a photo takes four times as long as on idle nodes, mostly to be saved.
-Neither has been profiled. These runs did not measure the device's memory.
+Neither has been profiled.
+
+### Fewer syncs
+
+A home synced a piece's folder each time that it was asked whether it had the piece, which was six of a photo's twelve syncs. It now does so only if that name may not be on the disk yet.
+The command that ends an upload also says whether to wait for a backup, which saves a read. The two were timed only together (`308ba4c0` on `9468c084`), in turns, for 12 s of the same load on another such machine.
+
+| A photo saved and fetched, ms | Before | After |
+|---|---|---|
+| p50 | 60.2, 60.0, 61.9 | 56.6, 56.5, 59.3 |
+| p99 | 106, 81, 85 | 74, 75, 80 |
+
+We had guessed that this would save 8 ms, and it saved 3. The nodes' CPU did not change, so **50 ms is still missed**. A save is four commits in a row, three reads and the write of its piece, and under this load a text alone takes 7 ms.
+One call that charges, stores and completes a small file would take away some of those steps. It changes the protocol, and was not built.
 
 ## What is left
 

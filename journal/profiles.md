@@ -25,6 +25,17 @@ No list of look-alikes is complete, so the defence is where a display name stand
 Its characters are limited to those of identifiers and a little punctuation, which rules out `@`, ticks and emoji. A reader applies the same rule to what it receives.
 The app never puts a sign of verification on a name or a picture, so there is none to imitate. A stranger's picture is not shown, and a request shows neither in the list.
 
+## Speed
+
+These are medians of five from `crates/ui/tests/timing-profiles.js`, in milliseconds, with release builds on an otherwise idle 32-vCPU machine. The picture is a JPEG of 183 KB. A page's time includes the test driver's.
+
+| Groups that the account has written in | 1 | 200 |
+|---|---|---|
+| `profile set` with a name and a picture | 50 | 176 |
+| `send`, before and after the account has a profile | 25, 29 | 26, 27 |
+| The whole form in the served page, and in a browser's device | 214, 200 | 387, 648 |
+| From a mention's command to the list, in each of those | 42, 51 | 117, 138 |
+
 ## What is left
 
 - Someone who can no longer be told keeps the last profile: a blocked account, and anyone whose only shared group one of you has left.

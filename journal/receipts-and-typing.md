@@ -45,6 +45,26 @@ With `--signals`, every light device tells of each delivery, at most once in 5 s
 A sender opens the conversation, and types at five characters a second, up to 300, with a signal each 10 s. Real devices in the same run send none.
 The app sends less than this, since it skips a delivery that another device has already read. Light devices do not write the read marks that the app has always saved in the account's own chat.
 
+## What they cost
+
+These are runs of `mix.toml` cut to 6 s of warm-up and 10 s, with `--nodes 6 --real-share 0.01`, in turns on an otherwise idle 32-vCPU machine. None was void or had a violation.
+The code is `9468c084`. The first and last rows also have `4c5066b2`, `2e483739` in part and `308ba4c0`, of which only the first touches a node's signals.
+
+| | The nodes' CPU for each message, µs | Added | Texts' p99, ms |
+|---|---|---|---|
+| No signals | 1,461, 1,474, 1,406 | | 12.9, 13.1, 13.1 |
+| Each signal pushed at once | 2,026, 1,998, 1,997 | 36–42% | 15.4, 15.8, 15.6 |
+| Pushes batched for 500 ms on a busy gateway | 1,853, 1,713, 1,889 | 16–34% | 16.0, 16.4, 14.8 |
+
+**The goal of 15% is missed.** The last run shed 15 of 296,000 signals, and the others none. A message brought 5.1 receipts, 2.0 words of typing and 1.7 openings of a chat, and devices were given 35 signals for it, mostly in groups.
+
+The design had counted signals, and not the packets that they cause. In one profile on a busy machine, writes to sockets doubled, and were the largest part of the increase, so those were batched first.
+We take most of the rest to be the calls themselves, about seven for each message, but did not profile it again. Two ways on were not built: signals that get no answer, which changes the protocol, and fewer signals in groups.
+The full peak has not been measured.
+
+On three idle nodes, `typing` and `receipts` each take 19 to 30 ms, with one chat or 200, which is what a command needs to start and connect.
+In either kind of page, a send, its reader's `sync` and `read`, and the filled tick take a median of about 0.2 s together. Those are five runs each of `crates/ui/tests/timing-profiles.js`.
+
 ## What is left
 
 - Stopping all of a shard's replicas together loses the receipts that senders have not looked at.
