@@ -15,6 +15,8 @@ use crate::{Backup, Setup, Weather, Who, World};
 
 /// The time that devices have to agree, once all are awake.
 const AGREE_MS: u64 = 30_000;
+/// The time that they have to merge a fact which comes back even later.
+const MERGE_MS: u64 = 1_000;
 const MOST_DEVICES: usize = 5;
 /// What ada and bob call each of their two conversations.
 const CHATS: [[&str; 2]; 2] = [["@bob", "@ada"], ["club", "club"]];
@@ -350,7 +352,8 @@ impl Story {
             let later = has_moved.then(|| self.journal(&[0, 1])).transpose()?;
             let read = later.as_ref().unwrap_or(journal);
             if let Err(why) = self.check_agreement(&members[..=place], read) {
-                // A member then merges that fact, which can be stored while they are asked.
+                // A member then merges that fact, while they are asked or just afterwards.
+                self.world.run_for(MERGE_MS);
                 let newest = self.journal(&[0, 1])?;
                 if !has_moved || newest.root() == read.root() {
                     return Err(why);
