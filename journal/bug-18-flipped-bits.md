@@ -130,6 +130,8 @@ The salvage also asks only for the newest checkpoint now, where any damaged olde
 applied nine entries a second. It now asks at once. The salvage's own test flips a bit in every block of three replicas.
 
 With ten other seeds that story healed only three times within its minute. We traced three failures, and each had recovered the checkpoint. One was still borrowing. In two the fellow had flushed one entry later, which is the first case below.
+A later trace covered all seven failures of seeds 2 to 11. In four, the fellow had flushed one to three entries later, and the shard stopped for good. In three it had flushed no further, and those healed within 80 to 90 s.
+So that second kind is only slow: a replica that must borrow for every command still applies about nine entries a second.
 
 ## What is left
 

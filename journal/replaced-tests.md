@@ -484,3 +484,8 @@ A model that wrote none of these changes read them.
 
 `known_issue_a_tree_keeps_no_more_in_memory_for_more_data` was expected to fail. That memory still grows, but [the row cache now makes way for it](memory-budget.md).
 `the_row_cache_gives_up_what_a_larger_tree_keeps_in_memory` checks that their sum is the same at two sizes.
+
+## A fact that comes back during the last check
+
+In seed 52001153 of `aftermath`, a contact gave back two lost facts while the members were being compared. The story asked for their common key about 20 ms later, before one of them had merged the two heads, which may take 150 ms.
+It already allowed for a merge that was stored while it asked. It now waits 1 s for that, where P4 allows 30. It still does so only if the facts have just moved, and still demands a new fact and then exact agreement.

@@ -302,6 +302,7 @@ These are told in the files of the designs that mended them. Those with a file o
 | [Groups after closings, renamings and lost accounts](what-proves-a-signer.md) | partly fixed | An admin's stolen device can give the group away, and a lost addition stays in doubt if its device was removed before it came back: *impossible*. A lost signer at the end of a line of 257 devices, and a closing none of whose named facts comes back: *tried and failed*, although both are now far rarer. A member waits for a lost cut after 18 replacements of its device, where it took two: *tried and failed*. |
 | [A browser kept notifications' names and text](model-review-phones.md#notifications-that-outlast-the-device). [A refused sign-up changed a device's front](model-review-phones.md#a-refused-sign-up-changed-the-way-in) | fixed |  |
 | [A slow approval sealed today's epoch to a device that was out](bug-new-slow-approval-seals-to-an-out-device.md) | fixed |  |
+| [A shard on another thread missed the end of its write](bug-new-share-misses-a-write.md) | fixed |  |
 | [A returning device sealed a new key to a stale epoch](bug-new-new-key-sealed-to-a-stale-epoch.md) | fixed |  |
 | [Compaction starved a copy, which filled its sender's disk](full-size.md#what-making-the-accounts-showed) | partly fixed | A slow copy still pins the whole tree, and compares again under a new leader: *not reached*. |
 | [A visit that showed no messages cancelled a wake-up](model-review-wake-ups.md#visits-in-the-background) | fixed |  |

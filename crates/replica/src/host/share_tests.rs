@@ -90,6 +90,18 @@ fn a_write_that_leaves_during_a_shares_turn_saves_nothing_of_that_turn() {
 }
 
 #[test]
+fn a_share_that_hears_of_two_writes_in_one_turn_acts_on_both() {
+    let (mut hub, share) = spread();
+    hub.probe_disk();
+    let earlier = begin_write(&mut hub);
+    share.turn(|host| (host.propose(0, Bytes::new()).unwrap(), round(host))).unwrap();
+    hub.job_done(earlier.run());
+    let own = begin_write(&mut hub);
+    hub.job_done(own.run());
+    assert!(matches!(share.turn(round).unwrap()[..], [Event::Applied { .. }]));
+}
+
+#[test]
 fn a_fence_drops_what_a_share_has_to_say_to_the_process_that_it_ends() {
     for has_read_its_mail in [false, true] {
         let (mut hub, share) = spread();

@@ -606,6 +606,10 @@ impl<M: Machine> RaftHost<M> {
         self.end_waits_for_log(cx, write);
         for shard in take(&mut self.unsynced) {
             self.with_group(cx, shard, |group, cx| group.synced(cx, write));
+            // A share may hear of the next write before the group advances.
+            if self.groups.get(&shard).is_some_and(|group| !group.is_synced()) {
+                self.unsynced.insert(shard);
+            }
         }
     }
 
