@@ -30,6 +30,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Catching up: the send goes first](catching-up.md)
 - [Backlogs from memory](backlogs-from-memory.md)
 - [Cheap returns](cheap-returns.md)
+- [What a return costs, and the inbox timed](what-a-return-costs.md)
 - [Where a returning device learns what moved](what-moved.md)
 - [The peak with its real rate of connects](the-real-peak.md)
 - [Getting a saved entry to the devices that are online](delivery.md)

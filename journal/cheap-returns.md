@@ -15,7 +15,7 @@ The rest is flat: sockets, waits and an allocator at 12% whose largest caller ha
 | **Rows.** Each replica keeps the values that it has read lately, by key, in an eighth of the node's memory. | Kept. Look-ups fell to 6% of the profile. |
 | **Backlogs in place.** A backlog that is in memory is read on the shard's own thread. | Kept. Reading threads were scheduled 2,900 times a second in place of 6,700. Their share fell from 9.9% to 7.0%, but the shard's thread gained 2.4%, so no saving of CPU is shown. |
 | **Periods vouch for cursors** at the shards that are asked, as they did for those passed over. | Taken out. It spares a read that was 1% of the profile, but the simulator's three stories of the peak failed on a build that had it. The cause was not traced. |
-| An inbox for each account at its gateway (`f760dae8`) | Taken out. It was not timed. |
+| An inbox for each account at its gateway (`f760dae8`) | Taken out. [Timed later](what-a-return-costs.md#the-inbox-against-its-parent), it saved nothing in the mix. |
 | `Moved` sent together with the sign-in | Taken out. |
 | A first standby only after 2.5 to 5 s | Not kept. |
 
@@ -38,7 +38,9 @@ So neither goal is shown, and the inbox went on an estimate: at best 4% saved, a
 - **A later standby** leaves a young visit up to 1.3 s on a frozen node, in place of 0.3 s. It also failed the test that a device has a standby in another zone within 6 s.
   The mix flatters it, since its visits last 9 s and the target's about ten minutes.
 - We expected a few large parts. After the look-ups, no part that belongs to a return alone is over 6%, but for the handshake.
-- The mix makes six calls for facts with each connect, since its devices have yet to meet most authors. That counts against returns here.
+- A run of the mix makes six calls for facts with each connect, since its devices have yet to meet most authors. That counts against returns here.
+
+[A later entry](what-a-return-costs.md) has a whole profile, and timings on an otherwise idle machine.
 
 ## A plain send
 

@@ -32,5 +32,5 @@ The wrong guess was that dropping the upgrade would spare the handshake threads 
 behind the end of the TLS handshake. So a handshake costs about what it did.
 
 ## Not yet tried
-Accepting a socket only once it has data (`TCP_DEFER_ACCEPT`), passing it to its socket thread before the device's last handshake message, and sending that
-message in one packet with the sign-in. Each should spare one wake-up. How fast a crowd returns was not measured.
+Passing a socket to its thread before the device's last handshake message, and sending that message in one packet with the sign-in. Each should spare one wake-up.
+We expected the same of accepting a socket only once it has data, which [spared none](what-a-return-costs.md#cheaper-connections). How fast a crowd returns was not measured.

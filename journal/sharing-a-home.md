@@ -80,3 +80,26 @@ The second step cut the time from the first line to the last from 1.3 s to 0.85 
 
 The goal is missed. The device's one thread fetches, checks and stores the backlog, which took 0.77 s with nothing printed. It then reads and decrypts every message twice more, once for the index of edits and once for the inbox, so the first line came after a second.
 Each line also costs six system calls. The next step would be to hand messages to the printer as they are stored.
+
+### A second look
+A profile of `839a508f` had 1.47 s of CPU: 56% on the device's thread, 28% on the printer's, and 16% in the app's tasks. These changes keep the promises about kills and power cuts as they were.
+Each figure is from one profile before and one after all of them.
+
+| Change | That part's CPU, ms |
+|---|---|
+| Neighbouring messages are read in one scan, not one by one. | 214 to 173 |
+| Output to a file is not polled for room, which took two system calls a line. A pipe still is. | 46 to 0 |
+| Ids are turned into hex in one step. The figures are for all of a line's JSON. | 86 to 50 |
+| The queue of lines holds a whole batch, so the printer doesn't wake the command for each. | 17 to 2 |
+| A batch is reserved before the next is asked for. The device had answered both together, while the printer waited. | It saves a wait, which was not timed by itself. |
+
+Together they took system calls from 329,000 to 242,000, and context switches from 12,500 to 6,600. In seven alternating runs at a load average of 60, the time went from 1.64–2.01 s to 1.36–1.74 s, with medians of 1.88 and 1.52.
+
+The goal, now 0.5 s, is still missed. The device's thread alone takes 0.8 s: 0.22 to check and decrypt, 0.2 to commit, 0.2 to read everything back twice, and the rest for keys and the rows' encryption. The printer then takes 0.3 s,
+most of it for the five system calls that make a kill lose at most one line. We had expected scans to halve the reading, but each row is still decrypted, decoded and found in two indexes.
+
+| Not built | Why |
+|---|---|
+| Printing while fetching | A batch of 512 lines needs six answers from the device, each of which waits for a commit of up to 4,096 entries. Reserving more at once would put more lines in doubt after a power cut. We estimate a gain of 0.2 s. |
+| Keeping new messages in memory | About 0.1 s for 10 MB, and repairs and restores would have to clear it. |
+| Committing on another thread | About 0.3 s, but the device would act on what a failed commit must take back. |
