@@ -82,6 +82,7 @@ The goal is missed. The device's one thread fetches, checks and stores the backl
 Each line also costs six system calls. The next step would be to hand messages to the printer as they are stored.
 
 ### A second look
+In 15 runs each on an idle machine, it took 1.2 to 1.7 s at `b2a2949`, and 1.1 to 1.5 s in 0.3.0. Both medians were 1.3 s.
 A profile of `839a508f` had 1.47 s of CPU: 56% on the device's thread, 28% on the printer's, and 16% in the app's tasks. These changes keep the promises about kills and power cuts as they were.
 Each figure is from one profile before and one after all of them.
 

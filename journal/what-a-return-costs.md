@@ -3,12 +3,12 @@
 ## The problem
 
 Connects alone took 1.87 of the quarter peak's four cores, [as much as in 0.3.0](what-each-release-cost.md). The goal was 1,000 returning devices made current for each core-second.
-**It is missed: the figure is about 400.** None of the designs below saved over 4% of the mix in a valid run, and none was kept.
+**It is missed: the figure is about 400.** None of the designs below saved more than about 4% of the mix, and none was kept.
 
 ## The profile
 
 This is one profile of six nodes under the quarter peak, on a busy machine, so only its shares mean anything. That machine has no counters of instructions.
-The third column spreads them over 4.3 cores and 775 returns a second. The floors are estimates, summed from `examples/roofline.rs` and timed system calls.
+The third column spreads them over 4.3 cores and 775 returns a second. The floors are estimates, summed from timings of signatures, handshakes and system calls at `ed98e36`.
 
 | Part | Share of the nodes' CPU | µs a return | Floor, µs |
 |---|---|---|---|
@@ -67,7 +67,7 @@ Small caches cost either design 0.7 cores, and the reading threads went from 0.0
 
 Unchanged, sends alone took 2.34, 2.32 and (2.17) cores. So returns add 1.97 and 1.94, which is 393 and 399 for each core-second. Alone, with all idle costs counted against them, they reach 225 and 241.
 
-- **A late standby** saves 2 to 4%, although hardly any visit here lasts long enough to get one. A device without one pings every second, and leaves a frozen node a second later. Real visits last minutes, and would save less.
+- **A late standby** saves 2 to 4%, although few visits here last long enough to get one. A device without one pings every second, and leaves a frozen node a second later. Real visits last minutes, and would save less.
 - **One thread** saves about 0.08 cores, or 2%. It would halve what a node can take in a storm. Adding threads only under load was not built.
 - **Longer waits** were tried in a separate run with real devices. Handshakes in rounds of 10 ms took their threads from 0.68 cores to 0.54, and 25 ms between ReadIndex batches saved 0.1.
   A return waits for each of them twice, so we estimate that they would double its 34 ms.
@@ -98,7 +98,7 @@ So it explains a part at most, and **the rest has not been traced**. Sends alone
 
 ## Wrong guesses
 
-- We took the eleven questions to shards for a main cost. Sparing two thirds of them saved a return at most a ninth.
+- We took the eleven questions to shards for a main cost. Sparing two thirds of them saved at most a ninth with returns alone.
 - We expected the standby to be a quarter of a return. Going without it saved 5 to 9%.
 - We expected a deferred accept to spare a wake-up for each connection. On loopback the first bytes are probably there before the thread is.
 - Two of our own profiles were of clusters that had collapsed, on a machine whose load was over 150.
