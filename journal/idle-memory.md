@@ -54,3 +54,8 @@ and one falls in the middle of every failover. (The B-tree's slowest insert is p
 for each node, 2 million accounts take 26 MB, or up to twice that just after the sets have doubled. The price is a
 probe for each reader and node, about 1.5 ms for a message to 1,000 accounts at that scale. Every node still hears of every
 arrival and departure, so this grows with the population and not with a node's share of it.
+
+## With a row cache
+At `db1faf5b`, on a crowded machine, `idle` gave 32.2 KiB and `idle-tight` 15.1, in one run each. Version 0.3.0's manual had 11.9 to 12.7, and the goal was no more.
+We suspect [the row cache](cheap-returns.md), which is new, and which sign-ins now fill. When full, it is a twelfth of a node's budget, or 17.5 and 2.2 KiB for each of these connections.
+That would explain all but 2 KiB of each rise, and would not grow with more connections. No heap profile has confirmed it.
