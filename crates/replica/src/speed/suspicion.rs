@@ -25,6 +25,8 @@ const OUTLIER_TIMES: u32 = 4;
 const PRESENT_WINDOWS: u32 = 12;
 /// A suspicion this old has outlived what one short spell or one lost packet leaves behind.
 const LASTING_MS: u64 = 7_000;
+/// The same, while every frame is still delayed. With no wait, queues that come and go have nodes demoted in turn.
+const LASTING_DELAY_MS: u64 = 750;
 /// A busy node may fall behind for this long, as in a burst.
 const LAG_MS: u64 = 15_000;
 /// What is let pass above the usual figure, once that is multiplied.
@@ -134,11 +136,12 @@ impl Suspicion {
     /// Suspects a delayed peer without waiting for the window's end. Says whether that is news.
     pub(super) fn note_delay(&mut self, node: NodeId, took_ms: u64) -> bool {
         self.is_delayed = true;
-        let (cause, stage) = (Cause::Link, Stage::Lasting);
-        let kept = self.vote.filter(|it| it.cause != Cause::Disk && it.stage <= Stage::Slow);
-        let fresh = Vote { node, cause, took_ms, stage, is_demoted: false };
-        let vote = Vote { stage, ..kept.unwrap_or(fresh) };
-        self.vote.replace(vote) != Some(vote)
+        let is_news = self.vote.is_none_or(|it| it.cause == Cause::Disk || it.stage > Stage::Slow);
+        if is_news {
+            let (cause, stage) = (Cause::Link, Stage::Slow);
+            self.vote = Some(Vote { node, cause, took_ms, stage, is_demoted: false });
+        }
+        is_news
     }
 
     /// Takes whether the peer is, unlike most, too busy for its replicas to keep up.
@@ -199,8 +202,9 @@ impl Suspicion {
             self.suspect_since_ms = None;
             return self.vote = held.map(|vote| Vote { stage, ..vote });
         };
-        let is_lasting = now_ms >= *self.suspect_since_ms.get_or_insert(now_ms) + LASTING_MS;
-        let stage = if is_lasting || is_delayed { Stage::Lasting } else { Stage::Slow };
+        let lasting_ms = if is_delayed { LASTING_DELAY_MS } else { LASTING_MS };
+        let is_lasting = now_ms >= *self.suspect_since_ms.get_or_insert(now_ms) + lasting_ms;
+        let stage = if is_lasting { Stage::Lasting } else { Stage::Slow };
         // Each change of a vote costs a heartbeat to every node, so its figure stays as first found.
         let is_late = history.windows & 1 == 1;
         let kept = self.vote.filter(|vote| vote.cause == cause || !is_late);

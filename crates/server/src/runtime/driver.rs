@@ -15,7 +15,7 @@ use super::Shared;
 use super::bad_link::BadLink;
 use super::devices::HUB;
 use super::front::Dialler;
-use super::headroom::Headroom;
+use super::headroom::{Headroom, process_cpu};
 use super::input::Input;
 use super::links::Links;
 use super::pace::Pace;
@@ -89,7 +89,7 @@ impl Driver {
         let mut tend_at = Instant::now();
         let mut timeout = Duration::ZERO;
         let (mut pace, mut round) = (Pace::new(tend_at), Duration::ZERO);
-        let mut headroom = Headroom::new(tend_at);
+        let mut headroom = Headroom::new(tend_at, process_cpu());
         let mut staffing = Staffing::new(self.shared.crew.cores(), tend_at);
         loop {
             self.shared.hub.wait(&mut self.poll, &mut events, timeout, &mut mail)?;
@@ -128,9 +128,11 @@ impl Driver {
                 self.shared.peer_check.note_incarnation_table(&self.node);
                 pace.note(worked.iter().sum());
                 round = pace.round(self.node.stats().saved, now);
-                let is_busy = pace.is_saturated() || self.shard_threads.are_saturated();
+                headroom.note(now, process_cpu(), worked[HUB]);
+                let is_busy = headroom.is_used_up()
+                    || pace.is_saturated()
+                    || self.shard_threads.are_saturated();
                 self.node.host_mut().set_busy(is_busy);
-                headroom.measure(now);
                 self.node.set_headroom(!is_busy && headroom.is_ample());
                 self.node.host_mut().set_append_gap(pace.append_gap_ms());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
