@@ -8,7 +8,8 @@ use super::pace::blend;
 
 /// Below this share of all its processors, a node has time to spare.
 const SPARE_BELOW: f64 = 0.8;
-/// Above this, they are full. The node is then saturated if its hub also works for more of the time than the second.
+/// Above this, they are full. The node is then saturated if its hub and cores together
+/// work for more than the second share of one thread's time.
 const FULL_ABOVE: (f64, f64) = (0.9, 0.8);
 
 pub(super) struct Headroom {
@@ -16,7 +17,7 @@ pub(super) struct Headroom {
     used: Duration,
     counted_at: Instant,
     share: f64,
-    hub_share: f64,
+    working: f64,
 }
 
 pub(super) fn process_cpu() -> Duration {
@@ -26,25 +27,25 @@ pub(super) fn process_cpu() -> Duration {
 impl Headroom {
     pub fn new(now: Instant, used: Duration) -> Self {
         let cpus = std::thread::available_parallelism().map_or(1, usize::from) as f64;
-        Self { cpus, used, counted_at: now, share: 0.0, hub_share: 0.0 }
+        Self { cpus, used, counted_at: now, share: 0.0, working: 0.0 }
     }
 
-    /// Takes the processor time `used` since the start, and how long the hub has worked since the
-    /// last call. That includes its waits for a processor.
-    pub fn note(&mut self, now: Instant, used: Duration, hub_worked: Duration) {
+    /// Takes the processor time `used` since the start, and how long the hub and the cores have
+    /// `worked` since the last call. That includes their waits for a processor.
+    pub fn note(&mut self, now: Instant, used: Duration, worked: Duration) {
         let new = used.saturating_sub(std::mem::replace(&mut self.used, used));
         let passed = now - std::mem::replace(&mut self.counted_at, now);
         self.share = blend(self.share, new.as_secs_f64() / self.cpus, passed);
-        self.hub_share = blend(self.hub_share, hub_worked.as_secs_f64(), passed);
+        self.working = blend(self.working, worked.as_secs_f64(), passed);
     }
 
     pub fn is_ample(&self) -> bool {
         self.share < SPARE_BELOW
     }
 
-    /// Whether the hub never rests because the node's own threads leave it too little.
+    /// Whether the node's own threads fill its processors, and not just with upkeep.
     pub fn is_used_up(&self) -> bool {
-        self.share > FULL_ABOVE.0 && self.hub_share > FULL_ABOVE.1
+        self.share > FULL_ABOVE.0 && self.working > FULL_ABOVE.1
     }
 }
 
@@ -53,17 +54,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_hub_that_never_rests_is_excused_only_if_its_own_node_has_the_processors() {
-        let after = |(share, hub_share): (f64, f64)| {
+    fn a_node_that_never_rests_is_excused_only_if_it_has_the_processors() {
+        let after = |(share, working): (f64, f64)| {
             let (start, span) = (Instant::now(), Duration::from_secs(60));
             let mut it = Headroom::new(start, Duration::ZERO);
-            it.note(start + span, span.mul_f64(share * it.cpus), span.mul_f64(hub_share));
+            it.note(start + span, span.mul_f64(share * it.cpus), span.mul_f64(working));
             (it.is_ample(), it.is_used_up())
         };
-        let [starved, near_its_limit, overloaded] =
-            [(0.3, 1.0), (0.97, 0.6), (0.97, 1.0)].map(after);
+        let [starved, compacting, overloaded] = [(0.3, 1.0), (0.97, 0.6), (0.97, 1.0)].map(after);
         assert_eq!(
-            [starved, near_its_limit, overloaded],
+            [starved, compacting, overloaded],
             [(true, false), (false, false), (false, true)]
         );
     }
