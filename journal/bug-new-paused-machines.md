@@ -12,6 +12,9 @@ Holding back only the answers to devices was the other option. It would have let
 `old_nodes_whose_clocks_were_paused_too_save_nothing_after_a_restore` shows it. If the replaced node was dead before the pause, no link breaks, and the next dial comes within 2 s.
 That window can be narrowed, but [not closed](what-no-design-closes.md).
 
+Detours reopened this. They close a link after 5 s of silence, and a node that woke did so before it had read the link, so it never saw the close and never looked. The test then failed 35 times in 40.
+The older limit of 15 s had the same fault, for a pause longer than the test's. Now silence is judged only up to a time since which every link has been polled, and the test passed 60 times in 60.
+
 ## It shortened the three days
 The woken node's running time was behind by its sleep. A removal that it dated began that much earlier, and so did the account's other bars.
 

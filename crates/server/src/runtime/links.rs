@@ -72,6 +72,7 @@ pub(super) struct Links {
     /// Nodes that have left for good, whose certificates no longer count, and since when.
     banned: BTreeMap<NodeId, Instant>,
     pub deaf_to: BTreeSet<NodeId>,
+    tended_at: Instant,
     max_unsent_bytes: usize,
     dialler: Dialler,
     scratch: Scratch,
@@ -88,6 +89,7 @@ impl Links {
             broken: BTreeSet::new(),
             banned: BTreeMap::new(),
             deaf_to: BTreeSet::new(),
+            tended_at: Instant::now(),
             max_unsent_bytes,
             dialler,
             scratch: Scratch::new(TURN_BYTES),
@@ -265,14 +267,17 @@ impl Links {
 
     /// Closes links that have gone silent or whose node has left, and dials where a link is missing.
     pub fn tend(&mut self, node: &mut Node, now: Instant) {
+        // Every link has been polled since then. After a freeze, one may hold unread frames, or the
+        // close that is the only sign of a restore.
+        let polled = std::mem::replace(&mut self.tended_at, now);
         let ended: Vec<(NodeId, &str)> = (self.links.iter())
             .filter_map(|(peer, link)| {
                 match self.banned.get(peer).is_some_and(|&since| now - since > FAREWELL) {
                     true => Some((*peer, "it has left the cluster")),
                     false => {
-                        let is_cut =
-                            now - link.heard > CUT_SILENCE && node.host().way_to(*peer).is_some();
-                        (is_cut || now - link.silent_since() > SILENCE)
+                        let is_cut = polled - link.heard > CUT_SILENCE
+                            && node.host().way_to(*peer).is_some();
+                        (is_cut || polled - link.silent_since() > SILENCE)
                             .then_some((*peer, "it went silent"))
                     }
                 }
