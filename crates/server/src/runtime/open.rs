@@ -49,7 +49,7 @@ pub(super) fn node(dir: &Path, settings: &Settings) -> Result<Node> {
     limits.open_pieces = limits.open_pieces.min(share(16) >> 20);
     limits.account_file_bytes = settings.files.account_bytes;
     limits.ring_bytes = limits.ring_bytes.min(share(32));
-    limits.summary_bytes = limits.summary_bytes.min(share(32));
+    limits.summary_bytes = limits.summary_bytes.min(share(32)) / if std::env::var("K").is_ok_and(|k| k.contains("small")) { 128 } else { 1 };
     let keys = || Credentials::load(dir)?.invitation_keys(cluster_key.clone());
     let invitation_key = settings.cluster.invitations.then(keys).transpose()?;
     let mut node = Node::new(
@@ -89,7 +89,7 @@ pub fn disk_to_restore(data: &Path, settings: &Settings) -> Result<Disk, DiskErr
 }
 
 fn disk(data: &Path, settings: &Settings) -> Result<Disk, DiskError> {
-    private_disk(data, settings.limits.memory_share(8) as u64)
+    private_disk(data, if std::env::var("K").is_ok_and(|k| k.contains("small")) { 8 << 20 } else { settings.limits.memory_share(8) as u64 })
 }
 
 /// The data shows who talks to whom. A folder that another user owns can't be changed.
@@ -115,6 +115,10 @@ pub fn host_config(settings: &Settings) -> Config {
         tuning.flush_after_bytes.min(settings.limits.memory_share(32) as u64);
     tuning.recent_history_bytes = tuning.recent_history_bytes.min(settings.limits.memory_share(8));
     tuning.row_cache_bytes = tuning.row_cache_bytes.min(settings.limits.memory_share(8));
+    if std::env::var("K").is_ok_and(|k| k.contains("small")) {
+        (tuning.row_cache_bytes, tuning.recent_history_bytes) = (1 << 20, 1 << 20);
+        tuning.flush_every_ms /= 8;
+    }
     tuning.retain_log_bytes = tuning.retain_log_bytes.min(settings.limits.memory_share(1) as u64);
     Config {
         me: settings.node.clone(),
