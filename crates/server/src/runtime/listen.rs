@@ -76,6 +76,16 @@ fn open(addr: SocketAddr, families: Families) -> std::io::Result<TcpListener> {
         sockopt::set_ipv6_v6only(&socket, families == Families::Own)?;
     }
     socket.set_reuseaddr(true)?;
+    if std::env::var("K").is_ok_and(|k| k.contains("defer")) {
+        use std::os::fd::AsRawFd;
+        let secs: i32 = 1;
+        #[expect(unsafe_code)]
+        unsafe {
+            unsafe extern "C" { fn setsockopt(fd: i32, level: i32, name: i32, value: *const i32, len: u32) -> i32; }
+            // IPPROTO_TCP, TCP_DEFER_ACCEPT
+            assert_eq!(setsockopt(socket.as_raw_fd(), 6, 9, &secs, 4), 0);
+        }
+    }
     socket.bind(addr)?;
     socket.listen(BACKLOG)
 }

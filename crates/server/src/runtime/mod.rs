@@ -154,7 +154,7 @@ fn serve(dir: &Path) -> Result<()> {
     // Each thread keeps a heap and buffers of its own, so a small budget allows few of them.
     let most_threads = settings.limits.memory_share(BYTES_PER_CPU);
     let cpus = std::thread::available_parallelism()?.get().min(most_threads);
-    let front_threads = cpus.div_ceil(4).min(4);
+    let front_threads = if std::env::var("K").is_ok_and(|k| k.contains("lone")) { 1 } else { cpus.div_ceil(4).min(4) };
     let front = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(front_threads)
         .thread_name("front")
