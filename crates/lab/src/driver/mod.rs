@@ -54,6 +54,7 @@ pub struct Crowd {
     /// Operations, comparisons and removed devices' sends that are under way.
     chores: TaskTracker,
     offset: OnceLock<Offset>,
+    own_steps: OnceLock<Vec<usize>>,
 }
 
 #[derive(Default)]
@@ -168,8 +169,18 @@ impl Crowd {
             puppets.insert(device, Puppet::open(&stage, device, options(device))?);
             people.entry(planned.user).or_default().devices.push(device);
         }
-        let (record, chores, offset) = Default::default();
-        Ok(Arc::new(Self { stage, puppets, people, light, shaping, record, chores, offset }))
+        let (record, chores, offset, own_steps) = Default::default();
+        Ok(Arc::new(Self {
+            stage,
+            puppets,
+            people,
+            light,
+            shaping,
+            record,
+            chores,
+            offset,
+            own_steps,
+        }))
     }
 
     /// One of this generator's devices. Panics for another's.
@@ -184,6 +195,7 @@ impl Crowd {
     /// Agrees with the other generators on when the first phase begins: `at`, by the first one's clock, or in a second.
     pub async fn start(&self, fleet: &mut Fleet, at: Option<SystemTime>) -> Result<()> {
         let clock = &self.stage.clock;
+        self.own_steps();
         let offset = fleet.compare_clocks(clock).await?;
         fleet.barrier().await?;
         self.record.lock().run.setup_us = clock.age_us();

@@ -28,16 +28,21 @@ impl Crowd {
         tokio::task::spawn_blocking(move || crowd.keep_pace())
     }
 
-    fn keep_pace(self: &Arc<Self>) {
-        let (schedule, clock) = (&self.stage.schedule, &self.stage.clock);
-        let plays = |user| {
+    /// The places of this generator's steps. Finding them can take seconds, so it is done before the start.
+    pub(super) fn own_steps(&self) -> &[usize] {
+        let schedule = &self.stage.schedule;
+        let is_own = |&place: &usize| {
+            let user = schedule.actor(&schedule.steps[place].action);
             self.people.contains_key(&user) || self.light.as_ref().is_some_and(|it| it.plays(user))
         };
-        // Sorted out now, since passing over other generators' steps would delay those that fall due together.
-        let own = schedule.steps.iter().filter(|step| plays(schedule.actor(&step.action)));
-        let own = Vec::from_iter(own);
+        self.own_steps.get_or_init(|| (0..schedule.steps.len()).filter(is_own).collect())
+    }
+
+    fn keep_pace(self: &Arc<Self>) {
+        let (schedule, clock) = (&self.stage.schedule, &self.stage.clock);
+        let own = || self.own_steps().iter().map(|&place| &schedule.steps[place]);
         let mut operations_left = HashMap::<User, usize>::new();
-        for step in &own {
+        for step in own() {
             if let Action::Operate(user, _) = step.action {
                 *operations_left.entry(user).or_default() += 1;
             }
@@ -46,7 +51,7 @@ impl Crowd {
             self.chores.spawn(self.clone().await_agreement(user, None));
         }
         let mut latest = HashMap::<User, JoinHandle<()>>::new();
-        for &Step { at_us, ref action } in own {
+        for &Step { at_us, ref action } in own() {
             std::thread::sleep(clock.until(at_us));
             if self.light.as_ref().is_some_and(|light| light.act(action, at_us)) {
                 continue;
