@@ -133,7 +133,8 @@ impl Driver {
                     || pace.is_saturated()
                     || self.shard_threads.are_saturated();
                 self.node.host_mut().set_busy(is_busy);
-                self.node.set_headroom(!is_busy && headroom.is_ample());
+                let is_strained = is_busy || self.shard_threads.are_strained();
+                self.node.set_headroom(!is_strained && headroom.is_ample());
                 self.node.host_mut().set_append_gap(pace.append_gap_ms());
                 self.shared.round_us.store(round.as_micros() as u64, Relaxed);
                 if self.has_stopped(now) {

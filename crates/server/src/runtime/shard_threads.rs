@@ -39,7 +39,8 @@ impl ShardThreads {
         let (bells, polls): (_, Vec<_>) =
             shares.iter().map(|_| Mailbox::new()).collect::<io::Result<_>>()?;
         // Shards are about a third of a node's work, so on two cores a third thread would only take turns.
-        let staffing = (shares.len() > 2).then(|| Staffing::new(shares.len() / 2, Instant::now()));
+        let staffing =
+            (shares.len() > 2).then(|| Staffing::for_shards(shares.len() / 2, Instant::now()));
         let worked_us = shares.iter().map(|_| 0.into()).collect();
         let saturated = shares.iter().map(|_| false.into()).collect();
         let team = Arc::new(Team { shares, hands: 0.into(), bells, worked_us, saturated });
@@ -57,6 +58,11 @@ impl ShardThreads {
     /// The hub waits for such a thread at each tick, which must not make the node count as slow.
     pub fn are_saturated(&self) -> bool {
         self.team.saturated[..self.team.hands.load(SeqCst)].iter().any(|it| it.load(SeqCst))
+    }
+
+    /// Whether the hub or one of these threads has no rest, however many processors are idle.
+    pub fn are_strained(&self) -> bool {
+        self.staffing.as_ref().is_some_and(Staffing::is_strained)
     }
 
     /// Takes how long the hub has worked since the last call, on what no core could take over.
