@@ -157,6 +157,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Model review of a node's threads](model-review-cores.md)
 - [Model review of files](model-review-files.md)
 - [Model review of mentions, receipts and profiles](model-review-everyday.md)
+- [Model review: a removed member tries to read and to send](model-review-removed-member.md)
 
 ## Bugs
 

@@ -50,4 +50,22 @@ A model went through the changes since `ed98e36` for parsers, by searching for t
 
 `links` found a bug within two minutes. The punctuation that people put around a link was also trimmed from its front, so `https://[2001:db8::1]` lost its bracket, and the link was refused. Only the terms that can end a link are trimmed now.
 
-Some parsers still have no target. They are derived by serde or minicbor, or are one call of a library: the app's notes, rows on a device's or node's own disk, a backup's files, and `X-Forwarded-For`. The one exception is the checksummed record of fixed size in a backup's list of pieces.
+Some parsers still have no target. They are derived by serde or minicbor, or are one call of a library: rows on a device's or node's own disk, a backup's files, and `X-Forwarded-For`. The one exception is the checksummed record of fixed size in a backup's list of pieces.
+
+## Profiles and detours
+Two more targets came with those features. `notes` parses the app's notes, and asserts that no display name has an `@` or a control code. `gateways` parses what nodes' gateways and shards say to each other. It also reads each byte as a step for four nodes, and asserts that no detour skips, repeats or reorders a frame.
+
+Each target then had five minutes on one core of a busy machine, with overflow checks and no sanitizer. None found anything. The code was `839a508f`, but for `facts` and the second run of `gateways`, which came after policies were dated and detours were kept to members.
+
+| Target | Millions of inputs | Target | Millions of inputs |
+|---|---|---|---|
+| `attachments` | 10.9 | `links` | 7.6 |
+| `commands` | 28.3 | `messages` | 15.2 |
+| `entries` | 1.3 | `notes` | 4.8 |
+| `facts` | 4.2 | `peers` | 6.4 |
+| `frames` | 13.9 | `pieces` | 27.8 |
+| `gateways` | 9.3 and 7.9 | `signals` | 1.0 |
+| `groups` | 5.7 | | |
+
+**A target that tested nothing.** Between those two runs, `gateways` missed a planted fault that let a detour skip a frame. Detours had just come to need a list of the cluster's members, and the target gave none, so none opened. A run of 11 million inputs in that state counts only for the parser.
+With the list, the fault was found in 7,311 inputs, and a test now shows that a frame gets through.

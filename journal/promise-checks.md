@@ -441,3 +441,29 @@ So restarts alone cost nothing, and nothing stalled. The rows were run in that o
 [a send to a name no longer waits for that](catching-up.md#a-first-send-to-a-name). A starved device that has been connected for over a second still shares its time between history and a send.
 
 The judgement was left as it is. It can still break through no fault of the nodes, if the check freezes a starved device for half of a send's timeout.
+
+## The last checks of 0.4.0
+
+A model that wrote none of the product ran these on release builds. The *outside check* is the original one, with [the two edits](#the-mended-judge) and no other. Each full [soak run](soak-run.md) began on 0.3.0.
+No run of either exercised P9, unless its row says that all held. [A removed member's attempts](model-review-removed-member.md) and [the fuzzing](fuzzing.md#profiles-and-detours) have their own pages.
+
+### Before the last changes
+
+The load average was 30 to 245.
+
+| Check | Commit | Result |
+|---|---|---|
+| The scripted cases | `839a508f` | 140 held. Two could not be set up, since we had left the lab's program out. With a development build of it, both held. |
+| Outside check, all faults, three nodes, seed 19013 | `839a508f` | 51 held and none broke, in 56,317 saved messages. |
+| The same on five nodes, seed 19015 | `839a508f` | 51 held and none broke, in 72,065. |
+| Soak run, three nodes, seed 190113 | `839a508f` | 64 held and none broke, in 76,876. |
+| Chaos, 240 s, seed 19019 | `839a508f` | No violation in 139,415 shows. Devices agreed within 5.8 s. |
+| The scripted cases | `24014087` | All 142 held. |
+| Soak run, five nodes, seed 194515 | `24014087` | 64 held and none broke, in 92,297. |
+| Soak run of only `line` and churn, five nodes, seed 1947 | `24014087` | 51 held and none broke, in 11,966. |
+| Chaos with `--spread`, 600 s, seed 19459 | `24014087` | No violation in 415,832 shows. Devices agreed within 6.3 s. |
+| One to three `sync`s print 39,617 messages to files, and get signals | `24014087` | None came twice. 82 requests to stop lost none, and 100 kills lost 19 lines, where each may lose one. |
+| Chaos at 2,000 sends a second, three nodes, 100 s, seed 19551 | `b4080561` | No violation in 441,448 shows. Devices agreed within 15.8 s. Its generator lagged. |
+| Chaos at 19,000 a second, three nodes, 40 s, seed 19552 | `b4080561` | **It failed.** There was no violation in 1.6 million shows, but devices agreed only 54 s after a killed node returned. Its generator lagged. |
+
+That last load was past what the nodes could save, which was 13,728 a second, and devices agreed 16 s after it ended. The nodes' logs show that they judged one another slow 162 times, although none was faulty.

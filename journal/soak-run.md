@@ -31,3 +31,13 @@ CI plays four stories with no load. A step that they need is repeated until it i
 
 ## Wrong guesses
 The first run broke F3: removed devices had downloaded a file four times. In the three that were read it was empty, so each already had all of it in the message. F3 now leaves out empty files for removed devices, but not for outsiders.
+
+## A second model checks it
+That model had written neither the soak run nor the product. [Its runs](promise-checks.md#the-last-checks-of-040) passed.
+
+**It can fail on a real fault.** In a build whose shards ignore what a following backup has, CI's stories broke nine promises: P1, P6, P7, P8, C1, C6, G1, B1 and B7. The story that reboots every node onto an old disk beside a follower showed them.
+
+**CI's step is steady.** It passed 12 runs of 12, three at a time, at a load average of 96 to 140. Each took 66 to 85 s, and CI runs it beside other steps of about that length.
+
+**Receipts, typing and display names** were added as A11 to A13, each with a planted fault. Any of them may be lost, so only false ones are judged. The first full run had just one case of typing, since errands seldom listen while another types.
+So `removed_listener` has all members of a group listen, which gave 22. The fault `line` cuts enough links for detours to open. They were logged 68 times in one run of 263 s.
