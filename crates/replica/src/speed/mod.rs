@@ -119,6 +119,8 @@ pub(crate) struct Speeds {
     arrived: Vec<(NodeId, Stamp)>,
     own: OwnTiming,
     vitals: Vitals,
+    /// As [`Watched::busy_windows`], for this node.
+    busy_windows: u8,
     write_ms: Option<u64>,
     window_ends_ms: u64,
     /// Each verdict in force, and since when.
@@ -250,6 +252,7 @@ impl Speeds {
         let trips = self.peers.values().filter_map(|peer| peer.timing.trips);
         let trip_ms = usual(trips).map_or(u64::MAX, |usual| usual.most_ms);
         self.vitals = self.own.close_window(self.now_ms, trip_ms);
+        self.busy_windows = self.busy_windows << 1 | u8::from(self.vitals.is_busy);
         self.write_ms = fade(self.write_ms, self.vitals.write_ms);
         let mut heard = Vec::new();
         for (&node, peer) in &mut self.peers {
@@ -310,10 +313,14 @@ impl Speeds {
         }
     }
 
-    /// The peers that this node finds slow.
+    /// The peers that this node finds slow. While a third of the nodes are busy, late answers make
+    /// no new suspect, since its devices would swamp the next node and have that demoted in turn.
     pub(crate) fn votes(&self) -> Vec<Vote> {
+        let all = self.peers.values().map(|peer| peer.busy_windows).chain([self.busy_windows]);
+        let has_room = 3 * all.clone().filter(|windows| *windows != 0).count() < all.count();
         let votes = self.peers.values().filter_map(|peer| peer.suspicion.vote);
-        votes.map(|vote| Vote { is_demoted: self.is_slow(vote.node), ..vote }).collect()
+        let votes = votes.map(|vote| Vote { is_demoted: self.is_slow(vote.node), ..vote });
+        votes.filter(|vote| has_room || vote.is_demoted || vote.cause == Cause::Lag).collect()
     }
 
     /// Counts the `ballots` of the members that are up, of `members` in all. Returns the nodes

@@ -420,3 +420,15 @@ fn a_follower_that_applies_slowly_stops_taking_entries() {
     (world.load, world.node(follower).drag) = (0.0, NONE);
     world.settle();
 }
+
+#[test]
+fn no_node_is_demoted_while_a_third_of_them_are_busy() {
+    let mut world = World::serving(15, 3, 6, 3);
+    world.load = 1.0;
+    world.host(1).set_busy(true);
+    world.run(1_000);
+    world.node(3).drag = DELAY;
+    none_is_demoted(&mut world, 5_000, |_| {});
+    world.host(1).set_busy(false);
+    world.run_until(5_000, |world| leads(world, 3) == 0);
+}

@@ -128,7 +128,7 @@ impl Driver {
                 self.shared.peer_check.note_incarnation_table(&self.node);
                 pace.note(worked.iter().sum());
                 round = pace.round(self.node.stats().saved, now);
-                headroom.note(now, process_cpu(), worked.iter().sum());
+                headroom.note(now, process_cpu(), worked.iter().copied().max().unwrap_or_default());
                 let is_busy = headroom.is_used_up()
                     || pace.is_saturated()
                     || self.shard_threads.are_saturated();

@@ -8,9 +8,10 @@ use super::pace::blend;
 
 /// Below this share of all its processors, a node has time to spare.
 const SPARE_BELOW: f64 = 0.8;
-/// Above this, they are full. The node is then saturated if its hub and cores together
-/// work for more than the second share of one thread's time.
-const FULL_ABOVE: (f64, f64) = (0.9, 0.8);
+/// Above this, they are full.
+const FULL_ABOVE: f64 = 0.9;
+/// A thread that works for more of its time than this hardly rests.
+const STRAINED: f64 = 0.8;
 
 pub(super) struct Headroom {
     cpus: f64,
@@ -30,8 +31,8 @@ impl Headroom {
         Self { cpus, used, counted_at: now, share: 0.0, working: 0.0 }
     }
 
-    /// Takes the processor time `used` since the start, and how long the hub and the cores have
-    /// `worked` since the last call. That includes their waits for a processor.
+    /// Takes the processor time `used` since the start, and how long the busiest thread of the
+    /// hub or the cores has `worked` since the last call. That includes its waits for a processor.
     pub fn note(&mut self, now: Instant, used: Duration, worked: Duration) {
         let new = used.saturating_sub(std::mem::replace(&mut self.used, used));
         let passed = now - std::mem::replace(&mut self.counted_at, now);
@@ -40,12 +41,12 @@ impl Headroom {
     }
 
     pub fn is_ample(&self) -> bool {
-        self.share < SPARE_BELOW
+        self.share < SPARE_BELOW && self.working < STRAINED
     }
 
     /// Whether the node's own threads fill its processors, and not just with upkeep.
     pub fn is_used_up(&self) -> bool {
-        self.share > FULL_ABOVE.0 && self.working > FULL_ABOVE.1
+        self.share > FULL_ABOVE && self.working > STRAINED
     }
 }
 
@@ -61,10 +62,9 @@ mod tests {
             it.note(start + span, span.mul_f64(share * it.cpus), span.mul_f64(working));
             (it.is_ample(), it.is_used_up())
         };
-        let [starved, compacting, overloaded] = [(0.3, 1.0), (0.97, 0.6), (0.97, 1.0)].map(after);
-        assert_eq!(
-            [starved, compacting, overloaded],
-            [(true, false), (false, false), (false, true)]
-        );
+        let [calm, starved, compacting, overloaded] =
+            [(0.3, 0.3), (0.3, 1.0), (0.97, 0.6), (0.97, 1.0)].map(after);
+        assert_eq!([calm, overloaded], [(true, false), (false, true)]);
+        assert_eq!([starved, compacting], [(false, false); 2]);
     }
 }

@@ -18,6 +18,8 @@ const STUCK_TIMES: u64 = 4;
 const SPARE_PLACES: usize = 8;
 /// Or beyond this many times those, if it has time to spare.
 const HEADROOM_PLACES: usize = 6;
+/// Past this many, its own spare time counts for nothing, since other nodes do most of a turn's work.
+const MOST_EAGER_PLACES: usize = 192;
 const LEAST_PLACES: usize = 4;
 /// A device is told that it waits just before it would begin to doubt the node.
 const TELL_AFTER_MS: u64 = 700;
@@ -81,6 +83,10 @@ impl<T> Turns<T> {
         places.div_ceil(self.cores)
     }
 
+    fn is_eager(&self) -> bool {
+        self.has_headroom && self.places().max(self.open()) < self.share(MOST_EAGER_PLACES)
+    }
+
     fn has_place(&self) -> bool {
         self.open() < self.places() + self.spare_elsewhere
     }
@@ -111,17 +117,17 @@ impl<T> Turns<T> {
         self.count_late(now_ms);
         self.open.remove(&number);
         if number > self.last_late {
-            let times = if self.has_headroom { HEADROOM_PLACES } else { 2 };
+            let times = if self.is_eager() { HEADROOM_PLACES } else { 2 };
             let is_needed = !self.line.is_empty()
                 || self.halves / 2 < times * self.open.len() + self.share(SPARE_PLACES);
             self.halves = if is_needed { self.halves + 1 } else { self.halves - 1 };
-            self.halves += usize::from(self.has_headroom && !self.line.is_empty());
+            self.halves += usize::from(self.is_eager() && !self.line.is_empty());
         }
     }
 
     fn count_late(&mut self, now_ms: u64) {
         let unjudged = self.open.range(self.last_late + 1..);
-        let prompt_ms = self.prompt_ms * if self.has_headroom { HEADROOM_TIMES } else { 1 };
+        let prompt_ms = self.prompt_ms * if self.is_eager() { HEADROOM_TIMES } else { 1 };
         for (&number, _) in unjudged.take_while(|(_, began_ms)| now_ms > **began_ms + prompt_ms) {
             (self.last_late, self.halves) =
                 (number, (self.halves - 1).max(2 * self.share(LEAST_PLACES)));
