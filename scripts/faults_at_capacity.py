@@ -23,6 +23,20 @@ WARM_UP_S = 15
 CALM_S = 15
 RECOVERY_S = 30
 AFTER_S = 10
+# The steps of `all`: a share of capacity, seconds, and the trigger that begins them.
+ALL_STEPS = [
+    (0.8, 6, "calm"),
+    (1.0, 6, "calm"),
+    (0.6, 6, "calm"),
+    (0.6, 16, "death"),
+    (0.6, 30, "zone"),
+    (0.6, 12, "slow"),
+    (0.8, 10, "return"),
+    (0.8, 16, "half-cpu"),
+    (0.8, 16, "death"),
+    (0.8, 32, "zone"),
+    (2.0, 60, "calm"),
+]
 
 
 def triggers(nodes: int) -> dict[str, Table]:
@@ -66,8 +80,7 @@ def ms(figure: float | None) -> float:
     return math.inf if figure is None else figure
 
 
-def play(args: argparse.Namespace, timeline: Timeline) -> tuple[list[Table], bool]:
-    """Returns the phases that follow the warm-up, and whether the run was valid and clean."""
+def run_lab(args: argparse.Namespace, timeline: Timeline) -> Table:
     people = (ROOT / "workloads/mix.toml").read_text().split("[[phase]]")[0]
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as workload:
         workload.write(people + "\n".join(timeline.text))
@@ -80,7 +93,17 @@ def play(args: argparse.Namespace, timeline: Timeline) -> tuple[list[Table], boo
     if args.reports:
         with args.reports.open("a") as reports:
             reports.write(output)
-    report = json.loads(output)
+    report: Table = json.loads(output)
+    start = 0
+    for phase in report["phases"]:
+        end = start + int(phase["secs"])
+        phase["each_p99_ms"], start = report["timeline"]["p99_ms"][start:end], end
+    return report
+
+
+def play(args: argparse.Namespace, timeline: Timeline) -> tuple[list[Table], bool]:
+    """Returns the phases that follow the warm-up, and whether the run was valid and clean."""
+    report = run_lab(args, timeline)
     calm = report["phases"][1]
     print(
         f"calm at {calm['saved_per_s']:.0f}/s: p99 {ms(calm['p99_ms']):.0f} ms, "
@@ -136,6 +159,26 @@ def play_excess(args: argparse.Namespace) -> bool:
     return valid
 
 
+def play_all(args: argparse.Namespace) -> bool:
+    timeline = Timeline()
+    timeline.phase(WARM_UP_S, 0.8 * args.capacity)
+    for share, secs, name in ALL_STEPS:
+        if name != "calm":
+            timeline.event(triggers(args.nodes)[name])
+        timeline.phase(secs, share * args.capacity)
+    phases, valid = play(args, timeline)
+    for (share, _, name), it in zip(ALL_STEPS, phases, strict=True):
+        print(
+            f"{share:.0%} {name}: p50 {ms(it['p50_ms']):.0f}, "
+            f"worst 10 s {ms(it['worst_window_p99_ms']):.0f}, saved {it['saved_per_s']:.0f}, "
+            f"shown {it['shows_per_s']:.0f}, refused {it['refused']}, "
+            f"catch-up {ms(it['catch_up']['p99_ms']):.0f}"
+        )
+        if name != "calm":
+            print("  each second:", *(f"{ms(p99):.0f}" for p99 in it["each_p99_ms"]))
+    return valid
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--lab", default=ROOT / "target/release/lanternpost-lab")
@@ -157,6 +200,10 @@ def main() -> None:
     excess.add_argument("capacity", type=int, help="sends a second")
     excess.add_argument("--secs", type=int, default=60)
     excess.set_defaults(run=play_excess)
+
+    every = commands.add_parser("all", help="plays every load and trigger, with short gaps")
+    every.add_argument("capacity", type=int, help="sends a second")
+    every.set_defaults(run=play_all)
 
     args = parser.parse_args()
     sys.exit(0 if args.run(args) else 1)
