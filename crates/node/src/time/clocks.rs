@@ -70,6 +70,8 @@ pub(crate) struct Clocks {
     vote_ms: Option<Bounds>,
     /// What most of those in reach agree on. They may be the few whose clocks are wrong.
     guess_ms: Option<Bounds>,
+    /// What the least delayed readings showed at the last sweep, of those that most clocks allow.
+    sharpest_ms: Option<Bounds>,
     /// The steady times of the last sweep, and of the last vote.
     swept_ms: u64,
     voted_at_ms: u64,
@@ -197,7 +199,9 @@ impl Clocks {
         let heard = self.readings.values_mut().map(|heard| &mut heard.at);
         heard.chain([&mut self.last]).for_each(|it| it.unix_ms += ms);
         for (from, to) in
-            [&mut self.vote_ms, &mut self.guess_ms, &mut self.proved_ms].into_iter().flatten()
+            [&mut self.vote_ms, &mut self.guess_ms, &mut self.proved_ms, &mut self.sharpest_ms]
+                .into_iter()
+                .flatten()
         {
             (*from, *to) = (*from + ms, *to + ms);
         }
@@ -238,6 +242,17 @@ impl Clocks {
         let passed_ms = now.steady_ms - std::mem::replace(&mut self.swept_ms, now.steady_ms);
         let run_on = |ms: u64| ms.saturating_add(passed_ms);
         self.vote_ms = vote.or(self.vote_ms.map(|(from, to)| (run_on(from), run_on(to))));
+        self.sharpest_ms = self.sharpest(now);
+    }
+
+    fn sharpest(&self, now: Time) -> Option<Bounds> {
+        let (least_ms, most_ms) = self.proved_ms.or(self.vote_ms)?;
+        let all = self.readings.values().map(|heard| heard.bounds(now));
+        let allowed = all.filter(|(from, to)| *from <= most_ms && *to >= least_ms);
+        let age_ms = allowed.clone().map(|(from, to)| to - from).min()?;
+        let sharp = allowed.filter(|(from, to)| to - from <= age_ms + ROUNDING_MS);
+        let (from, to) = sharp.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+        Some((from.max(least_ms), to.min(most_ms)))
     }
 
     /// This node's own time, unless most clocks say that it is ahead, or that it is behind.
@@ -252,7 +267,10 @@ impl Clocks {
             by_now(self.proved_ms).filter(|it| self.nodes > 0 && !allows(*it, rough_ms));
         // Clocks that agree on nothing don't outweigh the last vote.
         let is_likely = |ms: &u64| self.vote_ms.is_none() || ms.abs_diff(rough_ms) <= TOLERANCE_MS;
-        proved_ms.map(nearest(rough_ms)).filter(is_likely).unwrap_or(rough_ms)
+        let unix_ms = proved_ms.map(nearest(rough_ms)).filter(is_likely).unwrap_or(rough_ms);
+        // A clock that is known to be wrong says nothing of where in those bounds the time lies.
+        let sharpest_ms = by_now(self.sharpest_ms).filter(|_| unix_ms != now.unix_ms);
+        sharpest_ms.map(nearest(unix_ms)).filter(is_likely).unwrap_or(unix_ms)
     }
 }
 

@@ -200,6 +200,24 @@ fn a_clock_that_is_off_by_under_two_seconds_dates_no_message() {
 }
 
 #[test]
+fn a_wrong_clock_is_not_corrected_by_a_reading_that_a_link_held_up() {
+    for skew_ms in [YEAR_MS, -YEAR_MS, 312, -312] {
+        for (stall_ms, wait_ms) in [(140, 5), (140, 70), (175, 5), (175, 70), (210, 5), (210, 70)] {
+            assert_dated_right_after(|world, node| {
+                world.skew_clock(node, skew_ms);
+                world.run_for(1_000);
+                let (from, to) =
+                    if skew_ms > 0 { (node, node % 3 + 1) } else { (node % 3 + 1, node) };
+                world.set_blocked(from, to, true);
+                world.run_for(stall_ms);
+                world.set_blocked(from, to, false);
+                world.run_for(wait_ms);
+            });
+        }
+    }
+}
+
+#[test]
 fn a_small_step_of_a_clock_dates_no_message_before_peers_have_judged_it() {
     for steps_ms in [[0, 1_779], [0, -1_779], [0, 312], [1_779, 0], [-1_779, 0], [YEAR_MS, 1_779]] {
         assert_dated_right_after(|world, node| {
