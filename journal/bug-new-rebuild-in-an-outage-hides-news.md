@@ -85,6 +85,15 @@ That test passes narrowly: in eight seeds, with or without the wait, the answers
 
 With no vote, the bounds are those of the middle clock. That also mends seed 89296's kind where all nodes are in reach, so `a_rebuild_in_an_outage_shows_nothing_again_although_the_clocks_have_no_majority` now passes.
 
+## A reading that a link held up
+In seed 54001260 of `files` at `bcf9716a`, one clock of four was five years ahead, and one of that node's links had just stalled for 141 ms. The node dated a message 65 ms ahead, and a device that was rebuilt 2 ms later showed it again.
+
+A wrong clock was moved only to the nearest edge of what most readings prove. With three or four nodes that takes every peer, so the slowest reading set the date.
+A clock that is known to be wrong now goes on to the least delayed readings within those bounds. A clock that is right is still never moved.
+`a_wrong_clock_is_not_corrected_by_a_reading_that_a_link_held_up` fails without that. With it, the same story dates that message right.
+
+Keeping the reading from before the stall was the other option. It would have covered only short stalls. By reading, a clock that is out by less than one reading's delay still passes for right, since a delay looks the same.
+
 ## What is left
 Both edges need a clock that no vote corrects, so half or more of the nodes' clocks must be wrong or out of reach. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
