@@ -112,6 +112,9 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Returning devices take turns](returns-take-turns.md)
 - [Why an overload outlasted a lost zone](overload-after-a-lost-zone.md)
 - [Faults near capacity: every run](faults-at-capacity.md)
+- [What faults at full size led to](faults-at-full-size.md)
+- [Why throughput fell past capacity](demotions-under-overload.md)
+- [Going round a cut link](detours.md)
 - [One scheduler, and a connection for bulk](one-scheduler.md)
 - [What others see of a reconnect storm](reconnect-storm.md)
 - [One account's load on others](one-accounts-load.md)

@@ -23,9 +23,8 @@ to replicas that all nodes reach, and get them back when the link works. A dead 
 One more list in each heartbeat, which is usually empty. While the cut lasts, other nodes do all the leading of those two; of three nodes, one leads everything.
 
 ## What remains
-The first 3 s of a cut are as before. And if several links are cut, so that each replica of a shard lacks one, that shard is down for the nodes that can't reach its leader.
-`known_issue_a_shard_is_served_at_every_node_although_each_of_its_replicas_lacks_a_link` shows it. Only forwarding could close that, and it was not tried. Order need not stand in its way: a third node could carry a whole link's bytes, with TLS from end to end.
-Such a link should be a last resort, and still count as missing in heartbeats, or it would hide the cut.
+The first 3 s of a cut are as before. If several links were cut, so that each replica of a shard lacked one, that shard stayed down for the nodes that could not reach its leader.
+[Detours](detours.md) have since closed that. Order did not stand in their way, since a third node can carry a whole link.
 
 ## Attempts to break it
 An independent model tester noticed that the commit had written its tests over a file with five older ones. They are back, and one of them failed: with four nodes, a leader that had lost two of its three links handed

@@ -51,8 +51,8 @@ Twenty nodes had a budget of 12 GiB for the last quarter, which made it no faste
 - **A full node fell behind on 16 of its replicas for eight minutes, and was not demoted.** Its rounds took 15 ms, and each replica got about one cache miss served in each round.
 - **Compaction starved the copy that was to rescue one of them.** Both use one lane, where compaction always went first, and under heavy writes it is never done. The copy moved 10 MB in five minutes.
   Now copies get the lane for as long as the last step of compaction had it (`6c3716ad`). Taking turns step by step would have given a copy one part for each step of seconds, and it needs hundreds. Only the simulator has run the fix.
-- **A copy pins the sender's whole tree while it lasts.** That sender kept 4.8 GB of dead tables and 3 GB of log, and was minutes from a full disk when we restarted it. This is open.
-- **A copy starts its comparison again when its shard's leader moves.** Two shards stayed short for over 13 minutes while their receiver was short of CPU, and their leader changed meanwhile. This is open too.
+- **A copy pins the sender's whole tree while it lasts.** That sender kept 4.8 GB of dead tables and 3 GB of log, and was minutes from a full disk when we restarted it.
+- **A copy starts its comparison again when its shard's leader moves.** Two shards stayed short for over 13 minutes while their receiver was short of CPU, and their leader changed meanwhile. [Both have since been mended](faults-at-full-size.md#slow-copies).
 
 ## What the peak showed
 

@@ -209,7 +209,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [An old leaving was confirmed in place of a new one](bug-new-old-leaving-confirmed.md) | fixed |  |
 | [Old state beside a newer log lost saved messages](bug-new-old-state-beside-a-new-log.md) | fixed |  |
 | [Two changes at once left the cluster with the older stance](bug-new-older-stance-at-the-cluster.md) | fixed |  |
-| [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | If each replica of a shard lacks a link, some nodes are without that shard: *not reached*. |
+| [One cut link left removals unconfirmed and syncs failing](bug-new-one-cut-link.md) | partly fixed | Nodes now [go through a third](detours.md). Ways of three links, and files: *not reached*. |
 | [`watch` said `online` before it had caught up](bug-new-online-before-caught-up.md) | fixed |  |
 | [The operator's commands overlooked nodes that were running, or could be](bug-new-operator-overlooks-nodes.md) | fixed |  |
 | [Four stories of the simulator failed](bug-new-four-seeds-that-fail.md) | fixed | |
@@ -304,7 +304,7 @@ These are told in the files of the designs that mended them. Those with a file o
 | [A slow approval sealed today's epoch to a device that was out](bug-new-slow-approval-seals-to-an-out-device.md) | fixed |  |
 | [A shard on another thread missed the end of its write](bug-new-share-misses-a-write.md) | fixed |  |
 | [A returning device sealed a new key to a stale epoch](bug-new-new-key-sealed-to-a-stale-epoch.md) | fixed |  |
-| [Compaction starved a copy, which filled its sender's disk](full-size.md#what-making-the-accounts-showed) | partly fixed | A slow copy still pins the whole tree, and compares again under a new leader: *not reached*. |
+| [Compaction starved a copy, which filled its sender's disk](full-size.md#what-making-the-accounts-showed) | fixed | [A copy pins only its shard's tables, and outlasts its sender's term](faults-at-full-size.md#slow-copies). |
 | [A visit that showed no messages cancelled a wake-up](model-review-wake-ups.md#visits-in-the-background) | fixed |  |
 
 ## Rough edges of 0.3.0
