@@ -103,12 +103,20 @@ With *held pushes* (`7ce8b657`), a push waits if its device was written to withi
 | | 2 ms | 40 ms | 146, 131 | 22.4–23.0 | 87; 155 |
 | | 4 ms | 80 ms | 114, 107 | 23.6–24.0 | 110; 165 |
 | 2 | 0.6 ms | | 156, 148, 141, 149 | 20.2–24.2 | 66; 133 |
-| | **4 ms** | | **133, 120, 124, 122** | 20.9–22.6 | **67; 120** |
+| | 4 ms | | 133, 120, 124, 122 | 20.9–22.6 | 67; 120 |
 | | 8 ms | | 109, 106, 118, 113 | 19.2–20.7 | 76; 137 |
 | | 8 ms | 40 ms | 110, 100, 116, 116 | 19.5–23.4 | 87; 138 |
 | | 4 ms | 80 ms | 108, 94, 110, 114 | 21.7–27.4 | 114; 166 |
 
-The round now grows to 4 ms as a node goes from 5,000 to 10,000 sends a second, which is 12 to 23 times its share of the peak. That saves 16%. The generator's own queue hides the price here:
-by the rounds in the mix, we estimate that it adds 12 ms to a message on such a node.
+A round of 4 ms saved 16% and seemed free, so `d48cac8d` gave it to nodes with 10,000 sends a second. That was a mistake, since the generator's own queue had hidden the price.
+One node on eight cores then played the peak's mix at that rate, in one valid run on the same machine:
 
-Held pushes save another 15%, but only with a gap that adds 47 ms to the median while cores stand idle. They were taken back. A thread that is really saturated still holds its frames.
+| Round | µs a send | p50; p99, ms |
+|---|---|---|
+| **0.6 ms** | 527, 531, 512, 560 | 10.7; 27 |
+| 2 ms | 507, 508, 519, 509 | 17.4; 78 |
+| 4 ms | 519, 491, 517, 519 | 29.9; 76 |
+
+With realistic traffic it saved 4% and nearly tripled the delay, so it was taken back.
+
+Held pushes saved another 15% flat out, but only with a gap that adds 47 ms to the median while cores stand idle. They were taken back too. A thread that is really saturated still holds its frames.

@@ -25,11 +25,7 @@ const SPARSE_ROUNDS_PER_SYNC: u32 = 4;
 /// The usual round is at its longest from this many, if the node also works for this share.
 const BUSY_PER_S: f64 = 2_500.0;
 const BUSY_SHARE: f64 = 0.33;
-const BUSY_ROUND: Duration = Duration::from_micros(600);
-/// Between these many, the round grows to the last. Such work is spread over several threads, each of
-/// which would otherwise wake for a part of a batch. See `journal/a-flat-profile.md`.
-const FLOOD_PER_S: (f64, f64) = (5_000.0, 10_000.0);
-const FLOOD_ROUND: Duration = Duration::from_millis(4);
+const LONGEST_ROUND: Duration = Duration::from_micros(600);
 /// A core that has a processor for this share of the time keeps others waiting.
 const SATURATED_SHARE: f64 = 0.7;
 /// How far back the load is averaged, so that one device's burst of sends doesn't slow it down.
@@ -134,9 +130,7 @@ impl Pace {
         let (from, to) = SPARSE_SHARES;
         let need = ((self.busy - from) / (to - from)).min(self.per_s / QUIET_PER_S - 1.0);
         self.sparse = SPARSE_ROUND.mul_f64(need.clamp(0.0, 1.0 - by_rate));
-        let (from, to) = FLOOD_PER_S;
-        let flood = FLOOD_ROUND.mul_f64(((self.per_s - from) / (to - from)).clamp(0.0, 1.0));
-        flood.max(BUSY_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE)) + self.sparse)
+        LONGEST_ROUND.mul_f64(by_rate.min(self.busy / BUSY_SHARE)) + self.sparse
     }
 
     /// The least time between two writes of entries to the log, to go with that round.
@@ -195,11 +189,10 @@ mod tests {
         assert_eq!(round_after(5_000, 180, 1.0), Duration::ZERO);
         assert_eq!(round_after(5_000, 900, 0.2), Duration::ZERO);
         assert_eq!(round_after(5_000, 420, 0.5), SPARSE_ROUND);
-        assert_eq!(round_after(1_000, 3_000, 1.0), BUSY_ROUND);
+        assert_eq!(round_after(1_000, 3_000, 1.0), LONGEST_ROUND);
         let at_ease = round_after(5_000, 3_000, BUSY_SHARE / 2.0);
-        assert_eq!(at_ease.as_micros(), BUSY_ROUND.as_micros() / 2);
-        assert_eq!(round_after(5_000, 5_000, 1.0), BUSY_ROUND);
-        assert_eq!(round_after(1_000, 100_000, 1.0), FLOOD_ROUND);
+        assert_eq!(at_ease.as_micros(), LONGEST_ROUND.as_micros() / 2);
+        assert_eq!(round_after(1_000, 100_000, 1.0), LONGEST_ROUND);
         assert_eq!(round_after(2_000, 0, 1.0), Duration::ZERO);
     }
 }
