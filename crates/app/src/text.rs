@@ -410,7 +410,7 @@ impl Display for Progress {
             Self::Done => "Done.",
             Self::Confirmed => "The removal is confirmed in every conversation.",
             Self::ConfirmedWithoutBackup { .. } => "The removal is confirmed, but the cluster's backup has stopped, so a restore could undo it. Tell the operator.",
-            Self::Removing => "The removal has not reached every conversation yet; repeat it.",
+            Self::Removing => "The removal has not reached every conversation yet; repeat it, or run `sync` on a device that is still in the account.",
             Self::Pending => "Another of your devices must sign this.",
         })
     }

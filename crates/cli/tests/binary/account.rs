@@ -375,3 +375,20 @@ fn a_second_lone_removal_is_pending_and_bars_its_target_until_the_shares_decide(
     assert_eq!(stolen.run(&["send", "@bob", "thief"])?.code, 3);
     Ok(())
 }
+
+#[test]
+fn a_removed_device_that_carries_a_vote_says_who_can_finish_the_removal() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    let stolen = stage.link("alice", "stolen", &[&alice])?;
+    let thief = stolen.device()?;
+    stolen.run(&["device", "remove", "laptop"])?.done()?;
+    assert_eq!(stolen.run(&["device", "remove", &alice.device()?])?.code, 5);
+    assert_eq!(alice.run(&["device", "remove", &thief])?.code, 5);
+
+    let voted = laptop.command().args(["device", "remove", &thief]).output()?;
+    let said = String::from_utf8(voted.stdout)?;
+    assert_eq!(voted.status.code(), Some(4));
+    assert!(said.contains("run `sync` on a device that is still in the account"), "{said}");
+    Ok(())
+}
