@@ -66,8 +66,23 @@ These are from `node tests/timing.js` at `3ac95196`, on an otherwise idle EPYC m
 So `"z"` costs about 9% of catching up, for 11% of the download. A profile on a busy machine had the worker idle for 30% of the time, which I put down to the 4 ms that a browser adds
 to a timer. Skipping the timer gained 5%, within the spread. Writes to OPFS took a sixth of the work, but larger pages gained nothing.
 
-Opening misses its goal of 1 s. In a profile of it on the busy machine, most of the worker's time was outside our code, probably in unpacking and compiling the module. Listing the chats took
-250 ms. Neither keeping the compiled module nor drawing only the visible chats was tried.
+Opening missed its goal of 1 s, and we blamed the compiling of the module. A timeline of the page's requests, on a busy machine, showed otherwise. A third went on fetching about 50 scripts through the
+service worker, with the worker's own at the back. Opening the device and listing the chats took over a quarter each, and drawing them 100 ms. The script had also deleted the app's kept files before each
+opening, and had never timed a phone that returns from the background, whose worker must start again. It now times those too.
+
+These variants of `bcf9716a` took turns on an idle machine, with 1,000 chats, the app's files kept, and 150 ms to the front. Each is on top of the last.
+
+| Variant | Opening, ms | Returning from the background, ms |
+|---|---|---|
+| Before | 775; 799; 879; 884 | 1,041; 1,094; 1,113; 1,120 |
+| The scripts that start the worker are fetched first. The tab compiles the module meanwhile, and keeps it for the next worker. | 755; 766; 795; 935 | 932; 951; 960; 982 |
+| The first 30 chats are painted before the rest are made. | 665; 688; 775; 893 | 917; 941; 965; 988 |
+
+The gain in returning is clear, and that in opening is within the spread. [`timing.js` itself](../docs/performance.md#a-browser) found the last variant about 150 ms slower at both. The trial's own chats were being made beside that run, and we did not trace the difference.
+A return takes four round trips, and the page then lists all the chats again, which takes about 100 ms. Listing only those that changed was not tried.
+
+Chromium can serve kept files without starting the service worker, by `addRoutes`. In nine turns at a load of 60 on 32 cores, that took the median opening from 965 to 838 ms.
+We left it out, since such a route has no way to ignore `Vary`, and we feared that a host's `Vary: Origin` would keep the app from opening offline.
 
 A browser delivers no event while any task is ready, so a busy device would not hear its node. The driver therefore yields every 10 ms. That follows from the event loop's rules, and no test shows it.
 

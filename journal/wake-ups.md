@@ -33,7 +33,20 @@ The second run had two samples over 1 s. Both devices had been online for under 
 The lab now leaves out stays under a second. The first run's slow samples were not looked at, and we only suppose that they had the same cause.
 
 In the first run, at 900 wake-ups a second, the thread that posts took 2.5% of the nodes' CPU, or 95 µs for each, and the deciding functions about 0.5%.
-That leaves out the shards' reads and the frames between nodes, and the stub needs no TLS. No run with `--wakeups 0` was compared, and none was at the whole peak.
+That leaves out the shards' reads and the frames between nodes, and the stub needs no TLS.
+
+At `bcf9716a` we compared `--wakeups 0` with 1 at the whole peak, in turns, on a 32-vCPU machine that ran nothing else. The workload was the first two phases of `light-peak.toml`, on six nodes.
+Each cell gives the run without wake-ups, and then the one with them. No run had a violation.
+
+| Pair | Seconds that the vCPUs waited for their host | CPU a message, µs | Messages' p99 in the worst 10 s | Wake-ups a second | Their p50 and p99 |
+|---|---|---|---|---|---|
+| Void | 655; 390 | 1,569; 1,724 | 7.6 s; 11.7 s | 2,861 | 339 ms and 4.1 s |
+| Void | 433; 325 | 1,439; 1,778 | 3.5 s; 12.3 s | 3,732 | 475 ms, and over 1% had not come when the device returned or the run ended |
+| Valid | 1; 2 | 1,415; 1,493 | 55 ms; 97 ms | 2,495 | 290 and 548 ms, of 779 |
+
+So wake-ups cost 5.5% where the nodes had room, which is nearly twice what the profile had shown. One pair can't say whether they also caused the longer tail. In both overloaded pairs fewer sends were saved with
+wake-ups, although the host withheld less. Only their posting gives way to other work, and shedding the rest was not tried.
+These 20,000 users get many messages each, so most are coalesced. Two million would be woken more often for the same traffic, and a real push service needs TLS.
 
 `web-push-native` took 193 µs to encrypt a wake-up. `ring` takes 44 µs for the key agreement, which is nearly all of the work, so nodes compose RFC 8291 from that.
 The library checks the result in a test, and decrypts on the command line.
