@@ -54,7 +54,9 @@ impl Run {
         let Some((who, chat)) = self.pick_actor(Actor::is_active).zip(self.pick(&chats)) else {
             return;
         };
-        let seqs = Vec::from_iter(self.shown_in(who, chat).map(|it| it.seq));
+        // A device that has lost its cache no longer counts the rollbacks that a lying store had claimed.
+        let seqs =
+            Vec::from_iter(self.shown_in(who, chat, self.actors[&who].life_began).map(|it| it.seq));
         let (read, is_typing) = (self.pick(&seqs).unwrap_or(0), self.world.chance(0.7));
         self.world.note(format_args!("d{} reads {chat:?} up to {read}", who.0));
         let Actor { person, hands, .. } = self.actors[&who];
@@ -74,8 +76,8 @@ impl Run {
         }
     }
 
-    fn shown_in(&self, who: Who, chat: ChatId) -> impl Iterator<Item = &Message> {
-        self.world.events(who).iter().filter_map(move |event| match event {
+    fn shown_in(&self, who: Who, chat: ChatId, since: usize) -> impl Iterator<Item = &Message> {
+        self.world.events(who)[since..].iter().filter_map(move |event| match event {
             Event::Chat(ChatEvent::Message(message)) if message.chat == chat => Some(message),
             _ => None,
         })
@@ -98,7 +100,7 @@ impl Run {
             };
             let is_covered =
                 |it: &&Message| (first..=delivered).contains(&it.seq) && it.account != account;
-            let lacked = self.shown_in(who, chat).filter(is_covered).find(|it| !was_handed(it));
+            let lacked = self.shown_in(who, chat, 0).filter(is_covered).find(|it| !was_handed(it));
             if let Some(Message { seq, .. }) = lacked.filter(|_| is_honest) {
                 return Err(format!(
                     "a receipt says \"delivered\" falsely of {seq}: {receipt:?} (d{})",
