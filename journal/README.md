@@ -129,7 +129,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [The tail at peak load on separate machines](separate-machines.md)
 - [Light devices](light-devices.md)
 - [Towards two million accounts](two-million.md)
-- [The first run at full size](full-size.md)
+- [The runs at full size](full-size.md)
 - [What a message costs the nodes](server-cpu.md)
 - [What more cores buy one node](splitting-the-core.md)
 - [Which thread does what in a node](threads-and-sockets.md)

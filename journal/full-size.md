@@ -1,4 +1,4 @@
-# The first run at full size
+# The runs at full size
 
 ## The question
 
@@ -8,7 +8,7 @@ And does a node's memory stay the same when its data grows tenfold?
 One machine can't say. Three replicas of that population take about 440 GB, where ours has 70 GB free, and making it there would take over two hours.
 Its 32 cores are also nearly full at the peak, with nothing left for a burst of 35,000 sends a second.
 
-[The manual](../docs/performance.md#two-million-accounts) has the figures of run 6 below. We borrowed 24 machines of 6 vCPUs, each with 24 GB of free disk
+[The manual](../docs/performance.md#two-million-accounts) has the figures of run 11, of [the second try](#the-second-try). For the first, we borrowed 24 machines of 6 vCPUs, each with 24 GB of free disk
 for its 18 GB of data. Ten of 8 vCPUs ran generators, and one the follower.
 
 ## Every run
@@ -104,7 +104,106 @@ The 49 themselves can no longer be matched one by one.
 `5ad732cd` passed any signed repeat, so it would have missed one at the wrong place. It was reverted. Now setup checks the signature of each earlier message, which it never did, and notes
 its bytes, place, time and running hash. Every later copy must match. A record now keeps the whole entry of each show that was not intact, the place of every show, and the ids of the conversations.
 
+## Run 6 in full
+
+This was `two-million` on `a57c616c`. **Every send was saved and every message arrived, but every goal for delay was missed.**
+The lab calls the run void as a whole, since its generators lagged in the two phases marked †. In each of the others they lagged by under 8 ms at p99.
+
+| Set-up | |
+|---|---|
+| Nodes | 24 in three zones, with 256 shards and default settings. Each had an AMD EPYC virtual machine of 6 vCPUs and 24 GB, whose page cache could hold most of its data. |
+| The machines' noise | Their hosts withheld 13 to 19 vCPUs from the nodes in all, and about half the time of the worst. Four nodes at a time were [demoted](../docs/monitoring.md#slow-nodes) in every phase. A bare round trip had a p50 of 2.3 ms and a p99 of 14 ms. |
+| Population | 2 million accounts with about 8 million devices, in 451 GB. The traffic was drawn from all their [circles](../crates/lab/README.md#circles), and reached 1.3 million devices, of which 27,000 were real and the rest [light](../crates/lab/README.md#light-devices). The earlier run had played the same schedule. |
+| Load | 10,400 sends, 3,100 connects and 10 changes a second, from six generators. 31,000 devices were online, each with a standby. A send had 4.5 live and 19.3 total deliveries. |
+| Background | Every node was scrubbing, and a backup followed. No machine had room for its 140 GB or so, so its copies were discarded once written, and it was not verified. |
+
+| Phase | p50 | p99 of the worst 10 s | Goal |
+|---|---|---|---|
+| Healthy, 60 s | 14 ms | 197 ms; 94 ms over the whole phase | 25 ms: **missed** |
+| A node is killed for 25 s, and returns | 16 ms | 149 ms | 50 ms: **missed** |
+| A node sends 150 ms late for 20 s | 15 ms | 473 ms | 100 ms: **missed** |
+| A zone is cut off for 20 s | 19 ms | 1.4 s | 300 ms: **missed** |
+| 35,000 sends a second for 20 s† | 45 ms | 699 ms | 250 ms: **missed** |
+| Every online device returns at once† | 22 ms | 5.0 s; all were current in 9 s, or 3,400 a second | 67,000 a second: **missed** |
+| All nodes restart in turn, in 92 s | 18 ms | 231 ms | 100 ms: **missed** |
+
+| Also | |
+|---|---|
+| Violations | The checker reported 12 in 96 million shows, all `unsent` and of one account. The record points to [a fault of the lab's](#the-violations), which took repeats of the earlier run's messages for new ones. That run had none. |
+| Refused offers | None |
+| A returning device catches up, when healthy | p50 164 ms, p99 599 ms |
+| CPU of all nodes, when healthy | 40 cores, of which scrubbing and compaction took 8 |
+
+A further run had 153,700 devices online, each with a standby, which took most nodes to their limit of 17,391 connections. Its p99 was 166 ms when healthy, and 163 ms in the worst 10 s of a node's death.
+When all returned at once†, 92% were current within 21 s, and one overloaded generator machine's took 79 s. It had 37 violations of the same form.
+
+**A node's memory passed its budget of 1,024 MiB, but then stopped growing.** These figures are of four nodes of `c9cc6f85`, which ran without a restart while the accounts were made.
+At the peak, with 19 GB and up to 4,000 connections each, nodes held 1,400 to 1,625 MiB. The most that one ever held was 1,781 MiB.
+
+| Data on the node | 1.7 GB | 3 GB | 6 GB | 16.5 GB |
+|---|---|---|---|---|
+| Resident memory, MiB | 756–872 | 973–1,124 | 1,318–1,371 | 1,326–1,428 |
+
+These sizes are too small to test [the model for 5 TB](earlier-figures.md#a-model-for-5-tb), which is **an extrapolation**.
+
 ## The question for a second try
 
 With the caches held to their shares and a cheaper scrub, does a node keep to its budget at two sizes ten times apart? And what are the delays in a run that is valid throughout,
 with enough generators and a backup that has its first copy? The population still needs 440 GB, so only separate machines can say.
+
+## The second try
+
+We borrowed 24 new machines of the same size, three of 8 vCPUs to make the accounts, and nine more for the measured runs. The follower ran from the start, and its copies were discarded as before.
+The nodes ran from the lab's program, which has the same commands. Times and † are as in the first table.
+
+| | Code | Accounts | Healthy | Death | Slow link | Zone | Burst | All current | Restarts | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 8 | `839a508f` with `b44fbaac` | 900,000 | 379 ms | 195 ms | 439 ms | 3.3 s | 1.8 s | 5.0 s† | | Valid; no violation in 71 million |
+| 9 | `24014087`, before a rebase | 2 million | 141 ms | 383 ms | 192 ms | 8.1 s† | 12.4 s† | 8.8 s† | 4.1 s | Void; none in 96 million; 76 offers refused |
+| 10 | `385143bb`, a second cluster | 200,000 | 134 ms | | | | 3.2 s | | | Valid; none in 52 million |
+| 11 | `15443b39` | 2 million | 100 ms | 256 ms | 164 ms | 1.9 s | 1.1 s | 4.8 s† | 817 ms | Valid; none in 96 million |
+
+In run 9, one generator's host withheld five of its eight vCPUs. We left out that machine and the next noisiest for run 11. The node that was killed was chosen during the warm-up, among those that led most shards.
+Runs 9 and 11 met earlier runs' messages, and the `unsent` violations did not come back.
+
+**Run 11 was slower than run 6 in most phases.** Its median was 29 ms against 14, and the death, the zone, the burst and the restarts were all worse. The slow link and the storm were better.
+The machines differed, and the restarts came twice as fast. We did not run the two versions on the same machines, so a regression is not ruled out.
+Run 10 had the same median with a tenth of the data, so the population is not the cause.
+
+### The generators
+Each dial used to start a thread to look up its node's name. Dials now share an answer for 250 ms. A generator also finds its own steps before the start, where it passed over all the others' while it played.
+Neither was timed alone, and there were also more generators. The burst's lag was 4 to 5 ms in runs 8, 10 and 11.
+
+**The storm still lags by 80 to 120 ms.** At one instant, each generator begins 3,000 connections, and 2,000 held sends fall due. Those sends are under 1% of a run's, so the run is valid but that phase is not.
+Taking the sends before dialling would have hidden the lag, and made nothing sooner. It is a fortieth of the time that the returns took.
+
+### A node collapsed onto its hub
+While the accounts were made, three nodes fell behind for ten minutes, one of them on a quiet host. Its hub used 86% of a core, its shards' threads 10%, and its rounds took 90 ms.
+
+At each tick the hub gathers the shards, and reads any of their mail that is 50 ms old. Once one such round took over 50 ms, the next was a tick too, and all mail was old. So the hub did all the work, for as long as the load lasted.
+Now a round counts for at most 25 ms of that wait, and between two spreadings the hub applies only 32 KiB (`b44fbaac`).
+Before, a hub was above 70% in 50 of 322 node-minutes. Afterwards it was in none of 476, under the same load.
+
+### A slow follower kept its log in memory
+Those nodes grew to 2,634 MiB. A replica is meant to refuse entries once 4 MiB wait to be applied. It counted only those that Raft had handed over, which is 16 KiB a round. It now counts the rest too.
+In the simulator, such a follower took 194 MiB before, and under 16 after.
+
+We restarted all three on the fix at once, two of them with over a gigabyte to apply, and making accounts stopped for 85 s. Most likely those two shared a shard, and both refused entries until they had caught up.
+
+### One thread took turns with the hub
+In run 9's zone and burst, busy nodes had 2.5 vCPUs idle, and rounds of up to 50 ms. The hub used half a core, and all shards' threads together another half.
+A thread got help when it worked for 80% of the time. But it stands still while the hub has gathered, so it never did. In run 10's burst we sampled the hubs. Most hardly waited for input, and spent 10 to 30% of their time on locks.
+
+Now shards also get more threads while the hub is strained (`a8b0a846`), and in run 11's burst most nodes used three. That run also has [a bound on the line](faults-at-full-size.md#the-line) and [calmer demotions](demotions-under-overload.md),
+so we can't divide the gain among them. The hub is still the limit.
+
+### Memory
+[Huge pages](memory-budget.md#at-full-size) were most of what passed the budget.
+
+### What is left
+- **Making the accounts took 47 minutes,** without the pause for run 8. Twice as many calls at once gained about a tenth.
+- **A rebuild under those writes is slow.** A node with an empty disk had 19 of its 32 replicas after ten minutes, and all within 15, by when they held 16 GB. Its senders kept up to 1 GB more than other nodes, where one had kept 7.8 GB.
+- **The follower asks every busy shard for new files, one at a time on each of four connections.** While the three nodes were behind, it reported files as behind for 15 minutes, though there were none.
+  It did so three times in run 11, for 8 to 14 s. A file's message waits for the backup, so by the code such sends would have waited or failed. We sent none.
+- **Scrubbing and compaction took 1.5 cores,** where they had taken 8.1.
+- **Reading for returns grows as a run goes on,** from 4.5 cores to 9.5. A return asked 10 of its 23 shards at first, and 19 after five minutes.

@@ -33,3 +33,21 @@ Two smaller causes came from a test of connections that never finish a frame, wh
 of 128. Their buffers were counted by length, though they grow by doubling. And a small node on a large
 machine started a thread, each with its own heap, for every few CPUs. It now uses one CPU for each
 32 MiB of budget, and that test peaks at 87 MiB or less.
+
+## At full size
+With [two million accounts](full-size.md), nodes took 1,400 to 1,800 MiB of a budget of 1,024. Decoded rows were kept in hash tables that could be a quarter full, and the row cache counted too little for each row.
+With both mended (`f158c6a2`), nodes still reached 1,300 to 1,400 MiB. We expected another cache, and gave pairs of nodes different settings within one run, with 9 GB each.
+
+| Nodes, with about 4,000 connections | MiB late in the run | Ten minutes later, under heavy writes |
+|---|---|---|
+| Default | 1,076–1,297 | 1,238–1,386 |
+| A row cache of 32 MiB, in place of 128 | 1,080–1,146 | 1,196, 1,227 |
+| 32 MiB of recent history, in place of 128; one node | 1,160–1,204 | 1,271 |
+| Freed memory kept for 1 s; one node | 1,130–1,174 | 1,236 |
+| No huge pages, and freed memory kept for 0.1 s | 958–1,033 | 930, 962 |
+
+Three nodes were then restarted together. After eight minutes, the two without huge pages had 835 and 848 MiB, and the third 968. Any cost in CPU was lost in the machines' noise.
+
+A node now gives up huge pages for good once it passes three quarters of its budget, so one with little data keeps them. The decoded rows get an eighth of the budget in place of a sixth,
+and the row cache a twelfth in place of an eighth (`24014087`). Ten minutes after a start, under heavy writes, the median was then 890 MiB and the most 1,072.
+The index of a log that is kept for a lagging replica is still outside the budget, and can add about a tenth.
