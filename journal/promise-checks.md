@@ -467,3 +467,21 @@ The load average was 30 to 245.
 | Chaos at 19,000 a second, three nodes, 40 s, seed 19552 | `b4080561` | **It failed.** There was no violation in 1.6 million shows, but devices agreed only 54 s after a killed node returned. Its generator lagged. |
 
 That last load was past what the nodes could save, which was 13,728 a second, and devices agreed 16 s after it ended. The nodes' logs show that they judged one another slow 162 times, although none was faulty.
+
+## Sweeps of the simulator before 0.4.0
+
+Each row played all twelve modes evenly. From the third on, the stories also had receipts, typing, mentions, wake-ups and detours.
+
+| Commit | Stories, from seed | Failures |
+|---|---|---|
+| A build from before `839a508f` | 5,100, from 50,000,000 | None |
+| `839a508f` | 9,000, from 51,000,000 | None |
+| A build from just before `c2f569dd` | 20,600, from 52,000,000 | `cluster` 52001149: [a share missed a write](bug-new-share-misses-a-write.md). `aftermath` 52001153: [the story asked too soon](replaced-tests.md#a-fact-that-comes-back-during-the-last-check). |
+| `047766ee` | 14,000, from 53,000,000 | `slow` 53000440, which passes with that share's fix |
+| `bcf9716a` | 28,000, from 54,000,000 | `files` 54001260: [a message was shown twice](bug-new-rebuild-in-an-outage-hides-news.md#a-reading-that-a-link-held-up). |
+| `b4998bd3` | 29,000, from 55,000,000 | `liar` 55001365, by the story's fault |
+
+In the last, the story marked a chat as read with a `seq` from before its device lost its cache, when a lying store had claimed a rollback. That number lay above every message, so the receipt covered them all.
+The app can't do that, since it keeps the receipts that it owes in the same cache. The story now draws from the present life, and its check is unchanged.
+
+A story takes 0.23 s of a core, and its profile is flat: no function has over 8%. A build with `-Cprofile-use` and `-Ctarget-cpu=native` takes 0.17 s, so 20,000 seeds of each mode cost about 11 core-hours.

@@ -490,3 +490,11 @@ A model that wrote none of these changes read them.
 In seed 52001153 of `aftermath`, a contact gave back two lost facts while the members were being compared. The story asked for their common key about 20 ms later, before one of them had merged the two heads, which may take 150 ms.
 It already allowed for a merge that was stored while it asked. It now waits 1 s for that, where P4 allows 30. It still does so only if the facts have just moved, and still demands a new fact and then exact agreement.
 A second model read the change, and found it as strict for P4.
+
+## Three small changes
+
+| Test | Change | Second reader |
+|---|---|---|
+| The unit test in `staffing.rs` | The first thread now comes after two strained spells, on purpose. | As strict: it still demands the exact counts. |
+| The unit test in `folder_watch.rs` | It reuses one watcher. | Stricter: both assertions stay, and an old event must end no later wait. |
+| The random stories' receipts | A reader marks only [what its device has shown since it last lost its cache](promise-checks.md#sweeps-of-the-simulator-before-040). | None |
