@@ -162,6 +162,7 @@ The nodes ran from the lab's program, which has the same commands. Times and †
 | 9 | `24014087`, before a rebase | 2 million | 141 ms | 383 ms | 192 ms | 8.1 s† | 12.4 s† | 8.8 s† | 4.1 s | Void; none in 96 million; 76 offers refused |
 | 10 | `385143bb`, a second cluster | 200,000 | 134 ms | | | | 3.2 s | | | Valid; none in 52 million |
 | 11 | `15443b39` | 2 million | 100 ms | 256 ms | 164 ms | 1.9 s | 1.1 s | 4.8 s† | 817 ms | Valid; none in 96 million |
+| 12 | The same, with `awake = 600` | 2 million | 237 ms† | | | | | 83 s† | | Void; [2](#five-times-the-connections) in 44 million; 598 offers refused |
 
 In run 9, one generator's host withheld five of its eight vCPUs. We left out that machine and the next noisiest for run 11. The node that was killed was chosen during the warm-up, among those that led most shards.
 Runs 9 and 11 met earlier runs' messages, and the `unsent` violations did not come back.
@@ -169,6 +170,22 @@ Runs 9 and 11 met earlier runs' messages, and the `unsent` violations did not co
 **Run 11 was slower than run 6 in most phases.** Its median was 29 ms against 14, and the death, the zone, the burst and the restarts were all worse. The slow link and the storm were better.
 The machines differed, and the restarts came twice as fast. We did not run the two versions on the same machines, so a regression is not ruled out.
 Run 10 had the same median with a tenth of the data, so the population is not the cause.
+
+### Five times the connections
+Run 12 had 153,700 devices online, from 20 generators on ten machines. The nodes held 313,000 connections. Even its warm-up had a spell with a p99 of 5.4 s, which we did not trace.
+
+In its storm, half of the devices were current after 14 s and 99% after 47 s, by when the load had ended. Messages had a p99 of 42 s in the worst 10 s. The nodes retransmitted 76,000 segments a second, against 1,200 in run 11's storm, so packets were
+lost or very late. One generator's host also withheld half its time. We can't say how much the tunnels, that host or the nodes' limit on connections added.
+
+The checker found two `diverged`, each 30 s after a change that was made during the storm. In the drain, all devices of both accounts agreed, and had every message.
+
+| Change | The device at fault | What else the record has of it |
+|---|---|---|
+| A device was added. | It lacked the sending key, and said that it was not current. | It was back 9 s after the storm began, and showed some messages from then on. |
+| A rotation | It lacked the sending key, but `account_current` was true. | It showed nothing for 50 s around then, and its sends were refused. |
+
+A device fetches new facts first, and then their secrets. Both states fit a device between those steps, since `account_current` stays true from the last such pass that ended.
+That is from reading the code, and we did not reproduce it. The record does not say where their calls waited. This is open.
 
 ### The generators
 Each dial used to start a thread to look up its node's name. Dials now share an answer for 250 ms. A generator also finds its own steps before the start, where it passed over all the others' while it played.

@@ -307,6 +307,7 @@ These are told in the files of the designs that mended them. Those with a file o
 | [Compaction starved a copy, which filled its sender's disk](full-size.md#what-making-the-accounts-showed) | fixed | [A copy pins only its shard's tables, and outlasts its sender's term](faults-at-full-size.md#slow-copies). |
 | [A busy node collapsed onto its hub](full-size.md#a-node-collapsed-onto-its-hub) | fixed | A long round no longer gives the hub its shards' work. |
 | [A slow follower kept its log in memory](full-size.md#a-slow-follower-kept-its-log-in-memory) | fixed | It refuses entries while 4 MiB wait. |
+| [A storm of 153,700 returns kept two devices from a new key for over 30 s](full-size.md#five-times-the-connections) | not reached | Both agreed once the overload had ended. |
 | [A visit that showed no messages cancelled a wake-up](model-review-wake-ups.md#visits-in-the-background) | fixed |  |
 
 ## Rough edges of 0.3.0
