@@ -44,3 +44,4 @@ Devices in line got no pushes, to save time that was not short. And the line is 
 
 **The first version (`047766ee`) let in too many.** With two million accounts, up to 2,500 turns were open on a node, and the zone cost 8 s. That run also had twice the data, and demotions that flapped.
 Its hubs had no time left while their machines were half idle, and headroom looked only at the machine. It now also needs the hub and the cores to rest, and counts only up to 192 places.
+With that and other fixes, the zone cost 1.9 s in [the next run](full-size.md).
