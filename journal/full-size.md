@@ -184,8 +184,8 @@ The checker found two `diverged`, each 30 s after a change that was made during 
 | A device was added. | It lacked the sending key, and said that it was not current. | It was back 9 s after the storm began, and showed some messages from then on. |
 | A rotation | It lacked the sending key, but `account_current` was true. | It showed nothing for 50 s around then, and its sends were refused. |
 
-A device fetches new facts first, and then their secrets. Both states fit a device between those steps, since `account_current` stays true from the last such pass that ended.
-That is from reading the code, and we did not reproduce it. The record does not say where their calls waited. This is open.
+A device fetches new facts first, and then their secrets. Both states fit a device between those steps, since `account_current` stayed true from the last such pass that ended.
+The simulator reproduced that wrong status, which is now fixed (`a_device_that_waits_for_its_newest_key_is_not_current`). The wait itself is open. We kept only extracts of the record, and it did not say where their calls waited.
 
 ### The generators
 Each dial used to start a thread to look up its node's name. Dials now share an answer for 250 ms. A generator also finds its own steps before the start, where it passed over all the others' while it played.

@@ -7,6 +7,9 @@ use crate::{Error, Status};
 pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
     let (cx, journal) = (&*env.cx, env.journal()?);
     let (me, policy) = (cx.me(), journal.policy());
+    let key_check = me.keyring.key_check(&cx.db, journal);
+    // A fact's secret is fetched after the fact, and may be long in coming.
+    let is_current = env.own.is_current(cx) && (key_check.is_some() || env.own.has_all_secrets(cx));
     Ok(Status {
         account: me.account,
         device: me.device,
@@ -14,12 +17,12 @@ pub(super) fn status(env: &Env<'_>) -> Result<Status, Error> {
         epoch: journal.epoch_number(),
         root: journal.root(),
         members: journal.members(),
-        key_check: me.keyring.key_check(&cx.db, journal),
+        key_check,
         grant: policy.grant,
         revoke: policy.revoke,
         // Being out is final, so there is nothing left to catch up with.
-        current: env.own.is_current(cx) && cx.chats_are_current || cx.session_state.out,
-        account_current: env.own.is_current(cx) || cx.session_state.out,
+        current: is_current && cx.chats_are_current || cx.session_state.out,
+        account_current: is_current || cx.session_state.out,
         removed: cx.session_state.out,
         removed_by: env.own.removed_by(cx),
         barred_by: cx.session_state.barred_by,

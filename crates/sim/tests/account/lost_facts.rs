@@ -451,6 +451,27 @@ fn only_a_member_gets_another_holders_seals_and_only_of_its_own_account() {
 }
 
 #[test]
+fn a_device_that_waits_for_its_newest_key_is_not_current() {
+    let (mut world, [phone, tablet], _) = ada_with(18);
+    let local = |world: &mut World| match world.call(tablet, Command::LocalStatus) {
+        Ok(lanternpost_client::Reply::Status(it)) => {
+            [it.key_check.is_some(), it.account_current, it.current]
+        }
+        other => panic!("no status: {other:?}"),
+    };
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Secrets(_))) if who == tablet => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.change(&[phone], Command::Rotate);
+    world.run_for(200);
+    assert_eq!(local(&mut world), [false; 3]);
+    world.release();
+    world.run_for(1_000);
+    assert_eq!(local(&mut world), [true; 3]);
+}
+
+#[test]
 fn a_sync_that_crosses_changes_blames_no_restore() {
     let (mut world, [phone, tablet], _) = ada_with(15);
     for ms in 0..60 {
