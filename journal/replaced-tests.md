@@ -497,4 +497,4 @@ A second model read the change, and found it as strict for P4.
 |---|---|---|
 | The unit test in `staffing.rs` | The first thread now comes after two strained spells, on purpose. | As strict: it still demands the exact counts. |
 | The unit test in `folder_watch.rs` | It reuses one watcher. | Stricter: both assertions stay, and an old event must end no later wait. |
-| The random stories' receipts | A reader marks only [what its device has shown since it last lost its cache](promise-checks.md#sweeps-of-the-simulator-before-040). | None |
+| The random stories' receipts | A reader marks only [what its device has shown since it last lost its cache](promise-checks.md#sweeps-of-the-simulator-before-040). | Both checks are unchanged. The stories no longer pass the library a `seq` from before a lost cache, so nothing tests that input. |
