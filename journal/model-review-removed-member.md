@@ -29,3 +29,5 @@ At `839a508f`, none of 1,760 tries in the 14 stories read or sent anything. When
 **One answer was wrong.** `typing` exited 0 on her homes, although nothing reached the members. It is refused since `2e483739`.
 
 **A wrong guess.** With a node cut off, a member missed another's typing in two runs of five, which looked like a lost signal. But the script did not wait for the listener to begin, and a device does not repeat itself within 10 s.
+
+With that wait, all 14 stories ran again at `b4998bd3`. All held, and no typing was missed.

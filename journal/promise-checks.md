@@ -465,8 +465,22 @@ The load average was 30 to 245.
 | One to three `sync`s print 39,617 messages to files, and get signals | `24014087` | None came twice. 82 requests to stop lost none, and 100 kills lost 19 lines, where each may lose one. |
 | Chaos at 2,000 sends a second, three nodes, 100 s, seed 19551 | `b4080561` | No violation in 441,448 shows. Devices agreed within 15.8 s. Its generator lagged. |
 | Chaos at 19,000 a second, three nodes, 40 s, seed 19552 | `b4080561` | **It failed.** There was no violation in 1.6 million shows, but devices agreed only 54 s after a killed node returned. Its generator lagged. |
+| Outside check, all faults, five nodes, seed 20105 | `f186a683` | 51 held and none broke, in 39,813. |
 
-That last load was past what the nodes could save, which was 13,728 a second, and devices agreed 16 s after it ended. The nodes' logs show that they judged one another slow 162 times, although none was faulty.
+The failed run's load was past what the nodes could save, which was 13,728 a second, and devices agreed 16 s after it ended. The nodes' logs show that they judged one another slow 162 times, although we had slowed none.
+[Such demotions](demotions-under-overload.md) have been curbed since, but this run was not repeated.
+
+### The final code
+
+These ran side by side, at a load average of 25 to 90.
+
+| Check | Commit | Result |
+|---|---|---|
+| The scripted cases | `4ed2624d` | All 142 held. |
+| Outside check, all faults, three nodes, seed 20303 | `4ed2624d` | 51 held and none broke, in 30,893 saved messages. |
+| The same on five nodes, seed 20305 | `4ed2624d` | 51 held and none broke, in 38,295. |
+| Soak run, three nodes, seed 203013 | `4ed2624d` | 64 held and none broke, in 55,003. |
+| Chaos, 20 minutes, `--scale 0.3 --zones 3 --spread`, seed 20309 | `4ed2624d` | No violation in 875,850 shows, and all 1,022 files were whole. Devices agreed within 11.6 s. |
 
 ## Sweeps of the simulator before 0.4.0
 
