@@ -499,3 +499,12 @@ In the last, the story marked a chat as read with a `seq` from before its device
 The app can't do that, since it keeps the receipts that it owes in the same cache. The story now draws from the present life, and its check is unchanged.
 
 A story takes 0.23 s of a core, and its profile is flat: no function has over 8%. A build with `-Cprofile-use` and `-Ctarget-cpu=native` takes 0.17 s, so 20,000 seeds of each mode cost about 11 core-hours.
+
+One fix came after that commit: a device that lacks its account's newest key no longer calls itself current. Chaos was not repeated with it.
+
+| Check | Code | Result |
+|---|---|---|
+| The scripted cases | `d3a3e009` | All 142 held. |
+| Outside check, all faults, five nodes, seed 20455 | `d3a3e009` | 50 held and none broke, in 55,711 saved messages. O1 was not exercised. |
+| Soak run, three nodes, seed 204513 | `d3a3e009` | 64 held and none broke, in 51,912. |
+| Outside check, all faults, three nodes, seed 20453 | `d3a3e009` | It had not ended when this was written, and has no verdict here. |
