@@ -92,3 +92,19 @@ That is 2.5 to 3.2 times, by where the line is drawn, against a goal of 3.4. Nei
 No single thread is the limit any more, since the node used over seven of its eight cores. What is missing is efficiency: a send costs a fifth more there, probably because the same batches are cut into more parts.
 
 Past their limits both nodes saved less than before, with rates still rising, and the larger left over two cores idle. We did not find out whether the node or the generator is to blame.
+
+We repeated both at `d4aaf01c`, once each, at a high priority on a crowded Zen 5 machine. Both runs were valid, and had no violation.
+
+| Cores | Offered | Saved | p50; p99, ms | µs a send |
+|---|---|---|---|---|
+| 2 | 3,000 | 2,991 | 7; 22 | 521 |
+| 2 | 4,000 | 3,952 | 27; 202 | 470 |
+| 2 | 5,000 | **4,340** | 393; 12,794 | 452 |
+| 2 | 6,000 | 3,911 | 1,432; 17,002 | 507 |
+| 2 | 7,000 | 3,009 | 5,562; 13,461 | 657 |
+| 8 | 8,000 | 7,942 | 15; 59 | 546 |
+| 8 | 12,000 | **11,357** | 51; 1,144 | 539 |
+| 8 | 15,000 | 8,821 | 1,579; 15,122 | 581 |
+| 8 | 18,000 | 9,050 | 4,245; 10,714 | 634 |
+
+The most saved is 2.6 times. The generator kept up this time, so the fall past the limit is probably the node's: it lost 20 to 30%, with connects rising as fast as the sends.
