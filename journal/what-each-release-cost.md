@@ -64,6 +64,29 @@ All the gain is in what the sends and their catch-up add to that: 4.8 cores befo
 Catching up takes longer, a node holds 16% more memory, and a send with no connects costs 12% more. None of those has been traced.
 Our filter of the report dropped the whole phase's p50 and p99 by mistake, so only the worst 10 s are known. `versus flat-out` was not run.
 
+### At the end
+
+The same method gave these. No run was void, and none had a violation or an unfinished send. The machine waited 81 CPU-seconds for its host around the first pair, and at most 12 around the others.
+
+| The quarter peak | `ed98e36`, each run | `4ed2624d`, each run |
+|---|---|---|
+| The nodes' cores | 6.99, 6.59, 6.52 | 3.80, 3.84, 3.94 |
+| Their cores with connects alone | 2.05, 1.61, 1.64 | 1.82, 1.76, 1.92 |
+| p50 until shown, ms | 4.5, 3.7, 3.7 | 8.3, 8.5, 8.7 |
+| p99, ms | 20.7, 15.6, 16.5 | 18.7, 18.1, 18.4 |
+| p99.9, ms | 35.7, 37.9, 38.4 | 33.1, 32.5, 32.5 |
+| p99 of the worst 10 s, ms | 28.7, 28.1, 30.2 | 23.9, 20.9, 20.3 |
+| A returning device catches up: p50, ms | 31.7, 30.0, 30.1 | 33.7, 33.9, 34.3 |
+| p99, ms | 60, 54, 54 | 63, 62, 63 |
+| A new device catches up: p50, ms | 140, 125, 124 | 203, 201, 205 |
+| The most memory in one node, MB | 736, 700, 733 | 831, 834, 821 |
+
+The doubled median is the price of [rounds for sparse work](a-hub-and-cores.md#a-beat-for-sparse-work). [The last profile](a-flat-profile.md) shows where the rest of the CPU goes.
+
+[The manual](../docs/performance.md#against-earlier-releases) has every run of `versus`. There was no time for three of each. Flat out, a message took 223 and 193 µs, against 156 in 0.3.0 and 176 and 179 in the baseline,
+and the p99 was 517 and 221 ms, against 138 in 0.3.0. We suspect the spreading of shards, which cuts the same batches into more parts while the generator is the limit, but did not trace it.
+The checker reported 12 to 48 violations in each run of NATS, which we did not examine.
+
 ## The time of CI
 
 The script of 0.3.0 ran its steps and its 39 test programs in turn, and took 1,053 s. Now the simulator's tests of the cluster are one program, `cargo nextest` runs all
