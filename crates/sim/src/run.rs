@@ -244,6 +244,10 @@ impl Run {
             self.check_answers(&truth)?;
             self.check_secrecy(&truth.journals, &truth.logs)?;
             if self.mode == Mode::Liar {
+                // A crashed device's call, or its late repeat, can still change who is a member.
+                let now_ms = self.world.now_ms();
+                self.wait((mended_ms + 2 * faults::LATEST_MS).saturating_sub(now_ms));
+                let truth = self.await_agreement(now_ms)?;
                 self.offer_forgeries(&truth)?;
             } else {
                 self.await_every_node(mended_ms)?;

@@ -9,12 +9,15 @@ use super::Run;
 use super::ledger::{Hands, Intent};
 use crate::{Drag, Weather, Who, World};
 
+/// The most by which the weather delays a frame.
+pub(super) const LATEST_MS: u64 = 700;
+
 impl Run {
     /// Each story turns on a few kinds of bad weather, so that no kind hides another.
     pub(super) fn start_faults(&mut self) {
         let [late, late_inside, overtaken, repeated, lost, broken, torn] =
             [0.1, 0.02, 0.2, 0.1, 0.2, 0.02, 1.0].map(|most| most * self.pick_of(&[0.0, 0.2, 1.0]));
-        let late_ms = self.pick_of(&[20, 100, 700]);
+        let late_ms = self.pick_of(&[20, 100, LATEST_MS]);
         self.world.weather =
             Weather { late, late_inside, late_ms, overtaken, repeated, lost, broken, torn };
         self.world.timeout_ms = self.pick_of(&[150, 1_000, 3_000, 10_000]);
