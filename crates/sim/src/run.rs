@@ -179,6 +179,14 @@ impl Run {
         }
     }
 
+    fn check_once_agreed(&mut self, since_ms: u64) -> Checked<audit::Truth> {
+        let truth = self.await_agreement(since_ms)?;
+        self.check_what_devices_did()?;
+        self.check_answers(&truth)?;
+        self.check_secrecy(&truth.journals, &truth.logs)?;
+        Ok(truth)
+    }
+
     fn play(mut self) -> Checked<Passed> {
         self.watch_wire();
         self.world.check_current(true);
@@ -239,15 +247,12 @@ impl Run {
             self.await_agreement(mended_ms)?;
             agreed_ms = self.world.now_ms() - mended_ms;
             self.start_afresh(mended_ms)?;
-            let truth = self.await_agreement(self.world.now_ms())?;
-            self.check_what_devices_did()?;
-            self.check_answers(&truth)?;
-            self.check_secrecy(&truth.journals, &truth.logs)?;
+            self.check_once_agreed(self.world.now_ms())?;
             if self.mode == Mode::Liar {
                 // A crashed device's call, or its late repeat, can still change who is a member.
                 let now_ms = self.world.now_ms();
                 self.wait((mended_ms + 2 * faults::LATEST_MS).saturating_sub(now_ms));
-                let truth = self.await_agreement(now_ms)?;
+                let truth = self.check_once_agreed(now_ms)?;
                 self.offer_forgeries(&truth)?;
             } else {
                 self.await_every_node(mended_ms)?;

@@ -122,9 +122,8 @@ impl World {
         let has_ended = |process: &Process| process.is_ready || process.has_failed;
         let is_done = self.run_until(20_000, |world| has_ended(&world.backups.running[&run]));
         assert!(is_done, "the backup did not end");
-        let has_files = |world: &mut Self| {
-            world.backups.running[&run].has_failed || world.pieces_to_back_up(run).is_empty()
-        };
+        let has_files =
+            |world: &mut Self| world.backups.running[&run].has_failed || world.has_all_pieces(run);
         assert!(self.run_until(20_000, has_files), "the backup did not get its files");
         let process = self.backups.running.remove(&run).expect("it is running");
         (process.folder, process.is_ready)
@@ -359,6 +358,22 @@ impl World {
             }
         }
         lacking
+    }
+
+    /// A shard with no leader names no piece to fetch, but may have files that the backup lacks.
+    fn has_all_pieces(&mut self, run: u64) -> bool {
+        self.pieces_to_back_up(run).is_empty()
+            && (0..self.setup.shards).all(|shard| {
+                let folder = &self.backups.running[&run].folder;
+                let copied = folder.file_logs.get(&shard).copied().unwrap_or(0);
+                let nodes = self.leader(shard).map_or_else(|| self.node_ids(), |it| vec![it]);
+                nodes.into_iter().all(|id| {
+                    self.slot(id).process.as_mut().is_none_or(|process| {
+                        process.node.host_mut().read(shard, |it, _| it.files().log_end)
+                            <= Some(copied)
+                    })
+                })
+            })
     }
 
     fn back_up_pieces(&mut self, run: u64) {
