@@ -509,4 +509,4 @@ One fix came after that commit: a device that lacks its account's newest key no 
 | The scripted cases | `d3a3e009` | All 142 held. |
 | Outside check, all faults, five nodes, seed 20455 | `d3a3e009` | 50 held and none broke, in 55,711 saved messages. O1 was not exercised. |
 | Soak run, three nodes, seed 204513 | `d3a3e009` | 64 held and none broke, in 51,912. |
-| Outside check, all faults, three nodes, seed 20453 | `d3a3e009` | It had not ended when this was written, and has no verdict here. Its recorder kept repeating a thirteenth link, for 75 s each time. |
+| Outside check, all faults, three nodes, seed 20453 | `d3a3e009` | 51 held and none broke, in 77,074. It took twice as long, since its recorder kept repeating a thirteenth link, for 75 s each time. |
