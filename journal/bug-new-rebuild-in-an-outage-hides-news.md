@@ -95,7 +95,7 @@ A clock that is known to be wrong now goes on to the least delayed readings with
 Keeping the reading from before the stall was the other option. It would have covered only short stalls. By reading, a clock that is out by less than one reading's delay still passes for right, since a delay looks the same.
 
 ## What is left
-Both edges need a clock that no vote corrects, so half or more of the nodes' clocks must be wrong or out of reach. A slow one can repeat a message that the silent shard took in the moments before the cache was lost. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
+Both edges need a clock that no vote corrects, so half or more of the nodes' clocks must be wrong or out of reach. A slow one can repeat the messages that the silent shard took before the cache was lost, going back as far as that clock is slow. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
 - `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
 - `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`
 
@@ -105,6 +105,8 @@ The simulator found both kinds again, in two seeds of `cluster` at `cda6ebc`, an
 |---|---|
 | 104732 | The node of the sign-in was 312 ms slow, which no vote then corrected. So the line lay 285 ms before a message that had been shown 9 ms before the cache was lost. |
 | 89296 | Of four nodes, one was 40 s slow and one nearly six years fast. All were killed, and the last vote went with them. No three clocks agreed afterwards, so the fast node dated two messages by its own. The device showed them, lost its cache, signed in at a node that was right, and showed them again. |
+
+Seed 61011577 of `files`, at `d3a3e009`, is of the first kind, and still fails. Two of four clocks were wrong and a node was down. The node of the sign-in had restarted 2.9 days slow.
 
 We weighed two narrow fixes, and built neither. Taking a date far in the future for history would mend 89296, but the same node dated the next messages only 79 and 232 ms later, and those were news.
 Moving the line up to the device's own clock would mend 104732, but a device that is a little fast would then hide news, as the line at 2 s did.

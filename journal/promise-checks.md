@@ -495,7 +495,7 @@ Each row played all twelve modes evenly. From the third on, the stories also had
 | `bcf9716a` | 28,000, from 54,000,000 | `files` 54001260: [a message was shown twice](bug-new-rebuild-in-an-outage-hides-news.md#a-reading-that-a-link-held-up). |
 | `b4998bd3` | 29,000, from 55,000,000 | `liar` 55001365, by the story's fault |
 | `4ed2624d` | 50,300, from 60,000,000 | None |
-| `d3a3e009` | 162,000, from 61,000,000 | `liar` 61006388, by the story's fault. `files` 61011577 showed a message twice, and `files` 61013335 lacked pieces after a restore. Neither is traced. |
+| `d3a3e009` | 240,000, from 61,000,000 | `files` 61011577: [a message was shown twice](bug-new-rebuild-in-an-outage-hides-news.md#what-is-left), which is open. `liar` 61006388 and `files` 61013335, by [the simulator's faults](replaced-tests.md#two-faults-of-the-simulators). |
 
 In seed 55001365, the story marked a chat as read with a `seq` from before its device lost its cache, when a lying store had claimed a rollback. That number lay above every message, so the receipt covered them all.
 The app can't do that, since it keeps the receipts that it owes in the same cache. The story now draws from the present life, and its check is unchanged.

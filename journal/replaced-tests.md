@@ -498,3 +498,13 @@ A second model read the change, and found it as strict for P4.
 | The unit test in `staffing.rs` | The first thread now comes after two strained spells, on purpose. | As strict: it still demands the exact counts. |
 | The unit test in `folder_watch.rs` | It reuses one watcher. | Stricter: both assertions stay, and an old event must end no later wait. |
 | The random stories' receipts | A reader marks only [what its device has shown since it last lost its cache](promise-checks.md#sweeps-of-the-simulator-before-040). | Both checks are unchanged. The stories no longer pass the library a `seq` from before a lost cache, so nothing tests that input. |
+
+## Two faults of the simulator's
+
+In seed 61006388 of `liar`, a recovery's removal was delayed in the network after its device had crashed. It landed just after the story had listed the members, so a device that the story then synced was rightly out.
+The story now waits for such calls, and checks everything again before it offers forgeries. Our first version only listed the members again, and a second model saw that the late removal then escaped three checks.
+
+In seed 61013335 of `files`, every piece was missing after a restore. The simulator has a copier of pieces of its own, which took a shard with no leader for one with nothing to copy, and ended the backup.
+It now waits until it has read each file log to its end. The real copier asks a leader, and fails as unfinished if it gets no answer. No simulated story runs that one.
+
+A second model read both changes and found them as strict. Both seeds pass, as do 2,000 new ones of `liar` and 500 of `files`.

@@ -87,6 +87,14 @@ The doubled median is the price of [rounds for sparse work](a-hub-and-cores.md#a
 and the p99 was 517 and 221 ms, against 138 in 0.3.0. We suspect the spreading of shards, which cuts the same batches into more parts while the generator is the limit, but did not trace it.
 The checker reported 12 to 48 violations in each run of NATS, which we did not examine.
 
+We then ran `versus steady flat-out --only lanternpost --secs 10` three times on each of two commits, in turn, with no violation. We kept only the end of each output, which lacks the steady runs' verdicts on their generators and the newer commit's steady delays.
+
+| | `f561bc3`, each run | `d3a3e009`, each run |
+|---|---|---|
+| Steady: CPU a message, µs | 419, 400, 385 | 333, 306, 306 |
+| Flat out: messages a core-second | 5,349; 5,550; 5,455 | 4,822; 4,673; 4,894 |
+| Flat out: p99 until shown, ms | 188, 176, 184 | 281, 418, 381 |
+
 ## The time of CI
 
 The script of 0.3.0 ran its steps and its 39 test programs in turn, and took 1,053 s. Now the simulator's tests of the cluster are one program, `cargo nextest` runs all
