@@ -25,6 +25,12 @@ pub trait Machine: Sized {
         0
     }
 
+    /// `command` as it is logged while the version `active` is. That version's rules then apply to it on
+    /// every replica and in every replay.
+    fn stamp(command: Bytes, _active: Version) -> Bytes {
+        command
+    }
+
     /// Applies a committed command. `index` counts the shard's commands from 1, without gaps.
     ///
     /// After a restart, the commands since the last durable flush are applied again. If

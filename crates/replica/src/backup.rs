@@ -235,6 +235,11 @@ impl<M: Machine> Restore<M> {
         if self.unflushed_bytes >= self.flush_after_bytes { self.flush() } else { Ok(()) }
     }
 
+    /// As [`Restore::apply`], for a command that no log has held.
+    pub fn apply_new(&mut self, shard: ShardId, command: Bytes) -> Result<(), DiskError> {
+        self.apply(shard, &M::stamp(command, self.active_version))
+    }
+
     /// Marks the disk as restored.
     pub fn finish(mut self) -> Result<(), DiskError> {
         self.flush()?;

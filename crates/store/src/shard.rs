@@ -81,6 +81,10 @@ impl Machine for Shard {
         Command::version(command)
     }
 
+    fn stamp(command: Bytes, active: Version) -> Bytes {
+        Command::stamp(command, active)
+    }
+
     fn apply(&mut self, index: u64, command: &Bytes, kv: &mut Kv) -> Applied {
         if std::mem::replace(&mut self.applied, index).trailing_zeros() >= INDEX_ERA_SHIFT {
             Space::Format.key().put(kv, &FORMAT);

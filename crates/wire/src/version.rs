@@ -4,6 +4,6 @@
 pub type Version = u16;
 
 /// The newest version that this program speaks.
-pub const VERSION: Version = 4;
+pub const VERSION: Version = 5;
 /// The oldest version whose frames this program reads.
 pub const OLDEST_VERSION: Version = 4;

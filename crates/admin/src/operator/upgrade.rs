@@ -53,7 +53,9 @@ impl ClusterStatus {
             None => format!("`cluster upgrade` would activate version {newest}"),
             Some(older) => format!("Version {newest} can't be activated yet, since {older}"),
         };
-        (active < newest).then(|| format!("Protocol version {active} is active. {next}."))
+        let waiting = "so some of the newer release's fixes are off";
+        (active < newest)
+            .then(|| format!("Protocol version {active} is active, {waiting}. {next}."))
     }
 }
 

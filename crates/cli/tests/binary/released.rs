@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lanternpost::stage::{Home, Stage};
 use lanternpost_devcluster::Ports;
+use lanternpost_wire::{OLDEST_VERSION, VERSION};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -161,6 +162,14 @@ impl Released {
             .map(drop)
     }
 
+    /// Activates today's version.
+    fn upgrade(&mut self) -> Result<()> {
+        self.stage.cluster.follow(PATIENCE)?;
+        let versions = self.stage.cluster.operator().upgrade()?;
+        ensure!(versions == (OLDEST_VERSION, VERSION), "{versions:?}");
+        Ok(())
+    }
+
     fn restore(&mut self) -> Result<()> {
         let cluster = &mut self.stage.cluster;
         (0..3).try_for_each(|node| cluster.kill(node))?;
@@ -203,6 +212,7 @@ fn opens_whole(release: &str) -> Result<()> {
     }
     released.stage.cluster.follow(PATIENCE)?;
     released.check_homes()?;
+    released.upgrade()?;
     released.check_groups_go_on()?;
     released.check_later_features()?;
 
@@ -260,6 +270,11 @@ fn the_nodes_and_homes_of_0_3_0_open_whole() -> Result<()> {
 }
 
 #[test]
+fn the_nodes_and_homes_of_0_4_0_open_whole() -> Result<()> {
+    opens_whole("0.4.0")
+}
+
+#[test]
 fn a_backup_of_0_2_0_restores_whole() -> Result<()> {
     restores_whole("0.2.0")
 }
@@ -270,8 +285,23 @@ fn a_backup_of_0_3_0_restores_whole() -> Result<()> {
 }
 
 #[test]
+fn a_backup_of_0_4_0_restores_whole() -> Result<()> {
+    restores_whole("0.4.0")
+}
+
+#[test]
 fn the_bars_and_unsent_texts_of_0_3_0_are_kept() -> Result<()> {
-    let released = Released::open("0.3.0")?;
+    keeps_bars_and_unsent_texts("0.3.0")
+}
+
+#[test]
+fn the_bars_and_unsent_texts_of_0_4_0_are_kept() -> Result<()> {
+    keeps_bars_and_unsent_texts("0.4.0")
+}
+
+fn keeps_bars_and_unsent_texts(release: &str) -> Result<()> {
+    let mut released = Released::open(release)?;
+    released.upgrade()?;
     assert_eq!(released.home("ada")?.texts(&["unsent"])?, ["unsent"]);
     for barred in ["fay-3", "fay-4"] {
         let ran = released.home(barred)?.run(&["send", released.group("garden"), "barred"])?;

@@ -83,9 +83,9 @@ impl ConsistentCut {
             }
             Ok(())
         })?;
-        causes.iter().try_for_each(|(shard, cause)| restore.apply(*shard, cause))?;
+        causes.into_iter().try_for_each(|(shard, cause)| restore.apply_new(shard, cause))?;
         let mut closing = Closure::commands(closures, shards, era);
-        closing.try_for_each(|it| restore.apply(it.shard(shards), &it.encode()))?;
+        closing.try_for_each(|it| restore.apply_new(it.shard(shards), it.encode()))?;
         restore.finish()
     }
 

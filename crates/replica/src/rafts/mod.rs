@@ -82,9 +82,11 @@ impl<M: Machine> RaftHost<M> {
         if command.len() > cx.control.config.tuning.max_command_bytes {
             return Err(Refusal::TooLarge);
         }
-        if M::version_of(&command) > cx.control.active_version && shard != MAP_GROUP {
-            return Err(Refusal::Busy);
-        }
+        let command = match cx.control.active_version {
+            _ if shard == MAP_GROUP => command,
+            active if M::version_of(&command) > active => return Err(Refusal::Busy),
+            active => M::stamp(command, active),
+        };
         let token = cx.shared.token();
         let Some(group) = self.groups.get_mut(&shard).filter(|group| group.is_serving()) else {
             return Err(self.why_not(cx.control, shard));

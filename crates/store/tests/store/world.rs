@@ -23,6 +23,8 @@ pub struct World {
     pub now_ms: u64,
     /// Whether commands are written as version 0.2.0 wrote them.
     pub is_before_upgrade: bool,
+    /// The active version.
+    pub version: lanternpost_wire::Version,
     /// What the last command gave for delivery.
     pub change: Option<Change>,
     /// How long the last command took the replica that never restarts.
@@ -80,6 +82,7 @@ impl World {
             change: None,
             took: Duration::ZERO,
             logged: Vec::new(),
+            version: lanternpost_wire::VERSION,
         }
     }
 
@@ -90,6 +93,7 @@ impl World {
         let bytes = if self.is_before_upgrade { as_of_0_2_0(&command) } else { command.encode() };
         let offered = lanternpost_store::Offered::parse(&bytes).filter(|_| !self.is_before_upgrade);
         let bytes = offered.map_or(bytes, |it| steady.0.redact(&it, &steady.1));
+        let bytes = Command::stamp(bytes, self.version);
         self.logged = bytes.to_vec();
         forgetful.1.test_dry_run(|kv| drop(forgetful.0.apply(*index, &bytes, kv)));
         forgetful.0.undo();
