@@ -160,8 +160,9 @@ impl Shards {
         Applied { work, change }: Applied,
         token: Option<Token>,
     ) {
-        let gateway = token.and_then(|token| self.server.applied(token, work, cx));
-        if matches!(change, Some(Change::Account(_))) {
+        let is_of_account = matches!(change, Some(Change::Account(_)));
+        let gateway = token.and_then(|token| self.server.applied(token, work, is_of_account, cx));
+        if is_of_account {
             self.outbox.may_owe(at.0);
         }
         change.iter().for_each(|change| self.wakeups.applied(cx, at.0, change));

@@ -8,7 +8,7 @@ use lanternpost_replica::{Fate, Loaded, Refusal, ShardId, Token};
 use lanternpost_store::{self as store, Offered, Outcome, Query};
 use lanternpost_wire::{Answer, ChatId, NodeId};
 
-use super::lulls::{Author, Lulls};
+use super::lulls::{Admitted, Author, Lulls};
 use super::signals::Signals;
 use super::{Common, Context};
 use crate::{
@@ -23,7 +23,7 @@ const MAX_QUEUED: usize = 8_192;
 
 #[derive(Debug, Default)]
 pub(super) struct Server {
-    proposed: BTreeMap<Token, Asker>,
+    proposed: BTreeMap<Token, (Asker, Option<Admitted>)>,
     /// Entries that wait for a read before they are proposed, in order.
     queues: BTreeMap<(ShardId, ChatId), Vec<(Asker, Offered)>>,
     queued: usize,
@@ -47,10 +47,7 @@ impl Server {
             Work::Command(command) | Work::Dated(command, _) => {
                 return match Offered::parse(&command) {
                     Some(offered) => self.offer(asker, shard, offered, cx),
-                    None if self.must_wait(shard, &command, cx) => {
-                        cx.links.answer(asker, Ended::Reply(Ok(Outcome::Lull)))
-                    }
-                    None => self.propose(asker, shard, command, cx),
+                    None => self.propose_between_lulls(asker, shard, command, cx),
                 };
             }
             Work::Query(_, Barrier::With) | Work::Page { barrier: Barrier::With, .. } => {
@@ -70,17 +67,28 @@ impl Server {
         }
     }
 
-    fn must_wait(&mut self, shard: ShardId, command: &Bytes, cx: &mut Context) -> bool {
-        let Some((account, author, times)) = store::Command::new_change(command) else {
-            return false;
+    fn propose_between_lulls(
+        &mut self,
+        asker: Asker,
+        shard: ShardId,
+        command: Bytes,
+        cx: &mut Context,
+    ) {
+        let Some((account, author, times)) = store::Command::new_change(&command) else {
+            return self.propose((asker, None), shard, command, cx);
         };
-        let mut admit = |by| self.lulls.admit(account, by, times.now_ms);
+        let admit = |by| self.lulls.admit(account, by, times.now_ms);
         let is_recovery_key = |author| {
             let found =
                 cx.host.try_read(shard, Loaded::default(), |it, kv| it.recovery_key(&account, kv));
             matches!(found, Some(Ok(Some(key))) if key == author)
         };
-        !(admit(Author::Any) || author.is_some_and(is_recovery_key) && admit(Author::RecoveryKey))
+        let as_recovery =
+            || admit(Author::RecoveryKey).filter(|_| author.is_some_and(is_recovery_key));
+        match admit(Author::Any).or_else(as_recovery) {
+            None => cx.links.answer(asker, Ended::Reply(Ok(Outcome::Lull))),
+            admitted => self.propose((asker, admitted), shard, command, cx),
+        }
     }
 
     fn offer(&mut self, asker: Asker, shard: ShardId, offered: Offered, cx: &mut Context) {
@@ -110,7 +118,7 @@ impl Server {
         let refusal = match redacted {
             Some(Ok(commands)) => {
                 for (asker, command) in commands {
-                    self.propose(asker, shard, command, cx);
+                    self.propose((asker, None), shard, command, cx);
                 }
                 return;
             }
@@ -128,9 +136,15 @@ impl Server {
         }
     }
 
-    fn propose(&mut self, asker: Asker, shard: ShardId, command: Bytes, cx: &mut Context) {
+    fn propose(
+        &mut self,
+        proposer @ (asker, _): (Asker, Option<Admitted>),
+        shard: ShardId,
+        command: Bytes,
+        cx: &mut Context,
+    ) {
         match cx.host.propose(shard, command) {
-            Ok(token) => drop(self.proposed.insert(token, asker)),
+            Ok(token) => drop(self.proposed.insert(token, proposer)),
             Err(refusal) => cx.links.answer(asker, Ended::Refused(refusal)),
         }
     }
@@ -141,8 +155,17 @@ impl Server {
     }
 
     /// Answers a command, and says which node brought it.
-    pub fn applied(&mut self, token: Token, work: store::Work, cx: &mut Context) -> Option<NodeId> {
-        let asker = self.proposed.remove(&token)?;
+    pub fn applied(
+        &mut self,
+        token: Token,
+        work: store::Work,
+        has_changed_account: bool,
+        cx: &mut Context,
+    ) -> Option<NodeId> {
+        let (asker, admitted) = self.proposed.remove(&token)?;
+        if let Some(change) = admitted.filter(|_| has_changed_account) {
+            self.lulls.count(change);
+        }
         self.answer(Recipient { asker, call: None, committed: true }, work, Urgency::Live, cx);
         Some(asker.node)
     }
@@ -155,8 +178,8 @@ impl Server {
 
     pub fn failed(&mut self, token: Token, fate: Fate, links: &mut Links) {
         let queries = self.barriers.remove(&token).unwrap_or_default();
-        for asker in queries.into_iter().map(|(asker, _)| asker).chain(self.proposed.remove(&token))
-        {
+        let proposer = self.proposed.remove(&token).map(|(asker, _)| asker);
+        for asker in queries.into_iter().map(|(asker, _)| asker).chain(proposer) {
             links.answer(asker, Ended::Failed(fate));
         }
     }

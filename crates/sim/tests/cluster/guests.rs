@@ -49,7 +49,11 @@ fn amid(world: &mut World, calls: &[Request], who: Who, command: Command) -> Rep
 
 #[test]
 fn strangers_at_their_limits_hold_up_no_sign_up_link_or_recovery() {
-    let mut world = World::new(1, 3);
+    (1..=4).for_each(join_amid_strangers);
+}
+
+fn join_amid_strangers(seed: u64) {
+    let mut world = World::new(seed, 3);
     let (ada, shares) = world.sign_up("ada");
     let calls = flood(&mut world, ada);
     let [bob, laptop, heir] = [(); 3].map(|()| world.add_device());

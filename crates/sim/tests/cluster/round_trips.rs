@@ -143,6 +143,8 @@ fn sign_ins_at_a_busy_gateway_run_no_barriers() {
     let mut setup = Setup { nodes: 3, ..Setup::default() };
     setup.limits.round_questions_per_s = 0;
     let mut world = World::with(1, setup);
+    // A new cluster first hands its shards to their preferred leaders, which takes frames too.
+    world.run_for(5_000);
     let people: Vec<_> = (0..20).map(|n| world.sign_up(&format!("p{n}")).0).collect();
     let [_, idle, returning] = [false, false, true].map(|is_online| {
         let before = world.urgent_frames();

@@ -47,6 +47,9 @@ fn only_a_sleeping_device_is_woken_and_it_reads_the_message() {
         let (mut world, phone, bob) = friends(seed);
         let laptop = world.link(&[phone]);
         world.subscribe(laptop);
+        // A new cluster first hands its shards to their preferred leaders. Those are told of the last
+        // messages again, and wake a device rather than guess that it has had them.
+        world.run_for(5_000);
         world.say(bob, "@ada", "while awake");
         sleep(&mut world, phone);
         world.say(laptop, "@bob", "her own");
