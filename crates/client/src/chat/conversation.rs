@@ -458,7 +458,7 @@ impl Conversation {
             ends_at_history_checkpoint,
         );
         self.members.read_title(cx, &mut self.keys);
-        self.members.rewind(cx, &mut self.chains);
+        self.members.rewind(cx, &mut self.chains, common);
         self.repair.keys.rewind(&mut cx.db);
         self.keys.rewind(&mut cx.db);
         self.chains.rewind(&mut cx.db);

@@ -286,3 +286,35 @@ fn a_removed_devices_addition_is_not_made_again() {
     world.run_for(10_000);
     assert_eq!(members(&mut world, bob, chat), "ada bob dee");
 }
+
+#[test]
+fn a_member_who_returns_after_the_import_writes_to_those_who_came_in_its_absence() {
+    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(11);
+    let dee = world.sign_up("dee").0;
+    old.leave(&mut world, bob);
+    world.sync(bob);
+    old.add(&mut world, ada, dee);
+    world.chat(ada, add(chat, "bob"));
+    world.say(ada, "club", "welcome");
+    for (who, text) in [(bob, "from the phone"), (world.link(&[bob]), "from the laptop")] {
+        world.sync(who);
+        world.say(who, &chat.to_string(), text);
+        assert!(reads(&mut world, dee, text));
+    }
+}
+
+#[test]
+fn an_old_removal_that_a_restore_has_lost_is_made_again_although_old_records_have_followed() {
+    let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(12);
+    let backup = world.back_up();
+    old.remove(&mut world, ada, cyd);
+    world.sync(ada);
+    restore(&mut world, &backup, &[ada, cyd]);
+    old.leave(&mut world, dee);
+    old.rekey(&mut world, bob);
+    [ada, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+    world.say(bob, "club", "after");
+    assert!(reads(&mut world, ada, "after") && !reads(&mut world, cyd, "after"));
+}

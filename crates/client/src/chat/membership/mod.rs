@@ -95,7 +95,7 @@ impl MemberState {
     pub fn resume(&mut self, cx: &mut Ctx) {
         self.resume_exchange(cx);
         self.take_over_ledger(&mut cx.db);
-        self.resume_repeating(&cx.db);
+        self.resume_repeating(cx);
     }
 
     pub fn save(&mut self, db: &mut Db) {
@@ -108,9 +108,9 @@ impl MemberState {
         self.roster.save(db, || Table::Rosters.of(self.chat));
     }
 
-    /// Forgets all that was read of the log. The facts stay.
-    pub fn rewind(&mut self, cx: &mut Ctx, chains: &mut Chains) {
-        self.keep_known(cx, chains);
+    /// Forgets all that was read of the log, which is the same up to `common`. The facts stay.
+    pub fn rewind(&mut self, cx: &mut Ctx, chains: &mut Chains, common: u64) {
+        self.keep_known(cx, chains, common);
         self.keep_verdicts(cx, chains);
         if self.roster.facts().is_none()
             && let Some(members) = self.roster.members()

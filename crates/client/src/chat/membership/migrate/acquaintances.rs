@@ -31,14 +31,27 @@ impl MemberState {
     /// `None` if the store has lost nothing that facts don't cover.
     pub fn acquaintances(&mut self, db: &Db) -> Option<BTreeSet<AccountId>> {
         let mut accounts = self.stored_acquaintances(db)?.accounts;
+        let is_import_newer = self.is_import_newer(db);
         for fact in self.held(db).iter().flat_map(|(held, _)| held.group.facts()) {
-            if let Change::Add(added) = fact.change()
-                && fact.author().is_some_and(|author| accounts.contains(&author))
-            {
-                accounts.extend(added);
+            match fact.change() {
+                Change::Import { members, .. } if is_import_newer => accounts.extend(members),
+                Change::Add(added) if fact.author().is_some_and(|it| accounts.contains(&it)) => {
+                    accounts.extend(added)
+                }
+                _ => {}
             }
         }
         Some(accounts)
+    }
+
+    /// Whether the group was imported while this account was out, with nothing lost that it had seen.
+    /// The line of admins has then proved the members who came in its absence.
+    fn is_import_newer(&self, db: &Db) -> bool {
+        self.roster.facts().is_some_and(|view| {
+            let was_out = view.listing.stays.iter().all(|&(joined, _)| joined > 0);
+            let is_whole = view.root.is_some_and(|root| !self.has_lost_old_changes(db, root));
+            view.listing.first_seq > 0 && was_out && is_whole
+        })
     }
 
     /// Notes a group's present members, before what shows them is given up.

@@ -3,6 +3,7 @@
 use lanternpost_identity::AccountId;
 use lanternpost_wire::SignedLeaving;
 
+use super::lost_changes::OldChange;
 use super::succession::is_well_formed;
 use crate::Ctx;
 use crate::calls::Lane;
@@ -66,7 +67,8 @@ impl MemberState {
                 if let Some(given) = given {
                     self.see_given_back(&mut cx.db, given.account);
                 } else {
-                    self.see_old_change(&mut cx.db, seq);
+                    let (came, went) = (Vec::new(), vec![author.account]);
+                    self.see_old_change(cx, OldChange { seq, came, went });
                     self.keep_leaving(&mut cx.db, seq, signed);
                 }
             } else {

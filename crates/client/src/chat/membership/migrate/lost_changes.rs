@@ -3,14 +3,17 @@
 //! Those have no receipts, and the later facts rest on a first fact that the store no longer agrees
 //! with. So a device keeps what they came to, and signs the difference as far as its account may.
 //! Such a *repeat* has no date. It overrides no dated fact, and among repeats a departure wins.
+//!
+//! A difference alone shows no loss, since the device may only know less than the store. Nothing is
+//! repeated unless the log has forked below the last change that the device knew.
 
 use std::collections::BTreeSet;
 
 use lanternpost_crypto::Hash;
 use lanternpost_group::{Change, Fact, FactId, State};
 use lanternpost_identity::AccountId;
-use lanternpost_wire::SignedLeaving;
 use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::{ERA_SHIFT, SignedLeaving};
 use minicbor::{Decode, Encode};
 
 use crate::Ctx;
@@ -25,6 +28,8 @@ const MAX_RETRY_MS: u64 = 10 * 60 * 1000;
 /// The first pause is about a second.
 const FIRST_DOUBLINGS: u32 = 7;
 const READ_POLL_MS: u64 = 500;
+/// Stands for the place of the last old change once the group's import is known.
+const IMPORTED: u64 = u64::MAX;
 
 /// A group as this device knew it before it read the log again.
 #[derive(Encode, Decode)]
@@ -50,6 +55,16 @@ struct Known {
     /// The members whom a thief may have brought in. Adding them again would vouch for them.
     #[n(7)]
     doubted: BTreeSet<AccountId>,
+    /// Whether the log has forked below `seq`. Version 0.4.0 did not note that.
+    #[n(8)]
+    has_forked: Option<bool>,
+}
+
+/// What an old key record or leaving does to the members.
+pub(super) struct OldChange {
+    pub seq: u64,
+    pub came: Vec<AccountId>,
+    pub went: Vec<AccountId>,
 }
 
 /// What a device does about a lost change.
@@ -89,6 +104,27 @@ impl Present {
 }
 
 impl Known {
+    /// Whether the store's first fact, `root`, shows that changes are lost. Two imports differ only
+    /// after a loss, whereas members that were never imported may just be out of date.
+    fn is_lost_in(&self, root: FactId) -> bool {
+        self.root != root && (self.seq == IMPORTED || self.has_forked == Some(true))
+    }
+
+    fn unseat(&mut self, account: AccountId) {
+        self.members.retain(|it| *it != account);
+        self.admins.retain(|it| *it != account);
+        let heir = self.members.first().filter(|_| self.admins.is_empty()).copied();
+        self.admins.extend(heir);
+        self.gone.insert(account);
+    }
+
+    fn seat(&mut self, account: AccountId) {
+        self.gone.remove(&account);
+        if !self.members.contains(&account) {
+            self.members.push(account);
+        }
+    }
+
     /// Those whom the store lists although they have gone.
     fn gone(&self, present: &Present) -> Vec<AccountId> {
         let is_gone = |it: &AccountId| {
@@ -134,29 +170,59 @@ impl Known {
 }
 
 impl MemberState {
-    /// Notes what is known of a group that is older than facts, before its log is read again.
-    pub(in crate::chat::membership) fn keep_known(&mut self, cx: &mut Ctx, chains: &mut Chains) {
-        if self.known(&cx.db).is_none()
-            && let Some(mut known) = self.describe_known(&cx.db)
-        {
+    /// Notes what is known of a group that is older than facts, before its log is read again. The log is
+    /// the same up to `common`. A fork may be found only after it has begun to be read again.
+    pub(in crate::chat::membership) fn keep_known(
+        &mut self,
+        cx: &mut Ctx,
+        chains: &mut Chains,
+        common: u64,
+    ) {
+        let known = self.known(&cx.db).or_else(|| {
+            let mut known = self.describe_known(&cx.db)?;
             if let Some(doubt) = self.doubt(cx, chains, Warrant::OwnSight) {
                 known.doubted =
                     doubt.accounts.unwrap_or_else(|| known.members.iter().copied().collect());
             }
-            cx.db.put(Table::LostChanges.of(self.chat), &Tagged(known));
+            Some(known)
+        });
+        if let Some(mut known) = known {
+            if common < known.seq {
+                known.has_forked = Some(true);
+            }
+            self.put_known(&mut cx.db, known);
         }
-        self.resume_repeating(&cx.db);
+        self.resume_repeating(cx);
     }
 
-    pub(in crate::chat::membership) fn resume_repeating(&mut self, db: &Db) {
-        self.repeating.retry = self.known(db).map(|_| Retry::default());
+    pub(in crate::chat::membership) fn resume_repeating(&mut self, cx: &mut Ctx) {
+        if let Some(known) = self.known(&cx.db).filter(|it| it.has_forked.is_none()) {
+            // Version 0.4.0 kept it whenever it read a log again, so only a restore gives it weight.
+            match known.seq == IMPORTED || known.seq >> ERA_SHIFT < cx.restores() {
+                true => self.put_known(&mut cx.db, Known { has_forked: Some(true), ..known }),
+                false => cx.db.delete(Table::LostChanges.of(self.chat)),
+            }
+        }
+        self.repeating.retry = self.known(&cx.db).map(|_| Retry::default());
     }
 
-    /// The store has an old change at `seq`. If that is later than all that was known, none is lost.
-    pub(super) fn see_old_change(&self, db: &mut Db, seq: u64) {
-        if self.known(db).is_some_and(|known| seq > known.seq) {
-            db.delete(Table::LostChanges.of(self.chat));
+    /// Takes an old change that the store has. If it is the last that was known, or follows that with
+    /// no restore between, none is lost. One from after a restore adds to what was known, unless it
+    /// begins or ends a time in which this account saw no changes.
+    pub(super) fn see_old_change(&self, cx: &mut Ctx, OldChange { seq, came, went }: OldChange) {
+        let Some(mut known) = self.known(&cx.db).filter(|known| seq >= known.seq) else { return };
+        let is_own = came.iter().chain(&went).any(|it| *it == cx.me().account);
+        if is_own || seq >> ERA_SHIFT == known.seq >> ERA_SHIFT {
+            return cx.db.delete(Table::LostChanges.of(self.chat));
         }
+        went.into_iter().for_each(|it| known.unseat(it));
+        came.into_iter().for_each(|it| known.seat(it));
+        self.put_known(&mut cx.db, known);
+    }
+
+    /// Whether the store, whose first fact is `root`, has lost changes that this device saw.
+    pub(super) fn has_lost_old_changes(&self, db: &Db, root: FactId) -> bool {
+        self.known(db).is_some_and(|known| known.is_lost_in(root))
     }
 
     /// Another member has given back a leaving of `account`. If this device had missed that, it must
@@ -164,12 +230,8 @@ impl MemberState {
     pub(super) fn see_given_back(&self, db: &mut Db, account: AccountId) {
         let Some(mut known) = self.known(db) else { return };
         if self.signed_leaving(db, &account).is_none() {
-            known.members.retain(|it| *it != account);
-            known.admins.retain(|it| *it != account);
-            let heir = known.members.first().filter(|_| known.admins.is_empty()).copied();
-            known.admins.extend(heir);
-            known.gone.insert(account);
-            db.put(Table::LostChanges.of(self.chat), &Tagged(known));
+            known.unseat(account);
+            self.put_known(db, known);
         }
     }
 
@@ -247,10 +309,14 @@ impl MemberState {
         db.get(&Table::LostChanges.of(self.chat)).map(|Tagged(known)| known)
     }
 
+    fn put_known(&self, db: &mut Db, known: Known) {
+        db.put(Table::LostChanges.of(self.chat), &Tagged(known));
+    }
+
     fn loss(&mut self, db: &Db) -> Option<(Known, Present)> {
         self.repeating.retry?;
         let (known, present) = (self.known(db)?, self.present(db)?);
-        (known.root != present.facts[0].id()).then_some((known, present))
+        known.is_lost_in(present.facts[0].id()).then_some((known, present))
     }
 
     fn present(&mut self, db: &Db) -> Option<Present> {
@@ -277,10 +343,11 @@ impl MemberState {
                 gone.extend(held.group.facts().flat_map(Fact::losers));
                 demoted.extend(held.group.facts().flat_map(Fact::losers));
                 title = view.state.title();
-                (root.id(), u64::MAX)
+                (root.id(), IMPORTED)
             }
         };
         gone.retain(|it| !members.contains(it));
-        Some(Known { root, seq, members, admins, gone, demoted, title, doubted: BTreeSet::new() })
+        let (doubted, has_forked) = (BTreeSet::new(), Some(false));
+        Some(Known { root, seq, members, admins, gone, demoted, title, doubted, has_forked })
     }
 }

@@ -15,6 +15,7 @@ mod succession;
 
 use lanternpost_wire::{Members, Origin};
 
+use self::lost_changes::OldChange;
 pub use self::lost_changes::{Repeat, Repeating};
 pub use self::ratify::ratify;
 pub use self::succession::Succession;
@@ -44,7 +45,9 @@ impl MemberState {
         } else if !is_next {
             return Err(Wait::Record);
         }
-        self.see_old_change(&mut cx.db, row.seq);
+        let is_kept = |it: &_| record.roster.iter().any(|seat| seat.account == *it);
+        let went = self.roster.accounts.iter().copied().filter(|it| !is_kept(it)).collect();
+        self.see_old_change(cx, OldChange { seq: row.seq, came: record.added.clone(), went });
         self.introduce(&mut cx.db, candidate, joins);
         Ok(())
     }
