@@ -26,6 +26,12 @@ Peers need no handshake either, since the header also names the sender's newest 
 A backup records the highest active version that any node has named to it, and a follower that is too old stops before it
 fetches. A restore takes that version, and not the program's, so that restoring with a new release doesn't commit anyone to it.
 
+## Changing a rule
+
+Under version 4 a command carried the version that its kind needed, which can't express a new rule for an old kind. From version 5 on, the leader logs every
+command with the active version, and a shard chooses its rules by that. Having gateways do it was not built, since the leader is the one place that every proposal passes.
+It costs one copy of each command, which has not been measured.
+
 ## What the tags cost
 
 Commands, queries, peers' messages, replication items, the map and the follower's answers all moved to CBOR. The operator's

@@ -1,5 +1,7 @@
 # Where each bug stands
 
+This page covers the bugs that were found before 0.4.0 was released. Of the later ones, each fix has a file named `bug-0.4-*`, and [the README](../README.md#known-issues) lists the open kinds.
+
 A model that wrote none of the fixes judged each bug from its journal file, the [known issues](../docs/known-issues.md) and the `known_issue_*` tests.
 It read those, and did not run the first cases again. For 0.4.0, each fix's author changed its rows, and another model compared those with the tests' names and the open forms in the bugs' files. [The checks of the promises](promise-checks.md) have the runs.
 
