@@ -58,7 +58,7 @@ fn scene(seed: u64) -> (World, Draw) {
 
 impl Draw {
     fn pick<T: Clone>(&mut self, all: &[T]) -> T {
-        all.choose(&mut self.rng).unwrap().clone()
+        all.choose(&mut self.rng).expect("there are some").clone()
     }
 
     fn number(&mut self) -> u64 {
@@ -83,7 +83,7 @@ impl Draw {
     }
 
     fn caller(&mut self) -> &(AccountId, HolderKeys) {
-        self.callers.choose(&mut self.rng).unwrap()
+        self.callers.choose(&mut self.rng).expect("there are some")
     }
 
     fn account(&mut self) -> AccountId {
@@ -95,11 +95,11 @@ impl Draw {
     }
 
     fn chat(&mut self) -> ChatId {
-        *self.chats.choose(&mut self.rng).unwrap()
+        *self.chats.choose(&mut self.rng).expect("there are some")
     }
 
     fn fact(&mut self) -> Fact {
-        self.facts.choose(&mut self.rng).unwrap().clone()
+        self.facts.choose(&mut self.rng).expect("there are some").clone()
     }
 
     fn epoch(&mut self) -> FactId {
@@ -309,7 +309,8 @@ impl Draw {
 
 #[test]
 fn every_call_with_boundary_values_gets_a_definite_answer() {
-    let seeds = std::env::var("BOUNDARY_SEEDS").map_or(4, |count| count.parse().unwrap());
+    let seeds = std::env::var("BOUNDARY_SEEDS")
+        .map_or(4, |count| count.parse().expect("the story has set it up"));
     let (mut saved, mut listed) = (0, 0);
     for seed in 0..seeds {
         let (mut world, mut draw) = scene(seed);
