@@ -362,7 +362,7 @@ function __wbg_get_imports() {
         __wbg_flush_e2ecc2f464543952: function() { return handleError(function (arg0) {
             arg0.flush();
         }, arguments); },
-        __wbg_folder_155c225b7f0ed372: function(arg0, arg1) {
+        __wbg_folder_d87b4442a59cb659: function(arg0, arg1) {
             const ret = arg1.folder;
             const ptr1 = passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
             const len1 = WASM_VECTOR_LEN;
@@ -488,7 +488,7 @@ function __wbg_get_imports() {
             const ret = arg0.navigator;
             return ret;
         },
-        __wbg_newRecord_68d4285d89fb3369: function(arg0, arg1, arg2, arg3, arg4, arg5) {
+        __wbg_newRecord_3537c26ca76a772e: function(arg0, arg1, arg2, arg3, arg4, arg5) {
             const ret = newRecord(arg0 >>> 0, getStringFromWasm0(arg1, arg2), arg3, arg4, arg5);
             return ret;
         },
@@ -592,7 +592,7 @@ function __wbg_get_imports() {
             const ret = Array.of(arg0);
             return ret;
         },
-        __wbg_outer_de3608ba6bcb3ffa: function(arg0) {
+        __wbg_outer_b0c625c21f9536a7: function(arg0) {
             const ret = arg0.outer;
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
@@ -632,11 +632,11 @@ function __wbg_get_imports() {
             const ret = Math.random();
             return ret;
         },
-        __wbg_readPiece_023ef251412c197f: function(arg0, arg1, arg2) {
+        __wbg_readPiece_62e21c0388bb0df8: function(arg0, arg1, arg2) {
             const ret = readPiece(getStringFromWasm0(arg0, arg1), arg2 >>> 0);
             return ret;
         },
-        __wbg_readRecord_ac800df44a9f8cc0: function() { return handleError(function () {
+        __wbg_readRecord_2e04793473d0737b: function() { return handleError(function () {
             const ret = readRecord();
             return ret;
         }, arguments); },
@@ -648,7 +648,7 @@ function __wbg_get_imports() {
             const ret = arg0.removeEntry(getStringFromWasm0(arg1, arg2));
             return ret;
         },
-        __wbg_removePieces_39d4892bf65e2f58: function(arg0, arg1) {
+        __wbg_removePieces_8a9f22c4e7756407: function(arg0, arg1) {
             const ret = removePieces(getStringFromWasm0(arg0, arg1));
             return ret;
         },
@@ -660,7 +660,7 @@ function __wbg_get_imports() {
             const ret = Promise.resolve(arg0);
             return ret;
         },
-        __wbg_salt_c14bf0ba3d3398a8: function(arg0) {
+        __wbg_salt_e37e383876daed1a: function(arg0) {
             const ret = arg0.salt;
             return ret;
         },
@@ -760,7 +760,7 @@ function __wbg_get_imports() {
             const ret = arg0.value;
             return ret;
         },
-        __wbg_version_e6cda7ed67337966: function(arg0) {
+        __wbg_version_44eda2f72d22b9b9: function(arg0) {
             const ret = arg0.version;
             return ret;
         },
@@ -772,15 +772,15 @@ function __wbg_get_imports() {
             const ret = Atomics.wait(arg0, arg1 >>> 0, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_wrapped_3920841a8958985b: function(arg0) {
+        __wbg_wrapped_89a4823ee07d2f29: function(arg0) {
             const ret = arg0.wrapped;
             return ret;
         },
-        __wbg_writePiece_179ae5ee68e38134: function(arg0, arg1, arg2, arg3) {
+        __wbg_writePiece_6802987816ed855f: function(arg0, arg1, arg2, arg3) {
             const ret = writePiece(getStringFromWasm0(arg0, arg1), arg2 >>> 0, arg3);
             return ret;
         },
-        __wbg_writeRecord_47deb444dd8cf388: function() { return handleError(function (arg0) {
+        __wbg_writeRecord_62a144db6fc7f28d: function() { return handleError(function (arg0) {
             const ret = writeRecord(arg0);
             return ret;
         }, arguments); },
@@ -795,7 +795,7 @@ function __wbg_get_imports() {
         },
         __wbindgen_generic_0000000000000002: function(arg0, arg1) {
             // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [NamedExternref("MessageEvent")], shim_idx: 2, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h39bc26b01bea7cc0);
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hb0e7dc1a1c2cd13d);
             return ret;
         },
         __wbindgen_generic_0000000000000003: function(arg0, arg1) {
@@ -809,7 +809,7 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_0000000000000005: function(arg0) {
-            // Cast intrinsic for `Option(RustStruct { name: "Device", unique_crate_identifier: "lanternpost-web-3aa36321fd963e32" }) -> Externref`.
+            // Cast intrinsic for `Option(RustStruct { name: "Device", unique_crate_identifier: "lanternpost-web-ce3f341b6b899aa4" }) -> Externref`.
             const ret = arg0 === 0 ? undefined : Device.__wrap(arg0);
             return ret;
         },
@@ -834,7 +834,7 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_0000000000000009: function(arg0) {
-            // Cast intrinsic for `RustStruct { name: "Store", unique_crate_identifier: "lanternpost-web-3aa36321fd963e32" } -> Externref`.
+            // Cast intrinsic for `RustStruct { name: "Store", unique_crate_identifier: "lanternpost-web-ce3f341b6b899aa4" } -> Externref`.
             const ret = Store.__wrap(arg0);
             return ret;
         },
@@ -870,8 +870,8 @@ function wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg
     wasm.wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg1);
 }
 
-function wasm_bindgen__convert__closures_____invoke__h39bc26b01bea7cc0(arg0, arg1, arg2) {
-    wasm.wasm_bindgen__convert__closures_____invoke__h39bc26b01bea7cc0(arg0, arg1, arg2);
+function wasm_bindgen__convert__closures_____invoke__hb0e7dc1a1c2cd13d(arg0, arg1, arg2) {
+    wasm.wasm_bindgen__convert__closures_____invoke__hb0e7dc1a1c2cd13d(arg0, arg1, arg2);
 }
 
 function wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959(arg0, arg1, arg2) {
