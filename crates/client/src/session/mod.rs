@@ -128,6 +128,10 @@ pub(crate) struct Session<T> {
     /// Multiplies the waits before a link is doubted. It grows when doubts keep recurring.
     patience: u64,
     idle_ping_ms: u64,
+    /// Whether the active link was promoted in the last step, so that the device may not know of it.
+    is_link_new: bool,
+    /// Whether the active link's latest sign-in has been welcomed.
+    is_welcomed: bool,
     member: Option<Member>,
     /// Whether to move to the home node once no call is open. That settles a new device, or one that is invited.
     homing: bool,
@@ -167,6 +171,8 @@ impl<T> Session<T> {
             sent_away: false,
             needed_ms: 0,
             patience: 1,
+            is_link_new: false,
+            is_welcomed: false,
             member: None,
             homing: false,
             rest_until_ms: 0,
@@ -209,8 +215,12 @@ impl<T> Session<T> {
 
     pub(crate) fn call(&mut self, now_ms: u64, tag: T, request: Request) {
         let lane = Lane::of(&request);
-        if let Some(link) = &mut self.active {
-            link.is_signing_in |= matches!(request, Request::SignIn(_));
+        // A caller that has yet to hear of this link means the last one, on which it was signed in.
+        if self.is_link_new && self.happenings.iter().any(|it| matches!(it, Happening::Up)) {
+            return self.refuse(tag);
+        }
+        if let (Some(link), Request::SignIn(_)) = (&mut self.active, &request) {
+            (link.is_signing_in, self.is_welcomed) = (true, false);
         }
         match (&self.active, lane.and_then(|lane| self.overloads[lane as usize].refusal(now_ms))) {
             (None, _) => self.refuse(tag),
@@ -290,6 +300,12 @@ impl<T> Session<T> {
                 link.is_signing_in = false;
                 link.line.note(now_ms, (id, &result), link.trickled_ms);
                 let (tag, lane) = self.calls.answered(id, now_ms).unzip();
+                self.is_welcomed |= matches!(result, Ok(Answer::Welcome(_)));
+                // That speaks of the link, whose sign-in has failed or is yet to come, and not of the device.
+                if !self.is_welcomed && matches!(result, Err(Failure::Denied(Denial::NotSignedIn)))
+                {
+                    result = Err(Failure::Unavailable { why: Outage::Other, retry_ms: 0 });
+                }
                 if let Err(Failure::Unavailable { retry_ms, .. }) = &mut result {
                     *retry_ms = (*retry_ms).max(self.calls.rest_ms() as u32);
                 }
@@ -363,7 +379,7 @@ impl<T> Session<T> {
 
     /// Does whatever the time and the inputs so far call for.
     pub(crate) fn step(&mut self, now_ms: u64) {
-        self.wake_ms = None;
+        (self.wake_ms, self.is_link_new) = (None, false);
         if !self.wanted || self.nodes.list.is_empty() {
             return self.hang_up();
         }
@@ -501,7 +517,7 @@ impl<T> Session<T> {
         self.close_active();
         self.close_spares();
         (link.heard_ms, link.pinged_ms) = (now_ms, None);
-        self.active = Some(link);
+        (self.active, self.is_link_new, self.is_welcomed) = (Some(link), true, false);
         self.nodes.drop_sweep();
         self.silent.clear();
         self.happenings.push_back(Happening::Up);

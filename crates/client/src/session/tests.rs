@@ -346,3 +346,38 @@ fn a_standby_that_no_node_takes_is_dialled_ever_less_often() {
     bench.run_until_up(17_000);
     assert!(bench.has_standby_in_another_zone());
 }
+
+#[test]
+fn a_call_that_is_made_before_the_old_links_end_is_heard_of_does_not_take_the_new_link() {
+    let mut bench = Bench::in_zones(1, vec![Behind::Node; 6]);
+    bench.run_until_up(8_000);
+    let (session, now_ms) = (&mut bench.session, bench.now_ms);
+    session.call(now_ms, (), Request::Pending);
+    session.handle(now_ms, Input::Closed(session.active.as_ref().unwrap().id));
+    session.step(now_ms);
+    assert!(session.link().is_some(), "the standby has taken over");
+    assert!(matches!(session.happenings.pop_front(), Some(Happening::Answer((), Err(_)))));
+    session.call(now_ms, (), Request::Pending);
+    session.step(now_ms);
+    let is_sent =
+        |it: &Output| matches!(it, Output::Send { frame, .. } if frame.request == Request::Pending);
+    assert!(!session.outputs.iter().any(is_sent));
+}
+
+#[test]
+fn a_call_that_finds_its_link_signed_out_may_be_made_again() {
+    let mut bench = Bench::new(1, vec![Behind::Mute]);
+    bench.run_until_up(1_000);
+    let (session, now_ms) = (&mut bench.session, bench.now_ms);
+    session.call(now_ms, (), Request::Pending);
+    session.step(now_ms);
+    let Some(Output::Send { link, frame }) = session.outputs.pop_front() else {
+        panic!("the call did not leave")
+    };
+    let result = Err(lanternpost_wire::Denial::NotSignedIn.into());
+    session.handle(now_ms, Input::Frame(link, FromNode::Answer { id: frame.id, result }));
+    assert!(matches!(
+        session.happenings.pop_front(),
+        Some(Happening::Answer((), Err(super::Lost::Failed(Failure::Unavailable { .. }))))
+    ));
+}
