@@ -106,6 +106,8 @@ struct Period {
 pub(crate) struct Scheduler<T> {
     queues: [Queue<T>; CLASSES.len()],
     readers: Readers<T>,
+    /// Reads of closed connections, which end without having started.
+    abandoned: Vec<T>,
     most_open: usize,
     /// What the node's other cores have taken on.
     pub others: Load,
@@ -126,6 +128,7 @@ impl<T> Scheduler<T> {
         Self {
             queues: CLASSES.map(|_| Queue { waiting: VecDeque::new(), open: 0, usual_bytes: 0 }),
             readers: Readers::new(),
+            abandoned: Vec::new(),
             most_open,
             others: Load::default(),
             ended: 0,
@@ -227,7 +230,7 @@ impl<T> Scheduler<T> {
 
     /// Nobody is left to answer on this connection, so its reads need not start.
     pub fn forget(&mut self, conn: ConnId) {
-        self.readers.forget(conn);
+        self.abandoned.extend(self.readers.forget(conn));
     }
 
     /// The next work that may start.
@@ -240,6 +243,7 @@ impl<T> Scheduler<T> {
                 queue.open += 1;
                 return Some((Permit { class, reader, began_ms: now_ms }, work));
             }
+            self.abandoned.push(work);
         }
     }
 
@@ -266,6 +270,11 @@ impl<T> Scheduler<T> {
             }
             _ => least,
         }
+    }
+
+    /// Takes out a read whose connection has closed, if there is one.
+    pub fn next_abandoned(&mut self) -> Option<T> {
+        self.abandoned.pop()
     }
 
     /// Takes out work that has queued for too long, if there is any.

@@ -88,11 +88,12 @@ impl<T> Readers<T> {
         }
     }
 
-    pub fn forget(&mut self, conn: ConnId) {
-        for is_short in [false, true] {
-            self.held -=
-                self.records.remove(&Reader { conn, is_short }).map_or(0, |it| it.held.len());
-        }
+    /// Returns the reads that were held.
+    pub fn forget(&mut self, conn: ConnId) -> Vec<T> {
+        let records = [false, true].map(|is_short| self.records.remove(&Reader { conn, is_short }));
+        let held = Vec::from_iter(records.into_iter().flatten().flat_map(|it| it.held));
+        self.held -= held.len();
+        held
     }
 
     pub fn sweep(&mut self, now_ms: u64) {

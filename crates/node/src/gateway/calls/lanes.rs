@@ -2,12 +2,19 @@
 //!
 //! The rest wait in line, and go with their connection. So a removal or a recovery is only ever behind
 //! calls of its own device, and nothing is gained by connecting again.
+//!
+//! A running call also reserves the size of its largest answer. Once an account's calls of one kind have
+//! reserved [`ACCOUNT_BYTES`], each of its keys runs those one at a time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternpost_wire::{Outage, Request, limits::MAX_GROUP_ACCOUNTS};
+use lanternpost_identity::AccountId;
+use lanternpost_wire::limits::{
+    MAX_FRAME_BYTES, MAX_GROUP_ACCOUNTS, MAX_PIECES_IN_FLIGHT, PAGE_BYTES,
+};
+use lanternpost_wire::{Outage, Read, Request};
 
-use super::Caller;
+use super::{Caller, Waiter};
 use crate::{
     ConnId,
     gateway::{Checked, Context, Gateway, sessions::User},
@@ -16,6 +23,14 @@ use crate::{
 
 /// A call that has been in line for this long is refused. A device gives its link up after 30 s.
 const LONGEST_WAIT_MS: u64 = 10_000;
+/// What an account's calls of one kind may reserve for their answers. As much again may be in line.
+const ACCOUNT_BYTES: usize = 16 << 20;
+/// A key may have this much in each line, whatever its account's other keys have.
+const KEY_LINE_BYTES: usize = 64 << 10;
+/// About the largest entry or fact, as one reader gets it.
+const ITEM_BYTES: usize = 128 << 10;
+/// A page ends with the item that fills it.
+const FULL_PAGE_BYTES: usize = PAGE_BYTES + ITEM_BYTES;
 
 /// Calls in one lane never wait for those in another, which may be asking a shard that is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +43,15 @@ enum Kind {
     Proof,
     /// Reads a few hundred.
     Open,
+    /// Reads a page of history.
+    Page,
+    /// The same, when a live message may be waiting for it.
+    ShortPage,
+    /// Reads the start of a contact's journal. A device that returns to a large group asks for hundreds,
+    /// and other people's messages must pass between them.
+    Journal,
+    /// Reads the rest of one.
+    LaterFacts,
     /// Holds a piece of a file. These have no line, since that would hold more.
     Piece,
     /// Takes several steps for each account that it names.
@@ -40,9 +64,24 @@ impl Kind {
         match self {
             Self::Own | Self::Removal => 4,
             Self::Proof => 16,
-            Self::Open => 64,
-            Self::Piece => lanternpost_wire::limits::MAX_PIECES_IN_FLIGHT,
+            Self::Journal => 8,
+            Self::Open | Self::LaterFacts => 64,
+            Self::Page | Self::ShortPage => 128,
+            Self::Piece => MAX_PIECES_IN_FLIGHT,
             Self::Register => MAX_GROUP_ACCOUNTS,
+        }
+    }
+
+    /// About the largest answer.
+    fn answer_bytes(self) -> usize {
+        match self {
+            Self::Own | Self::Removal => MAX_FRAME_BYTES / 2,
+            Self::Proof | Self::Page | Self::ShortPage | Self::Journal | Self::LaterFacts => {
+                FULL_PAGE_BYTES
+            }
+            Self::Open | Self::Register => ITEM_BYTES,
+            // The node counts pieces, whoever asks for them.
+            Self::Piece => 0,
         }
     }
 }
@@ -50,9 +89,14 @@ impl Kind {
 /// Whose lane it is, by the start of their key, and which.
 type LaneId = ([u8; 16], Kind);
 
-/// How much of a lane a call takes.
+/// What a running call takes.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Cost(LaneId, u16);
+pub(super) struct Cost {
+    lane: LaneId,
+    /// Its part of the lane's width.
+    size: u16,
+    answer_bytes: u32,
+}
 
 impl Cost {
     fn of(request: &Request, user: &User) -> Option<Self> {
@@ -60,8 +104,13 @@ impl Cost {
             Request::Secrets(_)
             | Request::SecretsFor { .. }
             | Request::Proposals
+            | Request::Pending
             | Request::Acquaintances { .. } => (Kind::Own, 1),
             Request::Facts { account, .. } if *account == user.account => (Kind::Own, 1),
+            Request::Facts { after: 0, .. } => (Kind::Journal, 1),
+            Request::Facts { .. } => (Kind::LaterFacts, 1),
+            Request::Read(read) if read.is_short() => (Kind::ShortPage, 1),
+            Request::Read(_) => (Kind::Page, 1),
             Request::Removal | Request::EndSenderSessions { .. } => (Kind::Removal, 1),
             // This asks for a chain end alone, and a device asks for many of those at once.
             Request::Proof { after_n: u64::MAX, .. } => (Kind::Open, 1),
@@ -72,59 +121,166 @@ impl Cost {
             Request::Open(_)
             | Request::EarlierEntries(_)
             | Request::Check { .. }
+            | Request::WatchSignals(_)
             | Request::CancelAttempts { .. } => (Kind::Open, 1),
             Request::Register { accounts, .. } => (Kind::Register, accounts.len().max(1) as u16),
             Request::ReturnFacts { facts, cuts, .. } => {
                 let credentials = facts.iter().map(|it| it.credentials.len()).sum();
                 (Kind::Register, facts.len().max(credentials).max(cuts.len()).max(1) as u16)
             }
-            _ => return None,
+            // These take turns among all of the node's devices.
+            Request::ChangesSince { .. } => return None,
+            // The account's rate of signatures bounds these.
+            Request::Submit(_)
+            | Request::Resubmit(_)
+            | Request::GiveBack(_)
+            | Request::GiveBackTogether(_)
+            | Request::Cast(_)
+            | Request::ReturnBallots(_) => return None,
+            // The node counts the bytes of its open commands.
+            Request::Append(_) | Request::ChangeGroup { .. } => return None,
+            // These have small answers.
+            Request::Ping
+            | Request::SignIn(_)
+            | Request::SignUp(_)
+            | Request::FindName(_)
+            | Request::FindRecovery(_)
+            | Request::PutOffer { .. }
+            | Request::GetOffer(_)
+            | Request::GiveUpLink(_)
+            | Request::Standby(_)
+            | Request::BackedUp(_)
+            | Request::BeginSenderSession { .. }
+            | Request::SetStance { .. }
+            | Request::Accept(_)
+            | Request::StanceTurn
+            | Request::PushKey
+            | Request::Subscribe(_)
+            | Request::SetMuted { .. }
+            | Request::HoldFacts
+            | Request::Foreground(_)
+            | Request::Signals(_)
+            | Request::Unknown(_) => return None,
         };
-        Some(Self((owner(user), kind), size))
+        let answer_bytes = match request {
+            Request::Read(read) => asked_bytes(read).min(kind.answer_bytes() as u64),
+            _ => kind.answer_bytes() as u64,
+        };
+        Some(Self { lane: (owner(user), kind), size, answer_bytes: answer_bytes as u32 })
     }
+}
+
+/// The most that a read's own bounds let it bring.
+fn asked_bytes(read: &Read) -> u64 {
+    if read.filter == lanternpost_wire::Filter::Succession {
+        return u64::MAX;
+    }
+    let entries = read.until.saturating_sub(read.after).min(read.limit.into()).max(1);
+    let page_bytes = u64::from(read.bytes.unwrap_or(u32::MAX));
+    (entries * ITEM_BYTES as u64).min(page_bytes + ITEM_BYTES as u64)
 }
 
 fn owner(user: &User) -> [u8; 16] {
     std::array::from_fn(|at| user.key.0[at])
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Lane {
+    account: AccountId,
     running: usize,
     /// Each with when it came.
     line: VecDeque<(u64, ConnId, Checked)>,
+    line_bytes: usize,
+}
+
+/// What an account's lanes of one kind hold together.
+#[derive(Debug, Default)]
+struct Total {
+    lanes: usize,
+    answer_bytes: usize,
+    line_bytes: usize,
+}
+
+impl Lane {
+    fn has_room(&self, kind: Kind, total: &Total) -> bool {
+        self.running == 0 || self.running < kind.width() && total.answer_bytes < ACCOUNT_BYTES
+    }
+
+    fn note_left_line(&mut self, total: &mut Total, bytes: u64) {
+        self.line_bytes -= bytes as usize;
+        total.line_bytes -= bytes as usize;
+    }
 }
 
 /// The lanes that are in use.
 #[derive(Debug, Default)]
 pub(crate) struct Lanes {
     all: BTreeMap<LaneId, Lane>,
+    totals: BTreeMap<(AccountId, Kind), Total>,
     /// Those in which a call has ended.
     freed: BTreeSet<LaneId>,
     pub pieces: usize,
 }
 
 impl Lanes {
-    pub(super) fn end(&mut self, Cost(id, size): Cost) {
-        self.all.entry(id).and_modify(|lane| lane.running -= usize::from(size));
-        self.pieces -= usize::from(id.1 == Kind::Piece);
-        self.freed.insert(id);
+    #[cfg(test)]
+    pub(super) fn is_empty(&self) -> bool {
+        self.all.is_empty() && self.totals.is_empty()
+    }
+
+    fn open(&mut self, id: LaneId, account: AccountId) -> (&mut Lane, &mut Total) {
+        let lane = self.all.entry(id).or_insert_with(|| {
+            self.totals.entry((account, id.1)).or_default().lanes += 1;
+            Lane { account, running: 0, line: VecDeque::new(), line_bytes: 0 }
+        });
+        let total = self.totals.entry((lane.account, id.1)).or_default();
+        (lane, total)
+    }
+
+    fn get(&mut self, id: LaneId) -> Option<(&mut Lane, &mut Total)> {
+        let lane = self.all.get_mut(&id)?;
+        let total = self.totals.get_mut(&(lane.account, id.1))?;
+        Some((lane, total))
+    }
+
+    pub(super) fn end(&mut self, cost: Cost) {
+        if let Some((lane, total)) = self.get(cost.lane) {
+            lane.running -= usize::from(cost.size);
+            total.answer_bytes -= cost.answer_bytes as usize;
+        }
+        self.pieces -= usize::from(cost.lane.1 == Kind::Piece);
+        self.freed.insert(cost.lane);
     }
 
     /// Drops the calls that a closed connection has in line.
     pub(crate) fn forget(&mut self, conn: ConnId, user: &User) {
         let lanes = self.all.range_mut((owner(user), Kind::Own)..=(owner(user), Kind::Register));
-        lanes.for_each(|(_, lane)| lane.line.retain(|(_, from, _)| *from != conn));
+        for (&(_, kind), lane) in lanes {
+            let own = lane.line.iter().filter(|(_, from, _)| *from == conn);
+            let bytes = own.map(|(.., call)| call.bytes).sum();
+            lane.line.retain(|(_, from, _)| *from != conn);
+            lane.note_left_line(self.totals.entry((lane.account, kind)).or_default(), bytes);
+        }
     }
 
     fn next(&mut self) -> Option<(u64, ConnId, Checked)> {
-        while let Some(&id @ (_, kind)) = self.freed.first() {
-            match self.all.get_mut(&id).filter(|lane| lane.running < kind.width()) {
-                Some(lane) if !lane.line.is_empty() => return lane.line.pop_front(),
-                Some(lane) if lane.running == 0 => _ = self.all.remove(&id),
-                _ => {}
+        while let Some(id @ (_, kind)) = self.freed.pop_first() {
+            let Some((lane, total)) = self.get(id) else { continue };
+            if lane.has_room(kind, total)
+                && let Some(first) = lane.line.pop_front()
+            {
+                lane.note_left_line(total, first.2.bytes);
+                self.freed.insert(id);
+                return Some(first);
             }
-            self.freed.remove(&id);
+            if lane.running == 0 {
+                let account = lane.account;
+                total.lanes -= 1;
+                if total.lanes == 0 {
+                    self.totals.remove(&(account, kind));
+                }
+                self.all.remove(&id);
+            }
         }
         None
     }
@@ -133,30 +289,37 @@ impl Lanes {
 impl Gateway {
     /// Starts a call that its session is ready for, or puts it in line.
     pub(super) fn start_in_turn(&mut self, cx: &mut Context, conn: ConnId, call: Checked) {
+        let caller = Caller::of(conn, &call);
         let asked = call.request.as_ref().ok().zip(self.sessions.user(conn));
-        let cost = asked.and_then(|(request, user)| Cost::of(request, user));
-        if let Some(Cost(id @ (_, kind), size)) = cost {
-            let lane = self.lanes.all.entry(id).or_default();
-            if kind == Kind::Piece {
-                if lane.running >= kind.width()
-                    || self.lanes.pieces + self.router.scheduler.others.pieces
-                        >= self.config.limits.open_pieces
-                {
-                    self.lanes.freed.insert(id);
-                    let refusal = Err(unavailable(Outage::Overloaded));
-                    return self.answer(cx, Caller::of(conn, &call), refusal);
-                }
-                self.lanes.pieces += 1;
-            } else if lane.running >= kind.width() {
-                return lane.line.push_back((cx.now_ms, conn, call));
-            }
-            lane.running += usize::from(size);
+        let cost = asked.and_then(|(request, user)| Some((Cost::of(request, user)?, user.account)));
+        let Some((cost, account)) = cost else { return self.start(cx, caller, call) };
+        let pieces = self.lanes.pieces + self.router.scheduler.others.pieces;
+        let (kind, (lane, total)) = (cost.lane.1, self.lanes.open(cost.lane, account));
+        let has_room = lane.has_room(kind, total);
+        if kind == Kind::Piece && (!has_room || pieces >= self.config.limits.open_pieces) {
+            self.lanes.freed.insert(cost.lane);
+            self.answer(cx, caller, Err(unavailable(Outage::Overloaded)));
+        } else if has_room {
+            lane.running += usize::from(cost.size);
+            total.answer_bytes += cost.answer_bytes as usize;
+            self.lanes.pieces += usize::from(kind == Kind::Piece);
+            self.start(cx, Caller { cost: Some(cost), ..caller }, call);
+        } else if lane.line_bytes < KEY_LINE_BYTES || total.line_bytes < ACCOUNT_BYTES {
+            lane.line_bytes += call.bytes as usize;
+            total.line_bytes += call.bytes as usize;
+            lane.line.push_back((cx.now_ms, conn, call));
+        } else {
+            self.answer(cx, caller, Err(unavailable(Outage::RateLimited)));
         }
-        self.start(cx, Caller { cost, ..Caller::of(conn, &call) }, call);
     }
 
     /// Offers a call that there is now room for, if there is one. Its session may have changed.
     pub(super) fn give_turn(&mut self, cx: &mut Context) -> bool {
+        while let Some((_, waiter)) = self.router.scheduler.next_abandoned() {
+            if let Waiter::Call(Caller { cost: Some(cost), .. }) = waiter {
+                self.lanes.end(cost);
+            }
+        }
         let Some((since_ms, conn, call)) = self.lanes.next() else { return false };
         if cx.now_ms < since_ms + LONGEST_WAIT_MS {
             self.offer(cx, conn, call);

@@ -318,3 +318,68 @@ fn a_core_on_another_thread_hears_nothing_of_a_turn_until_its_outputs_are_taken(
     while node.next_output().is_some() {}
     assert!(has_swept(&node));
 }
+
+/// Calls of a few bytes, each of which may be answered with a whole page.
+fn calls_for_pages() -> Vec<Request> {
+    use lanternpost_wire::{End, Filter, Read};
+    let (chat, from) = (entry().chat, End::Oldest);
+    let read = |filter| Read { chat, after: 0, until: 99, from, filter, limit: 99, bytes: None };
+    vec![
+        Request::Facts { account: AccountId([2; 32]), after: 1 },
+        Request::Facts { account: ACCOUNT, after: 1 },
+        Request::Pending,
+        Request::Secrets(Vec::new()),
+        Request::GroupFacts { chat, after: Default::default() },
+        Request::Read(read(Filter::All)),
+        Request::Read(read(Filter::Control)),
+    ]
+}
+
+fn connect_device(gateway: &mut Gateway, cx: &mut Context, conn: ConnId) {
+    connect(gateway, cx, conn, Some(Role::Member), Trust::Watched);
+    gateway.sessions.user(conn).unwrap().key = DeviceId([conn as u8; 32]).key();
+}
+
+#[test]
+fn an_accounts_open_answers_are_bounded_and_hold_up_none_of_its_other_devices() {
+    for request in calls_for_pages() {
+        serving().gateway(|gateway, cx| {
+            for conn in 1..=16 {
+                connect_device(gateway, cx, conn);
+                (0..100).for_each(|_| gateway.admit(cx, conn, call(request.clone(), 40)));
+            }
+            let open = |gateway: &mut Gateway, cx: &mut Context| {
+                gateway.router.advance(cx.now_ms, cx.cluster, cx.links);
+                gateway.router.scheduler.open()
+            };
+            let before = open(gateway, cx);
+            assert!((16..48).contains(&before), "{before} pages are open for {request:?}");
+            connect_device(gateway, cx, 17);
+            gateway.admit(cx, 17, call(request.clone(), 40));
+            assert_eq!(open(gateway, cx), before + 1, "{request:?}");
+        });
+    }
+}
+
+#[test]
+fn calls_that_end_with_their_connection_give_their_room_back() {
+    for request in calls_for_pages() {
+        let node = &mut serving();
+        node.gateway(|gateway, cx| {
+            connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
+            (0..100).for_each(|_| gateway.admit(cx, 1, call(request.clone(), 40)));
+            gateway.disconnected(cx, 1);
+        });
+        run_for_half_a_second(node);
+        node.gateway(|gateway, _| assert!(gateway.lanes.is_empty(), "{request:?}"));
+    }
+}
+
+#[test]
+fn the_calls_in_line_are_bounded_in_bytes() {
+    serving().gateway(|gateway, cx| {
+        connect(gateway, cx, 1, Some(Role::Member), Trust::Watched);
+        (0..100).for_each(|_| gateway.admit(cx, 1, call(Request::Proposals, 4 << 20)));
+        assert_eq!(gateway.sessions.by_conn[&1].open_calls, 8);
+    });
+}
