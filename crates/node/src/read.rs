@@ -1,5 +1,7 @@
 //! Reads that may wait for the disk, and so run on another thread.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use lanternpost_replica::{Fate, Load, Loaded, ShardId};
 use lanternpost_store::{self as store, Outcome, Query, Reply};
 use lanternpost_wire::{ChatId, FromNode, encode};
@@ -80,15 +82,31 @@ impl ReadJob {
         let result = match self.read {
             Read::State(waiting, load) => Done::Loaded(waiting, load.run()),
             Read::Keys(queue, load) => Done::Keys(queue, load.run()),
-            Read::History(read) => Done::Ended(match read.run() {
-                Ok(reply) => self.recipient.ended(reply),
-                Err(error) => {
+            Read::History(read) => Done::Ended(match isolate(|| read.run()) {
+                Err(panicked) => panicked.into(),
+                Ok(Ok(reply)) => self.recipient.ended(reply),
+                Ok(Err(error)) => {
                     tracing::warn!(%error, "history could not be read");
                     self.recipient.failed()
                 }
             }),
         };
         ReadDone { recipient: self.recipient, result, share: self.share }
+    }
+}
+
+/// A query has met a bug.
+pub(crate) struct Panicked;
+
+/// Runs a query, so that a panic fails it alone. Unlike a command, it leaves no state half changed.
+pub(crate) fn isolate<T>(query: impl FnOnce() -> T) -> Result<T, Panicked> {
+    catch_unwind(AssertUnwindSafe(query)).map_err(|_| Panicked)
+}
+
+impl From<Panicked> for Ended {
+    /// A gateway takes this to no other replica, and no device takes it for a verdict.
+    fn from(_: Panicked) -> Self {
+        Self::Failed(Fate::Unknown)
     }
 }
 

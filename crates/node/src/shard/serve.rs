@@ -15,7 +15,7 @@ use crate::{
     Output,
     links::Links,
     message::{Asker, Barrier, Ended, Work},
-    read::{Done, Read, ReadDone, ReadJob, Recipient, Urgency, Waiting},
+    read::{Done, Read, ReadDone, ReadJob, Recipient, Urgency, Waiting, isolate},
 };
 
 /// How many entries may wait for the disk before they are proposed.
@@ -206,8 +206,8 @@ impl Server {
             Query::ChangesSince { .. } | Query::Shards { .. } => (Urgency::Return, Urgency::Return),
             _ => (Urgency::Live, Urgency::Live),
         };
-        match cx.host.try_read(shard, loaded, |machine, kv| machine.query(&query, kv)) {
-            Some(Ok(store::Work::Ready(Ok(Outcome::Listeners(them))))) => match query {
+        match cx.host.try_read(shard, loaded, |machine, kv| isolate(|| machine.query(&query, kv))) {
+            Some(Ok(Ok(store::Work::Ready(Ok(Outcome::Listeners(them)))))) => match query {
                 // No one waits for an answer.
                 Query::Signal { signal, at_ms, .. } => {
                     let online = self.common.presence.read();
@@ -220,7 +220,8 @@ impl Server {
                 }
                 _ => unreachable!("no other query has listeners"),
             },
-            Some(Ok(work)) => self.answer(recipient, work, of_history, cx),
+            Some(Ok(Ok(work))) => self.answer(recipient, work, of_history, cx),
+            Some(Ok(Err(panicked))) => cx.links.answer(recipient.asker, panicked.into()),
             Some(Err(load)) => {
                 let waiting = Waiting { shard, query, applied: cx.host.applied(shard) };
                 self.start(Read::State(Box::new(waiting), load), recipient, of_state, cx)

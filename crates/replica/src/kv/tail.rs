@@ -41,7 +41,7 @@ impl Tail {
 
     /// Adds a log's records within `positions` to `page`, in order.
     pub fn read(&self, log: u64, positions: &Range<u64>, page: &mut Page) {
-        let keys = (log, positions.start)..(log, positions.end);
+        let keys = (log, positions.start)..(log, positions.end.max(positions.start));
         let layers = || self.kept.iter().map(|it| &*it.records).chain([&*self.sealed, &self.fresh]);
         // Most reads are of the newest records, and need look no further back than their first.
         let newer = layers().rev().position(|layer| layer.contains_key(&keys.start));

@@ -364,11 +364,13 @@ impl Reader {
     }
 
     fn record(&self, log: u64, position: u64) -> Result<Option<Bytes>, HistoryError> {
+        // A device may name any place. No log reaches the last one.
+        let positions = position..position.saturating_add(1);
         if !self.uses_disk {
-            let found = self.history.in_memory(log, position..position + 1, 0).pop();
+            let found = self.history.in_memory(log, positions, 0).pop();
             return found.map(|(_, record)| Some(record)).ok_or(HistoryError);
         }
-        let mut found = self.history.records(log, position..position + 1, 0)?;
+        let mut found = self.history.records(log, positions, 0)?;
         Ok(found.pop().map(|(_, record)| record))
     }
 }
