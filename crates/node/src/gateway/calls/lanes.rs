@@ -324,7 +324,10 @@ impl Gateway {
         if cx.now_ms < since_ms + LONGEST_WAIT_MS {
             self.offer(cx, conn, call);
         } else {
-            self.answer(cx, Caller::of(conn, &call), Err(unavailable(Outage::RateLimited)));
+            // Pages move at the pace of the whole node, and a device that hears so pauses all its reads.
+            let is_read = matches!(call.request, Ok(Request::Read(_)));
+            let why = if is_read { Outage::Overloaded } else { Outage::RateLimited };
+            self.answer(cx, Caller::of(conn, &call), Err(unavailable(why)));
         }
         true
     }
