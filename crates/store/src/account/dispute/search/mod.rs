@@ -1,0 +1,99 @@
+//! Plays every story of an owner and one thief against the rules of a dispute.
+//!
+//! The thief's moves and the passing of time have no bound. Only the owner's own changes, outages and
+//! restores have a budget.
+
+mod account;
+mod story;
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+
+use lanternpost_crypto::Hash;
+use lanternpost_identity::Policy;
+
+use self::account::{Account, Set, Wish};
+use self::story::{Budget, Flaw, Move, Story};
+use super::Rules;
+
+const DEFAULT: Policy = Policy { grant: 2, revoke: 1 };
+const STRICT: Policy = Policy { grant: 2, revoke: 2 };
+
+/// A shortest story for each flaw that can be reached.
+fn search(start: Story) -> BTreeMap<Flaw, Vec<Move>> {
+    let (mut seen, mut flaws) = (HashSet::new(), BTreeMap::new());
+    let mut open = VecDeque::from([(start, Vec::new())]);
+    while let Some((story, moves)) = open.pop_front() {
+        for step in story.moves() {
+            let moves = || [&moves[..], &[step]].concat();
+            match story.after(step) {
+                Err(flaw) => _ = flaws.entry(flaw).or_insert_with(moves),
+                Ok(next) if next.is_over() => {}
+                Ok(next) if !seen.insert(Hash::of("state", &[&next.key()]).0) => {}
+                Ok(next) => open.push_back((next, moves())),
+            }
+        }
+    }
+    println!("{} states", seen.len());
+    flaws
+}
+
+fn assert_sound(devices: u8, lost: Set, budget: Budget) {
+    for policy in [DEFAULT, STRICT] {
+        let flaws = search(Story::new(Account::new(devices, policy, Rules::V5), lost, budget));
+        assert!(flaws.is_empty(), "{devices} devices, {lost:#b} lost, {policy:?}: {flaws:?}");
+    }
+}
+
+fn changes(changes: u8) -> Budget {
+    Budget { changes, ..Budget::default() }
+}
+
+fn with_faults(changes: u8) -> Budget {
+    Budget { changes, outages: 1, restores: 1 }
+}
+
+#[test]
+fn a_thief_gets_round_no_rule_among_two_or_three_devices() {
+    assert_sound(2, 0, with_faults(2));
+    assert_sound(3, 0, with_faults(2));
+}
+
+#[test]
+fn a_thief_gets_round_no_rule_among_four_devices() {
+    assert_sound(4, 0, changes(1));
+    assert_sound(4, 0, with_faults(0));
+}
+
+#[test]
+fn a_thief_gets_round_no_rule_among_five_devices_of_which_one_is_lost() {
+    assert_sound(5, 1 << 4, changes(1));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_thief_gets_round_no_rule_in_longer_stories() {
+    assert_sound(3, 0, with_faults(3));
+    assert_sound(4, 0, with_faults(2));
+    assert_sound(5, 0, changes(1));
+    assert_sound(5, 1 << 4, with_faults(1));
+    assert_sound(5, 1 << 4, changes(2));
+}
+
+#[test]
+fn the_search_finds_each_way_round_the_rules_of_version_4() {
+    let find = |devices, policy, budget, flaw| {
+        let mut flaws = search(Story::new(Account::new(devices, policy, Rules::V4), 0, budget));
+        let moves = flaws.remove(&flaw).unwrap_or_else(|| panic!("{flaw:?} was not found"));
+        println!("{flaw:?}: {moves:?}");
+        moves
+    };
+    let by_proposal = find(3, DEFAULT, changes(1), Flaw::OwnerLoses);
+    assert!(by_proposal.iter().any(|it| matches!(it, Move::Sign(..))));
+    let by_retired_device = find(4, DEFAULT, changes(1), Flaw::OwnerLoses);
+    assert!(matches!(by_retired_device[..2], [Move::Ask(_, Wish::Remove(_)), Move::Steal]));
+    let by_outage = find(3, DEFAULT, Budget { outages: 1, ..changes(0) }, Flaw::OwnerLoses);
+    assert!(by_outage.contains(&Move::Outage));
+    find(3, DEFAULT, changes(0), Flaw::AnswerIsOverridden);
+    find(3, DEFAULT, changes(1), Flaw::BarredDeviceDeclines);
+    find(3, STRICT, changes(3), Flaw::RemovalOversteps);
+}
