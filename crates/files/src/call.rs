@@ -5,7 +5,7 @@ use lanternpost_cbor as cbor;
 use lanternpost_wire::limits::MAX_PIECE_BYTES;
 use minicbor::{Decode, Encode};
 
-use crate::PieceName;
+use crate::{LogEnds, PieceName};
 
 /// The longest encoding of a call or a reply.
 pub const MAX_CALL_BYTES: usize = MAX_PIECE_BYTES + 1024;
@@ -29,6 +29,10 @@ pub enum Call {
     /// A reader found no sound copy, so a home is to look for one until it has. Answered `Done`.
     #[n(4)]
     Seek(#[n(0)] PieceName),
+    /// Whether the node has every piece up to these positions. Answered `Done` or `Missing`.
+    /// Only for peers that speak version 5.
+    #[n(5)]
+    Holds(#[n(0)] LogEnds),
 }
 
 /// The answer to a [`Call`].

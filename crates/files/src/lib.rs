@@ -7,11 +7,13 @@
 //! |---|---|
 //! | `piece`, `call`, `runtime` | Names, what nodes ask each other, and what the service runs on |
 //! | `service` | What a node knows, and its answers to peers |
+//! | `holding` | What a node can vouch for |
 //! | `transfer` | Storing, finding and fetching pieces for devices |
 //! | `repair`, `hand_over` | Getting what a home lacks, and giving up what a former home has |
 
 mod call;
 mod hand_over;
+mod holding;
 mod piece;
 mod repair;
 mod runtime;
@@ -19,7 +21,8 @@ mod service;
 mod transfer;
 
 pub use call::{Call, MAX_CALL_BYTES, Reply};
+pub use holding::{FileStatus, LogEnds};
 pub use piece::PieceName;
 pub use runtime::{Bucket, PieceDisk, Progress, Runtime};
-pub use service::{Config, FileService, FileStatus};
+pub use service::{Config, FileService};
 pub use transfer::Task;

@@ -9,7 +9,8 @@ use lanternpost_store::{FileEvent, FileLog};
 use lanternpost_wire::{Denial, Failure};
 
 use crate::service::{COPIES, Home, RETRY_MS, State, in_turn};
-use crate::{Call, FileService, PieceName, Progress, Reply};
+use crate::transfer::Proof;
+use crate::{Call, FileService, PieceDisk, PieceName, Progress, Reply};
 
 /// A shard's log is not followed further while this many of its pieces are wanted. As many lost
 /// ones are remembered.
@@ -17,13 +18,15 @@ const MOST_WANTED: usize = 1024;
 /// How many of a shard's wanted pieces are tried in one turn.
 const TURN_PIECES: usize = 64;
 const SCRUB_BYTES_PER_MS: usize = 10_000;
+/// A scrub only asks a bucket whether it has an object, and then rests for this long.
+const SCRUB_OBJECT_MS: u64 = 100;
 /// How often lost pieces are looked for again, since a disk may have come back.
 const SEARCH_EVERY_MS: u64 = 60_000;
 const SCRUB_EVERY_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 /// Progress is saved each time that it passes a multiple of so many of its shard's commands.
 const SAVE_EVERY: u64 = 1 << 12;
 
-/// A shard, for as long as this node stays its home. Its pieces may be deleted between two stays.
+/// A shard, for as long as this node stays its home on one disk. Its pieces may be deleted between two stays.
 #[derive(Clone, Copy)]
 struct Stay {
     shard: ShardId,
@@ -69,18 +72,24 @@ impl FileService {
 
     async fn follow_page(&self, stay @ Stay { shard, .. }: Stay) -> Option<()> {
         let Some(Progress { held, .. }) = self.edit(stay, |home| home.progress)? else {
-            let mut saved = self.on_disk(move |disk| Ok(disk.progress(shard))).await.ok()?;
+            let read = move |disk: &dyn PieceDisk| Ok((disk.mark(shard)?, disk.progress(shard)));
+            let (mark, mut saved) = self.on_disk(read).await.ok()?;
             saved.held = saved.held.min(self.state().log_end(shard));
-            return self.edit(stay, |home| home.progress = Some(saved));
+            return self.edit(stay, |home| (home.mark, home.progress) = (Some(mark), Some(saved)));
         };
-        let (whole, until) = self.read_log(stay, held).await?;
-        let names = if self.config.bucket.is_some() { Vec::new() } else { whole };
-        let asked = names.clone();
-        let has = self.on_disk(move |disk| disk.has(&asked)).await.ok()?;
+        let (names, until) = self.read_log(stay, held).await?;
+        let has = self.has(names.clone()).await.ok()?;
         let lacking = names.into_iter().zip(has).filter(|(_, has)| !has).map(|it| (it.0, 0));
         self.edit(stay, |home| home.wanted.extend(lacking));
         let held = until.min(self.state().log_end(shard));
         self.advance(stay, |progress| Progress { held, ..progress }).await
+    }
+
+    /// The disk is asked first, since pieces move from there to the bucket.
+    async fn has(&self, names: Vec<PieceName>) -> io::Result<Vec<bool>> {
+        let asked = names.clone();
+        let on_disk = self.on_disk(move |disk| disk.has(&asked)).await?;
+        self.or_in_bucket(names, on_disk, Proof::Name).await
     }
 
     /// Deletes what a page of the log says has expired. Returns the pieces to keep, and its end.
@@ -123,8 +132,15 @@ impl FileService {
         })?;
         let Some(progress) = unsaved else { return Some(()) };
         let _saving = self.saving.lock().await;
-        self.edit(stay, |home| home.saved = progress)?;
-        self.on_disk(move |disk| disk.save_progress(stay.shard, progress)).await.ok()
+        let mark = self.edit(stay, |home| {
+            home.saved = progress;
+            home.mark
+        })??;
+        let save = move |disk: &dyn PieceDisk| match disk.mark(stay.shard)? == mark {
+            true => disk.save_progress(stay.shard, progress),
+            false => Ok(()),
+        };
+        self.on_disk(save).await.ok()
     }
 
     pub(crate) async fn fetch_wanted(self: Arc<Self>) {
@@ -182,7 +198,7 @@ impl FileService {
                 && home.wanted.len() < MOST_WANTED
         };
         let mut last = 0;
-        while self.config.bucket.is_none() {
+        loop {
             let stay = self.next_turn(&mut last, is_due).await;
             if self.scrub_page(stay).await.is_none() {
                 self.runtime.sleep(RETRY_MS).await;
@@ -194,18 +210,26 @@ impl FileService {
         let progress = self.edit(stay, |home| home.progress)??;
         let (names, scrubbed) = self.read_log(stay, progress.scrubbed).await?;
         for name in names {
-            match self.on_own_disk(name).await.ok().flatten() {
-                Some(bytes) => self.runtime.sleep((bytes.len() / SCRUB_BYTES_PER_MS) as u64).await,
+            let pause_ms = match self.on_own_disk(name).await.ok().flatten() {
+                Some(bytes) => Some((bytes.len() / SCRUB_BYTES_PER_MS) as u64),
+                None => {
+                    let has = self.or_in_bucket(vec![name], vec![false], Proof::Name).await.ok()?;
+                    (has == [true]).then_some(SCRUB_OBJECT_MS)
+                }
+            };
+            match pause_ms {
+                Some(pause_ms) => self.runtime.sleep(pause_ms).await,
                 None => self.edit(stay, |home| _ = home.wanted.entry(name).or_default())?,
             }
         }
         self.advance(stay, |progress| Progress { scrubbed, ..progress }).await
     }
 
-    /// Ends and begins scrubs, and looks for lost pieces again.
+    /// Checks the disk's marks, ends and begins scrubs, and looks for lost pieces again.
     pub(crate) async fn renew_upkeep(self: Arc<Self>) {
         for round in 1.. {
             self.runtime.sleep(SEARCH_EVERY_MS).await;
+            self.check_marks().await;
             let is_scrub_due = round % (SCRUB_EVERY_MS / SEARCH_EVERY_MS) == 0;
             let stay = |(&shard, home): (_, &Home)| Stay { shard, since: home.since };
             let stays = Vec::from_iter(self.state().homes.iter().map(stay));

@@ -46,6 +46,10 @@ pub trait PieceDisk: Send + Sync {
     /// Some of the shard's oldest pieces, or none if it has none.
     fn oldest(&self, shard: ShardId) -> io::Result<Vec<PieceName>>;
 
+    /// A number that changes when the place of the shard's pieces is emptied or replaced, as a disk
+    /// can be under a running node.
+    fn mark(&self, shard: ShardId) -> io::Result<u64>;
+
     /// What was last saved for the shard, or the default.
     fn progress(&self, shard: ShardId) -> Progress;
 

@@ -8,16 +8,16 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use futures_util::future::{Either, select, try_join_all};
 use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
+use crate::holding::PEER_SETTLE_MS;
+use crate::transfer::Proof;
 use crate::{Bucket, Call, PieceDisk, PieceName, Progress, Reply, Runtime};
 
 /// How many pieces are with the disk at once. More would lengthen its queue for the Raft log.
 const DISK_JOBS: usize = 8;
 /// How long a peer, the disk or the bucket may take.
 const PATIENCE_MS: u64 = 10_000;
-const SETTLE_MS: u64 = 200;
 /// How soon upkeep that has failed is tried again.
 pub(crate) const RETRY_MS: u64 = 500;
 /// How many pieces a repair or a hand-over moves at once.
@@ -35,29 +35,14 @@ pub struct Config {
     pub copy_bytes_per_s: u64,
 }
 
-/// How a node's pieces stand.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileStatus {
-    /// The shards of which it should have more pieces than it does, or has yet to check.
-    pub short: Vec<ShardId>,
-    /// How many shards' pieces it has yet to hand over.
-    pub handing_over: usize,
-    /// How many pieces it has found that no node has.
-    pub lost: usize,
-    /// Whether its disk refused the last piece, to keep its reserve.
-    pub is_full: bool,
-    /// Whether it keeps pieces in a bucket.
-    pub has_bucket: bool,
-    /// Whether any shard of which it is a home has had a file.
-    pub has_files: bool,
-}
-
 /// Stores, fetches and looks after pieces, for one node.
 pub struct FileService {
     pub(crate) config: Config,
     pub(crate) runtime: Arc<dyn Runtime>,
     state: Mutex<State>,
     disk_turns: Arc<Semaphore>,
+    /// A look at the disk's marks waits for no piece.
+    pub(crate) mark_turn: Arc<Semaphore>,
     /// Room for writes that go on after a majority has answered.
     pub(crate) stragglers: Arc<Semaphore>,
     /// Held while progress is written, so that none is saved after a hand-over has cleared it.
@@ -73,12 +58,14 @@ pub(crate) struct State {
     pub log_ends: BTreeMap<ShardId, u64>,
     /// The shards that this node is a home of.
     pub homes: BTreeMap<ShardId, Home>,
+    /// How many times it has begun as some shard's home.
+    stays: u64,
     /// The shards whose pieces don't belong on this disk, and may be there. Each has a count of
     /// the reasons to look.
     pub strays: BTreeMap<ShardId, u64>,
     /// The shard whose pieces a hand-over is deleting.
     pub deleting: Option<ShardId>,
-    /// See [`FileStatus::is_full`].
+    /// See [`crate::FileStatus::is_full`].
     pub is_full: bool,
     /// The peers that have yet to answer their last call.
     pub laggards: BTreeSet<NodeId>,
@@ -86,8 +73,10 @@ pub(crate) struct State {
 
 #[derive(Default)]
 pub(crate) struct Home {
-    /// The version of the map that made it one.
+    /// Tells this stay from the node's others.
     pub since: u64,
+    /// The disk's mark when the progress was read.
+    pub mark: Option<u64>,
     /// `None` until it has been read from the disk.
     pub progress: Option<Progress>,
     pub saved: Progress,
@@ -100,6 +89,12 @@ pub(crate) struct Home {
 }
 
 impl State {
+    /// Makes the node a home of the shard that knows nothing of its pieces.
+    pub fn begin_stay(&mut self, shard: ShardId) {
+        self.stays += 1;
+        self.homes.insert(shard, Home { since: self.stays, ..Home::default() });
+    }
+
     pub fn log_end(&self, shard: ShardId) -> u64 {
         self.log_ends.get(&shard).copied().unwrap_or(0)
     }
@@ -113,6 +108,7 @@ impl FileService {
             runtime,
             state: Mutex::default(),
             disk_turns: Arc::new(Semaphore::new(DISK_JOBS)),
+            mark_turn: Arc::new(Semaphore::new(1)),
             stragglers: Arc::new(Semaphore::new(2 * DISK_JOBS)),
             saving: Default::default(),
             changed: Notify::new(),
@@ -131,9 +127,8 @@ impl FileService {
             for (shard, homes) in (0..).zip(&map.placement) {
                 let is_home = homes.contains(&self.config.me);
                 let has_left = !is_home && state.homes.remove(&shard).is_some();
-                if is_home {
-                    let new = || Home { since: map.version, ..Home::default() };
-                    state.homes.entry(shard).or_insert_with(new);
+                if is_home && !state.homes.contains_key(&shard) {
+                    state.begin_stay(shard);
                 }
                 if self.belongs_here(shard, state) {
                     state.strays.remove(&shard);
@@ -147,47 +142,15 @@ impl FileService {
 
     /// Takes the position at which the local replica's file log now ends.
     pub fn set_log_end(&self, shard: ShardId, end: u64) {
+        if self.state().log_end(shard) == end {
+            return;
+        }
         self.change(|state| {
             state.log_ends.insert(shard, end);
             // The replica may have gone back to another history than the one that was followed.
             let progress = state.homes.get_mut(&shard).and_then(|home| home.progress.as_mut());
             progress.into_iter().for_each(|progress| progress.held = progress.held.min(end));
         });
-    }
-
-    /// How its pieces stand at this moment.
-    pub fn status(&self) -> FileStatus {
-        let state = self.state();
-        self.status_up_to(&state.log_ends, &state)
-    }
-
-    /// The same, once it has had a moment for the latest files. A busy node is always a little behind.
-    pub async fn settled_status(&self) -> FileStatus {
-        let log_ends = self.state().log_ends.clone();
-        let caught_up =
-            |state: &mut State| self.status_up_to(&log_ends, state).short.is_empty().then_some(());
-        self.within(SETTLE_MS, self.until(caught_up)).await;
-        self.status_up_to(&log_ends, &self.state())
-    }
-
-    fn status_up_to(&self, log_ends: &BTreeMap<ShardId, u64>, state: &State) -> FileStatus {
-        let has_bucket = self.config.bucket.is_some();
-        let short = log_ends.iter().filter(|&(shard, &end)| {
-            state.homes.get(shard).filter(|_| !has_bucket).is_some_and(|home| {
-                home.progress.unwrap_or_default().held < end
-                    || home.wanted.keys().next().is_some_and(|name| name.upload < end)
-            })
-        });
-        FileStatus {
-            short: short.map(|(shard, _)| *shard).collect(),
-            handing_over: state.strays.len(),
-            lost: state.homes.values().map(|home| home.lost.len()).sum(),
-            is_full: state.is_full,
-            has_bucket,
-            has_files: log_ends
-                .iter()
-                .any(|(shard, end)| *end > 0 && state.homes.contains_key(shard)),
-        }
     }
 
     /// Whether `node` has left the cluster for good.
@@ -224,11 +187,21 @@ impl FileService {
                 }
                 Reply::Done
             }
-            Call::Get(name) => match self.in_bucket(name).await? {
-                Some(bytes) => Reply::Piece(bytes),
-                None => self.on_own_disk(name).await?.map_or(Reply::Missing, Reply::Piece),
+            Call::Get(name) => match self.in_bucket(name).await {
+                Ok(Some(bytes)) => Reply::Piece(bytes),
+                not_there => match self.on_own_disk(name).await? {
+                    Some(bytes) => Reply::Piece(bytes),
+                    None => not_there.map(|_| Reply::Missing)?,
+                },
             },
-            Call::Has(names) => Reply::Held(self.has_sound(&names).await?),
+            Call::Has(names) => {
+                let on_disk = self.has_sound(&names).await?;
+                Reply::Held(self.or_in_bucket(names, on_disk, Proof::Contents).await?)
+            }
+            Call::Holds(ends) => match self.lacks(&ends, PEER_SETTLE_MS).await[..] {
+                [] => Reply::Done,
+                _ => Reply::Missing,
+            },
             Call::Keeps(name, version) if self.keeps(name.shard, version) => {
                 if self.has_sound(&[name]).await? == [true] { Reply::Done } else { Reply::Missing }
             }
@@ -298,7 +271,15 @@ impl FileService {
         &self,
         work: impl FnOnce(&dyn PieceDisk) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let turn = self.disk_turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+        self.in_turn_on_disk(&self.disk_turns, work).await
+    }
+
+    pub(crate) async fn in_turn_on_disk<T: Send + 'static>(
+        &self,
+        turns: &Arc<Semaphore>,
+        work: impl FnOnce(&dyn PieceDisk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
         let (disk, (done, result)) = (self.config.disk.clone(), oneshot::channel());
         self.runtime.offload(Box::new(move || {
             done.send(work(&*disk)).ok();

@@ -29,6 +29,13 @@ pub enum Task {
     Check(ShardId, Vec<PieceName>, FileStage),
 }
 
+/// What shows that the bucket has a piece.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Proof {
+    Name,
+    Contents,
+}
+
 fn unavailable(why: Outage) -> Failure {
     Failure::Unavailable { why, retry_ms: if why == Outage::DiskFull { 1000 } else { 250 } }
 }
@@ -54,17 +61,34 @@ impl FileService {
                 Ok(Answer::Done)
             }
             (Task::Put(name, bytes), None) => self.put(name, bytes).await,
-            (Task::Check(_, names, stage), Some(bucket)) => {
-                let ask = |name| self.in_time(is_in_bucket(&**bucket, name, stage));
-                let held = stream::iter(names).map(ask).buffered(BUCKET_QUESTIONS);
-                held.try_collect::<Vec<_>>().await.map(missing).map_err(bucket_failed)
+            (Task::Check(_, names, stage), Some(_)) => {
+                // A new upload's objects have just been acknowledged. A whole file is sent again to mend it.
+                let proof =
+                    if stage == FileStage::Reserved { Proof::Name } else { Proof::Contents };
+                let none = vec![false; names.len()];
+                self.or_in_bucket(names, none, proof).await.map(missing).map_err(bucket_failed)
             }
             (Task::Check(shard, names, _), None) => self.check(shard, names).await,
             (Task::Get(name), _) => self.get(name).await.map(Answer::Piece),
         }
     }
 
-    fn homes(&self, shard: ShardId) -> Vec<NodeId> {
+    /// For each piece, whether it was `found` already or is in the bucket, if there is one.
+    pub(crate) async fn or_in_bucket(
+        &self,
+        names: Vec<PieceName>,
+        found: Vec<bool>,
+        proof: Proof,
+    ) -> io::Result<Vec<bool>> {
+        let Some(bucket) = &self.config.bucket else { return Ok(found) };
+        let ask = |(name, is_found)| async move {
+            Ok(is_found || self.in_time(is_in_bucket(&**bucket, name, proof)).await?)
+        };
+        let answers = stream::iter(names.into_iter().zip(found)).map(ask);
+        answers.buffered(BUCKET_QUESTIONS).try_collect().await
+    }
+
+    pub(crate) fn homes(&self, shard: ShardId) -> Vec<NodeId> {
         self.map()
             .and_then(|map| map.placement.get(usize::from(shard)).cloned())
             .unwrap_or_default()
@@ -167,10 +191,8 @@ impl FileService {
     }
 }
 
-/// A new upload's objects have just been acknowledged. A whole file is sent again to mend it, so
-/// its objects are read back.
-async fn is_in_bucket(bucket: &dyn Bucket, name: PieceName, stage: FileStage) -> io::Result<bool> {
+async fn is_in_bucket(bucket: &dyn Bucket, name: PieceName, proof: Proof) -> io::Result<bool> {
     // A store that finds damage for itself fails the read.
     let is_sound = async { matches!(bucket.get(name).await, Ok(Some(bytes)) if name.fits(&bytes)) };
-    Ok(bucket.has(name).await? && (stage == FileStage::Reserved || is_sound.await))
+    Ok(bucket.has(name).await? && (proof == Proof::Name || is_sound.await))
 }

@@ -7,6 +7,7 @@ mod backup_status;
 mod closures;
 mod contact;
 mod front;
+mod holdings;
 mod invitations;
 mod line;
 mod roster;

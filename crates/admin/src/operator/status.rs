@@ -120,6 +120,12 @@ impl NodeStatus {
             || self.files().is_some_and(|it| it.short.contains(&shard))
     }
 
+    /// Whether it answers, but can't say where the shard's file log ends.
+    fn is_unsure_of(&self, shard: ShardId) -> bool {
+        let ends = self.files().and_then(|it| it.log_ends.as_ref());
+        ends.is_some_and(|ends| !ends.contains_key(&shard))
+    }
+
     fn is_handing_over(&self) -> bool {
         self.files().is_some_and(|it| it.handing_over > 0)
     }
@@ -271,7 +277,10 @@ impl ClusterStatus {
             let healthy = writing.min(held().count());
             let homes = map.and_then(|map| map.placement.get(usize::from(shard.shard)));
             let possible = homes.map_or(0, Vec::len).max(shard.voters.len());
-            let is_damaged = voters().any(|node| node.lacks_part_of(shard.shard));
+            let is_home = |node: &NodeStatus| homes.is_some_and(|it| it.contains(&node.info.id));
+            let is_damaged = voters().any(|node| {
+                node.lacks_part_of(shard.shard) || is_home(node) && node.is_unsure_of(shard.shard)
+            });
             if is_damaged || healthy < possible.max(map.map_or(0, |map| map.replicas.into())) {
                 status.degraded += 1;
                 status.too_few_nodes += usize::from(healthy == possible && !is_damaged);
@@ -398,31 +407,6 @@ impl ClusterStatus {
         Some(format!("{} is still handing over files", node.info.name))
     }
 
-    /// A silent node may have left a shard, and have yet to hand over pieces that no home has.
-    pub(crate) fn stranded_files(&self, leaving: &[NodeId]) -> Option<String> {
-        let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
-        let mut members = self.nodes.iter().filter(|node| node.is_in_cluster()).filter(is_meant);
-        let silent = members.find(|node| node.report.is_none() || node.has_hung_disk())?;
-        let working = || self.nodes.iter().filter(|node| !node.has_hung_disk());
-        let reports = || working().filter_map(|node| node.report.as_ref());
-        let mut short = BTreeSet::from_iter(reports().flat_map(|it| &it.files.short));
-        for report in reports() {
-            let held =
-                report.status.shards.iter().filter(|it| it.voters.contains(&report.status.node));
-            for whole in held.filter(|it| !report.files.short.contains(&it.shard)) {
-                short.remove(&whole.shard);
-            }
-        }
-        (!short.is_empty()).then(|| {
-            format!(
-                "{} may have the only copy of files of {} shards, so bring it back, or remove it with \
-                 --give-up-files",
-                silent.info.name,
-                short.len()
-            )
-        })
-    }
-
     /// The summary, why each node that should have answered has not, and how repairs stand.
     pub(crate) fn progress(&self) -> String {
         let nodes = self.nodes.iter().filter(|node| node.is_in_cluster());
@@ -431,7 +415,7 @@ impl ClusterStatus {
         let damaged = self.nodes.iter().filter(|node| !node.damaged_histories().is_empty());
         let repairs =
             damaged.map(|node| format!("{}: {}", node.info.name, node.problems().join("; ")));
-        let repairs = repairs.chain(self.stranded_files(&[]));
+        let repairs = repairs.chain(self.stranded_files(&[]).filter(|_| self.unavailable == 0));
         Vec::from_iter([self.summary()].into_iter().chain(silent).chain(repairs)).join("; ")
     }
 

@@ -26,17 +26,7 @@ impl Operator {
         timeout: Duration,
         progress: &mut dyn FnMut(&ClusterStatus),
     ) -> Result<ClusterStatus> {
-        let (mut settled, mut due_since) = (None, BTreeMap::new());
-        let waited = self.wait(timeout, |status| {
-            progress(status);
-            let obstacle = status.unsettled(&[]).or_else(|| status.dissent());
-            settled = obstacle.is_none().then(|| status.clone());
-            let is_fresh = |change: &&'static str| {
-                due_since.entry(*change).or_insert_with(Instant::now).elapsed() < GRACE
-            };
-            obstacle.or_else(|| status.due_changes().find(is_fresh).map(String::from))
-        });
-        settled.ok_or_else(|| waited.expect_err("only a settled cluster ends the wait"))
+        wait_at_rest(|| self.status().inspect(|status| progress(status)), timeout)
     }
 
     /// Waits until `obstacle` names none.
@@ -45,20 +35,46 @@ impl Operator {
         timeout: Duration,
         mut obstacle: impl FnMut(&ClusterStatus) -> Option<String>,
     ) -> Result<()> {
-        let started = Instant::now();
-        while let Some(why) = self
-            .status()
-            .map_or_else(|error| Some(format!("{error:#}")), |status| obstacle(&status))
-        {
-            ensure!(
-                started.elapsed() < timeout,
-                "gave up waiting after {} s: {why}",
-                timeout.as_secs()
-            );
-            std::thread::sleep(POLL);
-        }
-        Ok(())
+        poll(timeout, || Ok(obstacle(&self.status()?)))
     }
+}
+
+/// A change that is only due does not fail the wait, if the last look found the cluster settled.
+fn wait_at_rest(
+    mut look: impl FnMut() -> Result<ClusterStatus>,
+    timeout: Duration,
+) -> Result<ClusterStatus> {
+    let (mut settled, mut due_since, mut file_log_ends) = (None, BTreeMap::new(), None);
+    let waited = poll(timeout, || {
+        settled = None;
+        let status = look()?;
+        let mut obstacle = status.unsettled(&[]).or_else(|| status.dissent());
+        // Replicas answer at different moments, so a busy cluster's never agree within one look.
+        let earlier = file_log_ends.take().unwrap_or_else(|| status.file_log_ends());
+        if obstacle.is_none() {
+            obstacle = status.unheard_files(&earlier);
+            file_log_ends = Some(earlier);
+        }
+        let is_fresh = |change: &&'static str| {
+            due_since.entry(*change).or_insert_with(Instant::now).elapsed() < GRACE
+        };
+        Ok(obstacle
+            .or_else(|| settled.insert(status).due_changes().find(is_fresh).map(String::from)))
+    });
+    settled.ok_or_else(|| waited.expect_err("only a settled cluster ends the wait"))
+}
+
+fn poll(timeout: Duration, mut obstacle: impl FnMut() -> Result<Option<String>>) -> Result<()> {
+    let started = Instant::now();
+    while let Some(why) = obstacle().unwrap_or_else(|error| Some(format!("{error:#}"))) {
+        ensure!(
+            started.elapsed() < timeout,
+            "gave up waiting after {} s: {why}",
+            timeout.as_secs()
+        );
+        std::thread::sleep(POLL);
+    }
+    Ok(())
 }
 
 impl ClusterStatus {
@@ -102,6 +118,21 @@ mod tests {
 
     use super::super::status::unasked_node;
     use super::*;
+
+    #[test]
+    fn a_wait_that_lingers_for_a_token_fails_if_the_nodes_die_meanwhile() {
+        let info = NodeInfo { id: 4, name: "n4".into(), addr: "n4:1".into(), zone: String::new() };
+        let lingering = ClusterStatus::of(0, None, [(4, unasked_node(&info))].into());
+        assert!(wait_at_rest(|| Ok(lingering.clone()), Duration::ZERO).is_ok());
+        let mut looks = 0;
+        let look = || {
+            looks += 1;
+            ensure!(looks == 1, "no node answers");
+            Ok(lingering.clone())
+        };
+        let waited = wait_at_rest(look, 2 * POLL);
+        assert_eq!(waited.is_ok(), looks == 1, "the last look decides");
+    }
 
     #[test]
     fn a_wait_lasts_until_each_node_has_heard_that_the_shards_are_whole() {

@@ -27,7 +27,7 @@ impl NodeControl {
     }
 
     /// The newest version that both this node and `node` speak, if that one is up.
-    pub(super) fn version_with(&self, node: NodeId) -> Option<Version> {
+    pub fn version_with(&self, node: NodeId) -> Option<Version> {
         match node == self.me() {
             true => Some(self.config.version),
             false => self.links.up(node)?.version,

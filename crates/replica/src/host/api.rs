@@ -197,6 +197,11 @@ impl<M: Machine> Host<M> {
         self.control.active_version()
     }
 
+    /// The newest version that both this node and `node` speak, if that one is up.
+    pub fn version_with(&self, node: NodeId) -> Option<Version> {
+        self.control.version_with(node)
+    }
+
     /// Raises the active version for good, unless some node is not up and known to speak it. The error
     /// names that node.
     pub fn activate(&mut self, version: Version) -> Result<(), NodeId> {

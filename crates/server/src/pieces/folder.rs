@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -15,6 +17,8 @@ use walkdir::WalkDir;
 /// Where a file is until it is whole and synced.
 const UNFINISHED: &str = "unfinished";
 const PROGRESS: &str = "progress.json";
+/// An empty file beside a shard's pieces. One that is made anew or copied has another inode or time.
+const MARK: &str = "mark";
 /// The default reserve is a twentieth of the disk, within these bounds.
 const LEAST_RESERVE_BYTES: u64 = 512 << 20;
 const MOST_RESERVE_BYTES: u64 = 8 << 30;
@@ -152,6 +156,17 @@ impl PieceDisk for PieceFolder {
         Ok(names)
     }
 
+    fn mark(&self, shard: ShardId) -> io::Result<u64> {
+        let path = self.shard_folder(shard).join(MARK);
+        if !fs::exists(&path)? {
+            fs::create_dir_all(self.shard_folder(shard))?;
+            File::options().append(true).create(true).open(&path)?;
+        }
+        let file = path.metadata()?;
+        let identity = (file.dev(), file.ino(), file.ctime(), file.ctime_nsec());
+        Ok(BuildHasherDefault::<DefaultHasher>::new().hash_one(identity))
+    }
+
     fn progress(&self, shard: ShardId) -> Progress {
         // It is stored twice, so that a flipped bit shows.
         match crate::files::read_json::<[Progress; 2]>(&self.shard_folder(shard).join(PROGRESS)) {
@@ -197,6 +212,21 @@ mod tests {
         assert_eq!([&writer, &restarted].map(|it| it.in_doubt(path.iter()).len()), [0, 1]);
         lock(&writer.unsynced).extend(path.clone());
         assert_eq!(writer.in_doubt(path.iter()).len(), 1);
+        Ok(())
+    }
+
+    #[test]
+    fn a_mark_outlasts_writes_but_not_a_swap_for_a_copy() -> anyhow::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let [root, aside] = ["files", "aside"].map(|it| dir.path().join(it));
+        let folder = PieceFolder::new(root.clone(), Some(0));
+        let mark = folder.mark(0)?;
+        folder
+            .write(&PieceName { shard: 0, upload: 1, hash: Piece::of(b"").hash }, &Bytes::new())?;
+        assert_eq!(folder.mark(0)?, mark);
+        fs::rename(&root, &aside)?;
+        crate::files::copy_dir(&aside, &root)?;
+        assert_ne!(folder.mark(0)?, mark);
         Ok(())
     }
 

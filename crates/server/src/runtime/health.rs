@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
+use lanternpost_files::LogEnds;
 use lanternpost_node::Node;
 use lanternpost_replica::{NodeState, ShardStatus, Status};
 
@@ -22,7 +23,10 @@ pub(super) async fn answer(shared: &Shared, path: &str) -> Response {
             "alive" => Some(Vec::from_iter(input::visit(shared, stuck_core).await?)),
             "ready" => Some(against_devices(shared).await?),
             "safe-to-stop" => {
-                Some(Vec::from_iter(against_stopping(&status(shared).await?).map(String::from)))
+                Some(Vec::from_iter(match against_stopping(&status(shared).await?) {
+                    Some(reason) => Some(reason.into()),
+                    None => files_against_stopping(shared).await?,
+                }))
             }
             _ => None,
         })
@@ -49,9 +53,39 @@ pub(super) fn stuck_core(node: &mut Node) -> Option<String> {
 
 async fn status(shared: &Shared) -> Result<Status> {
     probe_disk(shared).await?;
-    let mut status = input::visit(shared, |node| node.host().status()).await?;
-    status.any_degraded |= !shared.files.wait().service.settled_status().await.short.is_empty();
-    Ok(status)
+    visit(shared, |node| node.host().status()).await
+}
+
+/// Where the file logs of this node's shards end now. A replica that can't be read has no entry.
+async fn file_log_ends(shared: &Shared) -> Result<LogEnds> {
+    let (me, service) = (shared.settings.node.id, shared.files.wait().service.clone());
+    visit(shared, move |node| {
+        let placement = node.host().map().into_iter().flat_map(|map| &map.placement);
+        let own = (0..).zip(placement).filter(|(_, homes)| homes.contains(&me));
+        let own = Vec::from_iter(own.map(|it| it.0));
+        let end = |shard| Some((shard, node.host_mut().read(shard, |it, _| it.files().log_end)?));
+        let ends = LogEnds::from_iter(own.into_iter().filter_map(end));
+        ends.iter().for_each(|(shard, end)| service.set_log_end(*shard, *end));
+        ends
+    })
+    .await
+}
+
+/// Why some file may need this node. Each home of its shards must say that it has all their pieces.
+async fn files_against_stopping(shared: &Shared) -> Result<Option<String>> {
+    let service = &shared.files.wait().service;
+    // A node of 0.4.0 can't be asked, and an upgrade must be able to step back.
+    let unasked = visit(shared, |node| {
+        let members = node.host().map().into_iter().flat_map(|map| map.nodes.keys().copied());
+        Vec::from_iter(members.filter(|id| node.host().version_with(*id) == Some(4)))
+    });
+    let (unasked, ends) = (unasked.await?, file_log_ends(shared).await?);
+    let in_doubt = service.homes_in_doubt(&ends, &unasked).await;
+    if service.status().handing_over > 0 {
+        return Ok(Some("it is still handing over files".into()));
+    }
+    let doubt = |home| format!("node {home} lacks some files, or has not said that it has them");
+    Ok(in_doubt.first().map(doubt))
 }
 
 /// Orchestrators stop the next node once a restarted one is ready, so that waits for its replicas.
@@ -115,6 +149,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
     let (status, map, stats) =
         visit(shared, |node| (node.host().status(), node.host().map().cloned(), node.stats()))
             .await?;
+    let files = shared.files.wait().service.checked_status(file_log_ends(shared).await?).await;
     let data = shared.settings.data.clone();
     let measure = move || {
         (
@@ -139,7 +174,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         backup: visit(shared, |node| node.backup_lag()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
-        files: shared.files.wait().service.settled_status().await,
+        files,
         backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),
         account_file_bytes: shared.settings.files.account_bytes,
         status,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 
@@ -104,6 +104,25 @@ impl World {
     /// How a running node's pieces stand.
     pub fn file_status(&self, id: NodeId) -> Option<FileStatus> {
         Some(self.process(id)?.files.service.status())
+    }
+
+    /// The homes that don't vouch for the files of a running node's shards, when it asks them.
+    pub fn homes_in_doubt(&mut self, id: NodeId) -> Option<Vec<NodeId>> {
+        let process = self.slot(id).process.as_mut()?;
+        let (host, service) = (process.node.host_mut(), process.files.service.clone());
+        let shards = 0..host.map()?.placement.len() as ShardId;
+        let end = |shard| Some((shard, host.read(shard, |it, _| it.files().log_end)?));
+        let (ends, (done, mut result)) = (shards.filter_map(end).collect(), oneshot::channel());
+        let ask = async move { drop(done.send(service.homes_in_doubt(&ends, &[]).await)) };
+        self.spawn_file_task(id, ask.boxed());
+        self.poll_files(id);
+        self.run_until(10_000, |_| !result.is_empty());
+        result.try_recv().ok()
+    }
+
+    /// Empties the place of a node's pieces, and leaves the rest of its disk.
+    pub fn empty_pieces(&mut self, id: NodeId) {
+        self.disk(id).change_files(|files| files.clear()).ok();
     }
 
     /// The pieces on a node's disk, each with whether it is sound.
@@ -276,6 +295,17 @@ impl PieceDisk for Pieces {
     fn oldest(&self, shard: ShardId) -> io::Result<Vec<PieceName>> {
         let names = self.0.files().into_keys().filter_map(|path| PieceName::at(&path));
         Ok(names.filter(|name| name.shard == shard).take(5).collect())
+    }
+
+    fn mark(&self, shard: ShardId) -> io::Result<u64> {
+        // Marks are only compared, so their values can't change a run.
+        static MARKS: AtomicU64 = AtomicU64::new(0);
+        let path = format!("{shard}/mark");
+        if let Some(mark) = self.0.file(&path).and_then(|it| it[..].try_into().ok()) {
+            return Ok(u64::from_be_bytes(mark));
+        }
+        let mark = MARKS.fetch_add(1, Relaxed);
+        self.set(path, mark.to_be_bytes().to_vec().into()).map(|()| mark)
     }
 
     fn progress(&self, shard: ShardId) -> Progress {

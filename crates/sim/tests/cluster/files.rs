@@ -313,3 +313,41 @@ fn a_gateway_holds_only_a_few_of_one_devices_pieces() {
     world.run_for(1_000);
     save(&mut world, &upload);
 }
+
+/// An operator loses each node's pieces in turn, as soon as that node finds its homes whole.
+fn lose_pieces_in_turn(lose: fn(&mut World, lanternpost_wire::NodeId)) {
+    let mut setup = Setup::default();
+    setup.tuning.copy_bytes_per_s = 64 << 10;
+    let (mut world, first, _) = scene(setup);
+    let mut upload = world.another_upload(&first, 12);
+    upload.pieces = (0..12).map(|byte| vec![byte; 64 << 10].into()).collect();
+    save(&mut world, &upload);
+    let mut refusals = 0;
+    for id in [1, 2, 3, 1] {
+        assert!(world.run_until(60_000, |world| world.is_serving()));
+        while world.homes_in_doubt(id) != Some(Vec::new()) {
+            refusals += 1;
+            assert!(refusals < 200, "the nodes have {:?} pieces", sound(&mut world));
+            world.run_for(100);
+        }
+        assert_eq!(sound(&mut world), [12; 3]);
+        lose(&mut world, id);
+        world.run_for(5_000);
+    }
+    assert!(refusals >= 3, "the copies were too quick to show anything");
+    assert_eq!(upload.fetch(&mut world, 2), Ok(()));
+}
+
+#[test]
+fn no_node_may_stop_while_a_new_disk_of_another_lacks_pieces() {
+    lose_pieces_in_turn(|world, id| {
+        world.kill_node(id);
+        *world.disk(id) = MemoryDisk::new();
+        world.start_node(id);
+    });
+}
+
+#[test]
+fn pieces_that_vanish_under_a_running_node_are_missed_and_fetched_again() {
+    lose_pieces_in_turn(World::empty_pieces);
+}

@@ -1,0 +1,127 @@
+//! Whether the cluster's files are safe. Only a home's own word counts, and silence is no word.
+
+use std::collections::BTreeMap;
+
+use lanternpost_files::LogEnds;
+use lanternpost_replica::{NodeId, ShardId};
+
+use super::{ClusterStatus, NodeStatus};
+
+/// What one home says of one shard's files. The greatest is the word that counts.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Holding {
+    /// Where its replica's file log ends. A node of 0.4.0 does not say.
+    end: Option<u64>,
+    is_whole: bool,
+}
+
+impl NodeStatus {
+    fn holdings(&self) -> Vec<(ShardId, Holding)> {
+        let Some(report) = self.report.as_ref().filter(|it| !it.status.disk_hung) else {
+            return Vec::new();
+        };
+        let files = &report.files;
+        let word = |shard, end| (shard, Holding { end, is_whole: !files.short.contains(&shard) });
+        match &files.log_ends {
+            Some(ends) => ends.iter().map(|(shard, end)| word(*shard, Some(*end))).collect(),
+            // A node of 0.4.0 never looks in its bucket.
+            None if files.has_bucket && files.has_files => Vec::new(),
+            None => (report.status.shards.iter())
+                .filter(|it| it.voters.contains(&self.info.id))
+                .map(|it| word(it.shard, None))
+                .collect(),
+        }
+    }
+}
+
+impl ClusterStatus {
+    /// For each shard, the word of the home that knows of the most files.
+    fn best_holdings(&self, without: &[NodeId]) -> BTreeMap<ShardId, Holding> {
+        let mut best = BTreeMap::<_, Holding>::new();
+        let stays = |node: &&NodeStatus| node.is_in_cluster() && !without.contains(&node.info.id);
+        for (shard, holding) in self.nodes.iter().filter(stays).flat_map(NodeStatus::holdings) {
+            best.entry(shard).and_modify(|it| *it = holding.max(*it)).or_insert(holding);
+        }
+        best
+    }
+
+    /// Where each shard's file log ends, by the replica that has come furthest.
+    pub(super) fn file_log_ends(&self) -> LogEnds {
+        let best = self.best_holdings(&[]).into_iter();
+        best.filter_map(|(shard, holding)| Some((shard, holding.end?))).collect()
+    }
+
+    /// A home whose replica has yet to hear of files that another had at an `earlier` look.
+    pub(super) fn unheard_files(&self, earlier: &LogEnds) -> Option<String> {
+        // A log that has gone back since will not reach its earlier end.
+        let now = self.file_log_ends();
+        let is_behind = |(shard, holding): &(ShardId, Holding)| {
+            holding.end.is_some() && holding.end.as_ref() < earlier.get(shard).min(now.get(shard))
+        };
+        let mut members = self.nodes.iter().filter(|node| node.is_in_cluster());
+        let node = members.find(|node| node.holdings().iter().any(is_behind))?;
+        Some(format!("{} has yet to hear of the newest files", node.info.name))
+    }
+
+    /// A silent node may have left a shard, and have yet to hand over pieces that no home has.
+    pub(crate) fn stranded_files(&self, leaving: &[NodeId]) -> Option<String> {
+        let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
+        let mut members = self.nodes.iter().filter(|node| node.is_in_cluster()).filter(is_meant);
+        let silent =
+            members.find(|node| node.report.as_ref().is_none_or(|it| it.status.disk_hung))?;
+        let whole = self.best_holdings(leaving).values().filter(|it| it.is_whole).count();
+        (whole < self.shards).then(|| {
+            format!(
+                "{} may have the only copy of files of {} shards, so bring it back, or remove it with \
+                 --give-up-files",
+                silent.info.name,
+                self.shards - whole
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternpost_files::FileStatus;
+    use lanternpost_replica::{NodeInfo, NodeState};
+    use lanternpost_server::control::Report;
+
+    use super::super::status::unasked_node;
+    use super::*;
+
+    /// Node 3 is silent. Each of the others may say where its log ends, and whether it holds that.
+    fn status(words: [Option<(u64, bool)>; 2]) -> ClusterStatus {
+        let node = |id: NodeId| {
+            let report = words.get(id as usize - 1).map(|word| {
+                let log_ends = Some(word.iter().map(|it| (0, it.0)).collect());
+                let short = word.iter().filter(|it| !it.1).map(|_| 0).collect();
+                let files = FileStatus { log_ends, short, ..Default::default() };
+                Report { files, ..Default::default() }
+            });
+            let (name, addr) = (format!("n{id}"), format!("n{id}:1"));
+            let unasked = unasked_node(&NodeInfo { id, name, addr, zone: String::new() });
+            (id, NodeStatus { state: Some(NodeState::Active), report, ..unasked })
+        };
+        ClusterStatus::of(1, None, [1, 2, 3].map(node).into())
+    }
+
+    #[test]
+    fn a_silent_node_may_go_only_if_a_home_holds_all_files_that_any_knows_of() {
+        let words = [None, Some((5, false)), Some((5, true)), Some((9, false)), Some((9, true))];
+        for pair in words.iter().flat_map(|one| words.map(|other| [*one, other])) {
+            let end = pair.iter().flatten().map(|it| it.0).max();
+            let is_held = end.is_some_and(|end| pair.contains(&Some((end, true))));
+            assert_eq!(status(pair).stranded_files(&[3]).is_none(), is_held, "{pair:?}");
+        }
+        let only_first = status([Some((9, true)), Some((9, false))]);
+        assert!(only_first.stranded_files(&[1, 3]).is_some(), "the one that holds it leaves too");
+    }
+
+    #[test]
+    fn a_home_must_have_heard_of_the_files_of_an_earlier_look_but_not_of_later_ones() {
+        let status = status([Some((9, true)), Some((5, true))]);
+        assert!(status.unheard_files(&status.file_log_ends()).unwrap().starts_with("n2 "));
+        assert_eq!(status.unheard_files(&[(0, 5)].into()), None);
+    }
+}
