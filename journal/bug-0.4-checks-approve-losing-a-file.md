@@ -12,7 +12,8 @@ pieces. With a bucket it never looked at any. It trusted its progress in memory,
 **Fix.** One rule, in `files/src/holding.rs`: a home holds a shard up to a position once it has seen each piece up to there, on the disk
 that it has now or in the bucket. A report reads the logs' ends from the replicas as it is made, and names them. `safe-to-stop` asks
 each fellow home whether it holds those ends. `remove` lets a silent node go only if a home that stays vouches for the furthest end that
-any knows. A mark beside each shard's pieces shows a swapped disk.
+any knows. If the replicas' ends differ, the operator's commands look again, and a home that is still behind the first look is short.
+A mark beside each shard's pieces shows a swapped disk.
 
 **Options.** Short shards could travel in heartbeats, but a heartbeat's word is older than the question, which was the fourth fault.
 The map could record which nodes have emptied their disks, but that needs a new format, and mends only the second. Neither was built.

@@ -11,7 +11,7 @@ use lanternpost_wire::era_rank;
 
 use super::line::OtherVersion;
 use super::status::unasked_node;
-use super::{ClusterStatus, ORDER_TIMEOUT, Operator, Roster, Site, lock};
+use super::{ClusterStatus, ORDER_TIMEOUT, Operator, Roster, Site, holdings, lock};
 
 /// What was heard at each address.
 type Answers = BTreeMap<String, Result<Report>>;
@@ -107,6 +107,13 @@ impl Operator {
         if self.order_founding(&contact, &roster)? {
             (contact, roster) = self.survey()?;
         }
+        let first = contact.status(&roster);
+        let Some(ends) = first.disputed_file_log_ends() else { return Ok(first) };
+        // Replicas answer at different moments, so a busy cluster's never agree within one look.
+        std::thread::sleep(holdings::HEARING);
+        (contact, roster) = self.survey()?;
+        let reports = contact.answers.values_mut().flatten();
+        reports.for_each(|report| holdings::note_unheard(&mut report.files, &ends));
         Ok(contact.status(&roster))
     }
 

@@ -1,11 +1,15 @@
 //! Whether the cluster's files are safe. Only a home's own word counts, and silence is no word.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use lanternpost_files::LogEnds;
+use lanternpost_files::{FileStatus, LogEnds};
 use lanternpost_replica::{NodeId, ShardId};
 
 use super::{ClusterStatus, NodeStatus};
+
+/// How long a replica is given to hear of what another has applied.
+pub(super) const HEARING: Duration = Duration::from_millis(200);
 
 /// What one home says of one shard's files. The greatest is the word that counts.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,6 +17,15 @@ struct Holding {
     /// Where its replica's file log ends. A node of 0.4.0 does not say.
     end: Option<u64>,
     is_whole: bool,
+}
+
+/// A home does not hold files that another had at an `earlier` look, if it has yet to hear of them.
+pub(super) fn note_unheard(files: &mut FileStatus, earlier: &LogEnds) {
+    for (shard, end) in files.log_ends.iter().flatten() {
+        if Some(end) < earlier.get(shard) && !files.short.contains(shard) {
+            files.short.push(*shard);
+        }
+    }
 }
 
 impl NodeStatus {
@@ -45,22 +58,13 @@ impl ClusterStatus {
         best
     }
 
-    /// Where each shard's file log ends, by the replica that has come furthest.
-    pub(super) fn file_log_ends(&self) -> LogEnds {
-        let best = self.best_holdings(&[]).into_iter();
-        best.filter_map(|(shard, holding)| Some((shard, holding.end?))).collect()
-    }
-
-    /// A home whose replica has yet to hear of files that another had at an `earlier` look.
-    pub(super) fn unheard_files(&self, earlier: &LogEnds) -> Option<String> {
-        // A log that has gone back since will not reach its earlier end.
-        let now = self.file_log_ends();
-        let is_behind = |(shard, holding): &(ShardId, Holding)| {
-            holding.end.is_some() && holding.end.as_ref() < earlier.get(shard).min(now.get(shard))
-        };
-        let mut members = self.nodes.iter().filter(|node| node.is_in_cluster());
-        let node = members.find(|node| node.holdings().iter().any(is_behind))?;
-        Some(format!("{} has yet to hear of the newest files", node.info.name))
+    /// Where each shard's file log ends by the replica that has come furthest, if another is behind.
+    pub(super) fn disputed_file_log_ends(&self) -> Option<LogEnds> {
+        let end = |(shard, holding): (ShardId, Holding)| Some((shard, holding.end?));
+        let ends = LogEnds::from_iter(self.best_holdings(&[]).into_iter().filter_map(end));
+        let members = self.nodes.iter().filter(|node| node.is_in_cluster());
+        let mut words = members.flat_map(NodeStatus::holdings).filter_map(end);
+        words.any(|(shard, end)| Some(&end) < ends.get(&shard)).then_some(ends)
     }
 
     /// A silent node may have left a shard, and have yet to hand over pieces that no home has.
@@ -83,7 +87,6 @@ impl ClusterStatus {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_files::FileStatus;
     use lanternpost_replica::{NodeInfo, NodeState};
     use lanternpost_server::control::Report;
 
@@ -120,8 +123,12 @@ mod tests {
 
     #[test]
     fn a_home_must_have_heard_of_the_files_of_an_earlier_look_but_not_of_later_ones() {
-        let status = status([Some((9, true)), Some((5, true))]);
-        assert!(status.unheard_files(&status.file_log_ends()).unwrap().starts_with("n2 "));
-        assert_eq!(status.unheard_files(&[(0, 5)].into()), None);
+        assert_eq!(status([Some((9, true)); 2]).disputed_file_log_ends(), None);
+        let earlier = status([Some((9, true)), Some((5, true))]).disputed_file_log_ends().unwrap();
+        for (end, short) in [(5, vec![0]), (9, vec![]), (12, vec![])] {
+            let mut files = FileStatus { log_ends: Some([(0, end)].into()), ..Default::default() };
+            note_unheard(&mut files, &earlier);
+            assert_eq!(files.short, short);
+        }
     }
 }

@@ -44,17 +44,11 @@ fn wait_at_rest(
     mut look: impl FnMut() -> Result<ClusterStatus>,
     timeout: Duration,
 ) -> Result<ClusterStatus> {
-    let (mut settled, mut due_since, mut file_log_ends) = (None, BTreeMap::new(), None);
+    let (mut settled, mut due_since) = (None, BTreeMap::new());
     let waited = poll(timeout, || {
         settled = None;
         let status = look()?;
-        let mut obstacle = status.unsettled(&[]).or_else(|| status.dissent());
-        // Replicas answer at different moments, so a busy cluster's never agree within one look.
-        let earlier = file_log_ends.take().unwrap_or_else(|| status.file_log_ends());
-        if obstacle.is_none() {
-            obstacle = status.unheard_files(&earlier);
-            file_log_ends = Some(earlier);
-        }
+        let obstacle = status.unsettled(&[]).or_else(|| status.dissent());
         let is_fresh = |change: &&'static str| {
             due_since.entry(*change).or_insert_with(Instant::now).elapsed() < GRACE
         };
