@@ -1,10 +1,11 @@
 //! What a group has of the rest of its node.
 
-use raft::eraftpb::Entry;
+use raft::eraftpb::{Entry, EntryType, Message};
 
 use crate::control::NodeControl;
 use crate::frame::Item;
 use crate::shared::Shared;
+use crate::stored::MAP_GROUP;
 use crate::{Machine, NodeId, ShardId};
 
 /// About what the log stores with an entry that has a write to itself.
@@ -29,19 +30,31 @@ impl<'a, M: Machine> Context<'a, M> {
         self.shared.outboxes.send(&self.control.links, to, item);
     }
 
-    /// Whether entries may be stored. A full disk takes them only where the shard can't commit
-    /// without it. Their leader then takes no commands, so they are few: those that were under way, a
-    /// new leader's first, changes of members, and the map's.
-    pub fn take_room(&mut self, shard: ShardId, entries: &[Entry]) -> bool {
+    /// Whether an append's entries may be stored. A full disk takes them only where the shard can't
+    /// commit without it, and out of its reserve. A backlog stops first, and then the commands that were
+    /// under way. So some is always left for a new leader's first entry, changes of members, and the map.
+    pub fn take_room(&mut self, shard: ShardId, append: &Message) -> bool {
         if !self.control.disk_full {
             return true;
         }
         let is_needed =
             self.control.directory.get(&shard).is_some_and(|(_, claim)| claim.disks_full);
-        let fits = is_needed && !self.shared.reserve_spent;
+        let sizes = append.entries.iter().map(|it| it.data.len() as u64 + ENTRY_OVERHEAD_BYTES);
+        let used_bytes = self.shared.reserve_used_bytes + sizes.sum::<u64>();
+        let has_commands = |entry: &&Entry| {
+            shard != MAP_GROUP
+                && entry.entry_type == EntryType::EntryNormal
+                && !entry.data.is_empty()
+        };
+        let reserve_bytes = self.control.config.tuning.reserve_bytes;
+        let most_bytes = match append.entries.iter().rfind(has_commands) {
+            Some(last) if last.index < append.commit => reserve_bytes / 16 * 3,
+            Some(_) => reserve_bytes / 4,
+            None => u64::MAX,
+        };
+        let fits = is_needed && !self.shared.reserve_spent && used_bytes <= most_bytes;
         if fits {
-            let sizes = entries.iter().map(|entry| entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES);
-            self.shared.reserve_used_bytes += sizes.sum::<u64>();
+            self.shared.reserve_used_bytes = used_bytes;
             self.shared.reserve_spent = self.shared.has_used_reserve(&self.control.config);
         }
         fits

@@ -98,6 +98,8 @@ pub(crate) enum Received {
         write: Option<(StateWrite, u64)>,
         /// `None` after the last part.
         wants: Option<Summary>,
+        /// About how much more the sender has than the slot. `None` before the first part.
+        lacks_bytes: Option<u64>,
     },
     /// The partial copy can't be read.
     Damaged,
@@ -193,7 +195,11 @@ impl Job {
                 Outcome::Repair(shard, damage, result)
             }
             Work::Answer { copy, state, summary } => {
-                Outcome::Answer(copy, summary.answer_up_to_damage(&state))
+                let mut answer = summary.answer_up_to_damage(&state);
+                if let Ok(Some(part)) = &mut answer {
+                    part.shard_bytes = Some(state.bytes());
+                }
+                Outcome::Answer(copy, answer)
             }
             Work::Supply { to, shard, asked, history } => {
                 let records = history.records(asked.log, asked.positions.clone(), EXTENT_BYTES);
@@ -221,7 +227,7 @@ fn begin(state: &dyn StateStore, slot: Slot, from: Cursor) -> Result<Option<Rece
     // Should the log lose its end and name this slot as a replica's again, that must not open.
     state.load(&[StateWrite::of_checkpoint(slot, NO_CHECKPOINT.into())])?;
     let summary = Summary::of(&*state.snapshot(slot), from);
-    Ok(judge(summary.map(|it| Received::Sound { write: None, wants: Some(it) })))
+    Ok(judge(summary.map(|it| Received::Sound { write: None, wants: Some(it), lacks_bytes: None })))
 }
 
 /// It reads only places that no earlier part covers, so those need not be stored yet.
@@ -233,7 +239,8 @@ fn receive(
     let checkpoint = part.next.is_none().then(|| stored::encode(&checkpoint).into());
     let write = StateWrite { checkpoint, ..part.changes(slot, held)? };
     let wants = part.next.map(|from| Summary::of(held, from)).transpose()?;
-    Ok(Received::Sound { write: Some((write, part.pieces.len() as u64)), wants })
+    let lacks_bytes = part.shard_bytes.map(|bytes| bytes.saturating_sub(held.bytes()));
+    Ok(Received::Sound { write: Some((write, part.pieces.len() as u64)), wants, lacks_bytes })
 }
 
 impl fmt::Debug for Job {

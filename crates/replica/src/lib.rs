@@ -49,6 +49,7 @@ mod patience;
 mod placement;
 mod preload;
 mod rafts;
+mod room;
 mod shared;
 mod speed;
 mod status;

@@ -138,9 +138,9 @@ impl<M: Machine> Shared<M> {
         self.failure.is_some()
     }
 
-    /// Entries may take a quarter of a full disk's reserve. The rest is for votes and restarts.
+    /// Entries may take a third of a full disk's reserve. The rest is for votes and restarts.
     pub fn has_used_reserve(&self, config: &Config) -> bool {
-        self.reserve_used_bytes > config.tuning.reserve_bytes / 4
+        self.reserve_used_bytes > config.tuning.reserve_bytes / 3
     }
 
     /// Tells the driver about a shard. The map group is not its concern.

@@ -71,6 +71,9 @@ pub(crate) struct Part {
     /// [`Piece`]s, one after another.
     #[cbor(n(3), with = "cbor::bytes")]
     pub pieces: Bytes,
+    /// About the space that the whole shard takes, if the sender says.
+    #[n(4)]
+    pub shard_bytes: Option<u64>,
 }
 
 /// A part that is being read.
@@ -171,7 +174,7 @@ impl Summary {
 
     fn part(&self, next: Option<Cursor>, draft: &mut Draft) -> Part {
         let (kept, pieces) = (take(&mut draft.kept), take(&mut draft.pieces).into());
-        Part { from: self.from.clone(), next, kept, pieces }
+        Part { from: self.from.clone(), next, kept, pieces, shard_bytes: None }
     }
 
     /// About a chunk of what the receiver lacks of `state`. `None` if it has records that `state`

@@ -142,6 +142,13 @@ impl Flushed {
 }
 
 impl Snapshot for Flushed {
+    fn bytes(&self) -> u64 {
+        let generations = self.layout().into_iter().flat_map(|layout| &layout.generations);
+        let keys = key(self.slot, 0, &[])..key(self.slot, u8::MAX, &[]);
+        let tables = self.version.tables_within(&keys).map(|table| table.metadata.file_size);
+        generations.map(|generation| generation.bytes).chain(tables).sum()
+    }
+
     fn keys(&self, from: &[u8]) -> Pairs {
         let (from, end) = (key(self.slot, KEY, from), key(self.slot, KEY + 1, &[]));
         let pairs = self.version.sweep(&from, &end);

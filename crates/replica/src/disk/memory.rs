@@ -29,6 +29,9 @@ struct Inner {
     is_hung: bool,
     compacts_for_ever: bool,
     free_bytes: Option<u64>,
+    capacity_bytes: Option<u64>,
+    /// Entries that are gone take their space until the next purge.
+    unpurged_bytes: u64,
     /// Damaged data has been set aside, and takes all but a little of the space.
     holds_damaged: bool,
     /// Chooses the reads that miss the cache, each with this chance.
@@ -64,6 +67,20 @@ struct State {
     damaged_record: Option<(u64, u64)>,
     /// How the reads of a snapshot fail.
     error: Option<DiskError>,
+}
+
+impl Contents {
+    fn log_bytes(&self) -> u64 {
+        let entries = self.logs.values().flat_map(|log| log.entries.values());
+        entries.map(|entry| entry.data.len() as u64).sum()
+    }
+}
+
+impl Inner {
+    fn used_bytes(&self) -> u64 {
+        let states = self.contents.states.values().map(State::bytes);
+        self.contents.log_bytes() + self.unpurged_bytes + states.sum::<u64>()
+    }
 }
 
 fn bit_flip() -> DiskError {
@@ -113,6 +130,12 @@ impl MemoryDisk {
     /// Has the disk report this much free space, or plenty. Writes work all the same.
     pub fn set_free_bytes(&self, free_bytes: Option<u64>) {
         self.lock().free_bytes = free_bytes;
+    }
+
+    /// Has the disk report this much free space now, and less or more as its contents change.
+    pub fn leave_room(&self, free_bytes: u64) {
+        let mut inner = self.lock();
+        inner.capacity_bytes = Some(inner.used_bytes() + free_bytes);
     }
 
     /// From now on compaction always has another step to do, as under heavy writes.
@@ -239,6 +262,7 @@ impl MemoryDisk {
 
 impl LogStore for MemoryDisk {
     fn write(&self, ops: &[LogOp]) -> Result<(), DiskError> {
+        let mut trimmed_bytes = 0;
         self.change(|Contents { logs, .. }| {
             for op in ops {
                 match op {
@@ -252,12 +276,16 @@ impl LogStore for MemoryDisk {
                         drop(logs.entry(*slot).or_default().values.insert(*key, value.clone()))
                     }
                     LogOp::Trim(slot, index) => {
-                        logs.entry(*slot).or_default().entries.retain(|at, _| at > index)
+                        let entries = &mut logs.entry(*slot).or_default().entries;
+                        let trimmed = entries.extract_if(..=index, |_, _| true);
+                        trimmed_bytes += trimmed.map(|(_, it)| it.data.len() as u64).sum::<u64>();
                     }
                     LogOp::Remove(slot) => drop(logs.remove(slot)),
                 }
             }
-        })
+        })?;
+        self.lock().unpurged_bytes += trimmed_bytes;
+        Ok(())
     }
 
     fn slots(&self) -> Vec<Slot> {
@@ -291,19 +319,20 @@ impl LogStore for MemoryDisk {
     }
 
     fn purge(&self) -> Result<(), DiskError> {
+        self.lock().unpurged_bytes = 0;
         Ok(())
     }
 
     fn space(&self) -> Result<Space, DiskError> {
         let inner = self.lock();
-        let entries = inner.contents.logs.values().flat_map(|log| log.entries.values());
+        let left_bytes = inner.capacity_bytes.map(|all| all.saturating_sub(inner.used_bytes()));
         Ok(Space {
             free_bytes: match inner.fault {
                 Some(DiskError::Full) => 0,
                 _ if inner.holds_damaged => 64 << 20,
-                _ => inner.free_bytes.unwrap_or(u64::MAX),
+                _ => inner.free_bytes.or(left_bytes).unwrap_or(u64::MAX),
             },
-            log_bytes: entries.map(|entry| entry.data.len() as u64).sum(),
+            log_bytes: inner.contents.log_bytes(),
         })
     }
 }
@@ -445,6 +474,10 @@ impl State {
 }
 
 impl Snapshot for State {
+    fn bytes(&self) -> u64 {
+        self.keys.values().chain(self.records.values()).map(|value| value.len() as u64).sum()
+    }
+
     fn keys(&self, from: &[u8]) -> Pairs {
         let pairs = self.keys.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         let read = |(key, value): (&Bytes, &Bytes)| match self.damaged_key.as_ref() == Some(key) {

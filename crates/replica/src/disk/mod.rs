@@ -303,6 +303,8 @@ impl StateWrite {
 
 /// All of a slot as it was at one moment, for reading much of it once.
 pub(crate) trait Snapshot: Send + Sync {
+    /// About the space that it takes. What can't be read is left out.
+    fn bytes(&self) -> u64;
     /// The keys from `from` on.
     fn keys(&self, from: &[u8]) -> Pairs;
     /// The first log from `from` on that has a record.

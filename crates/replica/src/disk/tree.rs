@@ -126,6 +126,17 @@ impl Version {
         Arc::new(Self { get: Box::new(get), range: Box::new(range), runs, cached, no_cache })
     }
 
+    /// The tables that hold no keys but these.
+    pub(super) fn tables_within(
+        &self,
+        keys: &std::ops::Range<Vec<u8>>,
+    ) -> impl Iterator<Item = &Table> {
+        self.runs.iter().flatten().filter(|table| {
+            let held = &table.metadata.key_range;
+            keys.start[..] <= held.min()[..] && held.max()[..] < keys.end[..]
+        })
+    }
+
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         Ok((self.get)(key)?)
     }
@@ -288,10 +299,7 @@ impl Tree {
 
     /// Whether [`Tree::drop_tables`] would drop any.
     pub(super) fn has_table_within(&self, keys: &std::ops::Range<Vec<u8>>) -> bool {
-        self.version().runs.iter().flatten().any(|table| {
-            let held = &table.metadata.key_range;
-            keys.start[..] <= held.min()[..] && held.max()[..] < keys.end[..]
-        })
+        self.version().tables_within(keys).next().is_some()
     }
 
     /// If `change` fails, and leaves another manifest on the disk than in memory, no other follows.

@@ -1,6 +1,6 @@
 //! The shared log, on `raft-engine`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -23,6 +23,9 @@ pub(super) struct Wal {
     /// `raft-engine` forgets which slots were removed if a purge fails to write that down, and its
     /// next purge would delete the only record of it. Opening the log again recalls them.
     has_failed_a_purge: AtomicBool,
+    /// Opening it again also brings back rewritten entries whose trim was in a purged file. This has the
+    /// last of those in each slot, until the next write trims them.
+    revived: Mutex<BTreeMap<Slot, u64>>,
 }
 
 /// The log, as it is open.
@@ -81,7 +84,12 @@ impl From<raft_engine::Error> for DiskError {
 impl Wal {
     pub(super) fn open(dir: &Path) -> Result<Self, DiskError> {
         let files = RwLock::new(Some(Files::open(dir)?));
-        Ok(Self { dir: dir.into(), files, has_failed_a_purge: false.into() })
+        Ok(Self {
+            dir: dir.into(),
+            files,
+            has_failed_a_purge: false.into(),
+            revived: Mutex::default(),
+        })
     }
 
     fn with<T>(&self, work: impl FnOnce(&Files) -> T) -> T {
@@ -91,10 +99,22 @@ impl Wal {
 
     fn open_again(&self) -> Result<(), DiskError> {
         let mut files = self.files.write().unwrap_or_else(PoisonError::into_inner);
-        // It holds the folder's lock.
-        *files = None;
-        *files = Some(Files::open(&self.dir).map_err(|it| DiskError::Failed(it.to_string()))?);
+        // The old one goes first, since it holds the folder's lock.
+        let before = files.take().map(|old| old.spans()).unwrap_or_default();
+        let new = Files::open(&self.dir).map_err(|it| DiskError::Failed(it.to_string()))?;
+        let mut revived = self.revived();
+        for (slot, span) in files.insert(new).spans() {
+            let first = before.get(&slot).map_or(span.end, |before| before.start);
+            if span.start < first {
+                let last = revived.entry(slot).or_default();
+                *last = (first - 1).max(*last);
+            }
+        }
         Ok(())
+    }
+
+    fn revived(&self) -> MutexGuard<'_, BTreeMap<Slot, u64>> {
+        self.revived.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -135,6 +155,18 @@ impl Files {
         let wal = Self { engine, spares, dir: dir.into(), rewritten };
         wal.save_manifest()?;
         Ok(wal)
+    }
+
+    fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.engine.raft_groups().into_iter().filter_map(|id| id.try_into().ok())
+    }
+
+    fn span(&self, slot: Slot) -> Option<Range<u64>> {
+        Some(self.engine.first_index(slot.into())?..self.engine.last_index(slot.into())? + 1)
+    }
+
+    fn spans(&self) -> BTreeMap<Slot, Range<u64>> {
+        self.slots().filter_map(|slot| Some((slot, self.span(slot)?))).collect()
     }
 
     fn save_manifest(&self) -> Result<(), DiskError> {
@@ -243,29 +275,38 @@ fn forget_cached_writes(dir: &Path, spans: [Option<(u64, u64)>; 2]) -> std::io::
     Ok(())
 }
 
+fn batch_of<'a>(ops: impl Iterator<Item = &'a LogOp>) -> Result<LogBatch, DiskError> {
+    let mut batch = LogBatch::with_capacity(ops.size_hint().0);
+    for op in ops {
+        match op {
+            LogOp::Append(slot, entries) => {
+                batch.add_entries::<Entries>((*slot).into(), entries)?
+            }
+            LogOp::Put(slot, key, value) => batch.put((*slot).into(), vec![*key], value.clone())?,
+            LogOp::Trim(slot, index) => {
+                batch.add_command((*slot).into(), Command::Compact { index: index + 1 })
+            }
+            LogOp::Remove(slot) => batch.add_command((*slot).into(), Command::Clean),
+        }
+    }
+    Ok(batch)
+}
+
 impl LogStore for Wal {
     fn write(&self, ops: &[LogOp]) -> Result<(), DiskError> {
-        let mut batch = LogBatch::with_capacity(ops.len());
-        for op in ops {
-            match op {
-                LogOp::Append(slot, entries) => {
-                    batch.add_entries::<Entries>((*slot).into(), entries)?
-                }
-                LogOp::Put(slot, key, value) => {
-                    batch.put((*slot).into(), vec![*key], value.clone())?
-                }
-                LogOp::Trim(slot, index) => {
-                    batch.add_command((*slot).into(), Command::Compact { index: index + 1 })
-                }
-                LogOp::Remove(slot) => batch.add_command((*slot).into(), Command::Clean),
-            }
-        }
-        self.with(|it| it.writing(LogQueue::Append, || it.engine.write(&mut batch, FSYNC)))
+        self.with(|files| {
+            let mut revived = self.revived();
+            let trims =
+                Vec::from_iter(revived.iter().map(|(slot, last)| LogOp::Trim(*slot, *last)));
+            let mut batch = batch_of(trims.iter().chain(ops))?;
+            files.writing(LogQueue::Append, || files.engine.write(&mut batch, FSYNC))?;
+            revived.clear();
+            Ok(())
+        })
     }
 
     fn slots(&self) -> Vec<Slot> {
-        let groups = self.with(|files| files.engine.raft_groups());
-        let mut slots: Vec<_> = groups.into_iter().filter_map(|id| id.try_into().ok()).collect();
+        let mut slots: Vec<_> = self.with(|files| files.slots().collect());
         slots.sort_unstable();
         slots
     }
@@ -275,8 +316,7 @@ impl LogStore for Wal {
     }
 
     fn span(&self, slot: Slot) -> Option<Range<u64>> {
-        let id = slot.into();
-        self.with(|files| Some(files.engine.first_index(id)?..files.engine.last_index(id)? + 1))
+        self.with(|files| files.span(slot))
     }
 
     fn entries(

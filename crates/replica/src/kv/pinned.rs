@@ -41,6 +41,11 @@ impl Pinned {
 }
 
 impl Snapshot for Pinned {
+    fn bytes(&self) -> u64 {
+        let recent = self.0.records.values().map(|record| record.len() as u64);
+        recent.chain(self.0.flushed.as_ref().map(|it| it.bytes())).sum()
+    }
+
     fn keys(&self, from: &[u8]) -> Pairs {
         let mut flushed = match self.flushed(|it| Ok(it.keys(from))) {
             Ok(pairs) => pairs.peekable(),

@@ -41,6 +41,8 @@ pub(super) struct Copies {
     resumable: BTreeMap<ShardId, Resumable>,
     /// Former leaders' copies that this node waits for.
     awaited: BTreeMap<ShardId, Copying>,
+    /// When each shard's last offer was refused, if it was.
+    refused_ms: BTreeMap<ShardId, u64>,
     /// What may still be sent under the rate limit.
     allowance_bytes: i64,
     pub sent_bytes: u64,
@@ -138,7 +140,10 @@ impl<M: Machine> RaftHost<M> {
         let refill_bytes = refill_bytes.max(1) as i64;
         copies.allowance_bytes =
             (copies.allowance_bytes + refill_bytes).min(refill_bytes.max(CHUNK_BYTES as i64));
-        for (&shard, group) in &mut self.groups {
+        // A node may refuse a shard for as long as it has no room, which must not hold up the others.
+        let mut groups = Vec::from_iter(&self.groups);
+        groups.sort_by_key(|(shard, _)| copies.refused_ms.get(shard));
+        for (&shard, group) in groups {
             if copies.sending.len() < MAX_SENDING
                 && let Some(to) = group.needs_copy(cx)
                 && !copies.is_sending(shard)
@@ -259,7 +264,11 @@ impl<M: Machine> RaftHost<M> {
         match (answer, &sending.state) {
             // The receiver may have left out what it has of the state that was offered.
             (_, None) if sending.offered.is_some_and(|it| it != group.applied.commands) => {}
+            (ChunkAnswer::Refused, _) => {
+                _ = self.copies.refused_ms.insert(sending.shard, cx.now_ms)
+            }
             (ChunkAnswer::Wants(summary), _) => {
+                self.copies.refused_ms.remove(&sending.shard);
                 self.copies.sent_bytes += summary.bytes();
                 let state = sending.state.get_or_insert_with(|| group.pin()).clone();
                 let (to, term, until_ms) = (sending.to, sending.term, cx.now_ms + PATIENCE_MS);

@@ -2,6 +2,9 @@
 //!
 //! It goes into a *partial* slot, which no replica uses. That slot starts as whatever the node has of
 //! the shard, and it outlasts senders and restarts until the copy is whole.
+//!
+//! A copy goes on only while the rest of it fits, beside the rest of the others. Otherwise its slot is
+//! erased, and offers of its shard are refused until there is room.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +13,7 @@ use crate::context::Context;
 use crate::disk::{LogOp, Slot, StateWrite, Steps};
 use crate::frame::{Chunk, ChunkAnswer, ChunkBody, Item};
 use crate::job::{Received, Work};
+use crate::room::{Need, Room};
 use crate::stored::{self, Checkpoint, PARTIAL_KEY, ReplicaId, ReplicaRecord, added_at};
 use crate::transfer::{Cursor, Part};
 use crate::{DiskError, Machine, NodeId, NodeState, ShardId};
@@ -25,6 +29,9 @@ pub(super) struct Partials {
     keep_until_ms: u64,
     /// The slots that parts are being stored in, each with whether the last part is among them.
     storing: BTreeMap<Slot, bool>,
+    storing_bytes: u64,
+    /// The shards whose copies did not fit, each with the room that it needs at least.
+    too_large: BTreeMap<ShardId, u64>,
 }
 
 struct Partial {
@@ -34,6 +41,8 @@ struct Partial {
     copy: Option<Receiving>,
     /// Parts that have been answered, with their sizes.
     unstored: Vec<(StateWrite, u64)>,
+    /// The size of all the parts that it has taken since the node started.
+    taken_bytes: u64,
     reached: Option<Reached>,
     active_ms: u64,
 }
@@ -56,6 +65,8 @@ struct Receiving {
     front: Vec<u8>,
     /// One that has yet to be looked at.
     part: Option<Box<(Part, Checkpoint)>>,
+    /// About how much is yet to come, once a part has said so.
+    due_bytes: Option<u64>,
 }
 
 impl<M: Machine> RaftHost<M> {
@@ -83,6 +94,31 @@ impl<M: Machine> RaftHost<M> {
 
     fn drop_partial(&mut self, cx: &mut Context<M>, shard: ShardId) {
         self.partials.held.remove(&shard).into_iter().for_each(|it| self.discard(cx, it.slot));
+    }
+
+    /// Erases the unfinished copies whose space is needed.
+    pub(super) fn evict_partials(&mut self, cx: &mut Context<M>, room: Room) {
+        let named = self.partials.held.iter().filter(|(_, it)| it.ready_after.is_some());
+        let shards = named.map(|(shard, _)| *shard).filter(|it| !room.keeps_copy(need(cx, *it)));
+        for shard in Vec::from_iter(shards) {
+            self.drop_for_room(cx, shard);
+        }
+    }
+
+    fn drop_for_room(&mut self, cx: &mut Context<M>, shard: ShardId) {
+        let Some(partial) = self.partials.held.get(&shard) else { return };
+        let bytes = partial.taken_bytes.saturating_add(partial.due_bytes());
+        tracing::warn!(shard, bytes, "the disk has no room for a copy");
+        self.partials.too_large.insert(shard, bytes);
+        self.drop_partial(cx, shard);
+    }
+
+    /// Whether so much more of a shard fits, beside all that the copies under way are yet to store.
+    fn fits_copy(&self, cx: &Context<M>, shard: ShardId, bytes: u64) -> bool {
+        let due = self.partials.held.values().map(Partial::due_bytes);
+        let unstored = [self.partials.unstored_bytes(), self.partials.storing_bytes];
+        let bytes = due.chain(unstored).fold(bytes, u64::saturating_add);
+        self.storage.room(cx).is_some_and(|room| room.fits_copies(bytes, need(cx, shard)))
     }
 
     pub fn tick_partials(&mut self, cx: &mut Context<M>) {
@@ -119,8 +155,9 @@ impl<M: Machine> RaftHost<M> {
         Chunk { shard, to, copy, body }: Chunk,
     ) {
         if matches!(body, ChunkBody::Offer | ChunkBody::OfferOf(_)) {
-            let (checkpoint, front, part) = Default::default();
-            self.take_offer(cx, shard, Receiving { from, id: to, copy, checkpoint, front, part });
+            let (checkpoint, front, part, due_bytes) = Default::default();
+            let offered = Receiving { from, id: to, copy, checkpoint, front, part, due_bytes };
+            self.take_offer(cx, shard, offered);
         }
         let refuse = Item::ChunkAnswer(copy, Box::new(ChunkAnswer::Refused));
         let Some(Partial { slot, copy: Some(current), reached, active_ms, .. }) =
@@ -167,6 +204,11 @@ impl<M: Machine> RaftHost<M> {
         let others = self.partials.held.iter().filter(|(other, _)| **other != shard);
         let busy = others.filter(|(_, it)| it.copy.is_some() || it.ready_after.is_none());
         if cx.control.disk_full || busy.count() >= MAX_RECEIVING {
+            return;
+        }
+        let needed_bytes = self.partials.too_large.remove(&shard).unwrap_or(0);
+        if !self.fits_copy(cx, shard, needed_bytes) {
+            self.partials.too_large.insert(shard, needed_bytes);
             return;
         }
         if !self.partials.held.contains_key(&shard) {
@@ -233,9 +275,14 @@ impl<M: Machine> RaftHost<M> {
         let Some((&shard, partial)) = partials.find(|(_, it)| it.is_receiving(copy)) else {
             return;
         };
-        let Some(Receiving { from, ref checkpoint, .. }) = partial.copy else { return };
+        let Some(Receiving { from, ref checkpoint, ref mut due_bytes, .. }) = partial.copy else {
+            return;
+        };
         let answer = match received {
-            Some(Received::Sound { write, wants }) => {
+            Some(Received::Sound { write, wants, lacks_bytes }) => {
+                let bytes = write.as_ref().map_or(0, |(_, bytes)| *bytes);
+                *due_bytes = due_bytes.or(lacks_bytes).map(|due| due.saturating_sub(bytes));
+                partial.taken_bytes += bytes;
                 if let Some(Checkpoint { commands, .. }) = *checkpoint {
                     let (next, round) =
                         (wants.as_ref().map(|it| it.from.clone()), cx.control.round);
@@ -243,7 +290,12 @@ impl<M: Machine> RaftHost<M> {
                 }
                 partial.unstored.extend(write);
                 partial.active_ms = cx.now_ms;
-                wants.map(ChunkAnswer::Wants)
+                if self.fits_copy(cx, shard, 0) {
+                    wants.map(ChunkAnswer::Wants)
+                } else {
+                    self.drop_for_room(cx, shard);
+                    Some(ChunkAnswer::Refused)
+                }
             }
             Some(Received::Damaged) => {
                 self.start_afresh(cx, shard);
@@ -263,6 +315,7 @@ impl<M: Machine> RaftHost<M> {
     /// One write takes all the parts that have gathered behind the last, since it costs several syncs
     /// whatever its size.
     fn start_storing(&mut self) {
+        let bytes = self.partials.unstored_bytes();
         let mut waiting: Vec<_> =
             self.partials.held.values_mut().filter(|it| !it.unstored.is_empty()).collect();
         if !waiting.is_empty() && self.partials.storing.is_empty() {
@@ -271,11 +324,14 @@ impl<M: Machine> RaftHost<M> {
             let writes: Vec<_> = writes.map(|(write, _)| write).collect();
             self.partials.storing =
                 writes.iter().map(|write| (write.slot, write.checkpoint.is_some())).collect();
+            self.partials.storing_bytes = bytes;
             self.storage.chores.push_back(Work::Store(writes));
         }
     }
 
     pub(super) fn parts_stored(&mut self, cx: &mut Context<M>, is_stored: bool) {
+        let bytes = std::mem::take(&mut self.partials.storing_bytes);
+        self.storage.free_bytes = self.storage.free_bytes.map(|free| free.saturating_sub(bytes));
         for (slot, is_whole) in std::mem::take(&mut self.partials.storing) {
             let partial = self.partials.held.iter_mut().find(|(_, it)| it.slot == slot);
             let Some((&shard, partial)) = partial.filter(|_| is_whole || !is_stored) else {
@@ -330,7 +386,18 @@ impl<M: Machine> RaftHost<M> {
     }
 }
 
+fn need(cx: &Context<impl Machine>, shard: ShardId) -> Need {
+    let claim = cx.control.directory.get(&shard);
+    let saves = claim.is_some_and(|(_, claim)| claim.serving && !claim.disks_full);
+    // The map is small, and it is how full disks get more nodes.
+    if saves && shard != stored::MAP_GROUP { Need::Redundancy } else { Need::Majority }
+}
+
 impl Partials {
+    pub(super) fn lacks_room_for(&self, shard: ShardId) -> bool {
+        self.too_large.contains_key(&shard)
+    }
+
     fn unstored_bytes(&self) -> u64 {
         self.held.values().flat_map(|it| &it.unstored).map(|(_, bytes)| bytes).sum()
     }
@@ -342,7 +409,19 @@ impl Partials {
 
 impl Partial {
     fn new(slot: Slot, ready_after: Option<u64>, active_ms: u64) -> Self {
-        Self { slot, ready_after, copy: None, unstored: Vec::new(), reached: None, active_ms }
+        Self {
+            slot,
+            ready_after,
+            copy: None,
+            unstored: Vec::new(),
+            taken_bytes: 0,
+            reached: None,
+            active_ms,
+        }
+    }
+
+    fn due_bytes(&self) -> u64 {
+        self.copy.as_ref().and_then(|copy| copy.due_bytes).unwrap_or(0)
     }
 
     fn is_receiving(&self, copy: u64) -> bool {

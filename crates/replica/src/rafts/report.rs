@@ -194,6 +194,12 @@ impl<M: Machine> RaftHost<M> {
         if lacking > 0 {
             troubles.push(format!("{lacking} of its replicas are yet to be copied to it"));
         }
+        let cramped = self.lacking(control).filter(|it| self.partials.lacks_room_for(*it)).count();
+        if cramped > 0 {
+            troubles.push(format!(
+                "its disk has no room for {cramped} replicas; free space, or add a node"
+            ));
+        }
         if control.disk_full {
             troubles.push("its disk is full, so it takes no writes".into());
         }

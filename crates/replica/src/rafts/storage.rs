@@ -15,6 +15,7 @@ use crate::frame::Item;
 use crate::group::Group;
 use crate::job::{Outcome, Work};
 use crate::log_writer::STALL_MS;
+use crate::room::Room;
 use crate::shared::Shared;
 use crate::stored::{
     self, Checkpoint, LAST_SLOT_KEY, MAP_GROUP, Members, NODE_SLOT, ORIGIN, PARTIAL_KEY,
@@ -33,6 +34,8 @@ const CHORES_PER_FLUSH: usize = 4;
 /// A file of the log can go only once a purge has copied forward the old entries that groups still hold.
 /// That pays if at most one group in this many holds any.
 const GROUPS_PER_HOLDER: usize = 4;
+/// How long after a purge has run out of space the next may begin. That one reads the whole log.
+const PURGE_RETRY_MS: u64 = 5_000;
 /// A damaged replica is opened again once its shard has not served for this long.
 const VOTE_DAMAGED_AFTER_MS: u64 = 3 * STALL_MS;
 
@@ -43,6 +46,11 @@ pub(super) struct Storage {
     flush_is_stuck: bool,
     pub log_bytes: u64,
     low_on_space: bool,
+    /// As last surveyed, less what copies have stored since.
+    pub free_bytes: Option<u64>,
+    /// Whether a purge has been ordered since the last trim, and has not failed.
+    is_purged: bool,
+    purge_after_ms: u64,
     flush: Flush,
     pub flush_at_ms: u64,
     /// The write to the log that holds all that the sealed flush covers.
@@ -145,6 +153,15 @@ impl Storage {
 
     pub(super) fn lacks_space(&self) -> bool {
         self.low_on_space || self.flush_is_stuck
+    }
+
+    /// `None` until the first survey.
+    pub(super) fn room(&self, cx: &Context<impl Machine>) -> Option<Room> {
+        Some(Room {
+            free_bytes: self.free_bytes?,
+            unflushed_bytes: cx.shared.unflushed_bytes,
+            reserve_bytes: cx.control.config.tuning.reserve_bytes,
+        })
     }
 
     pub(super) fn new_slot(&mut self) -> Slot {
@@ -542,6 +559,11 @@ impl<M: Machine> RaftHost<M> {
             Outcome::Compact(result) => {
                 result.map(|has_more| self.storage.must_compact |= has_more)
             }
+            Outcome::Space(Err(DiskError::Full)) => {
+                self.storage.is_purged = false;
+                self.storage.purge_after_ms = cx.now_ms + PURGE_RETRY_MS;
+                Ok(())
+            }
             Outcome::Space(result) => result.map(|space| self.surveyed(cx, space)),
             Outcome::Erase(slot, Err(DiskError::Full)) => {
                 self.storage.half_erased.push(slot);
@@ -635,8 +657,6 @@ impl<M: Machine> RaftHost<M> {
         }
         (self.storage.flush, self.storage.must_regroup) = (Flush::Idle, true);
         cx.shared.unflushed_bytes -= self.storage.flushing_bytes;
-        let (log_bytes, limit_bytes) =
-            (self.storage.log_bytes, cx.control.config.tuning.retain_log_bytes);
         self.share_row_cache(cx);
         // Only leaders are asked for backlogs.
         let led = self.groups.values().filter(|group| group.is_leader()).count().max(1);
@@ -646,23 +666,42 @@ impl<M: Machine> RaftHost<M> {
             let keep_bytes = if group.is_leader() { keep_bytes } else { 0 };
             dropped.extend(group.flush_done(cx, keep_bytes));
         }
-        let queued = cx.shared.log.ops.len();
-        for group in self.groups.values_mut() {
-            // A replica that has just been sent a copy needs all the log since that began.
-            let is_over =
-                log_bytes > limit_bytes.saturating_mul(if group.feeds_laggard(cx) { 8 } else { 1 });
-            group.trim(
-                cx,
-                (is_over || self.storage.low_on_space) && !self.copies.needs_log(group.shard()),
-            );
-        }
+        let has_trimmed = self.trim_logs(cx);
         self.storage.chores.push_back(Work::Free(writes, dropped));
         self.storage.chores_due = self.storage.chores.len().min(CHORES_PER_FLUSH);
         let holders = self.groups.values().filter(|group| group.holds_log()).count();
-        if cx.shared.log.ops.len() > queued && holders * GROUPS_PER_HOLDER <= self.groups.len() {
-            self.storage.deferred.push_back((cx.shared.log.next_write, Work::Purge));
+        if has_trimmed && holders * GROUPS_PER_HOLDER <= self.groups.len() {
+            self.order_purge(cx);
         }
         Ok(())
+    }
+
+    fn log_crowds_disk(&self, cx: &Context<M>) -> bool {
+        self.storage.room(cx).is_some_and(|room| self.storage.log_bytes > room.most_log_bytes())
+    }
+
+    /// Drops the flushed entries that no one needs, or that there is no room for. False if there were none.
+    fn trim_logs(&mut self, cx: &mut Context<M>) -> bool {
+        let (log_bytes, tuning) = (self.storage.log_bytes, &cx.control.config.tuning);
+        let crowds_disk = self.log_crowds_disk(cx);
+        let fills_disk = self.storage.lacks_space() && log_bytes > tuning.reserve_bytes;
+        let queued = cx.shared.log.ops.len();
+        for group in self.groups.values_mut() {
+            // A replica that has just been sent a copy needs all the log since that began.
+            let factor = if group.feeds_laggard(cx) { 8 } else { 1 };
+            let is_over = crowds_disk || log_bytes > tuning.retain_log_bytes.saturating_mul(factor);
+            group.trim(cx, fills_disk || is_over && !self.copies.needs_log(group.shard()));
+        }
+        let has_trimmed = cx.shared.log.ops.len() > queued;
+        self.storage.is_purged &= !has_trimmed;
+        has_trimmed
+    }
+
+    /// Purges the log once the trims so far are durable.
+    fn order_purge(&mut self, cx: &Context<M>) {
+        let write = cx.shared.log.next_write - u64::from(cx.shared.log.ops.is_empty());
+        self.storage.deferred.push_back((write, Work::Purge));
+        self.storage.is_purged = true;
     }
 
     fn regrouped(&mut self, step: Regrouped) {
@@ -696,9 +735,17 @@ impl<M: Machine> RaftHost<M> {
         if self.storage.room_bytes > 0 {
             take(&mut self.storage.half_erased).into_iter().for_each(|it| self.storage.erase(it));
         }
-        self.storage.low_on_space = space.free_bytes < cx.control.config.tuning.reserve_bytes;
-        // A flush waits until it would fit, and leave room for the log.
-        self.storage.flush_is_stuck = space.free_bytes
-            < cx.control.config.tuning.reserve_bytes / 2 + cx.shared.unflushed_bytes;
+        self.storage.free_bytes = Some(space.free_bytes);
+        let Some(room) = self.storage.room(cx) else { return };
+        self.storage.low_on_space = !room.fits_commands();
+        self.storage.flush_is_stuck = !room.fits_flush();
+        // None of this may wait for a flush, which may be waiting for the room.
+        self.evict_partials(cx, room);
+        if self.log_crowds_disk(cx) {
+            self.trim_logs(cx);
+            if !self.storage.is_purged && cx.now_ms >= self.storage.purge_after_ms {
+                self.order_purge(cx);
+            }
+        }
     }
 }

@@ -181,3 +181,75 @@ fn a_replica_that_flushed_ahead_of_its_full_log_keeps_its_vote_after_a_kill() {
         });
     }
 }
+
+/// A cluster with the default bound on its log, whose commands take 100 KB each.
+fn with_large_commands(seed: u64, nodes: NodeId, shards: u16) -> World {
+    let mut world = World::new(seed, nodes, shards, 3);
+    world.config.tuning.retain_log_bytes = 1 << 30;
+    (1..=nodes).for_each(|id| world.start(id));
+    world.settle();
+    world.command_bytes = 100_000;
+    world
+}
+
+fn save(world: &mut World, commands: usize) {
+    let before = world.checker.saved;
+    world.run_until(60_000, |world| (before..world.checker.saved).count() >= commands);
+}
+
+fn run_with_room(world: &mut World, nodes: &[NodeId], ms: u64) {
+    for _ in 0..ms / 50 {
+        world.run(50);
+        assert!(nodes.iter().all(|id| !world.host(*id).status().disk_full), "a disk has filled");
+    }
+}
+
+#[test]
+fn log_that_is_kept_for_a_dead_node_fills_no_disk() {
+    let mut world = with_large_commands(1, 3, 3);
+    world.kill(3);
+    (1..=2).for_each(|id| world.node(id).disk.leave_room(150 << 20));
+    let before = world.checker.saved;
+    while world.checker.saved < before + 1_000 {
+        save(&mut world, 1);
+        run_with_room(&mut world, &[1, 2], 50);
+    }
+}
+
+#[test]
+fn a_disk_with_no_room_for_a_flush_gives_up_the_log_that_it_keeps() {
+    let mut world = with_large_commands(1, 3, 3);
+    world.kill(3);
+    save(&mut world, 800);
+    (1..=2).for_each(|id| world.node(id).disk.leave_room(4 << 20));
+    world.run(1_000);
+    save(&mut world, 100);
+}
+
+#[test]
+fn replicas_that_do_not_fit_are_rebuilt_only_once_there_is_room() {
+    for room_mib in [20, 30, 45] {
+        let mut world = with_large_commands(room_mib, 4, 8);
+        save(&mut world, 1_600);
+        world.command_bytes = 8;
+        world.run(3_000);
+        (1..=3).for_each(|id| world.node(id).disk.leave_room(room_mib << 20));
+        world.kill(4);
+        run_with_room(&mut world, &[1, 2, 3], 15_000);
+        save(&mut world, 100);
+        (1..=3).for_each(|id| world.node(id).disk.leave_room(1 << 30));
+        world
+            .run_until(30_000, |world| (1..=3).all(|id| world.host(id).status().shards.len() == 8));
+    }
+}
+
+#[test]
+fn disks_that_fill_in_turn_under_a_long_backlog_take_a_new_node() {
+    let mut world = with_large_commands(1, 4, 12);
+    for id in 1..=4 {
+        world.node(id).disk.set_free_bytes(Some(15 << 20));
+        world.run(4_000);
+    }
+    join(&mut world, 5);
+    world.run_until(30_000, |world| !world.host(5).status().shards.is_empty());
+}

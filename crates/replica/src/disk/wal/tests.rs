@@ -291,3 +291,18 @@ fn a_spare_that_is_taken_during_a_survey_is_no_failure() {
         assert_eq!(survey.join().unwrap(), Ok(()));
     });
 }
+
+#[test]
+fn trimmed_entries_stay_trimmed_when_the_log_is_opened_again_in_use() {
+    let dir = tempfile::tempdir().unwrap();
+    let wal = Wal::open(dir.path()).unwrap();
+    wal.write(&[LogOp::Append(1, vec![entry(1, 1)])]).unwrap();
+    fill(&wal, 2);
+    wal.purge().unwrap();
+    wal.write(&[LogOp::Append(1, vec![entry(2, 1)]), LogOp::Trim(1, 2)]).unwrap();
+    fill(&wal, 2);
+    wal.purge().unwrap();
+    (0..2).for_each(|_| wal.open_again().unwrap());
+    wal.write(&[LogOp::Append(1, vec![entry(3, 1)])]).unwrap();
+    assert_eq!(wal.span(1), Some(3..4));
+}
