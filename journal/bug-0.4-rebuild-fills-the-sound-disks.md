@@ -13,6 +13,10 @@ Otherwise it erases the copy, remembers its size, refuses offers until that fits
 checks at every part, so a sender of 0.4.0, which names no size, can't fill it either. Unfinished copies are also erased
 when anything else takes the room. A sender offers refused shards last, so that they can't use up its four places.
 
+The first version erased a copy without telling its sender. If that sender was waiting for an answer, it sent the shard to
+no other node until its patience ran out. `of_five_replicas_a_second_is_rebuilt_whenever_the_first_ones_node_fails` caught
+that. Dropping a copy now always refuses it, in one place.
+
 **Test.** `replicas_that_do_not_fit_are_rebuilt_only_once_there_is_room`, in `crates/replica/tests/sim/full.rs`.
 
 **Cost.** A shard stays short of a replica until there is room. The map does not look for a node that has more. A node with

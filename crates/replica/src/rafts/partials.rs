@@ -92,8 +92,13 @@ impl<M: Machine> RaftHost<M> {
         self.partials.held.insert(shard, Partial::new(slot, Some(ready_after), cx.now_ms));
     }
 
+    /// Its sender is told, since that copies the shard to no one else while it awaits an answer.
     fn drop_partial(&mut self, cx: &mut Context<M>, shard: ShardId) {
-        self.partials.held.remove(&shard).into_iter().for_each(|it| self.discard(cx, it.slot));
+        let Some(partial) = self.partials.held.remove(&shard) else { return };
+        if let Some(Receiving { from, copy, .. }) = partial.copy {
+            cx.send(from, &Item::ChunkAnswer(copy, Box::new(ChunkAnswer::Refused)));
+        }
+        self.discard(cx, partial.slot);
     }
 
     /// Erases the unfinished copies whose space is needed.
@@ -194,7 +199,6 @@ impl<M: Machine> RaftHost<M> {
                     "the leader lacks history that is here; copying all of its own"
                 );
                 self.start_afresh(cx, shard);
-                cx.send(from, &refuse);
             }
         }
     }
@@ -294,12 +298,12 @@ impl<M: Machine> RaftHost<M> {
                     wants.map(ChunkAnswer::Wants)
                 } else {
                     self.drop_for_room(cx, shard);
-                    Some(ChunkAnswer::Refused)
+                    None
                 }
             }
             Some(Received::Damaged) => {
                 self.start_afresh(cx, shard);
-                Some(ChunkAnswer::Refused)
+                None
             }
             None => {
                 partial.copy = None;
