@@ -16,6 +16,13 @@ pub(crate) struct Noted {
     pub edition: Edition,
 }
 
+/// A line that was taken, and may not have been printed.
+pub(crate) struct Unfinished {
+    pub position: u64,
+    /// For when the user has been told.
+    pub forget: Box<dyn FnOnce() + Send>,
+}
+
 /// Where a home keeps its place: a file that its processes share, or memory.
 pub(crate) trait Cursor: Debug + Send + Sync {
     /// Writes what `change` gives, if anything, and returns what was there, all in one step.
@@ -23,6 +30,16 @@ pub(crate) trait Cursor: Debug + Send + Sync {
 
     /// Makes what was written outlast a power cut, if it can.
     fn sync(&self) {}
+
+    /// Notes the position of the line that this reader is writing, for whoever outlives it.
+    fn set_printing(&self, _position: Option<u64>) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// The lines that readers were writing when they ended. No one else gets one while it is held.
+    fn unfinished(&self) -> Result<Vec<Unfinished>, Error> {
+        Ok(Vec::new())
+    }
 }
 
 impl dyn Cursor {

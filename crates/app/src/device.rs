@@ -46,6 +46,7 @@ pub(crate) fn start_client(
     pulse: watch::Sender<Pulse>,
 ) -> Result<Client, Error> {
     options.config.hold_shares = true;
+    options.config.hold_warnings = true;
     options.config.keeps_stances = true;
     Client::open(options, move |event| pulse.send_modify(|pulse| pulse.record(&event)))
 }

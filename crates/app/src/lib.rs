@@ -79,11 +79,11 @@ mod unicode;
 mod unread;
 mod unsent;
 mod wakeups;
+mod warnings;
 
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -120,8 +120,7 @@ pub struct App {
     home: Arc<dyn Home>,
     me: Arc<OnceCell<Membership>>,
     index: Arc<Folded>,
-    /// The number of the last warning that was passed on.
-    warned: Arc<AtomicU64>,
+    warned: Arc<warnings::Audiences>,
     /// Whether the process is about to be suspended. That waits until no receiver is left.
     is_aside: tokio::sync::watch::Sender<bool>,
     syncs: bool,
@@ -246,17 +245,6 @@ impl App {
             Command::Block { name } => self.set_standing(&name, ContactStatus::Blocked, out).await,
             Command::Unblock { name } => self.unblock(&name, out).await,
             Command::Safety { name, verify } => self.safety(&name, verify, out).await,
-        }
-    }
-
-    /// Passes on the device's latest warning, if this process has not yet done so.
-    async fn warn(&self, out: &Out) -> Result<(), Error> {
-        let warning = self.device.pulse().borrow().warning.clone();
-        match warning {
-            Some((id, message)) if self.warned.swap(id, Ordering::Relaxed) != id => {
-                out.emit(Event::Warning { message }).await
-            }
-            _ => Ok(()),
         }
     }
 

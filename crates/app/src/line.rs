@@ -278,7 +278,7 @@ pub enum MemberOrEvent {
     Event { event: &'static str },
 }
 
-/// A message that may never have been printed, because the computer restarted.
+/// A message that may never have been printed, because its reader was killed or the computer restarted.
 #[derive(Clone, Serialize)]
 pub struct Missed {
     pub id: MessageId,

@@ -18,7 +18,7 @@ type Receipt = oneshot::Sender<()>;
 
 struct Item {
     line: Line,
-    /// Taken at the last moment, so that a reader that dies loses this line at most.
+    /// Taken at the last moment, so that a reader that dies leaves only this line in doubt.
     claim: Option<Claim>,
     receipt: Option<Receipt>,
 }
@@ -28,6 +28,8 @@ struct Item {
 pub struct Out {
     lines: mpsc::Sender<Item>,
     stop: CancellationToken,
+    /// Whether the reader may pass warnings over, so that they don't count as shown.
+    pub(crate) may_drop_warnings: bool,
 }
 
 /// A command's lines. Asking for the next one says that the earlier ones have been shown.
@@ -44,7 +46,7 @@ impl Out {
     pub fn channel() -> (Self, Lines) {
         let (sender, lines) = mpsc::channel(QUEUED_LINES);
         let lines = Lines { lines, owed: None, claim: None };
-        (Self { lines: sender, stop: CancellationToken::new() }, lines)
+        (Self { lines: sender, stop: CancellationToken::new(), may_drop_warnings: false }, lines)
     }
 
     /// Cancelling this ends a `watch` at a point where it has shown all that it took.
@@ -150,7 +152,7 @@ impl Lines {
     }
 
     fn confirm(&mut self) {
-        self.claim = None;
+        self.claim.take().inspect(Claim::finish);
         if let Some(receipt) = self.owed.take() {
             receipt.send(()).ok();
         }

@@ -16,7 +16,8 @@ impl App {
     pub fn answer(&self, command: Command, as_text: bool) -> impl Stream<Item = String> + use<> {
         let render =
             move |line: Line| (if as_text { line.to_string() } else { line.to_json() }) + "\n";
-        let ((out, mut lines), (end, ended)) = (Out::channel(), oneshot::channel());
+        let ((mut out, mut lines), (end, ended)) = (Out::channel(), oneshot::channel());
+        out.may_drop_warnings = !matches!(command, Command::Follow);
         // The device follows the cluster for as long as it is open, so reads need not wait. But an export
         // is kept as the whole history, and has no place for news of how it was made.
         let is_export = matches!(command, Command::Export { .. });

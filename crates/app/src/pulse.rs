@@ -3,6 +3,9 @@
 use lanternpost_client::{ChatEvent, Event};
 use serde::{Deserialize, Serialize};
 
+/// The device repeats at its next start any that are crowded out before they are shown.
+const MOST_WARNINGS: usize = 32;
+
 /// A summary of the device's events. A slow reader skips to the latest, and loses nothing by it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pulse {
@@ -26,8 +29,8 @@ pub(crate) struct Pulse {
     pub caught_up: bool,
     /// Whether it is, and holds nothing back.
     pub current: bool,
-    /// The latest warning, with a number that tells it from a repetition.
-    pub warning: Option<(u64, String)>,
+    /// The latest warnings, oldest first, each with a number that tells it from a repetition.
+    pub warnings: Vec<(u64, String)>,
 }
 
 impl Pulse {
@@ -39,7 +42,7 @@ impl Pulse {
     /// Events may have been missed while the device changed hands.
     #[cfg(not(target_family = "wasm"))]
     pub(crate) fn renew(&mut self) {
-        *self = Self { warning: self.warning.take(), ..Self::fresh() };
+        *self = Self { warnings: std::mem::take(&mut self.warnings), ..Self::fresh() };
     }
 
     pub(crate) fn record(&mut self, event: &Event) {
@@ -64,7 +67,10 @@ impl Pulse {
             }
             Event::Warning(warning) => {
                 self.has_synced &= !warning.is_suspension();
-                self.warning = Some((rand::random(), warning.to_string()));
+                let text = warning.to_string();
+                self.warnings.retain(|(_, earlier)| *earlier != text);
+                self.warnings.push((rand::random(), text));
+                self.warnings.drain(..self.warnings.len().saturating_sub(MOST_WARNINGS));
             }
             _ => self.account = self.account.wrapping_add(1),
         }

@@ -4,9 +4,8 @@ use std::fmt::Write as _;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::Path;
-use std::sync::atomic::Ordering;
 
-use lanternpost_client::{ChangeStatus, Command as Ask, Error, Quorum, Reply, SharesInfo, Warning};
+use lanternpost_client::{ChangeStatus, Command as Ask, Error, Quorum, Reply, SharesInfo};
 use lanternpost_crypto::{MAX_SHARES, RecoverySecret};
 use lanternpost_identity::{DeviceId, HolderKeys};
 use rand::SeedableRng;
@@ -158,11 +157,9 @@ impl App {
         })?;
         self.print_shares(&shares, false, None, out).await?;
         // The warning that these very shares were still to be shown is now out of date.
-        let warning = self.device.pulse().borrow().warning.clone();
-        if let Some((id, _)) = warning.filter(|(_, it)| *it == Warning::SharesNotShown.to_string())
-        {
-            self.warned.store(id, Ordering::Relaxed);
-        }
+        self.warned
+            .commands
+            .take(&self.device.pulse().borrow(), crate::warnings::is_about_unshown_shares);
         if new.printed {
             self.device.call(Ask::SharesShown(shares)).await?;
         }

@@ -5,9 +5,13 @@
 //! outlives any process, but it is believed only until the computer restarts. After that it only says
 //! which messages are in doubt.
 //!
+//! A line counts there just before it is written, so that no two readers print it. Its reader notes
+//! it as unfinished first, and until it is out. If that reader dies, the next one names the message.
+//!
 //! What a reader prints also depends on the list of messages that are set aside for a block. So the
 //! file names an [`Edition`] of that list, and only a reader that goes by that one can move the place.
 
+use std::cell::Cell;
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -41,7 +45,7 @@ pub(crate) struct Claim {
 }
 
 impl Shown {
-    /// If the computer has restarted, `tell` first gets the positions that may not have been printed.
+    /// `tell` first gets the positions that a kill, or a restart of the computer, has left in doubt.
     pub async fn read<'a>(
         home: &dyn Home,
         device: &Device,
@@ -49,11 +53,20 @@ impl Shown {
     ) -> Result<Self, Error> {
         let file = home.cursor()?;
         loop {
+            // Before the place is read, which then covers all that their readers took.
+            let unfinished = file.unfinished()?;
             // The row is raised before the file is, so in this order a sound file is never ahead.
             let Noted { position: noted, of_any_boot, edition } = file.update_any(&|_| None)?;
             let (row, reserved) = Row::read::<u64>(device, b"shown").await?;
             let position = noted.filter(|noted| *noted <= reserved).unwrap_or(reserved);
             let printed = of_any_boot.unwrap_or(0);
+            for line in unfinished {
+                // Any other was never taken, or is named below.
+                if line.position <= printed.min(position) {
+                    tell(line.position..=line.position).await?;
+                }
+                (line.forget)();
+            }
             if printed < position {
                 tell(printed + 1..=position).await?;
             }
@@ -84,6 +97,11 @@ impl Shown {
         self.file.update_any(&|now| is_as_read(now).then_some(next)).map(is_as_read)
     }
 
+    /// As [`Cursor::set_printing`], for a line that is taken from the list and so has no claim.
+    pub fn set_printing(&self, position: Option<u64>) -> Result<(), Error> {
+        self.file.set_printing(position)
+    }
+
     /// For a message that has been reserved, and is the next that has a line.
     pub fn claim(&mut self, position: u64) -> Claim {
         let after = std::mem::replace(&mut self.position, position);
@@ -93,7 +111,7 @@ impl Shown {
     /// Takes whatever is left up to `last`: messages that have no line. False if a line before
     /// them has been given back, or a new edition has begun.
     pub fn pass(&mut self, last: u64) -> Result<bool, Error> {
-        self.claim(last).try_take()?;
+        self.claim(last).take_if(|| true)?;
         Ok(self.file.update(|_| None)? >= Some(last))
     }
 }
@@ -101,16 +119,25 @@ impl Shown {
 impl Claim {
     /// Whether the message is this reader's to print. [`Shown::pass`] reports a failure.
     pub fn take(&self) -> bool {
-        self.try_take().unwrap_or(false)
+        self.take_if(|| self.file.set_printing(Some(self.position)).is_ok()).unwrap_or(false)
     }
 
-    fn try_take(&self) -> Result<bool, Error> {
+    /// The line is out, or is another's to print.
+    pub fn finish(&self) {
+        self.file.set_printing(None).ok();
+    }
+
+    fn take_if(&self, prepare: impl Fn() -> bool) -> Result<bool, Error> {
         let is_free = |now: Noted| {
             now.edition == self.edition
                 && now.position.is_some_and(|it| (self.after..self.position).contains(&it))
         };
-        let next = (self.position, self.edition);
-        self.file.update_any(&|now| is_free(now).then_some(next)).map(is_free)
+        let is_taken = Cell::new(false);
+        self.file.update_any(&|now| {
+            is_taken.set(is_free(now) && prepare());
+            is_taken.get().then_some((self.position, self.edition))
+        })?;
+        Ok(is_taken.get())
     }
 
     /// For one that was taken and could not be printed. False if another reader has gone past it.
@@ -119,13 +146,52 @@ impl Claim {
         let noted = self.file.update(|noted| is_last(noted).then_some(self.position - 1));
         // After a restart, the file must not say that more was printed than was.
         self.file.sync();
-        noted.is_ok_and(is_last)
+        let is_back = noted.is_ok_and(is_last);
+        if is_back {
+            self.finish();
+        }
+        is_back
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Mutex;
+
+    use futures_util::FutureExt;
+
     use super::*;
+    use crate::{App, Event, Out};
+
+    /// The home's place, and the positions that are named before it is given.
+    async fn read(app: &App) -> (Shown, Vec<u64>) {
+        let named = Mutex::new(Vec::new());
+        let tell = |doubted| {
+            named.lock().unwrap().extend(doubted);
+            std::future::ready(Ok(())).boxed()
+        };
+        let shown = Shown::read(&*app.home, &app.device, tell).await.unwrap();
+        (shown, named.into_inner().unwrap())
+    }
+
+    #[tokio::test]
+    async fn a_line_whose_reader_dies_is_named_until_that_is_told() {
+        let home = tempfile::tempdir().unwrap();
+        let app = crate::model::app(home.path(), |_| Err(Error::Unreachable));
+        let ((mut shown, _), (out, mut lines)) = (read(&app).await, Out::channel());
+        assert!(shown.reserve(&app.device, 3).await.unwrap());
+        let all = (1..=3).map(|at| (Event::Ready.into(), Some(shown.claim(at))));
+        assert!(out.deliver(all.collect()).now_or_never().is_none());
+        assert!(lines.recv().await.is_some() && lines.recv().await.is_some());
+        assert!(read(&app).await.1.is_empty(), "its reader may yet finish it");
+
+        drop((shown, out, lines));
+        let unheard = |_| std::future::ready(Err(Error::Closed)).boxed();
+        assert!(Shown::read(&*app.home, &app.device, unheard).await.is_err());
+        let (next, named) = read(&app).await;
+        assert_eq!((next.position, named), (2, vec![2]));
+        assert!(read(&app).await.1.is_empty());
+    }
 
     #[test]
     fn no_reader_goes_past_a_line_that_another_has_given_back() {

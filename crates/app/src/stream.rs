@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use lanternpost_client::{
     ChatCommand, ChatId, Command as Ask, Content, Error, Message, MessageId, Reply, SendStatus,
-    Sent, Warning,
+    Sent,
 };
 use lanternpost_platform::{Instant, sleep, sleep_until};
 use tokio::sync::watch;
@@ -263,7 +263,7 @@ impl App {
                 barred_by = status.barred_by;
             }
             let has_news = !seen.has_synced || (now.account, now.held) != (seen.account, seen.held);
-            if now.warning != seen.warning || now.has_synced && has_news {
+            if now.warnings != seen.warnings || now.has_synced && has_news {
                 self.give_back(out).await?;
             }
             self.warn(out).await?;
@@ -298,7 +298,8 @@ impl App {
 
     async fn emit_changes(&self, out: &Out) -> Result<Outcome, Error> {
         let mut pulse = self.device.pulse();
-        let (mut warned, mut synced_at) = (None, None);
+        let warned = self.old_warnings(&pulse.borrow());
+        let (mut warnings, mut synced_at) = (Vec::new(), None);
         // The lines, and the pulse that they were read at.
         let mut held = (None, Vec::new());
         loop {
@@ -335,18 +336,13 @@ impl App {
             .await?;
             if member
                 && now.has_synced
-                && (now.warning != warned || synced_at != Some((now.account, now.held)))
+                && (now.warnings != warnings || synced_at != Some((now.account, now.held)))
             {
                 self.give_back(out).await?;
             }
             synced_at = now.has_synced.then_some((now.account, now.held));
-            // The page shows such shares itself.
-            let is_news =
-                |it: &String| now.warning != warned && *it != Warning::SharesNotShown.to_string();
-            if let Some((_, message)) = now.warning.clone().filter(|(_, it)| is_news(it)) {
-                out.emit(Event::Warning { message }).await?;
-            }
-            warned = now.warning;
+            self.warn_page(&warned, &now, out).await?;
+            warnings = now.warnings;
             sleep(FOLLOW_GAP).await;
             tokio::select! {
                 () = out.stopped() => return Ok(Outcome::Done),

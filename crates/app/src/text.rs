@@ -235,7 +235,9 @@ impl Display for Event {
             Self::Offline => f.write_str("the cluster is out of reach; still trying"),
             Self::Reset => f.write_str("that position is from before a rebuild; starting over"),
             Self::Missed { messages } => {
-                f.write_str("the computer restarted, so these may be only in `history`:")?;
+                f.write_str(
+                    "an earlier command was cut short, so these may be only in `history`:",
+                )?;
                 messages
                     .iter()
                     .try_for_each(|it| write!(f, "\n    {} in {}", Short(it.id), it.chat))

@@ -220,12 +220,14 @@ fn confirmed(runtime: &Runtime, app: &App, command: &Command) -> Result<bool> {
     let preview =
         Command::Device(DeviceCommand::Remove { devices: devices.clone(), dry_run: true });
     let (out, mut lines) = Out::channel();
-    runtime.block_on(app.run(preview, out))?;
     let mut voids = false;
-    while let Some(line) = lines.blocking_recv() {
-        voids |= matches!(&line, Line::RemovalPreview { voided, .. } if !voided.is_empty());
-        output::note(line);
-    }
+    let noting = async {
+        while let Some(line) = lines.recv().await {
+            voids |= matches!(&line, Line::RemovalPreview { voided, .. } if !voided.is_empty());
+            output::note(line);
+        }
+    };
+    runtime.block_on(async { tokio::join!(app.run(preview, out), noting).0 })?;
     Ok(!voids || !io::stdin().is_terminal() || input::yes("Go on?")?)
 }
 

@@ -124,6 +124,9 @@ pub enum Command {
         call: crate::FileCall,
         patience_ms: u64,
     },
+    /// The user has been shown the warnings with these texts. See
+    /// [`Config::hold_warnings`](crate::Config::hold_warnings).
+    WarningsShown(Vec<String>),
 }
 
 /// The answer to a [`Command`].

@@ -36,6 +36,13 @@ pub struct Config {
     /// Keeps new recovery shares until [`Client::shares_shown`](crate::Client::shares_shown), not
     /// just until their reply has left. For callers that may die before they have shown them.
     pub hold_shares: bool,
+    // A warning then survives a crash after its event, which has no figure. It is off because a caller
+    // that never says what it has shown would get each warning at every start. Turn it on if yours
+    // shows them after its handler has returned, as the app does. See
+    // journal/bug-0.4-killed-sync-loses-a-warning.md.
+    /// Repeats a warning at each start until [`Command::WarningsShown`](crate::Command) names it, not
+    /// just until its event has been handled.
+    pub hold_warnings: bool,
     // A true block then has no gap when its device is removed, which has no figure. It is off because
     // a thief's block would last. Turn it on if you tell the cluster every stance again after a
     // removal, as the app does. See journal/bug-52-thiefs-block-outlasts-recovery.md.

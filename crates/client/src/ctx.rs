@@ -60,6 +60,8 @@ pub(crate) struct Ctx {
     pub(crate) chats_are_current: bool,
     /// If this device is out, the conversations in which it has unconfirmed sends to ask about.
     pub(crate) uncancelled: Vec<ChatId>,
+    /// Whether the stored warnings are among the events that are being handed out.
+    pub(crate) has_warned: bool,
 }
 
 /// What the account's part of the device has found out, for the other parts to read.
@@ -91,7 +93,9 @@ impl Ctx {
         now_ms: u64,
     ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let mut db = Db::new(storage);
+        let mut nonces = ChaCha20Rng::from_seed(seed);
+        nonces.set_stream(1);
+        let mut db = Db::new(storage, nonces.next_u64());
         db.pool.clone_from(&config.journal_pool);
         let mut session = Session::new(config.failover, rng.next_u64());
         session.versions.own = config.version();
@@ -112,6 +116,7 @@ impl Ctx {
             session_state: SessionState::default(),
             chats_are_current: false,
             uncancelled: Vec::new(),
+            has_warned: false,
         }
     }
 
@@ -119,6 +124,7 @@ impl Ctx {
     pub(crate) fn forget(&mut self) {
         (self.contacts, self.signals, self.session_state) = Default::default();
         self.session.happenings.clear();
+        self.has_warned = false;
     }
 
     pub(crate) fn member(&self) -> Option<&Me> {

@@ -82,6 +82,7 @@ impl Device {
         }
         cx.load_sender_sessions();
         let chats = Chats::open(&mut cx);
+        cx.repeat_warnings();
         cx.db.commit()?;
         let ready = VecDeque::new();
         Ok(Self {
@@ -197,8 +198,10 @@ impl Device {
     pub fn poll(&mut self) -> Option<Output> {
         if self.ready.is_empty() {
             self.ready.shrink_to(KEPT_QUEUE_SLOTS);
-            // With nothing left to commit or hand out, any reply that held shares has left.
-            self.dirty = self.dirty || self.account.forget_shown_shares(&mut self.cx);
+            // With nothing left to commit or hand out, any shares and warnings have left.
+            self.dirty = self.dirty
+                || self.account.forget_shown_shares(&mut self.cx)
+                    | self.cx.forget_reported_warnings();
             if std::mem::take(&mut self.dirty) {
                 self.finish_batch();
             }
@@ -259,6 +262,10 @@ impl Device {
                 }
                 cx.reply(id, Ok(Reply::AppWritten(written)));
             }
+            Command::WarningsShown(shown) => {
+                cx.forget_warnings(&shown);
+                cx.reply(id, Ok(Reply::Done));
+            }
             command => self.account.on_command(cx, id, deadline_ms, command),
         }
         self.dispatch();
@@ -315,7 +322,7 @@ impl Device {
             Signal::ChainEnds(cuts) => chats.write_chain_ends(cx, cuts),
             Signal::LastEntries(chat, state) => chats.on_last_entries(cx, chat, &state),
             Signal::SharesReplaced => chats.renew_keys(cx),
-            Signal::Boundary(heads) => chats.set_history_boundary(cx, heads),
+            Signal::Boundary(boundary) => chats.set_history_boundary(cx, boundary),
         }
     }
 

@@ -30,6 +30,7 @@ mod session;
 mod signal;
 mod signers;
 mod storage;
+mod warnings;
 
 pub use api::attachment::{Attachment, FileInfo, StoredFile};
 pub use api::chat::*;

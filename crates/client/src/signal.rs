@@ -17,6 +17,15 @@ pub struct NotedHead {
     pub lacks_history_checkpoints: bool,
 }
 
+/// Where history ends for a device that has just joined.
+pub(crate) enum Boundary {
+    /// At these heads, and at the start of any other conversation.
+    Heads(Vec<NotedHead>),
+    /// Where the conversations stood when a recovery began. If it has been interrupted since, only
+    /// the store's times can tell where that was.
+    Recovery { began_ms: u64, was_interrupted: bool },
+}
+
 /// A word from one part of the device to another, delivered once the speaker has returned.
 pub(crate) enum Signal {
     /// Signed in as a member, with the account's facts fetched.
@@ -32,8 +41,8 @@ pub(crate) enum Signal {
     ChainEnds(Vec<MissingChainEnd>),
     /// Every shard knows of new shares, and the keys that the old ones open are to be replaced.
     SharesReplaced,
-    /// Where history ends in each conversation. `None`: wherever they stand at the next catch-up.
-    Boundary(Option<Vec<NotedHead>>),
+    /// Without this, history ends wherever the conversations stand at the first catch-up.
+    Boundary(Boundary),
     /// This device is out, and the store has said how its chain ends in this conversation.
     LastEntries(ChatId, Box<ChatState>),
     WantOwnFacts,

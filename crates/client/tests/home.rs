@@ -97,7 +97,7 @@ fn a_home_of_the_first_format_opens_whole_and_is_then_closed_to_earlier_versions
         files().iter().for_each(|file| file.pragma_update(None, "user_version", format).unwrap())
     };
     drop(filled(dir.path()));
-    assert_eq!(formats(), [3, 3]);
+    assert_eq!(formats(), [4, 4]);
 
     set(1);
     assert!(open(dir.path(), 2).is_err());
@@ -105,8 +105,8 @@ fn a_home_of_the_first_format_opens_whole_and_is_then_closed_to_earlier_versions
     for space in [Space::Vault, Space::Cache] {
         assert_eq!(open(dir.path(), 1).unwrap().get(space, KEY), Ok(Some(TEXT.to_vec())));
     }
-    assert_eq!(formats(), [3, 3]);
+    assert_eq!(formats(), [4, 4]);
 
-    set(4);
+    set(5);
     assert!(matches!(open(dir.path(), 1), Err(Error::Upgrade)));
 }

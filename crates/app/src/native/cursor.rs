@@ -9,7 +9,8 @@ use std::sync::{Mutex, OnceLock};
 use lanternpost_crypto::Hash;
 use lanternpost_wire::to_bytes;
 
-use crate::cursor::{Cursor, Edition, Noted};
+use super::printing::Slot;
+use crate::cursor::{Cursor, Edition, Noted, Unfinished};
 use crate::{Error, disk_error};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -27,7 +28,9 @@ type Note = (u8, u64, Hash);
 pub(super) struct CursorFile {
     file: File,
     path: PathBuf,
+    home: PathBuf,
     boot: Hash,
+    slot: OnceLock<io::Result<Slot>>,
     /// After a failure nothing more is taken, so no message is passed over.
     failure: OnceLock<io::Error>,
 }
@@ -46,7 +49,14 @@ impl CursorFile {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
         let file = options.open(&path).map_err(disk_error(&path))?;
-        Ok(Self { file, path, boot, failure: OnceLock::new() })
+        Ok(Self {
+            file,
+            path,
+            home: home.to_owned(),
+            boot,
+            slot: OnceLock::new(),
+            failure: OnceLock::new(),
+        })
     }
 
     /// The position up to which messages are known to have been printed.
@@ -90,5 +100,17 @@ impl Cursor for CursorFile {
 
     fn sync(&self) {
         self.file.sync_data().ok();
+    }
+
+    fn set_printing(&self, position: Option<u64>) -> Result<(), Error> {
+        let slot = self.slot.get_or_init(|| Slot::vacant(&self.home)).as_ref();
+        let set = slot.map_err(|cause| cause.kind().into()).and_then(|slot| slot.set(position));
+        set.map_err(|cause| disk_error(&self.home)(self.failure.get_or_init(|| cause)))
+    }
+
+    fn unfinished(&self) -> Result<Vec<Unfinished>, Error> {
+        let all = Slot::abandoned(&self.home).map_err(disk_error(&self.home))?.into_iter();
+        let forget = |slot: Slot| Box::new(move || drop(slot.set(None)));
+        Ok(all.map(|(position, slot)| Unfinished { position, forget: forget(slot) }).collect())
     }
 }

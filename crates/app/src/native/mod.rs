@@ -13,6 +13,7 @@ mod link;
 mod overdue;
 mod owner;
 pub(crate) mod picture;
+mod printing;
 mod protocol;
 pub(crate) mod push_keys;
 mod rendezvous;

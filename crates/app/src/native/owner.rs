@@ -211,7 +211,7 @@ async fn serve(
     writer.write(Hello { version: VERSION.into(), key }).await?;
     turn.cancelled().await;
     pulse.mark_changed();
-    let old_warning = pulse.borrow().warning.clone();
+    let old_warnings = pulse.borrow().warnings.clone();
     let (mut replies, mut last, mut viewer) = (FuturesUnordered::new(), 0, None);
     while !(leaving.is_cancelled() && replies.is_empty()) {
         let open = !leaving.is_cancelled();
@@ -228,7 +228,7 @@ async fn serve(
                     Some(response) = replies.next() => response,
                     Ok(()) = pulse.changed() => {
                         let mut now = pulse.borrow_and_update().clone();
-                        now.warning = now.warning.filter(|warning| Some(warning) != old_warning.as_ref());
+                        now.warnings.retain(|warning| !old_warnings.contains(warning));
                         Some(Response::Pulse(now))
                     }
                     () = leaving.cancelled(), if open => None,

@@ -153,14 +153,16 @@ impl Reader<'_> {
                     }
                 }
                 // As with the home's place, a line is taken before it is printed.
-                if !self.go_by(&all, &mut list, shown.as_mut()).await? {
-                    break;
-                }
-                if let Err(error) = out.deliver(Vec::from_iter(line.map(|it| (it, None)))).await {
+                shown.iter().try_for_each(|it| it.set_printing(line.as_ref().and(next)))?;
+                let is_taken = self.go_by(&all, &mut list, shown.as_mut()).await?;
+                let line = line.filter(|_| is_taken).map(|it| (it, None));
+                let printed = out.deliver(Vec::from_iter(line)).await;
+                if printed.is_err() {
                     self.put_back(account, before[&account]).await?;
-                    return Err(error);
                 }
-                if left.peek().is_none() {
+                shown.iter().try_for_each(|it| it.set_printing(None))?;
+                printed?;
+                if !is_taken || left.peek().is_none() {
                     break;
                 }
             }

@@ -15,7 +15,8 @@ use super::unanswered::Unanswered;
 use super::v3_votes::{Notes, are_kept, keys};
 use super::{given_up, held_ballots, unanswered, v3_votes};
 use crate::storage::Table;
-use crate::{Ctx, Error, Event, Reply, Warning};
+use crate::warnings::Kept;
+use crate::{Ctx, Error, Reply};
 
 /// How often a ballot may be overtaken by another of this device's before it is given up.
 const MAX_ATTEMPTS: u32 = 16;
@@ -222,7 +223,7 @@ pub(super) fn forget_old_votes(env: &mut Env<'_>, pending: &Pending) {
             let why = format!(
                 "a restore lost this device's pending removal of {device:.8}, which may read and send again; repeat the removal"
             );
-            env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
+            env.cx.warn(Kept::Refused(why));
         }
     }
     keys().into_iter().for_each(|key| env.cx.db.delete(key));

@@ -6,7 +6,7 @@ use lanternpost_wire::{Acquaintance, Answer, Request, Stance, Taken};
 use super::flow::{Env, Flow, try_call};
 use crate::signal::Signal;
 use crate::storage::Table;
-use crate::{Error, Event, Warning};
+use crate::warnings::Kept;
 
 /// The era, and how many devices were out.
 type Occasion = (u64, u64);
@@ -61,7 +61,7 @@ fn end_all(
             let what = format!(
                 "the block of account {account} has ended, since the device that set it was removed; set it again if it was yours"
             );
-            env.cx.emit(Event::Warning(Warning::Failed(Error::refused(what))));
+            env.cx.warn(Kept::Refused(what));
         }
         env.cx.signals.push_back(Signal::Refresh);
         end_all(blocks, (occasion, last), then)

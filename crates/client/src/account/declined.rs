@@ -11,8 +11,9 @@ use lanternpost_identity::{AccountId, DeviceId, Invalid};
 use lanternpost_wire::{Answer, OfferId, Request};
 
 use super::flow::{Env, Flow, call, done, try_call};
+use crate::Reply;
 use crate::storage::Table;
-use crate::{Error, Event, Reply, Warning};
+use crate::warnings::Kept;
 
 /// Bounds the calls that one look takes. A device that is declined more often is no longer told.
 const MAX_MARKS: u8 = 16;
@@ -86,7 +87,7 @@ pub(super) fn check(env: &Env<'_>, account: AccountId) -> Flow {
         if is_new && is_full {
             env.cx.db.put(earlier(), &number.saturating_add(1));
             let why = format!("this device was not added: {}, and approve it again", Invalid::Full);
-            env.cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
+            env.cx.warn(Kept::Refused(why));
         }
         env.own.declined = is_new && !is_full;
         done(Reply::Done)

@@ -12,6 +12,7 @@ use super::losses::whole_key;
 use super::profile::Stage;
 use super::{declined, give_back, given_up};
 use crate::contacts::canonical_name;
+use crate::signal::Boundary;
 use crate::storage::{Key, Table};
 use crate::{CommandId, Error, Linking, Quorum, Reply, SignUp, SignedUp};
 
@@ -240,7 +241,7 @@ fn enter(env: &mut Env<'_>, full: FullFact) -> Result<(), Error> {
     );
     let journal = env.cx.contacts.journal(&account).ok_or(Error::NotCurrent)?;
     keyring.learn(&mut env.cx.db, journal, [own_secrets]);
-    env.own.join(env.cx, account, Some(Vec::new()));
+    env.own.join(env.cx, account, Some(Boundary::Heads(Vec::new())));
     env.own.sign_out(env.cx);
     Ok(())
 }

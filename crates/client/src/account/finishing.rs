@@ -10,7 +10,8 @@ use super::code::Note;
 use super::flow::{Env, Flow, after, synced, when_if_soon};
 use super::held_ballots::crowded_out;
 use super::{ballots, held_ballots};
-use crate::{Ctx, Error, Event, Warning};
+use crate::Ctx;
+use crate::warnings::Kept;
 
 /// A device that waits asks again this often, since its own clock may stop or jump.
 const RECHECK_MS: u64 = 3_600_000;
@@ -121,5 +122,5 @@ fn warn_of_crowding(env: &mut Env<'_>, pending: &Pending, then: Then) -> Flow {
 }
 
 fn warn(cx: &mut Ctx, why: String) {
-    cx.emit(Event::Warning(Warning::Failed(Error::refused(why))));
+    cx.warn(Kept::Refused(why));
 }

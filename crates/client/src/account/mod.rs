@@ -30,6 +30,7 @@ mod shares;
 mod status;
 mod submit;
 mod syncing;
+mod takeover;
 mod unanswered;
 mod upkeep;
 mod v3_votes;
@@ -390,6 +391,7 @@ impl Account {
             }
             Purpose::Recovery(command) => {
                 self.own.end_recovery(cx);
+                self.own.is_taking_over = false;
                 cx.reply(command, result);
             }
             _ if result.is_err() => self.rest_until_ms = cx.now_ms + UPKEEP_REST_MS,
@@ -464,6 +466,7 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         | Command::TryCluster(_)
         | Command::AppRead { .. }
         | Command::AppWrite { .. }
+        | Command::WarningsShown(_)
         | Command::Confirmed(_)
         | Command::File { .. }
         | Command::Chat(_) => {

@@ -21,12 +21,13 @@ use super::code::LinkCode;
 use super::held_ballots::all;
 use super::losses::whole_key;
 use super::profile::{Profile, Stage};
-use super::{describe, losses, unanswered, v3_votes};
+use super::{describe, losses, takeover, unanswered, v3_votes};
 use crate::CommandId;
 use crate::calls::AccountTag;
 use crate::ctx::{self, Me, backoff_ms};
-use crate::signal::{NotedHead, Signal};
+use crate::signal::{Boundary, Signal};
 use crate::storage::Table;
+use crate::warnings::Kept;
 use crate::{Ctx, Error, Event, Lost, Membership, Signer, Warning};
 
 /// After this many failed sign-ins in a row, another node is tried.
@@ -43,7 +44,7 @@ struct LastSession {
     rollbacks: u64,
 }
 
-/// Present in the cache once it has been told where history ends.
+/// How far a member has read its own journal.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Progress {
     /// How many of the journal's facts have had their secrets fetched.
@@ -81,6 +82,8 @@ pub(super) struct Own {
     pub(super) profile: Profile,
     /// While a recovery adds this device, it signs in with this instead of its own keys.
     pub(super) recovery: Option<Acting>,
+    /// Whether the command that began to take the account over is still running.
+    pub(super) is_taking_over: bool,
     pub(super) removals: Removals,
     /// Whether a change may be waiting for this device to finish it.
     pub(super) waiting: bool,
@@ -142,6 +145,7 @@ impl Own {
         let mut own = Self {
             profile,
             recovery: None,
+            is_taking_over: false,
             removals: Removals::Confirmed,
             waiting: false,
             finishing: Arc::default(),
@@ -173,7 +177,7 @@ impl Own {
         };
         own.profile.account().inspect(|account| cx.load_journal(account));
         if own.take_seat(cx).is_some() && progress.is_none() {
-            own.bound_history(cx, None);
+            own.save_progress(cx);
         }
         let has_voted = cx.member().is_some() && !super::held_ballots::own(cx).against.is_empty();
         own.due.vote_ms = has_voted.then_some(0);
@@ -430,18 +434,20 @@ impl Own {
         self.returned.clear();
         cx.db.put(Table::Refill.key(), &true);
         self.want_sync_pass();
-        cx.emit(Event::Warning(Warning::StoreRestored));
+        cx.warn(Kept::StoreRestored);
     }
 
     /// Becomes a member of the account whose journal now holds this device.
-    pub(super) fn join(&mut self, cx: &mut Ctx, account: AccountId, heads: Option<Vec<NotedHead>>) {
+    pub(super) fn join(&mut self, cx: &mut Ctx, account: AccountId, boundary: Option<Boundary>) {
         let name = cx.journal(&account).map(Journal::name).unwrap_or_default().to_owned();
         self.profile.set_stage(cx, Stage::Member { account, name });
         cx.db.delete(Table::Offer.key());
+        cx.db.delete(Table::Takeover.key());
         if let Some(membership) = self.take_seat(cx) {
             cx.emit(Event::Joined(membership));
         }
-        self.bound_history(cx, heads);
+        cx.signals.extend(boundary.map(Signal::Boundary));
+        self.save_progress(cx);
     }
 
     fn take_seat(&mut self, cx: &mut Ctx) -> Option<Membership> {
@@ -452,11 +458,6 @@ impl Own {
         cx.session_state.me = Some(Me { account, device, name: name.clone(), signing, keyring });
         cx.session_state.out = cx.journal(&account).is_some_and(|journal| journal.is_out(device));
         Some(Membership { account, device, name: name.clone() })
-    }
-
-    fn bound_history(&mut self, cx: &mut Ctx, heads: Option<Vec<NotedHead>>) {
-        cx.signals.push_back(Signal::Boundary(heads));
-        self.save_progress(cx);
     }
 
     fn save_progress(&self, cx: &mut Ctx) {
@@ -675,10 +676,17 @@ impl Own {
             && self.recovery.is_none()
             && (member || out)
         {
-            let grant = journal.device(device).filter(|_| code.is_some());
-            let link = grant.map(|grant| grant.added_in);
-            let heads = link.and_then(|link| super::noted_heads::read(&mut cx.db, &keyring, link));
-            self.join(cx, account, heads);
+            let boundary = match journal.device(device).filter(|_| code.is_some()) {
+                Some(grant) => {
+                    let link = grant.added_in;
+                    super::noted_heads::read(&mut cx.db, &keyring, link).map(Boundary::Heads)
+                }
+                None => takeover::began_ms(cx, account).map(|began_ms| Boundary::Recovery {
+                    began_ms,
+                    was_interrupted: !self.is_taking_over,
+                }),
+            };
+            self.join(cx, account, boundary);
             was_out = false;
         }
         self.current = self.vouched;

@@ -8,11 +8,11 @@ use lanternpost_wire::{Answer, Denial, Request};
 use super::acting::{self, Acting};
 use super::code::{Note, checked_label};
 use super::enrol::{after_link, after_sign_up};
-use super::finishing;
 use super::flow::{Env, Flow, done, sleep, synced, try_call, unexpected, when, with_facts_of};
 use super::give_back::resubmit;
 use super::shares::{author, check_holder, recovery_keys};
 use super::submit::{Verdict, confirm_removals, submit};
+use super::{finishing, takeover};
 use crate::{ChangeStatus, Error, Recovered, Reply};
 
 /// A removal is never refused and ends the thief's writing, so two or three facts are enough. This
@@ -141,6 +141,9 @@ fn take_over(env: &mut Env<'_>, keyring: Keyring, label: String, written: u32) -
     let note = change.device().map(|_| Note { label: label.clone(), heads: None });
     let note = note.unwrap_or_default().encode_at(env.cx.now_ms);
     let full = author(env, &keyring, change, &note)?;
+    if env.cx.member().is_none() {
+        env.own.is_taking_over |= takeover::begin(env.cx, keyring.account(), full.fact.id());
+    }
     submit(env, full, Err(Error::Unconfirmed), move |env, verdict| match verdict {
         _ if written < MAX_FACTS => take_over(env, keyring, label, written + 1),
         Verdict::Denied(denial) => Err(env.denied(denial)),

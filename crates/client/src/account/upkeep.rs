@@ -10,7 +10,8 @@ use super::own::Removals;
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, finishing, held_ballots, losses};
 use crate::signal::Signal;
-use crate::{Error, Event, Reply, Signer, Warning};
+use crate::warnings::Kept;
+use crate::{Error, Event, Reply, Signer};
 
 /// Devices that all see the same crossed changes wait up to this long, so that one usually
 /// settles them for all.
@@ -39,7 +40,7 @@ pub(super) fn settle(env: &mut Env<'_>) -> Flow {
             let authors: Option<Vec<Signer>> =
                 spoiled.map(|fact| describe::signers(journal, &fact));
             if let Some(&[author, ..]) = authors.as_deref() {
-                cx.emit(Event::Warning(Warning::SpoiledEpoch { author }));
+                cx.warn(Kept::SpoiledEpoch { author });
             }
             submit(env, full, Ok(Reply::Done), |_, verdict| match verdict {
                 Verdict::Admitted => done(Reply::Done),

@@ -72,7 +72,7 @@ use self::sync::renewal::Renewal;
 use crate::api::chat::{ChatCommand, ChatRef, SendStatus, Sent};
 use crate::calls::Purpose;
 pub(crate) use crate::calls::Tag;
-use crate::signal::NotedHead;
+use crate::signal::Boundary;
 use crate::{CommandId, Ctx, Error, Event, Lost, Warning};
 
 /// How long after connecting no long read starts, for the sake of a send that was waiting.
@@ -274,9 +274,8 @@ impl Chats {
         }
     }
 
-    /// Entries up to `heads` are history. With `None`, the device takes the heads itself.
-    pub(crate) fn set_history_boundary(&mut self, cx: &mut Ctx, heads: Option<Vec<NotedHead>>) {
-        self.heads.set_boundary(cx, &mut self.scheduler, heads);
+    pub(crate) fn set_history_boundary(&mut self, cx: &mut Ctx, boundary: Boundary) {
+        self.heads.set_boundary(cx, &mut self.scheduler, boundary);
     }
 
     pub(crate) fn on_push(&mut self, cx: &mut Ctx, stored: Stored) {

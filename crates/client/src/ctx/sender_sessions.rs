@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{Tag, backoff_ms};
 use crate::signal::Signal;
 use crate::storage::{Db, Table};
-use crate::{Ctx, Error, Event, Lost, Warning};
+use crate::warnings::Kept;
+use crate::{Ctx, Error, Lost};
 
 /// The most runs kept that were asked for without an answer. Past it, a false alarm is possible.
 const MAX_UNANSWERED: usize = 64;
@@ -293,7 +294,7 @@ impl Ctx {
         self.db.put(Table::SenderSessions.key(), &sender_sessions.row);
         if is_copy {
             sender_sessions.has_found_a_copy = true;
-            self.emit(Event::Warning(Warning::HomeCopied));
+            self.warn(Kept::HomeCopied);
         }
     }
 

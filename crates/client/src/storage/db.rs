@@ -5,7 +5,6 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::mem;
 use std::ops::Bound;
@@ -14,7 +13,8 @@ use lanternpost_identity::Kv;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Batch, Direction, Space, Storage, take};
+use super::atomic::Atomic;
+use super::{Batch, Direction, Space, Storage, scan_through};
 use crate::migrate::v1_rows;
 use crate::{Error, JournalPool};
 
@@ -110,6 +110,14 @@ pub(crate) enum Table {
     BareFacts = 172,
     /// One row or none: the device has at some time subscribed to wake-ups.
     Subscribed = 177,
+    /// One row: which commit the cache is at.
+    CacheVersion = 160,
+    /// One row or none: the cache's part of the latest transaction that wrote to both spaces.
+    Redo = 161,
+    /// One row or none: the warnings that may not have reached the user.
+    Warnings = 162,
+    /// One row or none: when a recovery began, until it has made this device a member.
+    Takeover = 163,
 }
 
 impl Table {
@@ -130,13 +138,16 @@ impl Table {
                 | Self::Ballots
                 | Self::GivenUp
                 | Self::Subscribed
+                | Self::Redo
+                | Self::Warnings
+                | Self::Takeover
         );
         Key::new(if in_vault { Space::Vault } else { Space::Cache }, self as u8)
     }
 }
 
 pub(crate) struct Db {
-    storage: Box<dyn Storage>,
+    storage: Atomic,
     writes: [Batch; 2],
     failure: RefCell<Option<Error>>,
     scrub: bool,
@@ -157,16 +168,18 @@ impl Kv for Db {
 }
 
 impl Db {
-    pub(crate) fn new(storage: Box<dyn Storage>) -> Self {
+    /// `nonce` must be random.
+    pub(crate) fn new(storage: Box<dyn Storage>, nonce: u64) -> Self {
         let mut db = Self {
-            storage,
+            storage: Atomic::new(storage, nonce),
             writes: Default::default(),
             failure: RefCell::new(None),
             scrub: false,
             pool: None,
         };
+        let recovered = db.storage.recover();
         // If the disk is too full for it, the device still opens, and tries again at its next start.
-        if db.read(&Table::Unscrubbed.key()).is_some() {
+        if db.latch(recovered).is_some() && db.read(&Table::Unscrubbed.key()).is_some() {
             db.scrub().ok();
         }
         db
@@ -201,7 +214,7 @@ impl Db {
 
     /// The error for a stored record that makes no sense.
     pub(crate) fn damaged(&self, cause: impl Display) -> Error {
-        Error::disk(self.storage.location(), format!("a record is damaged ({cause})"))
+        self.storage.damaged(cause)
     }
 
     /// Rows under `prefix` whose suffix is at least `from`, lowest first, each with its suffix.
@@ -238,23 +251,19 @@ impl Db {
         self.rows(prefix, &start, Some(end), direction, limit)
     }
 
-    /// Makes the open transaction durable. The vault goes first, since the cache may lag behind it.
+    /// Makes the open transaction durable, in both spaces or in neither.
     pub(crate) fn commit(&mut self) -> Result<(), Error> {
         let writes = mem::take(&mut self.writes);
         if let Some(error) = self.failure.take() {
             return Err(error);
         }
-        for (space, batch) in [Space::Vault, Space::Cache].into_iter().zip(writes) {
-            if !batch.is_empty() {
-                self.storage.commit(space, batch)?;
-            }
-        }
+        self.storage.commit(writes)?;
         if mem::take(&mut self.scrub) { self.scrub() } else { Ok(()) }
     }
 
     fn scrub(&mut self) -> Result<(), Error> {
         self.storage.scrub()?;
-        self.storage.commit(Space::Vault, Batch::from([(Table::Unscrubbed.key().bytes, None)]))
+        self.storage.commit([Batch::from([(Table::Unscrubbed.key().bytes, None)]), Batch::new()])
     }
 
     fn read(&self, key: &Key) -> Option<Cow<'_, [u8]>> {
@@ -274,34 +283,14 @@ impl Db {
     ) -> Vec<(Vec<u8>, T)> {
         let range =
             (Bound::Included(start), end.as_deref().map_or(Bound::Unbounded, Bound::Excluded));
-        // Writes past the `limit`th put cannot affect the answer; deletions before it each may hide
-        // one stored row.
-        let mut overlay = self.writes[prefix.space as usize].range::<[u8], _>(range);
-        let (mut written, mut puts) = (Vec::new(), 0);
-        while puts < limit {
-            let next = match direction {
-                Direction::Forward => overlay.next(),
-                Direction::Backward => overlay.next_back(),
-            };
-            let Some((key, value)) = next else { break };
-            puts += usize::from(value.is_some());
-            written.push((key, value));
-        }
-        let wanted = limit.saturating_add(written.len() - puts);
-        let stored = self.storage.scan(prefix.space, range, direction, wanted);
-        let stored = self.latch(stored).unwrap_or_default();
-        let mut merged: BTreeMap<_, _> = stored.iter().map(|(key, value)| (key, value)).collect();
-        for (key, value) in written {
-            match value {
-                Some(value) => merged.insert(key, value),
-                None => merged.remove(key),
-            };
-        }
-        let rows = take(merged.into_iter(), direction, limit).into_iter();
-        rows.filter_map(|(key, value)| {
-            Some((key[prefix.bytes.len()..].to_vec(), self.decode(prefix, value)?))
-        })
-        .collect()
+        let stored = |limit| self.storage.scan(prefix.space, range, direction, limit);
+        let writes = &self.writes[prefix.space as usize];
+        let rows = self.latch(scan_through(writes, range, direction, limit, stored));
+        (rows.into_iter().flatten())
+            .filter_map(|(key, value)| {
+                Some((key[prefix.bytes.len()..].to_vec(), self.decode(prefix, &value)?))
+            })
+            .collect()
     }
 
     fn decode<T: DeserializeOwned>(&self, key: &Key, bytes: &[u8]) -> Option<T> {

@@ -1,5 +1,6 @@
 //! Where a device keeps its state: two ordered key-value spaces, written a batch at a time.
 
+mod atomic;
 mod db;
 mod memory;
 mod sqlite;
@@ -66,6 +67,41 @@ pub trait Storage: Send {
 
     /// What to call this storage in an error message.
     fn location(&self) -> String;
+}
+
+/// Scans as if `writes` had been applied. `stored` gives so many rows of the range without them.
+fn scan_through(
+    writes: &Batch,
+    range: Range<'_>,
+    direction: Direction,
+    limit: usize,
+    stored: impl FnOnce(usize) -> Result<Rows, Error>,
+) -> Result<Rows, Error> {
+    // Writes past the `limit`th put cannot affect the answer; deletions before it each may hide
+    // one stored row.
+    let mut overlay = writes.range::<[u8], _>(range);
+    let (mut written, mut puts) = (Vec::new(), 0);
+    while puts < limit {
+        let next = match direction {
+            Direction::Forward => overlay.next(),
+            Direction::Backward => overlay.next_back(),
+        };
+        let Some((key, value)) = next else { break };
+        puts += usize::from(value.is_some());
+        written.push((key, value));
+    }
+    let stored = stored(limit.saturating_add(written.len() - puts))?;
+    if written.is_empty() {
+        return Ok(stored);
+    }
+    let mut merged = BTreeMap::from_iter(stored);
+    for (key, value) in written {
+        match value {
+            Some(value) => merged.insert(key.clone(), value.clone()),
+            None => merged.remove(key),
+        };
+    }
+    Ok(take(merged.into_iter(), direction, limit))
 }
 
 /// Takes `limit` items from one end of an ordered iterator.

@@ -30,9 +30,9 @@ use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
 use super::{Batch, Direction, Range, Rows, Space, Storage};
 use crate::Error;
 
-/// A file's `user_version`: 1 from 0.2.0, and 2 from 0.3.0. Those are read as they are, but their
-/// programs must not read what has been written since, and refuse a higher number.
-const FORMAT: i64 = 3;
+/// A file's `user_version`: 1 from 0.2.0, 2 from 0.3.0 and 3 from 0.4.0. Those are read as they are,
+/// but their programs must not read what has been written since, and refuse a higher number.
+const FORMAT: i64 = 4;
 
 /// Sorts below every key that a device uses. Its value ties a cache to its vault.
 const STAMP: &[u8] = b"";
@@ -48,7 +48,7 @@ const SETUP: &str = "PRAGMA locking_mode = EXCLUSIVE;
 const SCHEMA: &str = "BEGIN;
     CREATE TABLE kv (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
     CREATE UNIQUE INDEX twin ON kv (key);
-    PRAGMA user_version = 3;
+    PRAGMA user_version = 4;
     COMMIT;";
 
 /// The index that SQLite makes for `UNIQUE`. Reads and deletions go by it.

@@ -11,7 +11,7 @@ use super::{Batch, Db, Direction, HomeStorage, Key, MemoryStorage, Range, Rows, 
 use crate::Error;
 
 fn behaves_like_a_map(storage: impl Storage + 'static) {
-    let (mut db, mut rng) = (Db::new(Box::new(storage)), ChaCha8Rng::seed_from_u64(1));
+    let (mut db, mut rng) = (Db::new(Box::new(storage), 0), ChaCha8Rng::seed_from_u64(1));
     let mut model = BTreeMap::<Vec<u8>, u32>::new();
     // The last table has no successor, and its neighbour must never show through.
     let (table, neighbour) = (Key::new(Space::Cache, u8::MAX), Key::new(Space::Cache, u8::MAX - 1));
@@ -55,9 +55,72 @@ fn a_home_behaves_like_a_map() {
     behaves_like_a_map(HomeStorage::open(dir.path(), &Secret::from_bytes([1; 32])).unwrap());
 }
 
+fn open(disk: &MemoryStorage, life: u64) -> Db {
+    Db::new(Box::new(disk.clone()), life << 32)
+}
+
+fn row(space: Space, number: u64) -> Key {
+    Key::new(space, 0).u64(number)
+}
+
+/// In both spaces, puts this row in the place of the one before it.
+fn advance(db: &mut Db, number: u64) -> Result<(), Error> {
+    for space in [Space::Vault, Space::Cache] {
+        db.delete(row(space, number - 1));
+        db.put(row(space, number), &number);
+    }
+    db.commit()
+}
+
+fn values(db: &Db, space: Space) -> Vec<u64> {
+    let scanned = db.scan(&Key::new(space, 0), &[], 9).into_iter().map(|(_, value)| value);
+    let scanned = Vec::from_iter(scanned);
+    assert_eq!(scanned, Vec::from_iter((0..9).filter_map(|at| db.get::<u64>(&row(space, at)))));
+    scanned
+}
+
+#[test]
+fn a_transaction_over_both_spaces_is_whole_wherever_the_disk_fills() {
+    for (commits, reopens) in (0..8).flat_map(|commits| [(commits, false), (commits, true)]) {
+        let disk = MemoryStorage::default();
+        let mut db = open(&disk, 0);
+        disk.fill_after(Some(commits));
+        let last = Vec::from_iter((1..4).take_while(|at| advance(&mut db, *at).is_ok()).last());
+        if reopens {
+            db = open(&disk, 1);
+        }
+        assert_eq!(db.commit(), Ok(()), "reading needs no room");
+        assert_eq!([&values(&db, Space::Vault), &values(&db, Space::Cache)], [&last; 2]);
+        disk.fill_after(None);
+        db.put(row(Space::Cache, 8), &8_u64);
+        db.commit().unwrap();
+        assert_eq!(values(&open(&disk, 2), Space::Cache), [last, vec![8]].concat());
+    }
+}
+
+#[test]
+fn half_a_transaction_is_given_to_no_other_cache() {
+    let mut disk = MemoryStorage::default();
+    let mut db = open(&disk, 0);
+    advance(&mut db, 1).unwrap();
+    let all = (Bound::Unbounded, Bound::Unbounded);
+    let older = disk.scan(Space::Cache, all, Direction::Forward, usize::MAX).unwrap();
+    db.put(row(Space::Cache, 8), &8_u64);
+    db.commit().unwrap();
+    disk.fill_after(Some(1));
+    advance(&mut db, 2).unwrap();
+    disk.fill_after(None);
+
+    disk.clear_cache();
+    assert!(values(&open(&disk, 1), Space::Cache).is_empty());
+    let older = older.into_iter().map(|(key, value)| (key, Some(value)));
+    disk.commit(Space::Cache, older.collect()).unwrap();
+    assert_eq!(values(&open(&disk, 2), Space::Cache), [1]);
+}
+
 #[test]
 fn an_unreadable_record_fails_the_commit() {
-    let mut db = Db::new(Box::new(MemoryStorage::default()));
+    let mut db = Db::new(Box::new(MemoryStorage::default()), 0);
     let key = Key::new(Space::Vault, 0);
     db.put(key.clone(), &200_u8);
     assert_eq!(db.get::<String>(&key), None);
@@ -99,14 +162,15 @@ fn an_erasure_that_a_crash_cut_short_is_finished_at_the_next_start() {
         let files = ["vault.db", "vault.db-wal"].map(|name| std::fs::read(dir.path().join(name)));
         files.iter().flatten().any(|bytes| bytes.windows(NAME.len()).any(|part| part == NAME))
     };
-    let (mut db, key) = (Db::new(Box::new(Doomed(open()))), Key::new(Space::Vault, 1).bytes(NAME));
+    let (mut db, key) =
+        (Db::new(Box::new(Doomed(open())), 0), Key::new(Space::Vault, 1).bytes(NAME));
     db.put(key.clone(), "secret");
     db.commit().unwrap();
     db.erase(key);
     assert!(db.commit().is_err());
     drop(db);
     assert!(has_trace());
-    let _restarted = Db::new(Box::new(open()));
+    let _restarted = Db::new(Box::new(open()), 1 << 32);
     assert!(!has_trace());
 }
 

@@ -6,6 +6,7 @@ mod changes;
 mod clocks;
 mod cluster_files;
 mod declined_links;
+mod interruptions;
 mod joining;
 mod late_facts;
 mod late_votes;

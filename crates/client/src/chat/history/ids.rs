@@ -92,7 +92,7 @@ mod tests {
     #[test]
     fn agrees_with_a_set_for_rising_falling_and_random_ids() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let mut db = Db::new(Box::new(MemoryStorage::default()));
+        let mut db = Db::new(Box::new(MemoryStorage::default()), 0);
         let (mut ids, mut model) = (Ids::default(), BTreeSet::new());
         let (chat, device, mut number) = (ChatId::default(), DeviceId::default(), 0u128);
         for _ in 0..20_000 {

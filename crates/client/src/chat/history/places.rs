@@ -191,7 +191,7 @@ mod tests {
     #[test]
     fn a_scan_finds_what_single_reads_do_among_gaps_moves_and_uncommitted_rows() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (mut db, mut places) = (Db::new(Box::new(MemoryStorage::default())), Vec::new());
+        let (mut db, mut places) = (Db::new(Box::new(MemoryStorage::default()), 0), Vec::new());
         for n in 1..2_000 {
             let at = Position { chat: ChatId([(n / 50 % 2) as u8; _]), seq: n };
             let (id, account, device, at_ms, position, former_seqs, has_moved) = Default::default();

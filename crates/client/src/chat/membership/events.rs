@@ -4,10 +4,11 @@ use lanternpost_group::{Change, Effect, Event, Kind};
 use lanternpost_identity::AccountId;
 
 use super::MemberState;
+use crate::Ctx;
 use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, Named};
 use crate::chat::common::facts;
 use crate::chat::common::timing::Alarm;
-use crate::{Ctx, Warning};
+use crate::warnings::Kept;
 
 const NAMES_PATIENCE_MS: u64 = 1_000;
 const NAMES_POLL_MS: u64 = 20;
@@ -51,7 +52,7 @@ impl MemberState {
         }
         for why in all {
             let (chat, title) = (self.chat, self.roster.title.clone().unwrap_or_default());
-            cx.emit(crate::Event::Warning(Warning::GroupUndone { chat, title, why }));
+            cx.warn(Kept::GroupUndone { chat, title, why });
         }
     }
 

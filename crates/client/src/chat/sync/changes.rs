@@ -18,9 +18,10 @@ use crate::chat::log::Log;
 
 use crate::calls::{Lane, Tag};
 use crate::chat::schedule::Scheduler;
-use crate::signal::NotedHead;
+use crate::signal::Boundary;
 use crate::storage::Db;
-use crate::{Ctx, Event, Lost, Warning};
+use crate::warnings::Kept;
+use crate::{Ctx, Lost};
 
 const MAX_RETRY_MS: u64 = 2_000;
 
@@ -112,16 +113,17 @@ impl Heads {
         self.begin_sync_pass();
     }
 
-    /// Entries up to `heads` are history. With `None`, the device takes the heads itself.
-    pub fn set_boundary(
-        &mut self,
-        cx: &mut Ctx,
-        scheduler: &mut Scheduler,
-        heads: Option<Vec<NotedHead>>,
-    ) {
-        if let Some(heads) = heads.filter(|_| !self.knows_boundary) {
-            self.first_heads.take_both(cx, scheduler, heads);
-            self.close_history(cx, scheduler);
+    pub fn set_boundary(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, boundary: Boundary) {
+        match boundary {
+            _ if self.knows_boundary => {}
+            Boundary::Heads(heads) => {
+                self.first_heads.take_both(cx, scheduler, heads);
+                self.close_history(cx, scheduler);
+            }
+            Boundary::Recovery { began_ms, was_interrupted } => {
+                (self.began_ms, self.is_late) = (Some(began_ms), was_interrupted);
+                self.save(&mut cx.db);
+            }
         }
     }
 
@@ -147,7 +149,7 @@ impl Heads {
             self.reset(cx, scheduler);
         }
         if !std::mem::replace(&mut self.has_warned, true) {
-            cx.emit(Event::Warning(Warning::StoreRestored));
+            cx.warn(Kept::StoreRestored);
         }
     }
 
