@@ -2,6 +2,7 @@
 
 mod contacts;
 mod sender_sessions;
+mod warnings;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
@@ -12,6 +13,7 @@ use lanternpost_wire::{ChatId, Request};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use sender_sessions::SenderSessions;
+pub(crate) use warnings::Kept;
 
 use crate::confirm::Confirmations;
 use crate::contacts::{Contacts, Lookup};

@@ -30,7 +30,6 @@ mod session;
 mod signal;
 mod signers;
 mod storage;
-mod warnings;
 
 pub use api::attachment::{Attachment, FileInfo, StoredFile};
 pub use api::chat::*;

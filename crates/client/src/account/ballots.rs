@@ -14,8 +14,8 @@ use super::own::Own;
 use super::unanswered::Unanswered;
 use super::v3_votes::{Notes, are_kept, keys};
 use super::{given_up, held_ballots, unanswered, v3_votes};
+use crate::ctx::Kept;
 use crate::storage::Table;
-use crate::warnings::Kept;
 use crate::{Ctx, Error, Reply};
 
 /// How often a ballot may be overtaken by another of this device's before it is given up.

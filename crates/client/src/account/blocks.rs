@@ -4,9 +4,9 @@ use lanternpost_identity::AccountId;
 use lanternpost_wire::{Acquaintance, Answer, Request, Stance, Taken};
 
 use super::flow::{Env, Flow, try_call};
+use crate::ctx::Kept;
 use crate::signal::Signal;
 use crate::storage::Table;
-use crate::warnings::Kept;
 
 /// The era, and how many devices were out.
 type Occasion = (u64, u64);

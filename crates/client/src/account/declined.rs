@@ -12,8 +12,8 @@ use lanternpost_wire::{Answer, OfferId, Request};
 
 use super::flow::{Env, Flow, call, done, try_call};
 use crate::Reply;
+use crate::ctx::Kept;
 use crate::storage::Table;
-use crate::warnings::Kept;
 
 /// Bounds the calls that one look takes. A device that is declined more often is no longer told.
 const MAX_MARKS: u8 = 16;

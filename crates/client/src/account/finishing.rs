@@ -11,7 +11,7 @@ use super::flow::{Env, Flow, after, synced, when_if_soon};
 use super::held_ballots::crowded_out;
 use super::{ballots, held_ballots};
 use crate::Ctx;
-use crate::warnings::Kept;
+use crate::ctx::Kept;
 
 /// A device that waits asks again this often, since its own clock may stop or jump.
 const RECHECK_MS: u64 = 3_600_000;

@@ -24,10 +24,10 @@ use super::profile::{Profile, Stage};
 use super::{describe, losses, takeover, unanswered, v3_votes};
 use crate::CommandId;
 use crate::calls::AccountTag;
+use crate::ctx::Kept;
 use crate::ctx::{self, Me, backoff_ms};
 use crate::signal::{Boundary, Signal};
 use crate::storage::Table;
-use crate::warnings::Kept;
 use crate::{Ctx, Error, Event, Lost, Membership, Signer, Warning};
 
 /// After this many failed sign-ins in a row, another node is tried.

@@ -9,8 +9,8 @@ use super::give_back::RESUBMIT_PAUSE_MS;
 use super::own::Removals;
 use super::submit::{Verdict, confirm_removals, submit};
 use super::{describe, finishing, held_ballots, losses};
+use crate::ctx::Kept;
 use crate::signal::Signal;
-use crate::warnings::Kept;
 use crate::{Error, Event, Reply, Signer};
 
 /// Devices that all see the same crossed changes wait up to this long, so that one usually

@@ -12,9 +12,9 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::{Tag, backoff_ms};
+use crate::ctx::Kept;
 use crate::signal::Signal;
 use crate::storage::{Db, Table};
-use crate::warnings::Kept;
 use crate::{Ctx, Error, Lost};
 
 /// The most runs kept that were asked for without an answer. Past it, a false alarm is possible.

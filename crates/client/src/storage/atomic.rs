@@ -14,11 +14,13 @@ use lanternpost_wire::to_bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Direction, Range, Rows, Space, Storage, Table, scan_through};
+use super::{Batch, Direction, Range, Rows, Space, Storage, scan_through};
 use crate::Error;
 
-const VERSION: [u8; 1] = [Table::CacheVersion as u8];
-const REDO: [u8; 1] = [Table::Redo as u8];
+/// The key of the cache's version.
+const VERSION: [u8; 1] = [160];
+/// The key of the vault's [`Redo`], if it has one.
+const REDO: [u8; 1] = [161];
 
 #[derive(Serialize, Deserialize)]
 struct Redo {

@@ -110,10 +110,7 @@ pub(crate) enum Table {
     BareFacts = 172,
     /// One row or none: the device has at some time subscribed to wake-ups.
     Subscribed = 177,
-    /// One row: which commit the cache is at.
-    CacheVersion = 160,
-    /// One row or none: the cache's part of the latest transaction that wrote to both spaces.
-    Redo = 161,
+    // 160 and 161 belong to `atomic`.
     /// One row or none: the warnings that may not have reached the user.
     Warnings = 162,
     /// One row or none: when a recovery began, until it has made this device a member.
@@ -138,7 +135,6 @@ impl Table {
                 | Self::Ballots
                 | Self::GivenUp
                 | Self::Subscribed
-                | Self::Redo
                 | Self::Warnings
                 | Self::Takeover
         );

@@ -8,7 +8,7 @@ use crate::Ctx;
 use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, Named};
 use crate::chat::common::facts;
 use crate::chat::common::timing::Alarm;
-use crate::warnings::Kept;
+use crate::ctx::Kept;
 
 const NAMES_PATIENCE_MS: u64 = 1_000;
 const NAMES_POLL_MS: u64 = 20;

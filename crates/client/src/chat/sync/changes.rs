@@ -18,9 +18,9 @@ use crate::chat::log::Log;
 
 use crate::calls::{Lane, Tag};
 use crate::chat::schedule::Scheduler;
+use crate::ctx::Kept;
 use crate::signal::Boundary;
 use crate::storage::Db;
-use crate::warnings::Kept;
 use crate::{Ctx, Lost};
 
 const MAX_RETRY_MS: u64 = 2_000;
