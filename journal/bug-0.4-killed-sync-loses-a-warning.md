@@ -8,7 +8,7 @@
 
 **Fix.** A warning that nothing would raise again goes into the vault with its cause, and is reported at every start until it is delivered. For a library that is when its handler returns. The app says so itself, once the line is out. A page's ordinary commands don't count, since the page drops their warnings.
 
-**Cost.** Each such warning takes two writes to the vault, and a kill can repeat one.
+**Cost.** Each such warning takes two writes to the vault, and a kill can repeat one. A command that warns waits up to a second for its reader, and as long for the device. An unbounded wait was tried first, and hung a caller that reads a command's lines only after its end.
 
 **Still open.** A warning that a group's change was undone first waits in memory for its people's names, and a kill during that wait loses it. This is from reading the code.
 

@@ -89,6 +89,15 @@ impl Out {
         shown.await.map_err(|_| Error::Closed)
     }
 
+    /// Emits a line. The result ends well once the reader has shown it, and so every earlier one.
+    pub(crate) async fn emit_with_receipt(
+        &self,
+        line: Line,
+    ) -> Result<oneshot::Receiver<()>, Error> {
+        let (receipt, shown) = oneshot::channel();
+        self.send(Item { line, claim: None, receipt: Some(receipt) }).await.map(|()| shown)
+    }
+
     pub(crate) fn is_stopped(&self) -> bool {
         self.stop.is_cancelled()
     }

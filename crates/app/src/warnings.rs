@@ -5,12 +5,14 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use lanternpost_client::{Command as Ask, Error, Warning};
+use lanternpost_platform::timeout;
 
 use crate::pulse::Pulse;
 use crate::{App, Event, Line, Out};
 
-/// If the device does not hear in this time that a warning was shown, it is only shown again.
-const RECEIPT_PATIENCE: Duration = Duration::from_millis(500);
+/// How long the reader may take to show a warning, and the device to note that. After it, the warning
+/// is only repeated at the next start.
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The numbers of the pulse's warnings that one audience has been given.
 #[derive(Default)]
@@ -72,9 +74,14 @@ impl App {
     }
 
     async fn deliver_warnings(&self, all: Vec<String>, out: &Out) -> Result<(), Error> {
-        if !all.is_empty() {
-            let lines = all.iter().cloned().map(|it| (line(it), None));
-            out.deliver(lines.collect()).await?;
+        let mut last = None;
+        for message in &all {
+            last = Some(out.emit_with_receipt(line(message.clone())).await?);
+        }
+        // A caller may read a command's lines only once it has ended.
+        if let Some(shown) = last
+            && matches!(timeout(RECEIPT_PATIENCE, shown).await, Ok(Ok(())))
+        {
             self.device.with_timeout(RECEIPT_PATIENCE).call(Ask::WarningsShown(all)).await.ok();
         }
         Ok(())
