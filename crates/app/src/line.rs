@@ -591,8 +591,7 @@ impl From<lanternpost_client::Sent> for Sent {
 impl From<lanternpost_client::ProposalInfo> for Proposal {
     fn from(info: lanternpost_client::ProposalInfo) -> Self {
         let waiting = Waiting::from(&info);
-        let (mut change, signed_by) = (info.change.to_string(), info.signed_by);
-        change.extend(info.voids.iter().map(|device| format!(", which also puts out {device}")));
+        let (change, signed_by) = (info.change.to_string(), info.signed_by);
         Self { proposal: info.proposal, change, signed_by, needs: info.needs, waiting }
     }
 }

@@ -371,9 +371,9 @@ impl ChangeStatus {
 /// What else a removal would touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemovalPreview {
-    /// Members that the targets helped to approve. They stay unless they are also `voided`.
+    /// Members that the targets helped to approve. They stay.
     pub approved: Vec<DeviceId>,
-    /// Members that would be out as well if a waiting proposal for this removal were signed.
+    /// Always empty: a removal is made on a view in which it voids no one.
     pub voided: Vec<DeviceId>,
 }
 
@@ -416,7 +416,7 @@ pub struct ProposalInfo {
     /// Signatures still missing.
     pub needs: u8,
     /// Members that a removal does not name but would put out, because a device that it names
-    /// approved them after it was proposed.
+    /// approved them after it was proposed. Signing such a removal makes it afresh, so they stay.
     pub voids: Vec<DeviceId>,
     /// Whether the devices that it would remove are kept from reading and sending meanwhile.
     pub bars: bool,

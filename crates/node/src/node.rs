@@ -366,6 +366,9 @@ impl Node {
     /// Adds to the running time, for tests of waits that are too long to play.
     #[doc(hidden)]
     pub fn skip(&mut self, ms: u64) {
+        if let Ok(from) = self.time.running.times(self.host.map()) {
+            self.shards(|set, cx| set.tell_all(cx, move |it, cx| it.skip(cx, from, ms)));
+        }
         self.time.running.count.ms += ms;
         self.time.clocks.skip(ms);
     }

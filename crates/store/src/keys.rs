@@ -69,6 +69,8 @@ pub(crate) enum Space {
     Doubts = 34,
     /// Account: the latest keys that have given up joining it.
     GivenUp = 35,
+    /// Nothing: how much of the running time the shard did not serve while a dispute was open.
+    Unserved = 36,
     /// Account: what it has used, and its own limits.
     Quota = 40,
     /// Account, another account: its stance on that one, and that one's open group requests.

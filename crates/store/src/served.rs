@@ -2,33 +2,88 @@
 //!
 //! A dispute is closed only when it is next looked at, and a restore begins a new count. So while
 //! one may be open, the shard's leader writes the time into the log, and a backup has it too.
+//!
+//! The cluster may serve while this shard does not, and then no owner here can answer. So the shard
+//! has a time of its own, which leaves out the long gaps between those entries.
 
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use serde::{Deserialize, Serialize};
 
 use crate::Times;
+use crate::account::Rules;
 use crate::keys::Space;
 
 /// A dispute that ends so shortly before a backup may be open again after its restore.
 const TICK_MS: u64 = 60_000;
+/// The most that a gap between two noted times counts for.
+const MAX_GAP_MS: u64 = 5 * TICK_MS;
 
 /// The latest time that the shard has noted, and for how long it wants later ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watch {
     seen: Times,
     until_ms: u64,
+    /// How far the shard's time is behind the cluster's, on the count of `seen`. It has its own row.
+    #[serde(skip)]
+    behind_ms: u64,
 }
 
 impl Watch {
-    /// Whether a [`Command::Tick`](crate::Command::Tick) is due.
-    pub fn is_due(self, times: Times) -> bool {
-        let next_ms = self.until_ms.min(self.seen.now_ms + TICK_MS);
-        self.is_on() && (times.restored_ms != self.seen.restored_ms || times.now_ms >= next_ms)
+    /// Whether a [`Command::Tick`](crate::Command::Tick) is due at the `cluster`'s time.
+    pub fn is_due(self, cluster: Times) -> bool {
+        let own = self.on_count_of(cluster);
+        let next_ms = own.wanted_until_ms().min(own.seen.now_ms + TICK_MS) + own.behind_ms;
+        cluster.restored_ms != self.seen.restored_ms || (own.is_on() && cluster.now_ms >= next_ms)
+    }
+
+    /// The fewest ticks by which all of `ms` after the cluster's time `from` count, for tests.
+    #[doc(hidden)]
+    pub fn ticks(self, from: Times, ms: u64) -> impl Iterator<Item = Times> {
+        let own = self.on_count_of(from);
+        let wanted_ms = (own.wanted_until_ms() + own.behind_ms).saturating_sub(from.now_ms);
+        let step_ms = MAX_GAP_MS - 2 * TICK_MS;
+        (1..=ms.min(wanted_ms).div_ceil(step_ms))
+            .map(move |step| Times { now_ms: from.now_ms + ms.min(step * step_ms), ..from })
+    }
+
+    /// The shard's time, when the cluster's is `cluster`.
+    pub(crate) fn date(self, cluster: Times, rules: Rules) -> Times {
+        self.advanced(cluster, 0, rules).seen
+    }
+
+    /// As it is at the `cluster`'s time, if a dispute is open until `until_ms` of the shard's.
+    pub(crate) fn advanced(self, cluster: Times, until_ms: u64, rules: Rules) -> Self {
+        let mut own = self.on_count_of(cluster);
+        if own.is_on() && rules >= Rules::V5 {
+            let latest_ms = own.seen.now_ms + MAX_GAP_MS;
+            own.behind_ms = own.behind_ms.max(cluster.now_ms.saturating_sub(latest_ms));
+        }
+        own.seen.now_ms = cluster.now_ms.saturating_sub(own.behind_ms);
+        own.until_ms = own.until_ms.max(until_ms);
+        own
+    }
+
+    /// A restore begins a new count.
+    fn on_count_of(self, Times { restored_ms, .. }: Times) -> Self {
+        if restored_ms == self.seen.restored_ms {
+            return self;
+        }
+        let was_open = self.seen.now_ms < self.until_ms;
+        let until_ms = if was_open { restored_ms + REMOVAL_WAIT_MS } else { 0 };
+        Self { seen: Times { now_ms: restored_ms, restored_ms }, until_ms, behind_ms: 0 }
+    }
+
+    /// A restore opens a dispute in every account, whether or not anyone looks at it.
+    fn wanted_until_ms(self) -> u64 {
+        match self.seen.is_soon_after_restore() {
+            true => self.until_ms.max(self.seen.restored_ms + REMOVAL_WAIT_MS),
+            false => self.until_ms,
+        }
     }
 
     fn is_on(self) -> bool {
-        self.seen.now_ms < self.until_ms
+        self.seen.now_ms < self.wanted_until_ms()
     }
 }
 
@@ -41,18 +96,22 @@ pub(crate) struct Served {
 
 impl Served {
     pub fn load(kv: &Kv) -> Self {
-        Space::Served.key().get(kv).unwrap_or_default()
+        let mut served: Self = Space::Served.key().get(kv).unwrap_or_default();
+        served.watch.behind_ms = Space::Unserved.key().get(kv).unwrap_or_default();
+        served
     }
 
-    /// Notes the time, and that a dispute is open until `until_ms`.
-    pub fn note(times: Times, until_ms: u64, kv: &mut Kv) -> Watch {
-        let Self { mut watch, mut earlier } = Self::load(kv);
-        if watch.seen.restored_ms != times.restored_ms {
-            earlier.push(watch.seen);
-            watch.until_ms = if watch.is_on() { times.restored_ms + REMOVAL_WAIT_MS } else { 0 };
+    /// Stores the watch as it has [`advanced`](Watch::advanced).
+    pub fn note(cluster: Times, until_ms: u64, rules: Rules, kv: &mut Kv) -> Watch {
+        let Self { watch: old, mut earlier } = Self::load(kv);
+        if old.seen.restored_ms != cluster.restored_ms {
+            earlier.push(old.seen);
         }
-        watch = Watch { seen: times, until_ms: watch.until_ms.max(until_ms) };
+        let watch = old.advanced(cluster, until_ms, rules);
         Space::Served.key().put(kv, &Self { watch, earlier });
+        if watch.behind_ms != old.behind_ms {
+            Space::Unserved.key().put(kv, &watch.behind_ms);
+        }
         watch
     }
 

@@ -5,7 +5,7 @@ use lanternpost_identity::{AccountId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
 use lanternpost_wire::{Answer, Denial, ERA_SHIFT, LogHash, Version};
 
-use crate::account::{self, Accounts, Terms, wakeups};
+use crate::account::{self, Accounts, Rules, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::files::{File, Files};
 use crate::keys::Space;
@@ -192,9 +192,9 @@ impl Shard {
     }
 
     /// Has the time watched for as long as the account's dispute lasts.
-    fn watch_dispute(&mut self, account: &AccountId, times: Times, kv: &mut Kv) {
-        if let Some(until_ms) = account::dispute_ends_ms(account, times, kv) {
-            self.watch = Served::note(times, until_ms, kv);
+    fn watch_dispute(&mut self, account: &AccountId, times: Times, rules: Rules, kv: &mut Kv) {
+        if let Some(until_ms) = account::dispute_ends_ms(account, times, rules, kv) {
+            self.watch = Served::note(times, until_ms, rules, kv);
         }
     }
 
@@ -230,6 +230,8 @@ impl Shard {
         let (index, accounts, chats) = (self.applied, &mut self.accounts, &mut self.chats);
         let done = |()| (Answer::Done, None);
         let restores = account_index >> INDEX_ERA_SHIFT;
+        let (rules, watch) = (Rules::of(version), self.watch);
+        let own = |times| watch.date(times, rules);
         let (answer, change) = match command {
             Command::Admit { times, .. }
             | Command::Vote { times, .. }
@@ -300,38 +302,45 @@ impl Shard {
                 if !origin.has_receipts() {
                     closure::check_open(&account, &[account], kv)?;
                 }
-                let terms = Some(Terms { times, origin, has_ballots: version > 3 });
+                let terms = Some(Terms { times: own(times), origin, rules });
                 let result = accounts.submit(&account, facts, terms, account_index, kv)?;
-                self.watch_dispute(&account, times, kv);
+                self.watch_dispute(&account, times, rules, kv);
                 result
             }
             Command::Vote { caller, devices, vote, times } => {
                 let result =
                     accounts.vote(&caller, (&devices, vote), (times, account_index), kv)?;
-                self.watch_dispute(&caller.account, times, kv);
+                self.watch_dispute(&caller.account, times, rules, kv);
                 result
             }
             Command::Cast { cast, times } => {
                 let account = cast.signed.ballot.account;
                 closure::check_open(&account, &[account], kv)?;
-                let result = accounts.cast(*cast, (times, account_index), kv)?;
-                self.watch_dispute(&account, times, kv);
+                let result = accounts.cast(*cast, (own(times), account_index), rules, kv)?;
+                self.watch_dispute(&account, times, rules, kv);
                 result
             }
             Command::ReturnBallots { caller, ballots, times } => {
-                let result =
-                    accounts.return_ballots(&caller, ballots, (times, account_index), kv)?;
-                self.watch_dispute(&caller.account, times, kv);
+                let result = accounts.return_ballots(
+                    &caller,
+                    ballots,
+                    (own(times), account_index),
+                    rules,
+                    kv,
+                )?;
+                self.watch_dispute(&caller.account, times, rules, kv);
                 result
             }
-            Command::HoldFacts { caller, times } => done(accounts.hold_facts(&caller, times, kv)?),
+            Command::HoldFacts { caller, times } => {
+                done(accounts.hold_facts(&caller, own(times), kv)?)
+            }
             Command::Wakeups(caller, change) => {
                 self.has_subscribers |= matches!(change, crate::WakeupChange::Subscribe(Some(_)));
                 (Answer::Done, accounts.change_wakeups(caller, change, account_index, kv)?)
             }
             Command::GiveUpLink(withdrawal) => accounts.give_up_link(withdrawal, kv)?,
             Command::Tick { times, .. } => {
-                self.watch = Served::note(times, 0, kv);
+                self.watch = Served::note(times, 0, rules, kv);
                 (Answer::Done, None)
             }
             Command::Propose { account, by, proposal } => {
@@ -528,7 +537,7 @@ impl Shard {
             }
             Query::Proposals { account } => Outcome::Answer(Accounts::proposals(account, kv)),
             Query::Pending { caller, times } => {
-                Outcome::Answer(accounts.pending(caller, *times, kv)?)
+                Outcome::Answer(accounts.pending(caller, self.watch.date(*times, Rules::V5), kv)?)
             }
             Query::Shards { account } => Outcome::Shards(Accounts::shards(account, kv)?),
             Query::Progress { account } => Outcome::Progress(accounts.progress(account, kv)?),

@@ -131,7 +131,7 @@ pub(super) fn sign(id: ProposalId) -> Flow {
             return synced_facts(move |env| remove_known(env, devices));
         }
         match proposals.into_iter().find(|proposal| proposal.id() == id) {
-            Some(stale) if env.journal()?.would_change_policy(&stale) || is_spent(env, &stale) => {
+            Some(stale) if oversteps(env.journal()?, &stale) || is_spent(env, &stale) => {
                 remove_known(env, stale.change.removed().to_vec())
             }
             Some(proposal) => advance(env, proposal, None),
@@ -144,6 +144,11 @@ pub(super) fn sign(id: ProposalId) -> Flow {
             }),
         }
     })
+}
+
+/// Whether `removal` would undo a link or a policy that a target has signed since (J4).
+fn oversteps(journal: &Journal, removal: &Proposal) -> bool {
+    !journal.would_void(removal).is_empty() || journal.would_change_policy(removal)
 }
 
 /// If a recent fact has completed the proposal `id`, whether that is a removal.
@@ -235,27 +240,18 @@ pub(super) fn preview_removal(devices: Vec<DeviceId>) -> Flow {
     // A device that is out only votes, and is given no proposals.
     synced_facts(|env| match env.cx.session_state.out {
         true => done(Reply::RemovalPreview(RemovalPreview::default())),
-        false => pending::check_leaving(env, &devices.clone(), |_| preview(devices)),
+        false => pending::check_leaving(env, &devices.clone(), move |env| preview(env, &devices)),
     })
 }
 
-fn preview(devices: Vec<DeviceId>) -> Flow {
-    live_proposals(move |env, proposals| {
-        check_targets(env, &devices)?;
-        let journal = env.journal()?;
-        let by_target = |approvers: &[DeviceId]| approvers.iter().any(|by| devices.contains(by));
-        let others = journal.devices().into_iter().filter(|device| !devices.contains(&device.id));
-        let approved =
-            others.filter(|device| journal.is_member(device.id) && by_target(&device.approved_by));
-        // A removal made now descends from every grant, so only an older proposal can void one.
-        let change =
-            Change::remove(devices.iter().copied().filter(|device| journal.is_member(*device)));
-        let waiting = proposals.iter().find(|proposal| proposal.change == change);
-        done(Reply::RemovalPreview(RemovalPreview {
-            approved: approved.map(|device| device.id).collect(),
-            voided: waiting.map(|proposal| journal.would_void(proposal)).unwrap_or_default(),
-        }))
-    })
+fn preview(env: &Env<'_>, devices: &[DeviceId]) -> Flow {
+    check_targets(env, devices)?;
+    let journal = env.journal()?;
+    let by_target = |approvers: &[DeviceId]| approvers.iter().any(|by| devices.contains(by));
+    let others = journal.devices().into_iter().filter(|device| !devices.contains(&device.id));
+    let approved = others.filter(|it| journal.is_member(it.id) && by_target(&it.approved_by));
+    let approved = approved.map(|device| device.id).collect();
+    done(Reply::RemovalPreview(RemovalPreview { approved, voided: Vec::new() }))
 }
 
 /// Fetches the proposals that can still succeed, with the facts that they build on.
@@ -330,8 +326,7 @@ fn join_waiting(
         let waiting = proposals.into_iter().filter(|proposal| {
             proposal.change == fresh.change
                 && journal.signatures_missing(proposal, Some(me)).is_ok()
-                && journal.would_void(proposal).is_empty()
-                && !journal.would_change_policy(proposal)
+                && !oversteps(journal, proposal)
         });
         let best = waiting.max_by_key(|proposal| proposal.signers().filter(|it| *it != me).count());
         then(env, best.unwrap_or(fresh))

@@ -68,6 +68,8 @@ pub struct Candidate<'a> {
     pub crosses_policy: bool,
     /// Whether it sets a policy that was in order at a restore, and that all later ones outrank.
     pub is_superseded: bool,
+    /// Whether every other removal is in its past, so that its signers knew of them.
+    pub follows_removals: bool,
 }
 
 /// Has the last word on which valid facts the store admits.
@@ -321,8 +323,16 @@ impl Journal {
                 today = today.and(Err(Refusal::Outdated(Invalid::Void)));
             }
         }
-        let after = self.holders_today();
-        referee.rule(Candidate { fact, before, after, today, crosses_policy, is_superseded })
+        let (after, follows_removals) = (self.holders_today(), self.is_safe(at));
+        referee.rule(Candidate {
+            fact,
+            before,
+            after,
+            today,
+            crosses_policy,
+            is_superseded,
+            follows_removals,
+        })
     }
 
     /// S1: J1 once more, against today's holders and keys.

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::AtomicUsize};
 
 use lanternpost_replica::{Event, Refusal, ShardId, Token, share_of};
-use lanternpost_store::{Applied, Change, Commit};
+use lanternpost_store::{Applied, Change, Command, Commit, Times};
 use lanternpost_wire::NodeId;
 
 pub(crate) use self::backups::Source as Backups;
@@ -228,6 +228,16 @@ impl Shards {
         for shard in self.own(cx) {
             let due = self.review(cx, shard, date_ms);
             self.errands.extend(due);
+        }
+    }
+
+    /// Logs the ticks of `ms` that a test skips, in the shards that it leads.
+    pub fn skip(&mut self, cx: &mut Context, from: Times, ms: u64) {
+        for shard in self.own(cx) {
+            let Some(watch) = cx.host.read(shard, |machine, _| machine.watch()) else { continue };
+            for times in watch.ticks(from, ms) {
+                _ = cx.host.propose(shard, Command::Tick { shard, times }.encode());
+            }
         }
     }
 

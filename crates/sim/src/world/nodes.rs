@@ -54,6 +54,14 @@ pub(super) struct Process {
     steady_skew_ms: i64,
 }
 
+impl Process {
+    fn skip_to(&mut self, skipped_ms: u64) {
+        if self.skipped_ms < skipped_ms {
+            self.node.skip(skipped_ms - std::mem::replace(&mut self.skipped_ms, skipped_ms));
+        }
+    }
+}
+
 /// A node with no zone.
 pub(super) fn info(id: NodeId) -> NodeInfo {
     NodeInfo {
@@ -361,13 +369,17 @@ impl World {
     }
 
     fn feed(&mut self, id: NodeId, run: u64, input: impl FnOnce(&mut Process) + 'static) {
+        let skipped_ms = self.skipped_ms;
         let Some(process) = self.slot(id).process.as_mut().filter(|process| process.run == run)
         else {
             return;
         };
         match &mut process.frozen {
             Some(backlog) => backlog.push(Box::new(input)),
-            None => input(process),
+            None => {
+                process.skip_to(skipped_ms);
+                input(process);
+            }
         }
         self.wake_node(id, self.now_ms);
     }
@@ -393,9 +405,7 @@ impl World {
         let slot = self.slot(id);
         let Some(process) = slot.process.as_mut() else { return };
         process.wake_ms = u64::MAX;
-        if process.skipped_ms < skipped_ms {
-            process.node.skip(skipped_ms - std::mem::replace(&mut process.skipped_ms, skipped_ms));
-        }
+        process.skip_to(skipped_ms);
         if slot.cpu.is_limited() {
             process.node.host_mut().set_busy(slot.cpu.is_saturated());
         }

@@ -72,7 +72,7 @@ fn a_removal_is_not_confirmed_while_its_cuts_are_missing() {
 }
 
 #[test]
-fn a_stricter_policy_makes_removals_wait_and_shows_what_they_would_void() {
+fn a_stricter_policy_makes_removals_wait_and_a_late_signature_voids_no_device() {
     let (mut world, [a, b, stolen], _) = ada_with(4);
     let policy = |revoke| Command::SetPolicy { grant: None, revoke: Some(revoke) };
     assert!(matches!(world.call(a, policy(0)), Err(Error::Invalid(_))));
@@ -85,10 +85,13 @@ fn a_stricter_policy_makes_removals_wait_and_shows_what_they_would_void() {
     let preview = Command::PreviewRemoval(vec![id(&mut world, stolen)]);
     let Ok(Reply::RemovalPreview(preview)) = world.call(b, preview) else { panic!() };
     let late_id = id(&mut world, late);
-    assert_eq!((preview.approved, preview.voided), (vec![late_id], vec![late_id]));
-    assert_eq!(world.change(&[b], Command::Sign(proposal)), ChangeStatus::Confirmed);
-    assert_agree(&mut world, &[a, b]);
-    assert!(world.status(late).removed);
+    assert_eq!((preview.approved, preview.voided), (vec![late_id], vec![]));
+    let ChangeStatus::Pending(afresh) = world.change(&[b], Command::Sign(proposal)) else {
+        panic!("the first signer knew nothing of the new device")
+    };
+    assert_eq!(world.change(&[a], Command::Sign(afresh)), ChangeStatus::Confirmed);
+    assert_agree(&mut world, &[a, b, late]);
+    assert!(world.status(stolen).removed);
 }
 
 #[test]

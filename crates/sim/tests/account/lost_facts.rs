@@ -429,13 +429,15 @@ fn a_policy_that_a_thief_has_kept_for_later_does_not_let_it_evict_the_owner() {
 fn only_a_member_gets_another_holders_seals_and_only_of_its_own_account() {
     let (mut world, [phone, tablet, stolen], _) = ada_with(14);
     let (bob, _) = world.sign_up("bob");
-    let remove = removal(&mut world, stolen);
-    world.change(&[phone, tablet], Command::SetPolicy { grant: None, revoke: Some(2) });
-    let ChangeStatus::Pending(proposal) = world.change(&[phone], remove) else { panic!() };
-    let void = world.link(&[stolen, tablet]);
+    world.change(&[phone, tablet], Command::SetPolicy { grant: Some(1), revoke: None });
+    let remove = lanternpost_identity::Change::remove([id(&mut world, stolen)]);
+    let mut old_view = crate::races::Loot::take(&mut world, phone);
+    let late = old_view.sign(&mut world, &old_view.keyring.clone(), remove);
+    let void = world.link(&[stolen]);
     let [phone_keys, stolen_keys, void_keys, bob_keys] =
         [phone, stolen, void, bob].map(|who| world.keys(who));
-    assert_eq!(world.change(&[tablet], Command::Sign(proposal)), ChangeStatus::Confirmed);
+    let late = Request::Submit(vec![(late.fact, late.secrets)]);
+    world.ask(1, phone_keys.0, &phone_keys.1, late).unwrap();
     assert_agree(&mut world, &[phone, tablet]);
     let (ada, own) = (phone_keys.0, phone_keys.1.id());
     let mut ask = |(account, keys): &(_, _), holder| {

@@ -4,9 +4,11 @@ use lanternpost_identity::{AccountId, Change as Asked, DeviceId, Journal, Propos
 use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::limits::MAX_BALLOTS;
-use lanternpost_wire::{Act, Answer, Ballot, Ballots, Cast, Denial, HeldBallot, SignedBallot};
+use lanternpost_wire::{
+    Act, Answer, Approval, Ballot, Ballots, Cast, Denial, HeldBallot, SignedBallot,
+};
 
-use super::dispute::{Dispute, load_ballots};
+use super::dispute::{Dispute, Rules, Scene, Standing, load_ballots};
 use super::proposals::Proposals;
 use super::{Account, Accounts, require_holder};
 use crate::keys::Space;
@@ -25,13 +27,15 @@ impl Accounts {
         &mut self,
         Cast { signed, after, act }: Cast,
         (times, index): (Times, u64),
+        rules: Rules,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         let Ballot { account, device, number, .. } = signed.ballot;
         let (_, journal) = self.load(&account, kv)?;
         let mut poll = Poll::open(device, times, journal, kv)?;
         if poll.ballots.number(device) == after && number > after {
-            poll.count(&signed.ballot, act, times, journal, kv)?;
+            let scene = Scene { holders: &journal.holders_today(), now_ms: times.now_ms, rules };
+            poll.count(&signed.ballot, act, scene, journal, kv)?;
             poll.keep(signed, journal);
         }
         self.close(&account, poll, (times, index), kv)
@@ -43,18 +47,20 @@ impl Accounts {
         who: &Caller,
         lost: Vec<HeldBallot>,
         (times, index): (Times, u64),
+        rules: Rules,
         kv: &mut Kv,
     ) -> Result<(Answer, Option<Change>), Denial> {
         let (_, journal) = self.load(&who.account, kv)?;
         let mut poll = Poll::open(who.device, times, journal, kv)?;
         let (holders, mut all_votes) = (journal.holders_today(), Vec::new());
+        let scene = Scene { holders: &holders, now_ms: times.now_ms, rules };
         for HeldBallot { signed, votes, .. } in lost {
             let Ballot { device, number, .. } = signed.ballot;
             // A ballot is taken once, so it waits for the facts that add its devices.
             let mut named = votes.iter().map(|(target, _)| *target).chain([device]);
             if number > poll.ballots.number(device) && named.all(|it| journal.device(it).is_some())
             {
-                poll.dispute.take_back_withdrawal(&signed.ballot.spares, device, &holders);
+                poll.dispute.take_back_withdrawal(&signed.ballot.spares, device, scene);
                 all_votes.extend(votes.into_iter().map(|(target, how)| (device, target, how)));
                 poll.keep(signed, journal);
             }
@@ -101,22 +107,27 @@ impl Poll {
         &mut self,
         ballot: &Ballot,
         act: Act,
-        times: Times,
+        scene: Scene<'_>,
         journal: &Journal,
         kv: &Kv,
     ) -> Result<(), Denial> {
-        let (device, holders) = (ballot.device, journal.holders_today());
-        if !journal.is_member(device) && !self.only_votes(ballot, &act) {
-            return Err(Denial::Removed);
+        let device = ballot.device;
+        let standing = self.dispute.standing(device, scene.holders);
+        if !self.is_within_say(ballot, &act, standing, scene.rules) {
+            return Err(if standing == Standing::Barred {
+                Denial::Barred
+            } else {
+                Denial::Removed
+            });
         }
-        self.dispute.withdraw(&ballot.spares, device, &holders);
-        self.dispute.renew(device, &holders, times.now_ms);
+        self.dispute.withdraw(&ballot.spares, device, scene);
+        self.dispute.renew(device, scene);
         match act {
             Act::Ask(mut targets) => {
                 targets.retain(|it| *it != device && ballot.against.contains(it));
                 targets.retain(|it| journal.is_member(*it));
                 if let Some(signers) = self.signers(device, &targets, journal) {
-                    self.dispute.sign(&targets, &signers, &holders, times.now_ms);
+                    self.dispute.sign(&targets, &signers, scene);
                 }
                 Ok(())
             }
@@ -152,11 +163,18 @@ impl Poll {
         Some([&[voter], others.get(..missing)?].concat())
     }
 
-    /// Whether `ballot` says nothing new of proposals.
-    fn only_votes(&self, ballot: &Ballot, act: &Act) -> bool {
+    /// Whether a device of that `standing` may say what is new in `ballot` of proposals.
+    fn is_within_say(&self, ballot: &Ballot, act: &Act, standing: Standing, rules: Rules) -> bool {
+        let signed = match act {
+            _ if standing.may_decline(rules) => return true,
+            Act::Sign(it) if standing.may_sign(&it.change, rules) => Some(it.id()),
+            Act::Sign(_) | Act::Decline(_) => return false,
+            Act::Ask(_) | Act::Renew | Act::Spare => None,
+        };
         let last = self.ballots.of(ballot.device).cloned().unwrap_or_default();
-        !matches!(act, Act::Sign(_) | Act::Decline(_))
-            && ballot.approvals.iter().all(|it| last.approvals.contains(it))
+        let is_allowed =
+            |it: &Approval| last.approvals.contains(it) || Some(it.round.proposal) == signed;
+        ballot.approvals.iter().all(is_allowed)
             && ballot.declines.iter().all(|it| last.declines.contains(it))
     }
 

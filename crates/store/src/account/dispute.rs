@@ -3,23 +3,80 @@
 //! A thief with one device and an owner with one device left look alike, except that the thief's
 //! victims can answer. So after one device has acted alone, the account keeps its voters for a
 //! while, and whatever else that device would do alone has to wait.
+//!
+//! One rule governs the rest: nothing that one device does, even with others' earlier signatures,
+//! takes another device's vote away or shortens its time to answer. The rules here and in
+//! [`ruling`](super::ruling) read no storage and no clock, so that a test can search them whole.
 
 mod doubts;
+mod rows;
+#[cfg(test)]
+mod search;
 
 use std::collections::BTreeSet;
 
-use lanternpost_identity::{AccountId, DeviceId, Holders, Journal};
-use lanternpost_replica::Kv;
-use lanternpost_wire::cbor::Tagged;
+use lanternpost_identity::{Change, DeviceId, Holders};
+use lanternpost_wire::Version;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
-use lanternpost_wire::{Ballots, Pending, PendingRemoval};
 use serde::{Deserialize, Serialize};
 
 use self::doubts::Vote;
-use super::{Bars, Terms};
-use crate::keys::Space;
-use crate::served::Served;
-use crate::{IndexJump, Times};
+pub(super) use self::rows::load_ballots;
+use crate::Times;
+
+/// Which rules judge a command. A log replays under those that it was written under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rules {
+    /// There are no ballots (S9).
+    V3,
+    V4,
+    V5,
+}
+
+impl Rules {
+    pub fn of(version: Version) -> Self {
+        match version {
+            ..=3 => Self::V3,
+            4 => Self::V4,
+            5.. => Self::V5,
+        }
+    }
+
+    pub fn has_ballots(self) -> bool {
+        self >= Self::V4
+    }
+}
+
+/// All that a vote is judged by, besides the dispute.
+#[derive(Clone, Copy)]
+pub(super) struct Scene<'a> {
+    pub holders: &'a Holders,
+    pub now_ms: u64,
+    pub rules: Rules,
+}
+
+/// What say a device has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// A member that is not barred. Its vote bars, and its signature counts for any change.
+    Free,
+    /// A member that can only ask for removals.
+    Barred,
+    /// It is out, and can only vote.
+    Ousted,
+    /// It has no say.
+    Gone,
+}
+
+impl Standing {
+    pub fn may_sign(self, change: &Change, rules: Rules) -> bool {
+        self.may_decline(rules) || (self == Self::Barred && !change.removed().is_empty())
+    }
+
+    pub fn may_decline(self, rules: Rules) -> bool {
+        self == Self::Free || (self == Self::Barred && rules < Rules::V5)
+    }
+}
 
 /// Open until `until_ms`, and for as long after as any device is barred.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,66 +120,44 @@ pub(super) fn takes_two(grant: u8, devices: usize) -> bool {
 }
 
 impl Dispute {
-    /// As stored. Who is barred does not depend on the time.
-    pub fn load(account: &AccountId, kv: &Kv) -> Self {
-        let mut dispute: Self = Space::Dispute.of(account).get(kv).unwrap_or_default();
-        if dispute.is_open() {
-            dispute.doubts = Space::Doubts.of(account).get(kv).unwrap_or_default();
-        }
-        dispute
+    /// An answer may be among what a restore has lost, so every wait starts again.
+    fn note_restore(&mut self, restored_ms: u64, holders: &Holders) {
+        self.restored_ms = restored_ms;
+        self.bars().for_each(|bar| bar.since_ms = restored_ms);
+        self.doubt_all();
+        self.until_ms = 0;
+        self.await_lost_facts(holders, restored_ms);
     }
 
-    /// As it stands for a command with these `terms`.
-    pub fn under(terms: Terms, journal: &Journal, kv: &Kv) -> Self {
-        let mut dispute = Self::at(terms.times, journal, kv);
-        dispute.doubts.retain(|_| terms.has_ballots);
-        dispute
-    }
-
-    /// As it stands at `times`.
-    pub fn at(times: Times, journal: &Journal, kv: &Kv) -> Self {
-        let mut dispute = Self::load(&journal.account(), kv);
-        if times.restored_ms != 0 && times.restored_ms != dispute.restored_ms {
-            if Served::load(kv).has_outlasted((dispute.restored_ms, dispute.until_ms), times) {
-                dispute.close_if_over(dispute.until_ms);
-            }
-            dispute.restored_ms = times.restored_ms;
-            // An answer may be among what was lost, so every wait starts again.
-            dispute.bars().for_each(|bar| bar.since_ms = times.restored_ms);
-            dispute.doubt_all();
-            dispute.until_ms = 0;
-            dispute.await_lost_facts(&journal.holders_today(), times.restored_ms);
-        }
-        dispute.close_if_over(times.now_ms);
+    fn advance(&mut self, now_ms: u64) {
+        self.close_if_over(now_ms);
         // The count goes back if all nodes stop before they have saved it.
-        dispute.until_ms = dispute.until_ms.min(times.now_ms + REMOVAL_WAIT_MS);
-        dispute.bars().for_each(|bar| bar.since_ms = bar.since_ms.min(times.now_ms));
-        dispute
+        self.until_ms = self.until_ms.min(now_ms + REMOVAL_WAIT_MS);
+        self.bars().for_each(|bar| bar.since_ms = bar.since_ms.min(now_ms));
     }
 
-    /// Returns how the bars differ from those that were stored.
-    pub fn save(&self, account: &AccountId, kv: &mut Kv) -> Bars {
-        let old = Self::load(account, kv);
-        if *self != old {
-            Space::Dispute.of(account).put(kv, self);
+    pub fn standing(&self, device: DeviceId, holders: &Holders) -> Standing {
+        match holders.members.contains(&device) {
+            true if self.barred_by(device).is_none() => Standing::Free,
+            true => Standing::Barred,
+            false if self.has_voter(device) => Standing::Ousted,
+            false => Standing::Gone,
         }
-        if self.doubts != old.doubts {
-            Space::Doubts.of(account).put(kv, &self.doubts);
-        }
-        let devices = old.removals.iter().chain(&self.removals).map(|removal| removal.device);
-        let changed = devices.filter(|device| old.barred_by(*device) != self.barred_by(*device));
-        let mut bars: Bars = changed.map(|device| (device, self.barred_by(device))).collect();
-        bars.sort();
-        bars.dedup();
-        bars
+    }
+
+    pub fn is_free(&self, device: DeviceId, holders: &Holders) -> bool {
+        self.standing(device, holders) == Standing::Free
     }
 
     pub fn is_open(&self) -> bool {
         !self.voters.is_empty()
     }
 
-    pub fn ends_ms(&self, times: Times) -> Option<u64> {
-        (self.is_open() && self.restored_ms == times.restored_ms).then_some(self.until_ms)
+    /// When the last of its waits runs out, if it is open on the present count.
+    pub fn ends_ms(&self, times: Times, rules: Rules) -> Option<u64> {
+        let bars = self.removals.iter().filter_map(|it| it.bar).filter(|_| rules >= Rules::V5);
+        let ends_ms = bars.map(|bar| bar.since_ms + REMOVAL_WAIT_MS).fold(self.until_ms, u64::max);
+        (self.is_open() && self.restored_ms == times.restored_ms).then_some(ends_ms)
     }
 
     pub fn awaits_lost_facts(&self) -> bool {
@@ -153,11 +188,23 @@ impl Dispute {
     }
 
     /// Whether `signers` speak for the account: two voters that are neither out nor barred, or most
-    /// of the voters.
-    pub fn is_agreed(&self, signers: &[DeviceId], holders: &Holders) -> bool {
+    /// of the voters. One that is out counts only once it votes, since its owner may have retired it.
+    pub fn is_agreed(&self, signers: &[DeviceId], Scene { holders, rules, .. }: Scene<'_>) -> bool {
+        let counts = |voter: &&DeviceId| {
+            holders.members.contains(voter)
+                || signers.contains(voter)
+                || self.has_voted(**voter)
+                || rules < Rules::V5
+        };
+        // Putting the others out never makes one device a majority.
+        let fewest = self.voters.len().min(2);
         let voters = || signers.iter().filter(|signer| self.has_voter(**signer));
         voters().filter(|voter| self.is_free(**voter, holders)).count() >= 2
-            || voters().count() * 2 > self.voters.len()
+            || voters().count() * 2 > self.voters.iter().filter(counts).count().max(fewest)
+    }
+
+    fn has_voted(&self, device: DeviceId) -> bool {
+        self.removals.iter().any(|removal| removal.signers.contains(&device))
     }
 
     /// Whether the fact that removes `device` may be written now.
@@ -185,13 +232,8 @@ impl Dispute {
     }
 
     /// Signs the removal of `devices`. A signer that is neither out nor barred bars them.
-    pub fn sign(
-        &mut self,
-        devices: &[DeviceId],
-        signers: &[DeviceId],
-        holders: &Holders,
-        now_ms: u64,
-    ) {
+    pub fn sign(&mut self, devices: &[DeviceId], signers: &[DeviceId], scene: Scene<'_>) {
+        let Scene { holders, now_ms, .. } = scene;
         let free = signers.iter().copied().find(|signer| self.is_free(*signer, holders));
         // An answer must outlast the bar that it answers, or lifting that bar would erase it.
         let is_answer = free.is_none() && signers.iter().any(|it| holders.members.contains(it));
@@ -199,7 +241,7 @@ impl Dispute {
             self.open(holders, if is_answer { now_ms + REMOVAL_WAIT_MS } else { 0 });
             self.doubts.retain(|it| it.target != device || !signers.contains(&it.voter));
             self.list(device, signers);
-            self.tally(device, signers, free, holders, now_ms);
+            self.tally(device, signers, free, scene);
         }
         self.prune(holders);
     }
@@ -225,30 +267,43 @@ impl Dispute {
         device: DeviceId,
         latest: &[DeviceId],
         free: Option<DeviceId>,
-        holders: &Holders,
-        now_ms: u64,
+        scene: Scene<'_>,
     ) {
         let Some(at) = self.removals.iter().position(|it| it.device == device) else { return };
         let mut removal = self.removals.remove(at);
         let mut counted = removal.signers.clone();
         counted.retain(|signer| !self.is_carried(*signer) && !self.is_in_doubt(*signer, device));
-        removal.is_carried |= self.is_agreed(&counted, holders);
+        removal.is_carried |= self.is_agreed(&counted, scene);
         let by = free.or(latest.first().copied().filter(|_| removal.is_carried));
-        removal.bar = removal.bar.or(by.map(|by| Bar { by, since_ms: now_ms, is_told: false }));
+        removal.bar =
+            removal.bar.or(by.map(|by| Bar { by, since_ms: scene.now_ms, is_told: false }));
         self.removals.insert(at, removal);
     }
 
     /// Takes back the signature of `signer`, and its bar, from removals that are not yet carried.
-    pub fn withdraw(&mut self, devices: &[DeviceId], signer: DeviceId, holders: &Holders) {
+    /// An answer lasts as long as its device is barred, and three days more.
+    pub fn withdraw(&mut self, devices: &[DeviceId], signer: DeviceId, scene: Scene<'_>) {
+        let is_answered = |&it: &DeviceId| {
+            self.barred_by(it) == Some(signer) && !self.is_carried(it) && self.has_voted(it)
+        };
+        if scene.rules >= Rules::V5 && devices.iter().any(is_answered) {
+            self.open(scene.holders, scene.now_ms + REMOVAL_WAIT_MS);
+        }
         self.doubts.retain(|it| it.voter != signer || !devices.contains(&it.target));
         for removal in self.removals.iter_mut().filter(|removal| !removal.is_carried) {
             removal.signers.retain(|other| *other != signer || !devices.contains(&removal.device));
         }
-        self.prune(holders);
+        self.prune(scene.holders);
     }
 
-    /// The voters have agreed on a change, which left these `holders`. That ends the wait, unless
-    /// a lost fact may be on its way.
+    /// Whether ending the wait would cost no one a say: no vote is open against any of `holders`, and
+    /// `successors` new devices take the places of all the voters that are out.
+    pub fn is_spent(&self, holders: &Holders, successors: usize) -> bool {
+        self.voters_out(holders) <= successors
+            && !self.removals.iter().any(|it| holders.members.contains(&it.device))
+    }
+
+    /// Ends the wait, unless a lost fact may be on its way. Only `holders` keep their votes.
     pub fn settle(&mut self, holders: &Holders) {
         self.grant = holders.policy.grant;
         self.voters.retain(|voter| holders.members.contains(voter));
@@ -307,26 +362,6 @@ impl Dispute {
         }
     }
 
-    pub fn describe(&self, now_ms: u64, journal: &Journal, kv: &Kv) -> Pending {
-        let (ballots, holders) = (load_ballots(&journal.account(), kv), journal.holders_today());
-        let is_told = |bar: Bar| bar.is_told && !IndexJump::load(kv).is_in_doubt;
-        let removals = self.removals.iter().map(|removal| PendingRemoval {
-            device: removal.device,
-            signed_by: removal.signers.clone(),
-            is_barred: removal.bar.is_some_and(is_told),
-            is_being_barred: removal.bar.is_some_and(|bar| !is_told(bar)),
-            wait_ms: self.wait_ms(removal, now_ms),
-        });
-        Pending {
-            removals: removals.collect(),
-            grants_wait_ms: self.guards_grants().then(|| self.until_ms.saturating_sub(now_ms)),
-            voters: self.voters.clone(),
-            given_up: super::given_up::approved(&journal.account(), &ballots, kv),
-            ballots: ballots.0.into_iter().map(|it| self.weigh(it, &holders)).collect(),
-            in_doubt: self.voters_in_doubt(),
-        }
-    }
-
     /// `None` if no wait would do: it bars no one, its target has answered by asking for the
     /// remover's removal, or another device has barred the remover.
     fn wait_ms(&self, removal: &Removal, now_ms: u64) -> Option<u64> {
@@ -340,10 +375,6 @@ impl Dispute {
         (!is_contested).then(|| (bar.since_ms + REMOVAL_WAIT_MS).saturating_sub(now_ms))
     }
 
-    fn is_free(&self, device: DeviceId, holders: &Holders) -> bool {
-        holders.members.contains(&device) && self.barred_by(device).is_none()
-    }
-
     fn removal(&self, device: DeviceId) -> Option<&Removal> {
         self.removals.iter().find(|removal| removal.device == device)
     }
@@ -351,8 +382,4 @@ impl Dispute {
     fn bars(&mut self) -> impl Iterator<Item = &mut Bar> {
         self.removals.iter_mut().filter_map(|removal| removal.bar.as_mut())
     }
-}
-
-pub(super) fn load_ballots(account: &AccountId, kv: &Kv) -> Ballots {
-    Space::Ballots.of(account).get::<Tagged<_>>(kv).unwrap_or_default().0
 }

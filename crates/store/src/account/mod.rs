@@ -16,7 +16,8 @@ pub(crate) mod wakeups;
 
 use std::collections::BTreeSet;
 
-use dispute::Dispute;
+pub(crate) use dispute::Rules;
+use dispute::{Dispute, Scene};
 use journals::{Journals, Writing};
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{
@@ -42,8 +43,7 @@ type Bars = Vec<(DeviceId, Option<DeviceId>)>;
 pub(crate) struct Terms {
     pub times: Times,
     pub origin: Origin,
-    /// False for a command of version 0.3.0, to which S9 doesn't apply.
-    pub has_ballots: bool,
+    pub rules: Rules,
 }
 
 /// Takes a first fact without its seals, which a sign-up of version 0.2.0 did not keep.
@@ -183,7 +183,8 @@ impl Accounts {
         self.journals.edited.push(*id);
         let journal = self.journals.open(id, kv);
         if let Some(terms) = terms.filter(|it| it.origin == Origin::New) {
-            let screen = if terms.has_ballots { is_taken_back } else { v3_votes::is_taken_back };
+            let screen =
+                if terms.rules.has_ballots() { is_taken_back } else { v3_votes::is_taken_back };
             if screen(batch, journal, kv)? {
                 let dispute = Dispute::under(terms, journal, kv);
                 return self.save_dispute(id, dispute, false, (terms.times, index), kv);
@@ -192,7 +193,7 @@ impl Accounts {
         let holders = journal.holders();
         let recovery = journal.recovery_key();
         let mut ruling = terms.map(|it| {
-            let is_held = it.has_ballots && recovering::is_held(journal, it.times, kv);
+            let is_held = it.rules.has_ballots() && recovering::is_held(journal, it.times, kv);
             Ruling::new(Dispute::under(it, journal, kv), it, is_held)
         });
         let is_together = batch.len() > 1 && terms.is_some_and(|it| it.origin == Origin::Lost);
@@ -214,17 +215,13 @@ impl Accounts {
             Err(Refusal::Pending) => {
                 let (terms, Ruling { deferred, .. }) =
                     terms.zip(ruling).expect("only a ruling defers a fact");
-                if !terms.has_ballots {
+                if !terms.rules.has_ballots() {
                     deferred.signers.iter().for_each(|it| v3_votes::count_vote(id, *it, kv));
                 }
-                let (mut dispute, now_ms) =
-                    (Dispute::under(terms, journal, kv), terms.times.now_ms);
-                dispute.sign(
-                    &deferred.devices,
-                    &deferred.signers,
-                    &journal.holders_today(),
-                    now_ms,
-                );
+                let mut dispute = Dispute::under(terms, journal, kv);
+                let holders = &journal.holders_today();
+                let scene = Scene { holders, now_ms: terms.times.now_ms, rules: terms.rules };
+                dispute.sign(&deferred.devices, &deferred.signers, scene);
                 return self.save_dispute(id, dispute, false, (terms.times, index), kv);
             }
             Err(Refusal::Invalid(Invalid::MissingParent))
@@ -368,8 +365,8 @@ pub(crate) fn bars(id: &AccountId, device_set: &DeviceSet, kv: &Kv) -> Vec<Bar> 
 }
 
 /// When the account's dispute is to end, if one is open on the present count.
-pub(crate) fn dispute_ends_ms(id: &AccountId, times: Times, kv: &Kv) -> Option<u64> {
-    Dispute::load(id, kv).ends_ms(times)
+pub(crate) fn dispute_ends_ms(id: &AccountId, times: Times, rules: Rules, kv: &Kv) -> Option<u64> {
+    Dispute::load(id, kv).ends_ms(times, rules)
 }
 
 /// Once no shard is owed a device set, every bar holds everywhere.

@@ -4,11 +4,11 @@
 //! out the devices that its target approved since (J4).
 
 use lanternpost_identity::sabotage::{Rule, broken};
-use lanternpost_identity::{Candidate, Change, DeviceId, Fact, Holders, Referee, Refusal};
+use lanternpost_identity::{Candidate, Change, DeviceId, Holders, Referee, Refusal};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 
 use super::Terms;
-use super::dispute::{Dispute, takes_two};
+use super::dispute::{Dispute, Rules, Scene, takes_two};
 use crate::{Origin, Times};
 
 /// Judges one batch of facts.
@@ -17,7 +17,7 @@ pub(super) struct Ruling {
     pub dispute: Dispute,
     times: Times,
     origin: Origin,
-    has_ballots: bool,
+    rules: Rules,
     /// Whether the recovery key has stopped the devices' facts.
     is_held: bool,
     /// What to record in place of a batch that is refused as pending.
@@ -30,9 +30,16 @@ pub(super) struct Deferred {
     pub signers: Vec<DeviceId>,
 }
 
-/// What a fact does to the members.
-struct Effect<'a> {
-    fact: &'a Fact,
+/// A fact, and what it does to the members.
+pub(super) struct Effect<'a> {
+    author: DeviceId,
+    /// All who signed it.
+    signed_by: Vec<DeviceId>,
+    /// The devices that it says it removes.
+    named: &'a [DeviceId],
+    is_rotation: bool,
+    /// Whether its signers knew of every removal.
+    follows_removals: bool,
     before: Holders,
     after: Holders,
     /// Those of its signers that are members.
@@ -44,12 +51,30 @@ struct Effect<'a> {
 }
 
 impl<'a> Effect<'a> {
-    fn new(fact: &'a Fact, before: Holders, after: Holders) -> Self {
-        let signers: Vec<_> = fact.signers().filter(|it| before.members.contains(it)).collect();
+    pub fn new(
+        (author, signed_by): (DeviceId, Vec<DeviceId>),
+        change: Option<&'a Change>,
+        follows_removals: bool,
+        (before, after): (Holders, Holders),
+    ) -> Self {
+        let named = change.map(Change::removed).unwrap_or_default();
+        let is_rotation = change == Some(&Change::EpochRotated);
+        let mut signers = signed_by.clone();
+        signers.retain(|it| before.members.contains(it));
         let out = before.members.iter().filter(|member| !after.members.contains(member));
-        let (leavers, targets) =
-            out.partition(|it| signers.contains(it) && named(fact).contains(it));
-        Self { fact, before, after, signers, leavers, targets }
+        let (leavers, targets) = out.partition(|it| signers.contains(it) && named.contains(it));
+        Self {
+            author,
+            signed_by,
+            named,
+            is_rotation,
+            follows_removals,
+            before,
+            after,
+            signers,
+            leavers,
+            targets,
+        }
     }
 
     fn joined(&self) -> impl Iterator<Item = DeviceId> {
@@ -57,26 +82,41 @@ impl<'a> Effect<'a> {
     }
 
     fn is_by_recovery_key(&self) -> bool {
-        self.before.recovery == Some(self.fact.author())
+        self.before.recovery == Some(self.author)
     }
 
     /// Whether this removal undoes a grant too: of another device, or of a stricter policy.
     fn voids(&self) -> bool {
         self.before.policy != self.after.policy
-            || self.targets.iter().any(|target| !named(self.fact).contains(target))
+            || self.targets.iter().any(|target| !self.named.contains(target))
     }
 }
 
-fn named(fact: &Fact) -> &[DeviceId] {
-    fact.change().map(Change::removed).unwrap_or_default()
+impl Referee for Ruling {
+    fn rule(&mut self, candidate: Candidate<'_>) -> Result<(), Refusal> {
+        let Candidate { fact, before, after, follows_removals, .. } = candidate;
+        let signed = (fact.author(), fact.signers().collect());
+        let effect = Effect::new(signed, fact.change(), follows_removals, (before, after));
+        self.decide(effect, candidate.today, (candidate.crosses_policy, candidate.is_superseded))
+    }
+
+    fn is_restoring(&self) -> bool {
+        self.origin.has_receipts()
+    }
 }
 
-impl Referee for Ruling {
-    fn rule(
+impl Ruling {
+    pub fn new(dispute: Dispute, Terms { times, origin, rules }: Terms, is_held: bool) -> Self {
+        Self { dispute, times, origin, rules, is_held, deferred: Deferred::default() }
+    }
+
+    /// The other arguments are those of [`Candidate`].
+    pub fn decide(
         &mut self,
-        Candidate { fact, before, after, today, crosses_policy, is_superseded }: Candidate<'_>,
+        mut effect: Effect<'_>,
+        today: Result<(), Refusal>,
+        (crosses_policy, is_superseded): (bool, bool),
     ) -> Result<(), Refusal> {
-        let mut effect = Effect::new(fact, before, after);
         if effect.is_by_recovery_key() && today.is_ok() {
             self.obey(&effect);
         } else if self.must_await_recovery(&effect) {
@@ -106,18 +146,8 @@ impl Referee for Ruling {
         Ok(())
     }
 
-    fn is_restoring(&self) -> bool {
-        self.origin.has_receipts()
-    }
-}
-
-impl Ruling {
-    pub fn new(
-        dispute: Dispute,
-        Terms { times, origin, has_ballots }: Terms,
-        is_held: bool,
-    ) -> Self {
-        Self { dispute, times, origin, has_ballots, is_held, deferred: Deferred::default() }
+    fn scene<'a>(&self, effect: &'a Effect<'_>) -> Scene<'a> {
+        Scene { holders: &effect.before, now_ms: self.times.now_ms, rules: self.rules }
     }
 
     /// Lost facts and removals go on, since there can be only so many of them.
@@ -130,7 +160,7 @@ impl Ruling {
 
     /// Only the author is held back. A thief could otherwise stop its removal by signing it.
     fn lifts_bars(&self, effect: &Effect<'_>) -> bool {
-        let author = effect.fact.author();
+        let author = effect.author;
         self.origin == Origin::New
             && effect.leavers.contains(&author)
             && self.dispute.rests_on(author, &effect.after)
@@ -140,9 +170,12 @@ impl Ruling {
     /// the fact up. The author could as well take them back first.
     fn overlook_own_bars(&mut self, effect: &Effect<'_>) {
         let waits = |target: &DeviceId| !self.dispute.is_due(*target, self.times.now_ms);
-        if self.has_ballots && self.origin == Origin::New && effect.targets.iter().any(waits) {
+        if self.rules.has_ballots()
+            && self.origin == Origin::New
+            && effect.targets.iter().any(waits)
+        {
             let mut rest = self.dispute.clone();
-            rest.withdraw(&effect.targets, effect.fact.author(), &effect.before);
+            rest.withdraw(&effect.targets, effect.author, self.scene(effect));
             rest.close_if_over(self.times.now_ms);
             if !rest.is_open() {
                 self.dispute = rest;
@@ -154,7 +187,7 @@ impl Ruling {
     fn obey(&mut self, effect: &Effect<'_>) {
         self.is_held = false;
         self.dispute.add_voters(effect.joined());
-        if !named(effect.fact).is_empty() {
+        if !effect.named.is_empty() {
             self.dispute.overrule();
         }
     }
@@ -174,7 +207,7 @@ impl Ruling {
     fn take_back(&mut self, effect: &Effect<'_>) {
         self.dispute.add_voters(effect.joined());
         self.dispute.drop_voters(&effect.leavers);
-        if effect.fact.signers().count() > 1 || self.dispute.voters_out(&effect.after) > 1 {
+        if effect.signed_by.len() > 1 || self.dispute.voters_out(&effect.after) > 1 {
             self.dispute.drop_voters(&effect.targets);
         }
     }
@@ -182,13 +215,13 @@ impl Ruling {
     /// S8. A member can't change its account while the cluster lacks one of its facts, so it may
     /// bring one back at any time, as long as the author is still trusted.
     fn is_vouched_for(&self, effect: &Effect<'_>) -> bool {
-        self.voucher(effect).is_some() && self.is_trusted(effect.fact.author(), effect)
+        self.voucher(effect).is_some() && self.is_trusted(effect.author, effect)
     }
 
     /// S8. A late removal whose author is out counts as that of the member who brings it.
     fn adopter(&self, effect: &Effect<'_>) -> Option<DeviceId> {
         let is_removal = !effect.targets.is_empty() && effect.joined().count() == 0;
-        let is_out = !effect.before.members.contains(&effect.fact.author());
+        let is_out = !effect.before.members.contains(&effect.author);
         self.voucher(effect).filter(|_| is_removal && is_out)
     }
 
@@ -210,13 +243,13 @@ impl Ruling {
     }
 
     fn is_trusted(&self, device: DeviceId, effect: &Effect<'_>) -> bool {
-        effect.before.members.contains(&device) && self.dispute.barred_by(device).is_none()
+        self.dispute.is_free(device, &effect.before)
     }
 
     /// It met the threshold of its own time, but a thief may have kept it since. So the account
     /// keeps its voters and its `grant` for a while, and S7 judges a removal as a new one.
     fn take_back_late(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
-        if !named(effect.fact).is_empty() {
+        if !effect.named.is_empty() {
             return self.judge(effect);
         }
         self.dispute.open(&effect.before, self.times.now_ms + REMOVAL_WAIT_MS);
@@ -224,24 +257,24 @@ impl Ruling {
     }
 
     fn judge(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
-        let is_removal = !named(effect.fact).is_empty();
+        let is_removal = !effect.named.is_empty();
         if effect.after.members.is_empty() {
             return Err(Refusal::LastDevice);
         }
         let is_vote = is_removal && effect.before.members != effect.after.members;
-        if !is_vote && self.dispute.barred_by(effect.fact.author()).is_some() {
+        if !is_vote && self.dispute.barred_by(effect.author).is_some() {
             return Err(Refusal::Barred);
         }
-        match effect.fact.change() {
-            Some(Change::EpochRotated) => Ok(()),
-            _ if broken(Rule::S7) => Ok(()),
-            _ if !is_removal => self.judge_grant(effect),
-            // Whoever can change the policy can remove too, so this gives a thief nothing.
-            _ if effect.before.policy != effect.after.policy && !self.may_be_lost() => {
-                Err(Refusal::Voids)
-            }
-            _ if self.dispute.is_open() => self.judge_further_removal(effect),
-            _ => self.judge_first_removal(effect),
+        // Whoever can change the policy can remove too, so refusing that gives a thief nothing.
+        // Those who signed a proposal agreed to no more than it names.
+        let oversteps = effect.before.policy != effect.after.policy
+            || (effect.voids() && effect.signed_by.len() > 1 && self.rules >= Rules::V5);
+        match is_removal {
+            _ if effect.is_rotation || broken(Rule::S7) => Ok(()),
+            false => self.judge_grant(effect),
+            true if oversteps && !self.may_be_lost() => Err(Refusal::Voids),
+            true if self.dispute.is_open() => self.judge_further_removal(effect),
+            true => self.judge_first_removal(effect),
         }
     }
 
@@ -266,13 +299,13 @@ impl Ruling {
         self.claimant().is_some()
             && effect.before == effect.after
             && effect.signers.len() > 1
-            && effect.fact.signers().all(|signer| self.is_trusted(signer, effect))
+            && effect.signed_by.iter().all(|signer| self.is_trusted(*signer, effect))
     }
 
     /// S8. A member that holds a lost removal takes its targets to be out, and so can't sign another.
     /// Bringing it back is its vote, unless it is a target itself.
     fn seconder(&self, effect: &Effect<'_>) -> Option<DeviceId> {
-        let is_disputed = self.dispute.is_open() && !named(effect.fact).is_empty();
+        let is_disputed = self.dispute.is_open() && !effect.named.is_empty();
         self.claimant().filter(|member| {
             is_disputed
                 && self.is_trusted(*member, effect)
@@ -284,14 +317,29 @@ impl Ruling {
     /// A device that one voter adds alone gets no vote.
     fn judge_grant(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
         let mut signers = effect.signers.clone();
-        signers.retain(|signer| self.dispute.barred_by(*signer).is_none());
-        if self.dispute.is_agreed(&signers, &effect.before) {
+        signers.retain(|signer| self.is_trusted(*signer, effect));
+        let Holders { members, policy, .. } = &effect.before;
+        let needed = usize::from(policy.grant).min(members.len().saturating_sub(1));
+        let rests_on_barred = signers.len() < needed.min(effect.signers.len());
+        if rests_on_barred && self.rules >= Rules::V5 {
+            return Err(Refusal::Pending);
+        }
+        if self.dispute.is_agreed(&signers, self.scene(effect)) {
             self.dispute.add_voters(effect.joined());
-            self.dispute.settle(&effect.after);
+            self.heed_agreement(effect);
         } else if self.dispute.guards_grants() {
             return Err(Refusal::Pending);
         }
         Ok(())
+    }
+
+    /// The voters agree on `effect`, but a thief may be among them, and the others may have signed
+    /// before it acted. So that ends the wait only if no one else loses a say by it.
+    fn heed_agreement(&mut self, effect: &Effect<'_>) {
+        let successors = if effect.follows_removals { effect.joined().count() } else { 0 };
+        if self.rules < Rules::V5 || self.dispute.is_spent(&effect.after, successors) {
+            self.dispute.settle(&effect.after);
+        }
     }
 
     fn judge_first_removal(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
@@ -310,20 +358,27 @@ impl Ruling {
     }
 
     fn judge_further_removal(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
-        let Effect { before, signers, targets, .. } = effect;
-        let now_ms = self.times.now_ms;
-        let is_agreed = self.dispute.is_agreed(signers, before);
+        let Effect { signers, targets, .. } = effect;
+        let scene @ Scene { now_ms, .. } = self.scene(effect);
+        let is_agreed = self.dispute.is_agreed(signers, scene);
         if !is_agreed && effect.voids() && !self.origin.has_receipts() {
             return Err(Refusal::Voids);
         }
-        self.dispute.sign(targets, signers, before, now_ms);
-        if !targets.iter().all(|target| self.dispute.is_due(*target, now_ms)) {
+        self.dispute.sign(targets, signers, scene);
+        // The vote of a device that stays barred counts, but another opens the next epoch.
+        let only_votes = self.rules >= Rules::V5
+            && !targets.is_empty()
+            && !signers.iter().any(|signer| self.is_trusted(*signer, effect));
+        if only_votes || !targets.iter().all(|target| self.dispute.is_due(*target, now_ms)) {
             return Err(self.defer(effect));
         }
-        if is_agreed || targets.iter().any(|target| self.dispute.is_carried(*target)) {
-            self.dispute.settle(&effect.after);
-        }
+        let mut losers = targets.clone();
+        losers.retain(|target| self.dispute.is_carried(*target));
+        self.dispute.drop_voters(&losers);
         self.dispute.drop_voters(&effect.leavers);
+        if is_agreed || !losers.is_empty() {
+            self.heed_agreement(effect);
+        }
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::{Answer, Denial, Vote};
 use serde::{Deserialize, Serialize};
 
-use super::dispute::Dispute;
+use super::dispute::{Dispute, Rules, Scene};
 use super::proposals::{Proposals, check_not_made};
 use super::{Accounts, Terms, require_holder};
 use crate::keys::{Key, Space};
@@ -29,13 +29,14 @@ impl Accounts {
             Vote::Sign => count_vote(&account, device, kv),
         }
         let (_, journal) = self.load(&account, kv)?;
-        let terms = Terms { times, origin: Origin::New, has_ballots: false };
+        let terms = Terms { times, origin: Origin::New, rules: Rules::V3 };
         let (mut dispute, holders) = (Dispute::under(terms, journal, kv), journal.holders_today());
+        let scene = Scene { holders: &holders, now_ms: times.now_ms, rules: terms.rules };
         match vote {
             Vote::Withdraw { turn, .. } if turn < latest => {}
-            Vote::Withdraw { .. } => dispute.withdraw(targets, device, &holders),
+            Vote::Withdraw { .. } => dispute.withdraw(targets, device, scene),
             Vote::Sign if dispute.has_voter(device) && !journal.is_member(device) => {
-                dispute.sign(targets, &[device], &holders, times.now_ms);
+                dispute.sign(targets, &[device], scene);
             }
             Vote::Sign => return Err(Denial::Removed),
         }

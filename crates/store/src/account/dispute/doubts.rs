@@ -7,7 +7,7 @@ use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use lanternpost_wire::{HeldBallot, Receipt, SignedBallot, Weight};
 use serde::{Deserialize, Serialize};
 
-use super::{Bar, Dispute, Removal};
+use super::{Bar, Dispute, Removal, Scene};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Vote {
@@ -72,7 +72,7 @@ impl Dispute {
         &mut self,
         targets: &[DeviceId],
         voter: DeviceId,
-        holders: &Holders,
+        scene: Scene<'_>,
     ) {
         for &target in targets {
             let is_revived =
@@ -82,17 +82,17 @@ impl Dispute {
                 self.doubts.insert(Vote { voter: target, target: voter });
             }
         }
-        self.withdraw(targets, voter, holders);
+        self.withdraw(targets, voter, scene);
     }
 
     /// `voter` has shown that it stands by its listed votes.
-    pub fn renew(&mut self, voter: DeviceId, holders: &Holders, now_ms: u64) {
-        for &target in &holders.members {
+    pub fn renew(&mut self, voter: DeviceId, scene: Scene<'_>) {
+        for &target in &scene.holders.members {
             if self.is_listed(voter, target) && self.doubts.remove(&Vote { voter, target }) {
-                self.tally(target, &[voter], None, holders, now_ms);
+                self.tally(target, &[voter], None, scene);
             }
         }
-        self.prune(holders);
+        self.prune(scene.holders);
     }
 
     pub(super) fn doubt_all(&mut self) {
