@@ -280,6 +280,14 @@ impl Dispute {
         self.removals.insert(at, removal);
     }
 
+    /// With fewer members, the votes that were cast may be enough.
+    pub fn recount(&mut self, scene: Scene<'_>) {
+        for Removal { device, signers, .. } in self.removals.clone() {
+            self.tally(device, &signers, None, scene);
+        }
+        self.prune(scene.holders);
+    }
+
     /// Takes back the signature of `signer`, and its bar, from removals that are not yet carried.
     /// An answer lasts as long as its device is barred, and three days more.
     pub fn withdraw(&mut self, devices: &[DeviceId], signer: DeviceId, scene: Scene<'_>) {

@@ -142,6 +142,9 @@ impl Ruling {
             self.judge(&effect)?;
         }
         self.dispute.prune(&effect.after);
+        if self.rules >= Rules::V5 && !effect.named.is_empty() && !self.origin.has_receipts() {
+            self.dispute.recount(Scene { holders: &effect.after, ..self.scene(&effect) });
+        }
         self.dispute.close_if_over(self.times.now_ms);
         Ok(())
     }
