@@ -11,6 +11,6 @@ Only devices that were out had their ballots limited to votes.
 ## The fix
 One function gives each device's standing. A barred device may sign only removals, may decline nothing, and its signature does not count for a link or a policy.
 
-[The search of disputes](design-disputes.md) finds it under the rules of version 4, as `BarredDeviceDeclines`, and not under those of version 5.
+[The search of disputes](searching-disputes.md) finds it under the rules of version 4, as `BarredDeviceDeclines`, and not under those of version 5.
 
 **Cost.** An owner who is barred can't decline a proposal until she has won the vote.

@@ -11,6 +11,6 @@ The removal stood on the heads from before the link, so it voided what its targe
 ## The fix
 `proposal sign` makes such a removal afresh, and from version 5 the store refuses the old one.
 
-[The search of disputes](design-disputes.md) finds it under the rules of version 4, as `RemovalOversteps`, and not under those of version 5. `a_stricter_policy_makes_removals_wait_and_a_late_signature_voids_no_device` covers the device.
+[The search of disputes](searching-disputes.md) finds it under the rules of version 4, as `RemovalOversteps`, and not under those of version 5. `a_stricter_policy_makes_removals_wait_and_a_late_signature_voids_no_device` covers the device.
 
 **Cost.** The first device has to sign again.

@@ -11,6 +11,6 @@ The wait ran on the cluster's time, which passes while any shard has a leader.
 ## The fix
 A shard with an open dispute counts at most five minutes for a gap between its logged ticks. What it leaves out has a row of its own.
 
-[The search of disputes](design-disputes.md) finds it under the rules of version 4, as `OwnerLoses`, and not under those of version 5.
+[The search of disputes](searching-disputes.md) finds it under the rules of version 4, as `OwnerLoses`, and not under those of version 5.
 
 **Cost.** A shard now ticks until the wait of its last bar ends, which is one write a minute.

@@ -11,6 +11,6 @@ The store judged the repeat as if the thief had first lifted its bar. The answer
 ## The fix
 An answer lasts while its device is barred, and for three days after the bar is lifted.
 
-[The search of disputes](design-disputes.md) finds it under the rules of version 4, as `AnswerIsOverridden`, and not under those of version 5.
+[The search of disputes](searching-disputes.md) finds it under the rules of version 4, as `AnswerIsOverridden`, and not under those of version 5.
 
 **Cost.** Declining a removal that was answered leaves the dispute open for three days.

@@ -11,6 +11,6 @@ The old phone was still a voter, so a majority took three of four.
 ## The fix
 A voter that is out is counted only once it has voted. One signer is never a majority of several voters.
 
-[The search of disputes](design-disputes.md) finds it under the rules of version 4, as `OwnerLoses`, and not under those of version 5.
+[The search of disputes](searching-disputes.md) finds it under the rules of version 4, as `OwnerLoses`, and not under those of version 5.
 
 **Cost.** None was found.

@@ -11,6 +11,6 @@ The store took the owner's signature from before the theft, with the thief's, fo
 ## The fix
 An agreed change ends a dispute only if no vote is open and no voter is out. A link that is proposed after a removal replaces one voter.
 
-[The search of disputes](design-disputes.md) finds it under the rules of version 4, as `OwnerLoses`, and not under those of version 5.
+[The search of disputes](searching-disputes.md) finds it under the rules of version 4, as `OwnerLoses`, and not under those of version 5.
 
 **Cost.** After a removal by one device, a change of policy no longer ends the three days.
