@@ -1,7 +1,7 @@
 //! The images are gradients from ImageMagick. ExifTool gave each a position, the place Hiddenville
 //! and the camera Pinhole, and turned it on its side.
 
-use lanternpost_client::{image_type, remove_location};
+use lanternpost_client::{VideoSpan, image_type, remove_location, remove_video_location};
 
 fn has(file: &[u8], part: &[u8]) -> bool {
     file.windows(part.len()).any(|it| it == part)
@@ -23,23 +23,139 @@ fn every_kind_of_image_loses_its_place_and_keeps_the_rest() {
     for ending in ["heic", "jpg", "png", "tif", "webp"] {
         let mut file = image(ending);
         assert!(tells_place(&file) && image_type(&file).is_some(), "{ending}");
-        remove_location(&mut file);
+        remove_location(&mut file).unwrap();
         assert!(!tells_place(&file) && has(&file, b"Pinhole"), "{ending}");
     }
 }
 
 #[test]
 fn so_do_the_images_and_the_video_that_follow_the_first() {
-    let video = b"\xa9xyz\0\x12\x15\xc7+48.8584+002.2945/";
-    let mut file = [image("jpg"), image("jpg"), video.to_vec()].concat();
-    remove_location(&mut file);
-    assert!(!tells_place(&file) && file.ends_with(b"+00.0000+000.0000/"));
+    let mut file = [image("jpg"), image("jpg"), android_video(b"+48.8584+002.2945/")].concat();
+    remove_location(&mut file).unwrap();
+    assert!(
+        !tells_place(&file)
+            && !has(&file, b"8584")
+            && !has(&file, b"2945")
+            && has(&file, b"frames")
+    );
 }
 
 #[test]
 fn an_archive_that_holds_an_image_stays_as_it_is() {
     let archive = [b"PK\x03\x04".to_vec(), image("jpg")].concat();
     let mut file = archive.clone();
-    remove_location(&mut file);
+    remove_location(&mut file).unwrap();
     assert_eq!(file, archive);
+}
+
+fn boxed(kind: &[u8; 4], body: &[u8]) -> Vec<u8> {
+    [&(8 + body.len() as u32).to_be_bytes(), kind, body].concat()
+}
+
+fn video(media: &[u8], records: &[u8]) -> Vec<u8> {
+    [boxed(b"ftyp", b"isom"), boxed(b"mdat", media), boxed(b"moov", records)].concat()
+}
+
+fn android_video(position: &[u8]) -> Vec<u8> {
+    video(b"frames", &boxed(b"udta", &boxed(b"\xa9xyz", &[b"\0\x12\x15\xc7", position].concat())))
+}
+
+/// A TIFF with a page for each tag and its value.
+fn tiff(pages: &[(u16, &[u8])]) -> Vec<u8> {
+    let mut file = b"MM\0*".to_vec();
+    for (tag, value) in pages {
+        let (at, length) = (file.len() as u32 + 4, value.len() as u32);
+        file.extend(
+            [&(at + length).to_be_bytes(), *value, &[0, 1], &tag.to_be_bytes(), &[0, 1]].concat(),
+        );
+        file.extend([length, at].map(u32::to_be_bytes).concat());
+    }
+    [file, vec![0; 4]].concat()
+}
+
+fn cleaned(mut file: Vec<u8>) -> Vec<u8> {
+    remove_location(&mut file).expect("it can be cleaned");
+    file
+}
+
+#[test]
+fn a_video_loses_its_position_however_that_is_written() {
+    let xmp = boxed(b"uuid", b"0123456789abcdef<exif:GPSLatitude>48.8584N</exif:GPSLatitude>");
+    let forms: [&[u8]; 3] =
+        [b"+48.8584+2.2945/", b"+1.8584-74.0445", b"+48.8584+002.2+035CRSWGS_84/"];
+    for file in forms.map(android_video).into_iter().chain([video(b"frames", &xmp), image("mp4")]) {
+        assert!(has(&file, b"8584") && !has(&cleaned(file), b"8584"));
+    }
+}
+
+#[test]
+fn a_place_goes_from_the_rarer_records_too() {
+    let wide: Vec<u8> =
+        "photoshop:City='Hiddenville'".encode_utf16().flat_map(u16::to_be_bytes).collect();
+    let segment =
+        [b"\xff\xd8\xff\xe1\0\x57http://ns.adobe.com/xap/1.0/\0", &wide[..], b"\xff\xd9"].concat();
+    let trailer =
+        [&image("jpg")[..], b"AXS!\0\x01\0\x01IPTC\x1c\x02\x5a\0\x0bHiddenville"].concat();
+    let text = b"\x89PNG\r\n\x1a\n\0\0\0\x1atEXtphotoshop:City\0Hiddenville\0\0\0\0".to_vec();
+    let photoshop = tiff(&[(34377, b"8BIM\x04\x04Hiddenville")]);
+    let second_page = tiff(&[(271, b"Pinhole"), (33723, b"Hiddenville")]);
+    for (index, file) in [segment, trailer, text, photoshop, second_page].into_iter().enumerate() {
+        let narrow: Vec<u8> = cleaned(file).into_iter().filter(|it| *it != 0).collect();
+        assert!(!tells_place(&narrow), "{index}");
+    }
+}
+
+#[test]
+fn pixels_that_spell_a_record_stay_as_they_are() {
+    let pixels = [&b"+48.8584+002.2945/"[..], &image("tif")].concat();
+    for file in [tiff(&[(65000, &pixels)]), video(&pixels, b"")] {
+        assert!(cleaned(file.clone()) == file);
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_cleaned_is_refused() {
+    let mut track =
+        boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &boxed(b"gpmd", &[0; 8])[..]].concat());
+    for kind in [b"stbl", b"minf", b"mdia", b"trak"] {
+        track = boxed(kind, &track);
+    }
+    let nested = (0..99).fold(Vec::new(), |inside, _| boxed(b"udta", &inside));
+    for mut file in [video(b"", &track), video(b"", &nested), image("heic")[..99].to_vec()] {
+        assert!(
+            remove_location(&mut file).is_err_and(|it| it.to_string().contains("--keep-location"))
+        );
+    }
+}
+
+#[test]
+fn a_video_is_cleaned_alike_whole_and_by_spans() {
+    let open_ended = [&image("mp4")[..], b"\0\0\0\0mdat", &image("jpg")].concat();
+    for file in [image("mp4"), android_video(b"+48.8584+2.2945/"), open_ended] {
+        for window in [16, 40, 900, 2000, 9999] {
+            let (mut by_spans, mut at) = (file.clone(), 0);
+            while at < file.len() {
+                let span =
+                    VideoSpan::first(&file[at..file.len().min(at + window)], file.len() - at);
+                if span.has_records {
+                    remove_video_location(&mut by_spans[at..at + span.bytes]).unwrap();
+                }
+                at += span.bytes;
+            }
+            assert!(by_spans != file && by_spans == cleaned(file.clone()), "{window}");
+        }
+    }
+}
+
+#[test]
+fn no_cut_or_damaged_byte_makes_cleaning_panic_or_fail_without_a_reason() {
+    for whole in ["heic", "jpg", "mp4", "png", "tif", "webp"].map(image) {
+        for (at, byte) in (0..whole.len()).flat_map(|at| [(at, 0), (at, 1), (at, 0xff)]) {
+            let mut file = whole.clone();
+            file[at] = byte;
+            for result in [remove_location(&mut whole[..at].to_vec()), remove_location(&mut file)] {
+                assert!(result.err().is_none_or(|it| it.to_string().contains("damaged")));
+            }
+        }
+    }
 }

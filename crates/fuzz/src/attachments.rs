@@ -1,17 +1,17 @@
 //! What a message says of its file, whom it mentions, and the images that a device takes locations out of.
 
 use lanternpost_client::{
-    Attachment, FileInfo, Secret, StoredFile, image_type, mentions, remove_location,
+    Attachment, FileInfo, Secret, StoredFile, image_type, is_video, mentions, remove_location,
 };
 use lanternpost_crypto::{FileKey, Hash};
 
-/// Any name that is accepted is harmless, and only an image is changed.
+/// Any name that is accepted is harmless, and only an image or a video is changed.
 pub fn check(input: &[u8]) -> bool {
     let text = String::from_utf8_lossy(input);
     assert!(!mentions(&text, "bo") || text.to_ascii_lowercase().contains("bo"));
     let mut clean = input.to_vec();
-    remove_location(&mut clean);
-    assert!(image_type(input).is_some() || clean == input);
+    let is_kept = remove_location(&mut clean).is_ok() && clean == input;
+    assert!(is_kept || image_type(input).is_some() || is_video(input));
     let Some(attachment) = Attachment::decode(input) else { return clean != input };
     let name = &attachment.info.name;
     assert!(!name.is_empty() && !name.starts_with('.') && !name.contains(['/', '\n', '\x1b']));
@@ -19,7 +19,7 @@ pub fn check(input: &[u8]) -> bool {
     true
 }
 
-/// An attachment, and an image of each kind.
+/// An attachment, an image of each kind, and a video.
 pub fn seeds() -> Vec<Vec<u8>> {
     let (key, hashes) = (FileKey(Secret::from_bytes([1; 32])), vec![Hash::default()]);
     let attachment = Attachment {
@@ -33,9 +33,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         reply_to: None,
         thumbnail: vec![1, 2].into(),
     };
-    let images: [&[u8]; 5] = [
+    let images: [&[u8]; 6] = [
         include_bytes!("../../client/tests/images/place.heic"),
         include_bytes!("../../client/tests/images/place.jpg"),
+        include_bytes!("../../client/tests/images/place.mp4"),
         include_bytes!("../../client/tests/images/place.png"),
         include_bytes!("../../client/tests/images/place.tif"),
         include_bytes!("../../client/tests/images/place.webp"),

@@ -4,7 +4,13 @@ import { all, exchange, Failed } from "./api.js";
 import { button, dialog, field, fill, form, h, input, notice } from "./dom.js";
 import { fileLabel, size, withSource } from "./file.js";
 import { canWriteIn } from "./model.js";
-import { identify, keepFile, MAX_CAPTION_BYTES, MAX_FILE_BYTES } from "./pieces.js";
+import {
+  identify,
+  keepFile,
+  MAX_CAPTION_BYTES,
+  MAX_FILE_BYTES,
+  withoutPosition,
+} from "./pieces.js";
 import { thumbnailOf } from "./thumbnail.js";
 import { isTouch } from "./touch.js";
 import { drafts, keepDraft, loadUnsent, newId } from "./unsent.js";
@@ -32,10 +38,11 @@ function choice(file) {
   /** @param {boolean} keepsLocation */
   const keep = async (keepsLocation) => {
     const { image, video, small } = (await looked) ?? (await look());
-    const sent = image && !keepsLocation ? await exchange("remove_location", file) : file;
-    const keeping = keepFile(id, sent, video && !keepsLocation, (value) =>
-      Object.assign(bar, { value }),
-    );
+    /** @type {Blob} */
+    let sent = file;
+    if (image && !keepsLocation) sent = await exchange("remove_location", file);
+    if (video && !keepsLocation) sent = await withoutPosition(file);
+    const keeping = keepFile(id, sent, (value) => Object.assign(bar, { value }));
     const [hashes] = await Promise.all([keeping, small && exchange({ keep: { id } }, small.jpeg)]);
     const info = { name, media_type: image || file.type, pixels: small?.pixels };
     return { info, bytes: sent.size, hashes };

@@ -7,7 +7,6 @@ import { exchange } from "./api.js";
 const PIECE_BYTES = 1 << 20;
 export const MAX_FILE_BYTES = 100 * PIECE_BYTES;
 export const MAX_CAPTION_BYTES = 32 * 1024;
-const VIDEO_MARGIN_BYTES = 256;
 const AT_ONCE = 4;
 
 /**
@@ -43,18 +42,32 @@ export async function identify(file) {
 }
 
 /**
+ * A video without its position. Only its records are copied.
+ * @param {Blob} video
+ */
+export async function withoutPosition(video) {
+  const spans = [];
+  for (let left = video; left.size > 0; ) {
+    const next = await exchange({ video_span: { left: left.size } }, left.slice(0, PIECE_BYTES));
+    const { bytes, has_records } = JSON.parse(await next.text());
+    const span = left.slice(0, bytes);
+    spans.push(has_records ? await exchange("remove_video_location", span) : span);
+    left = left.slice(bytes);
+  }
+  return new Blob(spans);
+}
+
+/**
  * Has the device keep the file of the message `id`, and returns its pieces' hashes.
  * @param {string} id
  * @param {Blob} file
- * @param {boolean} cleansVideo Whether it is a video that is to lose its position.
  * @param {Progress} onProgress
  */
-export function keepFile(id, file, cleansVideo, onProgress) {
-  const [order, margin] = cleansVideo ? ["keep_without_location", VIDEO_MARGIN_BYTES] : ["keep", 0];
+export function keepFile(id, file, onProgress) {
   return eachPiece(file.size, onProgress, async (index) => {
     const start = index * PIECE_BYTES;
-    const piece = file.slice(Math.max(0, start - margin), start + PIECE_BYTES + margin);
-    return (await exchange({ [order]: { id, index } }, piece)).text();
+    const piece = file.slice(start, start + PIECE_BYTES);
+    return (await exchange({ keep: { id, index } }, piece)).text();
   });
 }
 

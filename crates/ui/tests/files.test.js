@@ -101,15 +101,15 @@ for (const me of ["served", "browser"]) {
     });
 
     test("a video has lost its position, and plays in place", async () => {
-      // A second position lies across the end of the first piece.
-      const filler = Buffer.alloc(2 ** 20 - VIDEO.length - 9);
-      const buffer = Buffer.concat([VIDEO, filler, Buffer.from("+48.8584+002.2945/")]);
+      // The position of a second copy lies across the end of the first piece.
+      const position = "+48.8584+002.2945/";
+      const filler = Buffer.alloc(2 ** 20 - VIDEO.length - VIDEO.indexOf(position) - 9);
+      filler.write("free", filler.writeUInt32BE(filler.length));
+      const buffer = Buffer.concat([VIDEO, filler, VIDEO]);
       await choose(page, { name: "clip.mp4", mimeType: "video/mp4", buffer });
       await confirm(page, "watch");
       await message(page, "watch").locator("img").waitFor();
-      const blanked = buffer
-        .toString("latin1")
-        .replaceAll("+48.8584+002.2945", "+00.0000+000.0000");
+      const blanked = buffer.toString("latin1").replaceAll(position, "\0".repeat(position.length));
       assert(received().toString("latin1") === blanked);
       await press(message(page, "watch"), "Play clip.mp4");
       const player = message(page, "watch").locator("video");

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lanternpost_client::{
-    Attachment, ChatId, Error, MessageId, StoredFile, VIDEO_MARGIN_BYTES, image_type, is_video,
-    remove_location, remove_video_location,
+    Attachment, ChatId, Error, MessageId, VideoSpan, image_type, is_video, remove_location,
+    remove_video_location,
 };
 use lanternpost_platform::unblock;
 use serde::Deserialize;
@@ -21,11 +21,13 @@ pub enum FileOrder {
     Identify,
     /// Gives this image without its location.
     RemoveLocation,
+    /// Gives in JSON the [`VideoSpan`] that starts so, with `left` bytes of its video to go.
+    VideoSpan { left: usize },
+    /// Gives this span of a video without its location.
+    RemoveVideoLocation,
     /// Keeps a piece of the file that the message `id` will carry, or else its thumbnail. Gives the
     /// piece's hash as text.
     Keep { id: MessageId, index: Option<u32> },
-    /// The same for a video that is to lose its position. The piece comes with its margins.
-    KeepWithoutLocation { id: MessageId, index: u32 },
     /// Gives back what was kept.
     Kept { id: MessageId, index: Option<u32> },
     /// Gives a piece of a message's file, or else its thumbnail.
@@ -34,29 +36,20 @@ pub enum FileOrder {
 
 impl App {
     /// Carries out a page's order.
-    pub async fn exchange(&self, order: FileOrder, mut bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
+    pub async fn exchange(&self, order: FileOrder, bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
         match order {
             FileOrder::Identify => {
                 let kind =
                     serde_json::json!({"image": image_type(&bytes), "video": is_video(&bytes)});
                 Ok(kind.to_string().into())
             }
-            FileOrder::RemoveLocation => {
-                Attachment::check_limits(bytes.len() as u64, "")?;
-                let clean = move || {
-                    remove_location(&mut bytes);
-                    bytes
-                };
-                Ok(unblock(clean).await)
+            FileOrder::RemoveLocation => cleaned(bytes, remove_location).await,
+            FileOrder::VideoSpan { left } => {
+                Ok(serde_json::json!(VideoSpan::first(&bytes, left)).to_string().into())
             }
+            FileOrder::RemoveVideoLocation => cleaned(bytes, remove_video_location).await,
             FileOrder::Keep { id, index } => {
                 Ok(self.keep_piece(id, index.unwrap_or(THUMBNAIL), bytes).await?.to_string().into())
-            }
-            FileOrder::KeepWithoutLocation { id, index } => {
-                remove_video_location(&mut bytes);
-                bytes.drain(..if index > 0 { VIDEO_MARGIN_BYTES.min(bytes.len()) } else { 0 });
-                bytes.truncate(StoredFile::PIECE_BYTES);
-                Ok(self.keep_piece(id, index, bytes).await?.to_string().into())
             }
             FileOrder::Kept { id, index } => self.kept_piece(id, index.unwrap_or(THUMBNAIL)).await,
             FileOrder::Fetch { chat, at, index } => {
@@ -68,4 +61,12 @@ impl App {
             }
         }
     }
+}
+
+async fn cleaned(
+    mut bytes: Vec<u8>,
+    clean: fn(&mut [u8]) -> Result<(), Error>,
+) -> Result<Vec<u8>, Error> {
+    Attachment::check_limits(bytes.len() as u64, "")?;
+    unblock(move || clean(&mut bytes).map(|()| bytes)).await
 }

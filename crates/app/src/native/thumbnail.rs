@@ -29,7 +29,7 @@ pub(super) fn scaled(
     let mut decoder =
         reader.into_decoder().ok().filter(|it| it.total_bytes() <= MAX_DECODED_BYTES)?;
     let (width, height) = decoder.dimensions();
-    let orientation = decoder.orientation().unwrap_or(Orientation::NoTransforms);
+    let orientation = orientation(image, &mut decoder).unwrap_or(Orientation::NoTransforms);
     let mut small = scale(DynamicImage::from_decoder(decoder).ok()?);
     small.apply_orientation(orientation);
     let pixels = if orientation.to_exif() > 4 { (height, width) } else { (width, height) };
@@ -41,4 +41,13 @@ pub(super) fn scaled(
         JpegEncoder::new_with_quality(&mut jpeg, quality).encode_image(&opaque).ok()?;
         (jpeg.len() <= max_bytes).then_some((pixels, jpeg))
     })
+}
+
+fn orientation(image: &[u8], decoder: &mut impl ImageDecoder) -> Option<Orientation> {
+    let Ok(mut webp) = image_webp::WebPDecoder::new(Cursor::new(image)) else {
+        return decoder.orientation().ok();
+    };
+    // `image` gives this decoder no limit, so it would allocate whatever length a chunk claims.
+    webp.set_memory_limit(image.len());
+    Orientation::from_exif_chunk(&webp.exif_metadata().ok()??)
 }

@@ -123,7 +123,7 @@ async fn settings_of(new: NewProfile) -> Result<Vec<Setting>, Error> {
             NewProfile { picture: Some(path), .. } => Some(picture::read(path).await?),
             NewProfile { jpeg: Some(text), .. } => {
                 let mut jpeg = BASE64.decode(text).unwrap_or_default();
-                remove_location(&mut jpeg);
+                remove_location(&mut jpeg)?;
                 let picture = Some(Picture(jpeg.into())).filter(|it| it.id().is_some());
                 Some(picture.ok_or_else(|| {
                     invalid("a picture is a JPEG image of up to 8 KiB, in base64")

@@ -79,11 +79,29 @@ fn a_photo_or_a_video_loses_its_location_unless_that_is_wanted() -> Result<()> {
     let png = include_bytes!("../../../client/tests/images/place.png");
     assert!(!tells(&download(&bob, "@alice", &send(&alice, "a.png", png, &["@bob"])?)?));
     assert!(bob.run(&["sync"])?.done()?.last()?["file"]["pixels"].is_array(), "it is damaged");
-    let video = |position: &[u8]| [&b"\0\0\0\x08ftyp"[..], &noise(MIB - 17), position].concat();
-    let id = send(&alice, "a.mp4", &video(b"+48.8584+002.2945/"), &["@bob"])?;
-    assert!(download(&bob, "@alice", &id)? == video(b"+00.0000+000.0000/"));
+    // The position lies across the end of the first piece.
+    let media = [&(MIB as u32 - 28).to_be_bytes()[..], b"mdat", &noise(MIB - 36)].concat();
+    let video = |record: &[u8]| [&b"\0\0\0\x08ftyp"[..], &media, b"\0\0\0\x1a", record].concat();
+    let id = send(&alice, "a.mp4", &video(b"\xa9xyz+48.8584+002.2945/"), &["@bob"])?;
+    assert!(download(&bob, "@alice", &id)? == video(&[&b"free"[..], &[0; 18]].concat()));
     let id = send(&alice, "photo.jpg", PHOTO, &["@bob", "--keep-location"])?;
     assert_eq!(download(&bob, "@alice", &id)?, PHOTO);
+    Ok(())
+}
+
+#[test]
+fn a_webp_whose_chunk_claims_gigabytes_is_sent_in_little_memory() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    let webp = b"RIFF\x44\0\0\0WEBPVP8X\x0a\0\0\0\x08\0\0\0\0\0\0\0\0\0\
+        VP8L\x0e\0\0\0\x2f\0\0\0\x10\x07\x10\x11\x11\x88\x88\xfe\x07\0\
+        EXIF\x10\0\0\xffII*\0\0\0\0\0\0\0\0\0\0\0\0\0";
+    let (file, plain) = (path(&alice, "a.webp"), alice.command());
+    fs::write(&file, webp)?;
+    let mut limited = std::process::Command::new("prlimit");
+    limited.arg("--data=3000000000").arg(plain.get_program()).args(plain.get_args());
+    limited.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let ran = limited.args(["send", "@bob", "--file", &file]).output()?;
+    assert!(ran.status.success(), "{ran:?}");
     Ok(())
 }
 

@@ -1,0 +1,148 @@
+//! MP4, QuickTime and HEIF: nested boxes, each with a length and a kind.
+
+use std::ops::Range;
+
+use memchr::memmem;
+use serde::Serialize;
+
+use super::{cannot_clean, deeper, number, opaque};
+use crate::Error;
+
+/// The box that holds the coded pictures and sound.
+const MEDIA: &[u8; 4] = b"mdat";
+/// The kinds of track in which action cameras, drones and spherical cameras record their way.
+const TRACKS_OF_POSITIONS: [&[u8; 4]; 3] = [b"gpmd", b"djmd", b"camm"];
+/// The start of the name of the box in which Canon's cameras keep Exif.
+const CANON: &[u8] = b"\x85\xc0\xb6\x87\x82\x0f\x11\xe0";
+
+/// The next part of a video. Going by these keeps its pictures and sound out of memory.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct VideoSpan {
+    /// Its length.
+    pub bytes: usize,
+    /// Whether it must go through [`remove_video_location`].
+    pub has_records: bool,
+}
+
+impl VideoSpan {
+    /// The first part of the `left` bytes of a video that follow the earlier parts. `start` is
+    /// at least 16 of them, or all. More make for fewer parts.
+    pub fn first(start: &[u8], left: usize) -> Self {
+        let (bytes, has_records) = match (children(start, 0).last(), header(start, 0, left)) {
+            (Some(last), _) if !last.is_open => (last.body.end, true),
+            (_, Some(first)) => (first.body.end, &first.kind != MEDIA),
+            (_, None) => (left, true),
+        };
+        Self { bytes, has_records }
+    }
+}
+
+/// Removes the location from a video, or from a [`VideoSpan`] of it.
+pub fn remove_video_location(bytes: &mut [u8]) -> Result<(), Error> {
+    clean_inside(bytes, b"file", 0)
+}
+
+pub(super) struct Child {
+    pub kind: [u8; 4],
+    pub body: Range<usize>,
+    start: usize,
+    /// Whether it takes all that is left, and may go on beyond that.
+    is_open: bool,
+}
+
+/// The box at `at` in something that ends at `limit`.
+fn header(bytes: &[u8], at: usize, limit: usize) -> Option<Child> {
+    let kind = *bytes.get(at + 4..)?.first_chunk()?;
+    let (head, end) = match number(bytes, at, 4)? {
+        0 if kind != [0; 4] => (8, None),
+        1 => (16, Some(at.saturating_add(number(bytes, at + 8, 8)?))),
+        length => (8, Some(at.saturating_add(length))),
+    };
+    // A video that is cut short still plays.
+    let end = end.filter(|it| *it <= limit || &kind != MEDIA);
+    let body = at + head..end.unwrap_or(limit);
+    let fits = body.start <= body.end && body.end <= limit;
+    fits.then_some(Child { kind, body, start: at, is_open: end.is_none() })
+}
+
+/// The boxes from `at` on, as far as they are sound.
+pub(super) fn children(bytes: &[u8], at: usize) -> impl Iterator<Item = Child> {
+    let read = |at| header(bytes, at, bytes.len());
+    std::iter::successors(read(at), move |it| read(it.body.end))
+}
+
+/// Cleans the video that `bytes` start with, and gives its length.
+pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Result<usize, Error> {
+    clean_children(bytes, b"file", depth)
+}
+
+fn clean_inside(body: &mut [u8], kind: &[u8; 4], depth: u8) -> Result<(), Error> {
+    let end = clean_children(body, kind, depth)?;
+    opaque::clean(&mut body[end..], depth).map(drop)
+}
+
+fn clean_children(bytes: &mut [u8], parent: &[u8; 4], depth: u8) -> Result<usize, Error> {
+    let (mut at, depth) = (0, deeper(depth)?);
+    while let Some(child) = header(bytes, at, bytes.len()) {
+        at = child.body.end;
+        if clean_box(&mut bytes[child.body.clone()], (parent, &child.kind), depth)? {
+            bytes[child.body].fill(0);
+            bytes[child.start + 4..][..4].copy_from_slice(b"free");
+        }
+    }
+    Ok(at)
+}
+
+/// Cleans a box's body, or says that the whole box must go.
+fn clean_box(
+    body: &mut [u8],
+    (parent, kind): (&[u8; 4], &[u8; 4]),
+    depth: u8,
+) -> Result<bool, Error> {
+    let has_track = || cannot_clean("it has a track that can record the camera's way");
+    match (parent, kind) {
+        (_, b"\xa9xyz" | b"loci" | b"CMT4") => return Ok(true),
+        (b"moov", b"gps ") => return Err(has_track()),
+        (_, b"stsd") if children(body, 8).any(|it| TRACKS_OF_POSITIONS.contains(&&it.kind)) => {
+            return Err(has_track());
+        }
+        (_, b"moov" | b"trak" | b"mdia" | b"minf" | b"stbl" | b"udta" | b"ilst" | b"mpvd") => {
+            clean_inside(body, kind, depth)?;
+        }
+        (_, b"meta") => {
+            // In MP4 it starts with a version, and in QuickTime it does not.
+            let start = if body.starts_with(&[0; 4]) { 4 } else { 0 };
+            blank_keyed_places(&mut body[start..]);
+            clean_inside(&mut body[start..], kind, depth)?;
+        }
+        (_, b"uuid") if body.starts_with(CANON) => {
+            clean_inside(body.get_mut(16..).unwrap_or_default(), kind, depth)?;
+        }
+        (_, b"sefd") => drop(opaque::clean(body, depth)?),
+        (b"udta" | b"ilst", _) | (_, b"uuid" | b"xml " | b"free" | b"skip") => {
+            return opaque::clean(body, depth);
+        }
+        _ => {}
+    }
+    Ok(false)
+}
+
+/// Empties the items of a `meta` box whose keys are about a place. An item's kind is its key's number.
+fn blank_keyed_places(meta: &mut [u8]) -> Option<()> {
+    let find = |kind| children(meta, 0).find(|it| &it.kind == kind).map(|it| it.body);
+    let (keys, items) = (&meta[find(b"keys")?], find(b"ilst")?);
+    let is_place = |key: Child| {
+        let name = keys[key.body].to_ascii_lowercase();
+        ["location", "gps", "xyz"].iter().any(|it| memmem::find(&name, it.as_bytes()).is_some())
+    };
+    let places: Vec<bool> = [false].into_iter().chain(children(keys, 8).map(is_place)).collect();
+    let values: Vec<Child> = children(&meta[..items.end], items.start)
+        .filter(|item| places.get(u32::from_be_bytes(item.kind) as usize) == Some(&true))
+        .flat_map(|item| children(&meta[..item.body.end], item.body.start))
+        .collect();
+    for value in values {
+        // Its type and language come first.
+        meta[value.body].iter_mut().skip(8).for_each(|it| *it = 0);
+    }
+    Some(())
+}

@@ -1,0 +1,32 @@
+//! GIF: frames and extensions, each of which ends in a chain of short blocks.
+
+use super::opaque;
+
+const XMP: &[u8] = b"\x21\xff\x0bXMP DataXMP";
+/// XMP is not cut into blocks. It ends with a ramp that leads any chain to its end.
+const RAMP_BYTES: usize = 258;
+
+/// Cleans the image that `file` starts with, and gives its length unless it is cut short.
+pub(super) fn clean(file: &mut [u8]) -> Option<usize> {
+    let mut at = 13 + palette_bytes(*file.get(10)?);
+    loop {
+        let start = at;
+        at += match file.get(at)? {
+            b'!' => 2,
+            b',' => 11 + palette_bytes(*file.get(at + 9)?),
+            _ => return Some(at),
+        };
+        while let length @ 1.. = *file.get(at)? {
+            at += 1 + usize::from(length);
+        }
+        at += 1;
+        if file[start..].starts_with(XMP) {
+            let text = start + XMP.len()..at.saturating_sub(RAMP_BYTES);
+            opaque::clean_xmp(file.get_mut(text).unwrap_or_default());
+        }
+    }
+}
+
+fn palette_bytes(flags: u8) -> usize {
+    if flags & 0x80 == 0 { 0 } else { 6 << (flags & 7) }
+}

@@ -1,0 +1,74 @@
+//! Records whose insides are not walked: XMP, makers' own boxes, and what follows an image's end.
+//! Each is kept whole, or is blanked whole if it shows a sign of a place.
+
+use memchr::memmem;
+
+use super::{boxes, jpeg};
+use crate::Error;
+
+/// Each is long enough that compressed data does not spell it by chance.
+const SIGNS_OF_A_PLACE: [&[u8]; 21] = [
+    // The names of fields.
+    b":GPSL",
+    b":GPSCoord",
+    b":GPSArea",
+    b"atitude",
+    b":Location",
+    b":location",
+    b":City",
+    b":State",
+    b":Country",
+    b":CiAdr",
+    b"ISO6709",
+    b"\xa9xyz\0",
+    // Exif.
+    b"Exif\0\0",
+    b"II*\0\x08\0\0\0",
+    b"MM\0*\0\0\0\x08",
+    // IPTC by itself, and as Photoshop, AFCP and Photo Mechanic wrap it.
+    b"\x1c\x02\0\0\x02\0",
+    b"8BIM\x04\x04",
+    b"AXS!\0\x01",
+    b"AXS*\x01\0",
+    b"AXS*\0\x01",
+    b"cbipcbbl",
+];
+
+/// Whether a record may hold a place, in UTF-8 or a wider encoding.
+pub(super) fn has_place(record: &[u8]) -> bool {
+    let shows = |bytes: &[u8]| SIGNS_OF_A_PLACE.iter().any(|it| memmem::find(bytes, it).is_some());
+    shows(record) || shows(&record.iter().copied().filter(|it| *it != 0).collect::<Vec<_>>())
+}
+
+/// Leaves only spaces of an XMP record that names a place.
+pub(super) fn clean_xmp(record: &mut [u8]) {
+    if has_place(record) {
+        record.fill(b' ');
+    }
+}
+
+/// Cleans the photos and videos among `bytes`, and judges what lies between them. Says whether
+/// any of that was blanked.
+pub(super) fn clean(mut bytes: &mut [u8], depth: u8) -> Result<bool, Error> {
+    let mut has_blanked = false;
+    while !bytes.is_empty() {
+        let start = (0..bytes.len()).find(|at| is_photo(&bytes[*at..]) || is_clip(&bytes[*at..]));
+        let (between, rest) = bytes.split_at_mut(start.unwrap_or(bytes.len()));
+        if has_place(between) {
+            between.fill(0);
+            has_blanked = true;
+        }
+        let end =
+            if is_photo(rest) { jpeg::clean(rest, depth) } else { boxes::clean(rest, depth) }?;
+        bytes = &mut rest[end..];
+    }
+    Ok(has_blanked)
+}
+
+fn is_photo(bytes: &[u8]) -> bool {
+    matches!(bytes, [0xff, 0xd8, 0xff, 0xc0 | 0xc4 | 0xdb | 0xe0..=0xef | 0xfe, ..])
+}
+
+fn is_clip(bytes: &[u8]) -> bool {
+    matches!(bytes, [0, 0, 0, length @ 8.., b'f', b't', b'y', b'p', ..] if usize::from(*length) <= bytes.len())
+}

@@ -1,0 +1,26 @@
+# A picture or video gives away its place, or arrives changed
+
+**Found by** a model that tested files, one that tried public sample pictures, and one that checked what the code assumes of its libraries.
+
+**How it showed.** Android's videos kept `+48.8584+2.2945/`, which has no leading zeros. A town survived in UTF-16 XMP, in an AFCP trailer, in Photoshop's tag of a TIFF
+and in a PNG text. A dark, uncompressed TIFF had 661 pixels changed, since the bytes 43 to 57 spell a position. A picture that was rewritten during `send` was saved as a
+mixture of two versions. A WebP of 76 bytes aborted the command.
+
+**Cause.** Records were found by searching all of a file's bytes for patterns. A narrow pattern misses places, and a wider one changes more pixels. Pictures and small files
+were read once, so no change could be seen. `image` gives its WebP decoder no memory limit.
+
+**Fix.** Each format's structure is walked (`client/src/files/location/`), and a record is blanked by what it is, whatever it holds. A file whose structure can't be read, or
+that has a camera's track of positions, is refused. A file must have been left alone for 100 ms, its length and time of change must stay, and one that is held in memory is read twice.
+A WebP's orientation is read with a limit.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| A library for each format | Those that we know either only read, or write the file anew. That moves the offsets on which MPF indexes, motion photos and MP4's sample tables rest. Not tried. |
+| Blank all that follows a JPEG's end, or refuse it | Many phones put their maker's data there. The first loses data, and the second teaches people to keep locations. So such bytes go only if they show a sign of a place. They are never pixels of the image. |
+| Hold a video in memory, as an image is | It is simpler, but takes several times 100 MiB in a phone's browser. `VideoSpan` leaves the media where it is. |
+
+**Tests.** `client/tests/location.rs`, the tests of `on_disk.rs`, and `a_webp_whose_chunk_claims_gigabytes_is_sent_in_little_memory`.
+
+**Cost.** A file that was written just now waits up to 100 ms. Videos of action cameras and drones need `--keep-location`, or to be converted.
