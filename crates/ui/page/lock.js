@@ -17,6 +17,12 @@ function erase() {
   ask("Erase this device?", "Erase", act, h("p", "", what));
 }
 
+function lostKey() {
+  const what =
+    "A device's files are here, but the browser no longer has the key that opens them. Messages that were still waiting here have not been sent. To get your history back, erase this device, then link it again or use your recovery shares.";
+  return card("This device has lost its key", h("p", "", what), button("Erase this device", erase));
+}
+
 /**
  * Ends once the device is open, whichever tab the passphrase is typed in.
  * @param {HTMLElement} root
@@ -24,19 +30,19 @@ function erase() {
 export async function unlock(root) {
   if (!inBrowser) return;
   if (!isSecureContext) throw new Unreachable("The app works only at an https address.");
-  const isLocked = async () => {
-    const phase = await browser()
+  const phase = () =>
+    browser()
       .settled()
       .catch(({ message }) => Promise.reject(new Unreachable(message)));
-    return phase === "locked";
-  };
-  if (!(await isLocked())) return;
+  if ((await phase()) === "lost") fill(root, lostKey());
+  while ((await phase()) === "lost") await browser().changed();
+  if ((await phase()) === "open") return;
   const typed = input({ type: "password", autocomplete: "current-password" });
   const act = () => browser().ask({ kind: "unlock", passphrase: typed.value });
   const forgotten = button("I have forgotten it", erase, "quiet");
   fill(root, card("Locked", form("Unlock", act, field("Passphrase", typed)), forgotten));
   typed.focus();
-  while (await isLocked()) await browser().changed();
+  while ((await phase()) !== "open") await browser().changed();
 }
 
 /** @param {string} [passphrase] */

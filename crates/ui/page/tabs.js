@@ -6,7 +6,7 @@ import { compile, MODULE } from "./module.js";
 /**
  * @typedef {object} State What a worker tells all tabs.
  * @property {string} worker
- * @property {"starting" | "locked" | "open" | "stopping" | "erased" | "failed"} phase
+ * @property {"starting" | "locked" | "lost" | "open" | "stopping" | "erased" | "failed"} phase
  * @property {Uint8Array} [key] What the passphrase has opened.
  * @property {string} [error]
  *
@@ -72,14 +72,14 @@ export class Tab {
   }
 
   /**
-   * Waits until the device is open, or until it needs its passphrase.
-   * @returns {Promise<"open" | "locked">}
+   * Waits until the device is open, needs its passphrase, or has lost its key.
+   * @returns {Promise<"open" | "locked" | "lost">}
    */
   async settled() {
     for (;;) {
       const { phase, error } = this.#state ?? {};
       if (phase === "failed") throw new Error(error);
-      if (phase === "open" || phase === "locked") return phase;
+      if (phase === "open" || phase === "locked" || phase === "lost") return phase;
       await this.changed();
     }
   }
@@ -152,7 +152,8 @@ export class Tab {
     const { worker, phase, error } = this.#state;
     for (const [id, call] of this.#calls) {
       const needsDevice = ["run", "file"].includes(call.order.kind);
-      const canTake = phase === "open" || (phase === "locked" && !needsDevice);
+      const isShut = phase === "locked" || phase === "lost";
+      const canTake = phase === "open" || (isShut && !needsDevice);
       if (phase === "failed") call.take({ id, isLast: true, error });
       else if (canTake && call.sentTo !== worker) {
         this.#post(id, call.order, call.sentTo !== undefined);
@@ -174,7 +175,8 @@ export class Tab {
     clearTimeout(this.#silence);
     // What the page shows is no longer the device's, or is no longer this tab's to show.
     const hasRun = [...this.#calls.values()].some((it) => it.order.kind === "run" && it.sentTo);
-    if (state.phase === "erased" || (state.phase === "locked" && hasRun && !state.key)) {
+    const isShut = state.phase === "lost" || (state.phase === "locked" && !state.key);
+    if (state.phase === "erased" || (isShut && hasRun)) {
       this.#calls.clear();
       return location.reload();
     }

@@ -35,6 +35,7 @@ async function start({ key, module }) {
   if (module instanceof Error) throw module;
   await load({ module_or_path: module });
   store = await Store.mount();
+  if (store.has_lost_key()) return announce({ phase: "lost" });
   device = await store.start(key);
   announce(device ? { phase: "open", key } : { phase: "locked" });
 }

@@ -157,6 +157,21 @@ test("erasing the device takes every tab back to the start", async () => {
   for (const tab of [page, second]) await tab.getByText("Create an account").waitFor();
 });
 
+test("a device whose key the browser has lost is named, and stays until it is erased", async () => {
+  const { page } = await pair("kip", "lev");
+  await page.evaluate(async () => {
+    const deleting = indexedDB.deleteDatabase("lanternpost key");
+    await new Promise((resolve) => deleting.addEventListener("success", resolve));
+  });
+  for (let visit = 0; visit < 2; visit++) {
+    await page.reload();
+    await page.getByText("has lost its key").waitFor();
+  }
+  await press(page, "Erase this device");
+  await press(page, "Erase");
+  await page.getByText("Create an account").waitFor();
+});
+
 test("a worker that fails is replaced, and the page goes on", async () => {
   const { page, tell } = await pair("quin", "ros");
   const replaced = page.waitForEvent("worker");

@@ -24,7 +24,8 @@ const RELEASE_POLL: Duration = Duration::from_millis(50);
 #[wasm_bindgen]
 pub struct Store {
     files: OpfsSAHPoolUtil,
-    record: Record,
+    /// `None` if the browser has lost it.
+    record: Option<Record>,
 }
 
 #[wasm_bindgen]
@@ -39,29 +40,39 @@ impl Store {
                 installed => break installed?,
             }
         };
+        let names = files.names()?;
         let record = match Record::read().await? {
             Some(record) => record,
-            None => Record::write(&Secret::generate(&mut rand::rng()), None).await?,
+            None if names.is_empty() => {
+                Record::write(&Secret::generate(&mut rand::rng()), None).await?
+            }
+            // A record is written before any file, and only the user may give a device up.
+            None => return Ok(Self { files, record: None }),
         };
         // Any other files were erased, or are on the losing side of a change of key.
         let folder = record.folder();
-        for name in files.names()?.iter().filter(|name| !name.contains(&folder)) {
+        for name in names.iter().filter(|name| !name.contains(&folder)) {
             files.remove(name)?;
         }
-        Ok(Self { files, record })
+        Ok(Self { files, record: Some(record) })
+    }
+
+    /// Whether a device's files are here without their key. They can then only be erased.
+    pub fn has_lost_key(&self) -> bool {
+        self.record.is_none()
     }
 
     /// Starts the device, unless it needs a key from [`Store::unlock`] and `unlocked` is not that.
     pub async fn start(&self, unlocked: Option<Vec<u8>>) -> Result<Option<Device>, JsError> {
         let Some(key) = self.key(unlocked).await? else { return Ok(None) };
-        let mut options = Options::home(self.record.folder(), key);
+        let mut options = Options::home(self.record()?.folder(), key);
         options.transport = Some(Arc::new(Tunnels));
-        Ok(Some(Device::start(options, self.record.protection())?))
+        Ok(Some(Device::start(options, self.record()?.protection())?))
     }
 
     /// The key that `passphrase` opens. Tabs keep it in memory, so that any of them can take over.
     pub fn unlock(&self, passphrase: &str) -> Result<Vec<u8>, JsError> {
-        Ok(self.record.open_with(passphrase)?.as_bytes().to_vec())
+        Ok(self.record()?.open_with(passphrase)?.as_bytes().to_vec())
     }
 
     /// Moves a stopped device under a new key, so that nothing which opened it before does so after.
@@ -85,9 +96,13 @@ impl Store {
         Ok(self.files.clear()?)
     }
 
+    fn record(&self) -> Result<&Record, JsError> {
+        self.record.as_ref().ok_or_else(|| JsError::new("the browser has lost the device's key"))
+    }
+
     async fn key(&self, unlocked: Option<Vec<u8>>) -> Result<Option<Secret>, JsError> {
         let unlocked = unlocked.and_then(|key| key.try_into().ok()).map(Secret::from_bytes);
-        let unlocked = unlocked.filter(|key| folder_of(key) == self.record.folder());
-        Ok(self.record.open().await?.or(unlocked))
+        let unlocked = unlocked.filter(|key| folder_of(key) == self.record()?.folder());
+        Ok(self.record()?.open().await?.or(unlocked))
     }
 }
