@@ -134,6 +134,9 @@ pub(super) fn sign(id: ProposalId) -> Flow {
             Some(stale) if oversteps(env.journal()?, &stale) || is_spent(env, &stale) => {
                 remove_known(env, stale.change.removed().to_vec())
             }
+            Some(link) if is_link_on_no_ballot(&link, &pending) => Err(Error::refused(
+                "this link is so old that its device may have given it up unnoticed; approve that device's code here instead",
+            )),
             Some(proposal) => advance(env, proposal, None),
             None => synced(move |env| match completion(env, id)? {
                 Some(removes) => conclude(env, removes),
@@ -149,6 +152,13 @@ pub(super) fn sign(id: ProposalId) -> Flow {
 /// Whether `removal` would undo a link or a policy that a target has signed since (J4).
 fn oversteps(journal: &Journal, removal: &Proposal) -> bool {
     !journal.would_void(removal).is_empty() || journal.would_change_policy(removal)
+}
+
+/// Releases without ballots left word of a link that was given up only under its code.
+fn is_link_on_no_ballot(proposal: &Proposal, pending: &Pending) -> bool {
+    let mut ballots = pending.ballots.iter().map(|it| &it.signed.ballot);
+    matches!(proposal.change, Change::DeviceAdded(_))
+        && ballots.all(|it| it.approval(proposal.id()).is_none())
 }
 
 /// If a recent fact has completed the proposal `id`, whether that is a removal.

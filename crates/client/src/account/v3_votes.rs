@@ -19,11 +19,15 @@ pub(super) fn are_kept(cx: &Ctx) -> bool {
     keys().iter().any(|key| cx.db.get::<()>(key).is_some())
 }
 
-/// The devices whose removal this one declined before the last restore.
-pub(super) fn lost_declines(cx: &Ctx) -> Vec<DeviceId> {
+/// The devices whose removal this one has declined. A restore may lose that, now or later.
+pub(super) fn declines(cx: &Ctx, voted: &[DeviceId]) -> Vec<DeviceId> {
     let [_, declines, _] = keys();
     let mut declines: Notes<u64> = cx.db.get(&declines).unwrap_or_default();
     let is_member = |device| cx.journal(&cx.me().account).is_some_and(|it| it.is_member(device));
-    declines.retain(|device, (era, _)| *era != cx.session_state.cluster_era && is_member(*device));
+    declines.retain(|device, (era, _)| {
+        // With no restore since the decline, an open vote is the later of the two.
+        let is_outdated = *era == cx.session_state.cluster_era && voted.contains(device);
+        is_member(*device) && !is_outdated
+    });
     declines.into_keys().collect()
 }

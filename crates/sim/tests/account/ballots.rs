@@ -263,3 +263,36 @@ fn what_0_3_0_noted_of_a_lost_decline_is_cast_and_of_a_lost_bar_is_told() {
     assert_eq!(count_events(&world, phone, says_so), 1);
     assert!(can_send(&mut world, laptop) && !can_send(&mut world, tablet));
 }
+
+#[test]
+fn a_decline_of_0_3_0_goes_on_a_ballot_before_any_restore_unless_a_vote_followed_it() {
+    let (mut world, [phone, laptop, tablet, stolen], _) = ada_with(13);
+    ask(&mut world, phone, &[tablet, stolen]);
+    let [declined, asked_again] = [laptop, tablet].map(|who| id(&mut world, who));
+    let notes = [&[2][..], &declined.0, &[0, 0], &asked_again.0, &[0, 0]].concat();
+    world.stop(phone);
+    let notes = [(b"\x1dwithdrawals".to_vec(), Some(notes))];
+    world.storage(phone).commit(Space::Vault, notes.into()).unwrap();
+    world.restart(phone);
+    (0..2).for_each(|_| world.sync(phone));
+    assert_eq!(ballot_of(&mut world, phone).signed.ballot.spares, [declined]);
+    assert!(!can_send(&mut world, tablet));
+}
+
+#[test]
+fn a_link_that_is_on_no_ballot_as_those_of_0_3_0_are_is_approved_only_by_its_code() {
+    let (mut world, [phone, laptop, _], _) = ada_with(14);
+    let approval = Command::Approve { code: world.offer("ada").1 };
+    let ChangeStatus::Pending(proposal) = world.change(&[phone], approval.clone()) else {
+        panic!("one of three devices has added a fourth")
+    };
+    let (account, keys) = world.keys(phone);
+    let forget = |ballot: &mut lanternpost_wire::Ballot| {
+        ballot.approvals.clear();
+        Act::Renew
+    };
+    world.cast(account, &keys, forget).unwrap();
+    let signed = world.call(laptop, Command::Sign(proposal));
+    assert!(signed.is_err_and(|it| it.to_string().contains("approve that device's code")));
+    assert_eq!(world.change(&[laptop], approval), ChangeStatus::Done);
+}
