@@ -125,9 +125,10 @@ fn give_back(lost: Vec<HeldBallot>, then: Then<Pending>) -> Flow {
 /// Casts a ballot if a vote of this device's is in doubt, or came with a fact and is on none yet,
 /// or may have been lost before it was.
 fn renew(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
+    let ballot = own(env.cx);
     let voted = pending.removals.iter().filter(|it| it.signed_by.contains(&ballot.device));
     let voted: Vec<_> = voted.map(|removal| removal.device).collect();
-    let (ballot, declined) = (own(env.cx), v3_votes::declines(env.cx, &voted));
+    let declined = v3_votes::declines(env.cx, &voted);
     let unlisted = move |ballot: &Ballot| -> Vec<DeviceId> {
         let is_listed = |it: &DeviceId| ballot.against.contains(it) || ballot.spares.contains(it);
         voted.iter().copied().filter(|it| !is_listed(it)).collect()

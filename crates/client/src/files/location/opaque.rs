@@ -70,5 +70,5 @@ fn is_photo(bytes: &[u8]) -> bool {
 }
 
 fn is_clip(bytes: &[u8]) -> bool {
-    matches!(bytes, [0, 0, 0, length @ 8.., b'f', b't', b'y', b'p', ..] if usize::from(*length) <= bytes.len())
+    matches!(bytes, [0, 0, 0, length @ 8..=255, b'f', b't', b'y', b'p', ..] if usize::from(*length) <= bytes.len())
 }
