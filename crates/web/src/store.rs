@@ -102,7 +102,8 @@ impl Store {
 
     async fn key(&self, unlocked: Option<Vec<u8>>) -> Result<Option<Secret>, JsError> {
         let unlocked = unlocked.and_then(|key| key.try_into().ok()).map(Secret::from_bytes);
-        let unlocked = unlocked.filter(|key| folder_of(key) == self.record()?.folder());
-        Ok(self.record()?.open().await?.or(unlocked))
+        let record = self.record()?;
+        let unlocked = unlocked.filter(|key| folder_of(key) == record.folder());
+        Ok(record.open().await?.or(unlocked))
     }
 }
