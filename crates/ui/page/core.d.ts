@@ -62,6 +62,10 @@ export class Store {
      */
     erase(): Promise<void>;
     /**
+     * Whether a device's files are here without their key. They can then only be erased.
+     */
+    has_lost_key(): boolean;
+    /**
      * Takes the files. A new device gets a key that the browser protects.
      */
     static mount(): Promise<Store>;
@@ -104,6 +108,7 @@ export interface InitOutput {
     readonly notification: (a: number, b: number, c: number, d: number) => any;
     readonly start: () => void;
     readonly store_erase: (a: number) => any;
+    readonly store_has_lost_key: (a: number) => number;
     readonly store_mount: () => any;
     readonly store_protect: (a: number, b: number, c: number, d: number, e: number) => any;
     readonly store_start: (a: number, b: number, c: number) => any;

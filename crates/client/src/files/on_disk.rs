@@ -44,6 +44,7 @@ pub(super) fn open(path: &Path, location: Location) -> Result<Contents, Error> {
         let has_grown = disk.file.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
         return if has_grown { Err(changed()) } else { Ok(Contents::Whole(contents)) };
     }
+    #[expect(clippy::disallowed_methods, reason = "no browser runs this")]
     std::thread::sleep(QUIET.saturating_sub(version.1.elapsed().unwrap_or_default()));
     let mut start = disk.read_on(StoredFile::PIECE_BYTES as u64)?;
     if start.len() < StoredFile::PIECE_BYTES || image_type(&start).is_some() {
