@@ -1,29 +1,37 @@
 //! Which files a shard's conversations have. Their pieces are kept elsewhere.
 //!
 //! A file is *reserved*, is *whole* once a majority holds each piece, and is then sent with a message.
+//! The shard refuses that message while the file is *held*, for a lost piece or for a following backup.
 //! One that is never sent expires. The shard's *file log* tells the nodes what to keep and to delete.
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, ShardId};
 use lanternpost_wire::limits::UPLOAD_LIFE_MS;
-use lanternpost_wire::{Answer, ChatId, Denial, FileId};
+use lanternpost_wire::{Answer, ChatId, Denial, FileId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Key, Space, decode};
-use crate::uploads::{FileCommand, FileEvent, FileLog, FileStage, Upload};
-use crate::{FileCharge, Outcome, Placed, file_quota};
+use crate::uploads::{Clearance, FileCommand, FileEvent, FileLog, FileStage, Hold, Upload};
+use crate::{Copier, FileCharge, Outcome, Placed, file_quota};
 
 /// The most events in a page of the file log.
 const PAGE_EVENTS: usize = 64;
 /// The most messages that carry one file.
 const MAX_SENDS: usize = 256;
 
+/// The first version in which shards hold files, and know each follower.
+pub const FILE_HOLDS_VERSION: Version = 5;
+
 impl Placed for FileCommand {
     fn shard(&self, shards: u16) -> ShardId {
         match self {
             Self::Charge { charge, .. } | Self::Refund(charge) => charge.account.shard(shards),
-            Self::Reserve { chat, .. } | Self::Complete { chat, .. } => chat.shard(shards),
-            Self::Expire { shard, .. } | Self::BackedUp { shard, .. } => *shard,
+            Self::Reserve { chat, .. } | Self::Complete { chat, .. } | Self::Hold { chat, .. } => {
+                chat.shard(shards)
+            }
+            Self::Expire { shard, .. }
+            | Self::BackedUp { shard, .. }
+            | Self::Copied { shard, .. } => *shard,
         }
     }
 }
@@ -35,7 +43,7 @@ pub struct Files {
     pub log_end: u64,
     /// No upload expires before this Unix time. `None` if none is left to expire.
     pub expiry_ms: Option<u64>,
-    /// How far a following backup has copied the file log. `None` if none ever has.
+    /// How far a following backup has copied the file log. `None` if none ever has, and from version 5.
     pub backed_up: Option<u64>,
     /// Whether that backup has reached the log's end since it started.
     pub has_backup_caught_up: bool,
@@ -77,7 +85,7 @@ impl File {
         !self.seqs.is_empty() || self.upload.number >> INDEX_ERA_SHIFT == index >> INDEX_ERA_SHIFT
     }
 
-    pub fn outcome(self, files: &Files) -> Outcome {
+    pub fn outcome(self, files: &Files, kv: &Kv) -> Outcome {
         let stage = match self.logged {
             None => FileStage::Reserved,
             Some(position) if files.backed_up.is_some_and(|copied| copied < position) => {
@@ -88,16 +96,31 @@ impl File {
             }
             Some(_) => FileStage::Ready,
         };
-        Outcome::File(self.upload, stage)
+        let clearance = self.logged.map(|position| Clearance {
+            position,
+            since_ms: self.expiry_ms - UPLOAD_LIFE_MS,
+            hold: self.hold(kv),
+            copiers: Copier::all(kv),
+        });
+        Outcome::File(self.upload, stage, clearance.map(Box::new))
     }
 
-    fn is_whole(&self) -> bool {
-        self.logged.is_some()
+    fn hold(&self, kv: &Kv) -> Option<Hold> {
+        Space::FileHold.of(self.charge.file).get(kv)
     }
 
-    pub fn sendable(self) -> Result<Self, Denial> {
+    fn set_hold(&self, hold: Option<Hold>, kv: &mut Kv) {
+        let key = Space::FileHold.of(self.charge.file);
+        match hold {
+            _ if hold == self.hold(kv) => {}
+            Some(hold) => key.put(kv, &hold),
+            None => key.delete(kv),
+        }
+    }
+
+    pub fn sendable(self, kv: &Kv) -> Result<Self, Denial> {
         Denial::check_limit("the number of one file's messages", self.seqs.len() + 1, MAX_SENDS)?;
-        self.is_whole().then_some(self).ok_or(Denial::NoSuchFile)
+        (self.logged.is_some() && self.hold(kv).is_none()).then_some(self).ok_or(Denial::NoSuchFile)
     }
 
     /// Keeps it for good, and opens it to the readers of the message at `seq`.
@@ -116,6 +139,11 @@ impl File {
 
     fn forget(&self, kv: &mut Kv) {
         Space::File.of(self.charge.file).delete(kv);
+        self.set_hold(None, kv);
+        self.unlog(kv);
+    }
+
+    fn unlog(&self, kv: &mut Kv) {
         self.expiry_key().delete(kv);
         self.logged.into_iter().for_each(|position| log_key(position).delete(kv));
     }
@@ -164,13 +192,25 @@ impl Files {
                 if file.upload.number != number || !file.counts_at(index) {
                     return Err(Denial::NoSuchFile);
                 }
-                return Ok(self.complete(file, index, at_ms, kv).outcome(self));
+                return Ok(self.complete(file, index, at_ms, kv).outcome(self, kv));
             }
             FileCommand::Expire { at_ms, .. } => return Ok(self.expire(index, at_ms, kv)),
             FileCommand::BackedUp { position, has_caught_up, .. } => {
                 self.has_backup_caught_up = has_caught_up;
                 self.backed_up = self.backed_up.max(Some(position.min(self.log_end)));
                 self.save(kv);
+            }
+            FileCommand::Copied { copier, .. } => {
+                Copier { position: copier.position.min(self.log_end), ..copier }.note(kv);
+                (self.backed_up, self.has_backup_caught_up) = (None, false);
+                self.save(kv);
+            }
+            FileCommand::Hold { chat, file, position, hold } => {
+                let file = File::load(&chat, &file, kv)?;
+                if file.logged == Some(position) && file.hold(kv) != Some(Hold::Pieces) {
+                    file.set_hold(hold, kv);
+                }
+                return Ok(file.outcome(self, kv));
             }
         }
         Ok(Outcome::Answer(Answer::Done))
@@ -190,9 +230,11 @@ impl Files {
         self.save(kv);
     }
 
+    /// A file that has been mended moves to the end of the log, so that homes and backups fetch it again.
     fn complete(&mut self, mut file: File, index: u64, at_ms: u64, kv: &mut Kv) -> File {
-        if !file.is_whole() {
-            file.expiry_key().delete(kv);
+        if file.logged.is_none() || file.hold(kv) == Some(Hold::Pieces) {
+            file.unlog(kv);
+            file.set_hold((!Copier::all(kv).is_empty()).then_some(Hold::Backup), kv);
             (file.logged, file.expiry_ms) = (Some(index), self.expiry_from(at_ms));
             file.save(kv);
             self.log(index, &FileEvent::Whole(file.upload.clone()), kv);

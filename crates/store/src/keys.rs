@@ -123,6 +123,10 @@ pub(crate) enum Space {
     FileQuota = 104,
     /// File, at its account's shard: what was charged for it, and when.
     FileCharge = 105,
+    /// Nothing: how far each following backup has copied the file log.
+    FileCopiers = 108,
+    /// File: why no message may carry it for now.
+    FileHold = 109,
     /// Account, group, device: the last fact that it has signed there as an admin.
     LastFact = 180,
     /// Group, device: a chain end of it that the log has lost, and that has been given back.

@@ -135,7 +135,7 @@ pub enum Outcome {
     LastFacts(#[n(0)] Vec<crate::closure::AgedFact>),
     /// A file's upload, and how far that has come.
     #[n(100)]
-    File(#[n(0)] crate::Upload, #[n(1)] crate::FileStage),
+    File(#[n(0)] crate::Upload, #[n(1)] crate::FileStage, #[n(2)] Option<Box<crate::Clearance>>),
     /// A page of the file log.
     #[n(101)]
     FileLog(#[n(0)] crate::FileLog),

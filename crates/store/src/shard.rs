@@ -557,12 +557,12 @@ impl Shard {
             Query::LastFacts { account, .. } => Outcome::LastFacts(chat::last_facts(account, kv)),
             Query::OwnFile { account, chat, file, .. } => {
                 File::own((chat, file), account, account_index >> INDEX_ERA_SHIFT, kv)?
-                    .outcome(&self.files)
+                    .outcome(&self.files, kv)
             }
             Query::SentFile { account, chat, file, .. } => {
                 let file = File::load(chat, file, kv)?;
                 let may_read = chats.may_read_any(account, chat, &file.seqs, kv);
-                may_read.then(|| file.outcome(&self.files)).ok_or(Denial::NoSuchFile)?
+                may_read.then(|| file.outcome(&self.files, kv)).ok_or(Denial::NoSuchFile)?
             }
             Query::FileLog { after, .. } => Outcome::FileLog(self.files.page(*after, kv)),
             Query::LacksFacts { chat, ids } => Outcome::GroupFactIds(chat::lacking(chat, ids, kv)),

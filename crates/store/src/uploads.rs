@@ -5,7 +5,7 @@ use lanternpost_wire::{ChatId, FileId, Piece};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::FileCharge;
+use crate::{Copier, FileCharge};
 
 /// One reservation of a file. Its pieces are stored under its number, so deleting those of an
 /// expired upload can't touch a later upload of the same bytes.
@@ -34,6 +34,34 @@ pub enum FileStage {
     /// It is whole, and a backup that has caught up is yet to copy it.
     #[n(3)]
     NeedsBackup,
+}
+
+/// Why no message may carry a file that has been whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub enum Hold {
+    /// A majority was found to lack a piece. Only [`FileCommand::Complete`] ends this.
+    #[n(0)]
+    Pieces,
+    /// A following backup may lack it.
+    #[n(1)]
+    Backup,
+}
+
+/// What a gateway needs to decide whether a whole file may be sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Clearance {
+    /// Where the file log last said that it is whole.
+    #[n(0)]
+    pub position: u64,
+    /// The Unix time of that.
+    #[n(1)]
+    pub since_ms: u64,
+    /// `None` if the shard would take a message that carries it.
+    #[n(2)]
+    pub hold: Option<Hold>,
+    /// What followers have told the shard. Some may have stopped since.
+    #[n(3)]
+    pub copiers: Vec<Copier>,
 }
 
 /// What has become of an upload.
@@ -86,6 +114,7 @@ pub enum FileCommand {
         pieces: Vec<Piece>,
     },
     /// Says that a majority holds each piece of the upload with this `number`. Safe to repeat.
+    /// Once a follower has said `Copied`, the file is then held for the backup.
     /// Answered [`Outcome::File`](crate::Outcome::File).
     #[n(3)]
     Complete {
@@ -107,7 +136,7 @@ pub enum FileCommand {
         at_ms: u64,
     },
     /// Says that a following backup has the pieces up to this `position` of the file log, and whether it
-    /// has reached that log's end since it started. Safe to repeat.
+    /// has reached that log's end since it started. Safe to repeat. From version 5, `Copied` replaces it.
     #[n(5)]
     BackedUp {
         #[n(0)]
@@ -116,5 +145,26 @@ pub enum FileCommand {
         position: u64,
         #[n(2)]
         has_caught_up: bool,
+    },
+    /// Says how far one follower has come. Safe to repeat.
+    #[n(6)]
+    Copied {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        copier: Copier,
+    },
+    /// Holds or frees a file, unless it has been made whole again since `position`. Safe to repeat.
+    /// Answered [`Outcome::File`](crate::Outcome::File).
+    #[n(7)]
+    Hold {
+        #[n(0)]
+        chat: ChatId,
+        #[n(1)]
+        file: FileId,
+        #[n(2)]
+        position: u64,
+        #[n(3)]
+        hold: Option<Hold>,
     },
 }

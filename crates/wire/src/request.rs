@@ -459,7 +459,7 @@ pub struct Append {
     #[n(6)]
     #[serde(skip)]
     pub read_to: Option<u64>,
-    /// Beside a message, the file that it carries. Denied `NoSuchFile` unless that is whole.
+    /// Beside a message, the file that it carries. Denied `NoSuchFile` unless that is whole, and waits for no backup.
     #[n(7)]
     #[serde(skip)]
     pub file: Option<crate::FileId>,

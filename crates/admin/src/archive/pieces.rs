@@ -4,7 +4,7 @@
 //! its own checksum: a piece, or the position in the shard's file log that those before it cover.
 //! A piece that the cluster has lost is not listed, and has an empty file in `lost/` instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
@@ -76,7 +76,7 @@ impl Pieces {
         self.root.join(format!("list-{shard}"))
     }
 
-    /// Gives `visit` each listed piece. A crash can have torn only what follows the last position.
+    /// Gives `visit` each listed piece once. A crash can have torn only what follows the last position.
     pub fn walk(
         &self,
         shard: ShardId,
@@ -88,6 +88,7 @@ impl Pieces {
             file => BufReader::new(file?),
         };
         let (mut bytes, mut read, mut page) = ([0; RECORD_BYTES], 0, Vec::new());
+        let mut seen = BTreeSet::new();
         loop {
             match list.read_exact(&mut bytes) {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(end),
@@ -96,8 +97,10 @@ impl Pieces {
             read += RECORD_BYTES as u64;
             match parse(&bytes) {
                 Some((position, hash)) if hash == Hash::default() => {
-                    for name in page.drain(..) {
-                        let name: Option<PieceName> = name;
+                    for name in page
+                        .drain(..)
+                        .filter(|it: &Option<PieceName>| it.is_none_or(|it| seen.insert(it)))
+                    {
                         visit(name.with_context(|| format!("{} is damaged", path.display())))?;
                     }
                     end = ListEnd { position, bytes: read };

@@ -147,9 +147,10 @@ impl Operator {
         let mut files = status.nodes.iter().flat_map(|node| &node.report).map(|it| &it.files);
         let has_files = files.clone().any(|it| it.has_files);
         let is_on_disks = files.any(|it| !it.has_bucket || it.handing_over > 0);
+        let copier = (goal == Goal::Follow).then(|| follower.copier());
         let mut driver = Driver {
             pieces: is_on_disks
-                .then(|| PieceCopier::start(dir, self.tls.clone(), goal != Goal::Once))
+                .then(|| PieceCopier::start(dir, self.tls.clone(), copier))
                 .transpose()?,
             awaits_files: None,
             inherited_s: (is_on_disks && has_files).then(|| writer.has_files_until_s()),
@@ -257,7 +258,10 @@ impl Driver<'_> {
             Action::Save { catalog, is_current } => {
                 let (shards, of) = (catalog.copied(), catalog.heads.len());
                 let has_more = shards > self.writer.catalog().copied();
-                self.pieces.iter().for_each(PieceCopier::seek_lost);
+                if let Some(pieces) = &self.pieces {
+                    catalog.active_version.into_iter().for_each(|it| pieces.set_version(it));
+                    pieces.seek_lost();
+                }
                 self.writer.cover(self.coverage()?);
                 self.writer.save(catalog, is_current)?;
                 if is_current && self.follower.leaderless().is_empty() {

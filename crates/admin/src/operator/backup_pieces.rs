@@ -10,7 +10,8 @@ use lanternpost_files::PieceName;
 use lanternpost_node::Inquiry;
 use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_server::control::{Order, Reply};
-use lanternpost_store::{FileEvent, FileLog, Outcome};
+use lanternpost_store::{Copier, FILE_HOLDS_VERSION, FileEvent, FileLog, Outcome};
+use lanternpost_wire::Version;
 use rustls::ClientConfig;
 
 use super::Line;
@@ -29,7 +30,7 @@ pub(super) struct PieceCopier(Arc<Shared>);
 struct Shared {
     pieces: Pieces,
     /// New files wait for a follower, so it tells the shards how far it has come.
-    follows: bool,
+    follower: Option<Copier>,
     tls: Arc<ClientConfig>,
     state: Mutex<State>,
     changed: Condvar,
@@ -44,8 +45,10 @@ struct State {
     ends: BTreeMap<ShardId, ListEnd>,
     /// The shards whose logs this run has once copied to their ends.
     caught_up: BTreeSet<ShardId>,
-    /// The positions that the shards have been told, and whether they were among those.
-    told: BTreeMap<ShardId, (u64, bool)>,
+    /// The positions that the shards have been told, whether they were among those, and in which form.
+    told: BTreeMap<ShardId, (u64, bool, bool)>,
+    /// Whether shards keep a position for each follower.
+    is_known_by_run: bool,
     /// The shards whose lost pieces are to be asked for, and when that was last decided.
     seeking: BTreeSet<ShardId>,
     sought: Option<Instant>,
@@ -55,11 +58,11 @@ struct State {
 }
 
 impl PieceCopier {
-    pub fn start(backup: &Path, tls: Arc<ClientConfig>, follows: bool) -> Result<Self> {
+    pub fn start(backup: &Path, tls: Arc<ClientConfig>, follower: Option<Copier>) -> Result<Self> {
         let pieces = Pieces::of(backup);
         pieces.tidy()?;
         let (state, changed) = Default::default();
-        let shared = Arc::new(Shared { pieces, follows, tls, state, changed });
+        let shared = Arc::new(Shared { pieces, follower, tls, state, changed });
         for turn in 0..THREADS {
             let worker = Worker { shared: shared.clone(), line: None, turn };
             std::thread::Builder::new().spawn(|| worker.run())?;
@@ -72,6 +75,16 @@ impl PieceCopier {
         let nodes = &mut self.0.state().nodes;
         nodes.remove(&node);
         nodes.extend(addr.map(|addr| (node, addr)));
+    }
+
+    /// Takes the cluster's active version. After an upgrade, shards are told again in the new form.
+    pub fn set_version(&self, active: Version) {
+        let mut state = self.0.state();
+        if active >= FILE_HOLDS_VERSION && !std::mem::replace(&mut state.is_known_by_run, true) {
+            let shards = Vec::from_iter(state.ends.keys().copied());
+            drop(state);
+            self.look_at(shards);
+        }
     }
 
     /// Has it copy every file that these shards have by now.
@@ -213,16 +226,21 @@ impl Worker {
             }
             ensure!(!shared.state().has_ended, "the backup has ended");
             end = shared.pieces.extend(shard, end, &copied, until)?;
+            copied.iter().for_each(|name| shared.pieces.forget_loss(name));
         }
     }
 
     /// A shard that refuses is told at the next look.
     fn tell(&mut self, shard: ShardId, position: u64) -> Result<()> {
         let has_caught_up = self.shared.state().caught_up.contains(&shard);
-        let word = (position, has_caught_up);
-        if self.shared.follows && self.shared.state().told.get(&shard) != Some(&word) {
-            let order =
-                Order::Inquire(vec![Inquiry::FilesBackedUp(shard, position, has_caught_up)]);
+        let is_known_by_run = self.shared.state().is_known_by_run;
+        let word = (position, has_caught_up, is_known_by_run);
+        let is_news = self.shared.state().told.get(&shard) != Some(&word);
+        if let Some(me) = self.shared.follower.filter(|_| is_news) {
+            let order = Order::Inquire(vec![match is_known_by_run {
+                true => Inquiry::FilesCopied(shard, Copier { position, has_caught_up, ..me }),
+                false => Inquiry::FilesBackedUp(shard, position, has_caught_up),
+            }]);
             if let Reply::Outcomes(outcomes, ..) = self.line()?.ask(&order)?
                 && matches!(outcomes[..], [Ok(_)])
             {

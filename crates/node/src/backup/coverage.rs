@@ -85,6 +85,11 @@ impl Coverage {
         (heard.ends_ms.saturating_sub(now_ms), heard.folder)
     }
 
+    /// The runs that count as running.
+    pub fn running(&self, now_ms: u64) -> Vec<u64> {
+        self.followers.iter().filter(|(_, heard)| now_ms < heard.ends_ms).map(|it| *it.0).collect()
+    }
+
     /// A folder has one follower at a time, so any other run of it has ended.
     pub fn hear_folder(&mut self, run: u64, folder: u64) {
         self.followers.retain(|other, heard| *other == run || heard.folder != Some(folder));

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_store::Copier;
 use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
 
@@ -215,6 +216,11 @@ impl Follower {
     /// What to pass to [`Node::export`](crate::Node::export).
     pub fn reader(&self) -> Reader {
         Reader { folder: self.catalog.folder ^ self.place, goal: self.goal }
+    }
+
+    /// What it tells a shard of its files before it has copied any.
+    pub fn copier(&self) -> Copier {
+        Copier { run: self.run, folder: self.reader().folder, position: 0, has_caught_up: false }
     }
 
     /// A node's address.

@@ -3,7 +3,9 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Claim, Closure, Command, FileCommand, Outcome, Query, Restriction};
+use lanternpost_store::{
+    Claim, Closure, Command, Copier, FileCommand, Outcome, Query, Restriction,
+};
 use lanternpost_wire::{Answer, Failure};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,8 @@ pub enum Inquiry {
     AnyFileLog(ShardId, u64),
     /// Says that a following backup has copied a shard's files up to this position.
     FilesBackedUp(ShardId, u64, bool),
+    /// From version 5, says that of one follower.
+    FilesCopied(ShardId, Copier),
 }
 
 impl Gateway {
@@ -54,6 +58,9 @@ impl Gateway {
             }
             Inquiry::FilesBackedUp(shard, position, has_caught_up) => {
                 Step::Do(Command::File(FileCommand::BackedUp { shard, position, has_caught_up }))
+            }
+            Inquiry::FilesCopied(shard, copier) => {
+                Step::Do(Command::File(FileCommand::Copied { shard, copier }))
             }
             Inquiry::Profile(account) => Step::current(Query::Profile { account }),
             Inquiry::Restrict(account, restriction, seen) => {
@@ -123,6 +130,7 @@ fn finally(planned: Planned, reply: Box<dyn FnOnce(Result<Answer, Failure>) + Se
         Ok(
             Plan::AwaitReadIndexBatch(_)
             | Plan::Consult(_)
+            | Plan::Followers(_)
             | Plan::Charge(..)
             | Plan::Frame(_)
             | Plan::Wakeup(_)

@@ -147,6 +147,11 @@ impl World {
         self.backups.following.is_some_and(|run| self.backups.running[&run].is_ready)
     }
 
+    /// How the follower would name itself when it says how far it has copied files.
+    pub fn copier(&self) -> lanternpost_store::Copier {
+        self.backups.running[&self.backups.following.expect("a backup follows")].follower.copier()
+    }
+
     /// What the follower has saved.
     pub fn backup_so_far(&self) -> Backup {
         self.backups.running[&self.backups.following.expect("a backup follows")].folder.clone()

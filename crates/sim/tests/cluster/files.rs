@@ -8,10 +8,10 @@ use lanternpost_store::Restriction;
 use lanternpost_wire::limits::{MAX_FILE_PIECES, MAX_PIECES_IN_FLIGHT, UPLOAD_LIFE_MS};
 use lanternpost_wire::{Answer, ChatId, Denial, Failure, Limit, Outage, Request};
 
-const NO_SUCH_FILE: Failure = Failure::Denied(Denial::NoSuchFile);
+pub const NO_SUCH_FILE: Failure = Failure::Denied(Denial::NoSuchFile);
 
 /// Ada has a file of three pieces for Bob.
-fn scene(setup: Setup) -> (World, Upload, Who) {
+pub fn scene(setup: Setup) -> (World, Upload, Who) {
     let mut world = World::with(1, setup);
     let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
     world.say(ada, "@bob", "hello");
@@ -21,7 +21,7 @@ fn scene(setup: Setup) -> (World, Upload, Who) {
     (world, upload, bob)
 }
 
-fn save(world: &mut World, upload: &Upload) {
+pub fn save(world: &mut World, upload: &Upload) {
     assert_eq!(upload.complete(world, 1).and_then(|()| upload.send(world, 1)), Ok(()));
 }
 
@@ -36,12 +36,12 @@ fn sound(world: &mut World) -> Vec<usize> {
     Vec::from_iter((1..=3).map(count))
 }
 
-fn await_pieces(world: &mut World, each: usize) {
+pub fn await_pieces(world: &mut World, each: usize) {
     let has_them = world.run_until(20_000, |world| world.is_serving() && sound(world) == [each; 3]);
     assert!(has_them, "the nodes have {:?} pieces", sound(world));
 }
 
-fn outage(result: Result<Answer, Failure>) -> Option<Outage> {
+pub fn outage(result: Result<Answer, Failure>) -> Option<Outage> {
     if let Err(Failure::Unavailable { why, .. }) = result { Some(why) } else { None }
 }
 

@@ -9,6 +9,7 @@ mod crowd;
 mod cut_link;
 mod cut_link_leaders;
 mod edges;
+mod file_holds;
 mod files;
 mod group_guards;
 mod guards;

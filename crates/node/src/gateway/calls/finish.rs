@@ -157,6 +157,10 @@ impl Gateway {
             (Ok(Plan::AwaitBackup(_, then)), _) => {
                 return self.run_plan(cx, owner, then(BackedUp::Unfollowed));
             }
+            (Ok(Plan::Followers(then)), _) => {
+                let planned = then(cx.cluster.backups.running(cx.now_ms));
+                return self.run_plan(cx, owner, planned);
+            }
             (Ok(Plan::AwaitReadIndexBatch(then)), _) => {
                 let waiter = AfterReadIndexBatch::Plan(owner, then);
                 return self.read_index_batches.join(waiter);

@@ -256,6 +256,7 @@ impl Gateway {
                     at_ms,
                     limit_bytes,
                     has_bucket: self.config.has_bucket,
+                    has_holds: cx.cluster.active_version() >= lanternpost_store::FILE_HOLDS_VERSION,
                 };
                 return Ok(Start::Plan(call.plan(request)));
             }

@@ -4,7 +4,7 @@ use lanternpost_files::{PieceName, Task};
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
 use lanternpost_store::{
-    Asker, Command, FileCharge, FileCommand, FileStage, Outcome, Query, Upload,
+    Asker, Clearance, Command, FileCharge, FileCommand, FileStage, Hold, Outcome, Query, Upload,
 };
 use lanternpost_wire::{Answer, BackedUp, ChatId, Denial, Failure, FileId, Outage, Piece, Request};
 
@@ -18,6 +18,9 @@ const BLOCK_BYTES: u64 = 4096;
 /// How long one call waits for a backup. It is well within a device's default time limit.
 const BACKUP_WAIT_MS: u64 = 4_000;
 
+/// `None` for a file that has never been whole, and from a node of version 4.
+type Whole = Option<Box<Clearance>>;
+
 /// A member's call about a file of `chat`.
 #[derive(Clone, Copy)]
 pub(crate) struct FileCall {
@@ -30,6 +33,8 @@ pub(crate) struct FileCall {
     pub limit_bytes: u64,
     /// Backups don't copy a bucket.
     pub has_bucket: bool,
+    /// Whether the active version lets shards hold files.
+    pub has_holds: bool,
 }
 
 impl FileCall {
@@ -56,7 +61,7 @@ impl FileCall {
 
     /// A piece of the file that a shard has answered with, and the size that was charged for it.
     fn piece(self, outcome: Outcome, index: u32) -> Result<(PieceName, u32), Failure> {
-        let Outcome::File(Upload { number, pieces }, _) = outcome else { return unexpected() };
+        let Outcome::File(Upload { number, pieces }, ..) = outcome else { return unexpected() };
         let beyond = || Denial::Malformed("the file has no such piece".into());
         let &Piece { hash, bytes } = pieces.get(index as usize).ok_or_else(beyond)?;
         Ok((PieceName { shard: self.shard, upload: number, hash }, bytes))
@@ -65,7 +70,7 @@ impl FileCall {
     fn store(self, pieces: Vec<Piece>) -> Planned {
         let file = FileId::of(&self.chat, &self.account, &pieces);
         self.own(file).with_result(move |found| match found {
-            Ok(Outcome::File(upload, stage)) => self.resume(file, &upload, stage),
+            Ok(Outcome::File(upload, stage, whole)) => self.resume(file, &upload, stage, whole),
             Err(Failure::Denied(Denial::NoSuchFile)) => self.reserve(file, pieces),
             found => found.and_then(|_| unexpected()),
         })
@@ -82,52 +87,85 @@ impl FileCall {
     }
 
     /// A whole file is checked too, so that its sender can give back what has been lost.
-    fn resume(self, file: FileId, upload: &Upload, stage: FileStage) -> Planned {
+    fn resume(self, file: FileId, upload: &Upload, stage: FileStage, whole: Whole) -> Planned {
         let (Self { chat, shard, at_ms, .. }, number) = (self, upload.number);
         run(Task::Check(shard, PieceName::all(shard, upload), stage), move |outcome| match &outcome
         {
             Outcome::Answer(Answer::MissingPieces(missing)) if missing.is_empty() => {
-                let latest = match stage {
-                    FileStage::Reserved => {
-                        change(FileCommand::Complete { chat, file, number, at_ms })
-                    }
-                    _ => self.own(file),
+                let is_mended = whole.is_some_and(|it| it.hold == Some(Hold::Pieces));
+                let latest = match stage == FileStage::Reserved || is_mended {
+                    true => change(FileCommand::Complete { chat, file, number, at_ms }),
+                    false => self.own(file),
                 };
-                latest.then(move |now| self.await_backup(file, 0, now))
+                self.await_backup(file, 0, latest)
             }
-            _ => answer(outcome),
+            _ => self.hold(file, whole, Some(Hold::Pieces), || answer(outcome)),
         })
     }
 
-    /// Lets a whole file be sent once a following backup has it, so that no cut has a message without
-    /// its file. It waits for as long as that backup makes cuts, and its device has to ask again. But one
-    /// that has just started may have hours of files to copy, so that is waited for as a removal would.
-    fn await_backup(self, file: FileId, waited_ms: u64, latest: Outcome) -> Planned {
-        let Outcome::File(_, stage) = latest else { return unexpected() };
-        let ready = || Ok(Plan::Answer(Answer::MissingPieces(Vec::new())));
-        let after_cut = move |backed_up| match backed_up {
-            BackedUp::Yes => {
-                self.own(file).then(move |now| self.await_backup(file, waited_ms + ROUND_MS, now))
+    /// Lets a whole file be sent once every running follower has it, so that no cut has a message without
+    /// its file. It waits for as long as the backup makes cuts, and its device has to ask again.
+    fn await_backup(self, file: FileId, waited_ms: u64, latest: Step) -> Planned {
+        let decide = move |outcome, running: Vec<u64>| {
+            let Outcome::File(_, stage, whole) = outcome else { return unexpected() };
+            let free = move |whole| {
+                self.hold(file, whole, None, || Ok(Plan::Answer(Answer::MissingPieces(Vec::new()))))
+            };
+            if self.has_bucket || !must_wait(stage, &whole, &running, self.at_ms + waited_ms) {
+                return free(whole);
             }
-            BackedUp::No | BackedUp::Unfollowed => ready(),
-        };
-        let must_wait = match stage {
-            FileStage::NeedsBackup => true,
-            FileStage::AwaitsBackup(since_ms) => {
-                since_ms.abs_diff(self.at_ms + waited_ms) < STOPPED_MS
+            if waited_ms >= BACKUP_WAIT_MS {
+                return Err(unavailable(Outage::BackupBehind));
             }
-            FileStage::Reserved | FileStage::Ready => false,
+            let hold = Some(Hold::Backup);
+            let held = whole.clone().map(|it| Box::new(Clearance { hold, ..*it }));
+            let after_cut = move |backed_up| match backed_up {
+                BackedUp::Yes => self.await_backup(file, waited_ms + ROUND_MS, self.own(file)),
+                BackedUp::No | BackedUp::Unfollowed => free(held),
+            };
+            let wait = move || Ok(Plan::AwaitBackup(vec![self.shard], Box::new(after_cut)));
+            self.hold(file, whole, hold, wait)
         };
-        match must_wait && !self.has_bucket {
-            false => ready(),
-            true if waited_ms >= BACKUP_WAIT_MS => Err(unavailable(Outage::BackupBehind)),
-            true => Ok(Plan::AwaitBackup(vec![self.shard], Box::new(after_cut))),
-        }
+        latest.then(move |outcome| Ok(Plan::Followers(Box::new(move |it| decide(outcome, it)))))
+    }
+
+    /// Goes on once the shard has this `hold` on a file that has been whole.
+    fn hold(
+        self,
+        file: FileId,
+        whole: Whole,
+        hold: Option<Hold>,
+        then: impl FnOnce() -> Planned + Send + 'static,
+    ) -> Planned {
+        // A shard that holds a file has the version for it, even if this node has yet to hear so.
+        let differs = whole.filter(|it| it.hold != hold && (self.has_holds || it.hold.is_some()));
+        let Some(position) = differs.map(|it| it.position) else { return then() };
+        change(FileCommand::Hold { chat: self.chat, file, position, hold }).then(|_| then())
     }
 
     fn own(self, file: FileId) -> Step {
         let Self { account, asker, chat, .. } = self;
         Step::current(Query::OwnFile { account, asker, chat, file })
+    }
+}
+
+/// Whether one of the `running` followers may lack a whole file. One that has just started may have
+/// hours of files to copy, so that is waited for only as long as a removal would.
+fn must_wait(stage: FileStage, whole: &Whole, running: &[u64], now_ms: u64) -> bool {
+    let is_recent = |since_ms: u64| since_ms.abs_diff(now_ms) < STOPPED_MS;
+    match (stage, whole.as_deref()) {
+        (FileStage::NeedsBackup, _) => true,
+        (FileStage::AwaitsBackup(since_ms), _) => is_recent(since_ms),
+        (_, Some(Clearance { position, since_ms, copiers, .. })) if !copiers.is_empty() => {
+            let is_awaited = |run: &u64| match copiers.iter().find(|it| it.run == *run) {
+                Some(copier) if copier.position >= *position => false,
+                Some(copier) if copier.has_caught_up => true,
+                _ => is_recent(*since_ms),
+            };
+            // A node that has just started has heard none, and can't yet call them stopped.
+            running.is_empty() || running.iter().any(is_awaited)
+        }
+        _ => false,
     }
 }
 
