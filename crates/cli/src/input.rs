@@ -134,12 +134,27 @@ pub(crate) fn shares(wanted: SharesWanted, may_prompt: bool) -> Result<String> {
     let stdin = io::stdin();
     if stdin.is_terminal() {
         let mut terminal = Terminal::open(&stdin).context("cannot set up the terminal")?;
-        let typed = typed_shares(BufReader::new(&mut terminal), wanted, may_prompt);
-        terminal.close().context("cannot clear the terminal's input")?;
+        let mut keyboard = BufReader::new(&mut terminal);
+        let typed = typed_shares(&mut keyboard, wanted, may_prompt);
+        let may_go_on = may_prompt && keyboard.get_ref().may_be_in_unmarked_paste();
+        let ended = if may_go_on { discard_until_done(keyboard) } else { Ok(()) };
+        terminal.close().and(ended).context("cannot clear the terminal's input")?;
         return typed;
     }
     let text = io::read_to_string(Patient(stdin).take(MAX_SHARES_BYTES));
     text.context("cannot read the shares; save them as UTF-8 text")
+}
+
+/// No pause shows that a paste has ended, but the person knows. Its last line may have no end.
+fn discard_until_done(typed: impl BufRead) -> io::Result<()> {
+    let mut lines = typed.split(b'\n');
+    loop {
+        write!(io::stderr(), "That is enough. Type done to go on: ")?;
+        let line = lines.next().transpose()?;
+        if line.is_none_or(|it| it.trim_ascii().to_ascii_lowercase().ends_with(b"done")) {
+            return Ok(());
+        }
+    }
 }
 
 /// A share may run over several lines. A mistake costs only the share that it is in.

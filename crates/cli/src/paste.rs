@@ -22,16 +22,30 @@ pub(crate) struct Terminal<T> {
     modes: Termios,
     latest: [u8; START.len()],
     is_in_paste: bool,
+    has_marks: bool,
+    has_ended: bool,
 }
 
 impl<T: AsFd> Terminal<T> {
     pub(crate) fn open(device: T) -> io::Result<Self> {
         let modes = tcgetattr(&device)?;
-        let terminal = Self { device, modes, latest: Default::default(), is_in_paste: false };
+        let terminal = Self {
+            device,
+            modes,
+            latest: Default::default(),
+            is_in_paste: false,
+            has_marks: false,
+            has_ended: false,
+        };
         // Otherwise the marks are echoed as text.
         terminal.set_modes_without(LocalModes::ECHOCTL)?;
         terminal.tell(MARKS_ON);
         Ok(terminal)
+    }
+
+    /// Until a terminal has marked a paste, one looks just like typing.
+    pub(crate) fn may_be_in_unmarked_paste(&self) -> bool {
+        !self.has_marks && !self.has_ended
     }
 
     /// Drops the rest of a paste, and leaves the terminal as it was.
@@ -76,7 +90,9 @@ impl<T: AsFd> Read for Terminal<T> {
             self.latest.rotate_left(1);
             self.is_in_paste |= self.latest == START.as_bytes();
             self.is_in_paste &= self.latest != END.as_bytes();
+            self.has_marks |= self.is_in_paste;
         }
+        self.has_ended |= length == 0;
         Ok(length)
     }
 }

@@ -66,6 +66,7 @@ fn a_person_recovers_at_a_prompt_and_sets_a_passphrase() -> Result<()> {
         ("...: ", end_of_first),
         ("Share 2: ", &shares[1].replacen(' ', " qq", 1)),
         ("Type this share again.", &shares[1]),
+        ("Type done", "Done"),
     ];
     let cluster = stage.cluster.cluster_file();
     converse(&["recover", "--cluster", &cluster.to_string_lossy()], &turns, "Recovered @alice")?;
@@ -94,6 +95,10 @@ fn paste_shares_between(start: &str, end: &str) -> Result<()> {
     // The last line has no end, as when a selection stops at the last word.
     session.send(&[start, &[&shares[..], &shares[..1]].concat().join("\n"), end].concat())?;
     session.flush()?;
+    if start.is_empty() {
+        session.exp_string("Type done")?;
+        session.send_line(&format!("\n{}done", shares[1]))?;
+    }
     assert!(session.exp_string("ended")?.contains("Recovered @alice"));
     session.send_line("ls")?;
     let printed = session.exp_eof()?;

@@ -88,11 +88,31 @@ pub(super) fn rotate() -> Flow {
     synced(|env| make(env, Change::EpochRotated, String::new(), 0))
 }
 
+/// First takes back this device's waiting requests for another value of a number that is given.
 pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
+    let amend = move |old: Policy| Policy {
+        grant: grant.unwrap_or(old.grant),
+        revoke: revoke.unwrap_or(old.revoke),
+    };
+    all_waiting(move |env, proposals, pending| {
+        let (old, me) = (env.journal()?.policy(), env.cx.me().device);
+        let contradicts = |asked: Policy| {
+            grant.is_some_and(|it| ![it, old.grant].contains(&asked.grant))
+                || revoke.is_some_and(|it| ![it, old.revoke].contains(&asked.revoke))
+        };
+        let mut signed = proposals.into_iter().filter(|it| it.signers().any(|by| by == me));
+        let Some(regretted) = signed.find(|it| it.change.policy().is_some_and(contradicts)) else {
+            return amend_policy(amend);
+        };
+        amend(old).check()?;
+        decline::proposal(env, &pending, regretted, move |_| set_policy(grant, revoke))
+    })
+}
+
+fn amend_policy(amend: impl FnOnce(Policy) -> Policy + Send + 'static) -> Flow {
     synced(move |env| {
         let old = env.journal()?.policy();
-        let policy =
-            Policy { grant: grant.unwrap_or(old.grant), revoke: revoke.unwrap_or(old.revoke) };
+        let policy = amend(old);
         policy.check()?;
         let change = Change::PolicyChanged { policy, recovery: None };
         if policy != old {
@@ -137,6 +157,9 @@ pub(super) fn sign(id: ProposalId) -> Flow {
             Some(link) if is_link_on_no_ballot(&link, &pending) => Err(Error::refused(
                 "this link is so old that its device may have given it up unnoticed; approve that device's code here instead",
             )),
+            Some(stale) if is_crossed(env.journal()?, &stale) => {
+                synced(|env| make(env, stale.change, String::new(), 0))
+            }
             Some(proposal) => advance(env, proposal, None),
             None => synced(move |env| match completion(env, id)? {
                 Some(removes) => conclude(env, removes),
@@ -159,6 +182,11 @@ fn is_link_on_no_ballot(proposal: &Proposal, pending: &Pending) -> bool {
     let mut ballots = pending.ballots.iter().map(|it| &it.signed.ballot);
     matches!(proposal.change, Change::DeviceAdded(_))
         && ballots.all(|it| it.approval(proposal.id()).is_none())
+}
+
+/// Whether `proposal` sets a policy, and another has been written since, as new shares do too.
+fn is_crossed(journal: &Journal, proposal: &Proposal) -> bool {
+    proposal.change.policy().is_some() && journal.has_policy_beside(&proposal.parents)
 }
 
 /// If a recent fact has completed the proposal `id`, whether that is a removal.
@@ -274,9 +302,9 @@ fn live_proposals(then: impl FnOnce(&mut Env<'_>, Vec<Proposal>) -> Flow + Send 
         synced_facts(move |env| {
             let journal = env.journal()?;
             proposals.retain(|proposal| {
-                let is_crossed = proposal.change.policy().is_some()
-                    && journal.has_policy_beside(&proposal.parents);
-                !is_crossed && journal.signatures_missing(proposal, None).is_ok()
+                let is_overruled = proposal.change.policy().is_some()
+                    && journal.has_chosen_policy_beside(&proposal.parents);
+                !is_overruled && journal.signatures_missing(proposal, None).is_ok()
             });
             then(env, proposals)
         })
@@ -337,6 +365,7 @@ fn join_waiting(
             proposal.change == fresh.change
                 && journal.signatures_missing(proposal, Some(me)).is_ok()
                 && !oversteps(journal, proposal)
+                && !is_crossed(journal, proposal)
         });
         let best = waiting.max_by_key(|proposal| proposal.signers().filter(|it| *it != me).count());
         then(env, best.unwrap_or(fresh))
@@ -424,7 +453,7 @@ fn author_now(
         let moved = journal.heads() != proposal.parents;
         let added = proposal.change.device().is_some_and(|new| journal.is_member(new.id));
         let differs = proposal.change.policy().is_some_and(|set| set != journal.policy());
-        let is_crossed = differs && journal.has_policy_beside(&proposal.parents);
+        let is_crossed = differs && is_crossed(journal, &proposal);
         match (verdict, remakes) {
             (Verdict::Admitted | Verdict::Denied(_), _) if is_crossed => Err(Error::refused(
                 "another change of policy crossed this one and won; check the policy, and set it again if need be",

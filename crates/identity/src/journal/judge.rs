@@ -71,6 +71,13 @@ impl Journal {
         self.policies_beside(&self.view_of(&parents)).next().is_some()
     }
 
+    /// As [`has_policy_beside`](Self::has_policy_beside), but for those that only come with new shares.
+    pub fn has_chosen_policy_beside(&self, parents: &[FactId]) -> bool {
+        let Ok(parents) = self.positions_of(parents) else { return false };
+        self.effects_beside(&self.view_of(&parents))
+            .any(|effect| effect.setting.policy().is_some() && effect.recovery.is_none())
+    }
+
     /// Whether `fact` names no restore, every policy beside it names one (J5), and it has all the
     /// signers that the last policy before those asks for. An old view with few members won't do.
     pub(super) fn is_superseded(&self, fact: &Fact) -> bool {
@@ -83,11 +90,14 @@ impl Journal {
 
     /// The policies that are not among the facts behind `view`.
     fn policies_beside(&self, view: &View) -> impl Iterator<Item = Setting> {
+        self.effects_beside(view).map(|it| it.setting).filter(|it| it.policy().is_some())
+    }
+
+    fn effects_beside(&self, view: &View) -> impl Iterator<Item = &Effect> {
         let past: HashSet<_> =
             view.tips.iter().flat_map(|tip| self.effects_behind(*tip, 0)).collect();
         let others = (0..).zip(&self.records).filter(move |(at, _)| !past.contains(at));
-        let settings = others.filter_map(|(_, record)| Some(record.effect.as_ref()?.setting));
-        settings.filter(|setting| setting.policy().is_some())
+        others.filter_map(|(_, record)| record.effect.as_deref())
     }
 
     /// When the cluster had last been restored as devices last set a policy.

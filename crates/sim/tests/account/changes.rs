@@ -273,3 +273,29 @@ fn a_sign_in_with_no_majority_reports_no_removal_that_was_never_stored() {
     let status = world.status(ada);
     assert!(!status.removing && !status.account_current, "{status:?}");
 }
+
+#[test]
+fn setting_a_number_takes_back_the_devices_request_for_another_value_of_it() {
+    let (mut world, [a, _, stolen], _) = ada_with(31);
+    let set = |grant, revoke| Command::SetPolicy { grant, revoke };
+    let ChangeStatus::Pending(weak) = world.change(&[a], set(Some(1), None)) else { panic!() };
+    let ChangeStatus::Pending(other) = world.change(&[a], set(None, Some(2))) else { panic!() };
+    assert_eq!(world.change(&[a], set(Some(2), None)), ChangeStatus::Done);
+    assert!(matches!(world.call(stolen, Command::Sign(weak)), Err(Error::NotFound(_))));
+    assert_eq!(world.change(&[stolen], Command::Sign(other)), ChangeStatus::Done);
+}
+
+#[test]
+fn a_pending_policy_outlasts_a_replacement_of_the_shares() {
+    let (mut world, [a, b, c], shares) = ada_with(32);
+    let strict = Command::SetPolicy { grant: None, revoke: Some(2) };
+    let ChangeStatus::Pending(first) = world.change(&[a], strict) else { panic!() };
+    let shares = world.replace_shares(a, &shares).unwrap();
+    let ChangeStatus::Pending(afresh) = world.change(&[b], Command::Sign(first)) else { panic!() };
+    assert_eq!(world.change(&[a], Command::Sign(afresh)), ChangeStatus::Done);
+    assert_agree(&mut world, &[a, b, c]);
+    assert!(matches!(world.call(c, Command::Proposals), Ok(Reply::Proposals(it)) if it.is_empty()));
+    let remove = removal(&mut world, c);
+    assert!(matches!(world.change(&[a], remove), ChangeStatus::Pending(_)));
+    world.recover(&shares);
+}

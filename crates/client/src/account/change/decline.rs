@@ -1,6 +1,6 @@
 //! Turning a proposal down, in a way that can be repeated until it has been answered.
 
-use lanternpost_identity::{Change, Fact, ProposalId};
+use lanternpost_identity::{Change, Fact, Proposal, ProposalId};
 use lanternpost_wire::{Ballot, Pending, Round};
 use serde::{Deserialize, Serialize};
 
@@ -24,23 +24,32 @@ struct Declining {
 
 pub(in crate::account) fn decline(id: ProposalId) -> Flow {
     all_waiting(move |env, proposals, pending| {
-        let facts = env.journal()?.len();
-        if let Some(proposal) = proposals.into_iter().find(|it| it.id() == id) {
-            let change = proposal.change;
-            return cast(env, &pending, id, Declining { facts, change, is_vote: false });
+        let (facts, end) = (env.journal()?.len(), |_: &mut Env<'_>| changed(ChangeStatus::Done));
+        if let Some(listed) = proposals.into_iter().find(|it| it.id() == id) {
+            return proposal(env, &pending, listed, end);
         }
         let listed = pending::targets(env, &pending, id);
         listed.iter().try_for_each(|devices| pending::check_own_vote(env, &pending, devices))?;
         if let Some(devices) = listed.or_else(|| pending::among_own_votes(env, &pending, id)) {
             let change = Change::remove(devices);
-            return cast(env, &pending, id, Declining { facts, change, is_vote: true });
+            return cast(env, &pending, id, Declining { facts, change, is_vote: true }, end);
         }
         let earlier = env.cx.db.get(&key(id)).ok_or_else(|| not_waiting(env, id))?;
         synced_facts(move |env| {
             check_not_made(env, id, &earlier)?;
-            cast(env, &pending, id, earlier)
+            cast(env, &pending, id, earlier, end)
         })
     })
+}
+
+pub(super) fn proposal(
+    env: &mut Env<'_>,
+    pending: &Pending,
+    listed: Proposal,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
+    let (id, facts) = (listed.id(), env.journal()?.len());
+    cast(env, pending, id, Declining { facts, change: listed.change, is_vote: false }, then)
 }
 
 /// Whether this device has begun to decline the proposal, and has had no answer.
@@ -69,7 +78,13 @@ fn check_not_made(env: &mut Env<'_>, id: ProposalId, earlier: &Declining) -> Res
     Ok(())
 }
 
-fn cast(env: &mut Env<'_>, pending: &Pending, id: ProposalId, declining: Declining) -> Flow {
+fn cast(
+    env: &mut Env<'_>,
+    pending: &Pending,
+    id: ProposalId,
+    declining: Declining,
+    then: impl FnOnce(&mut Env<'_>) -> Flow + Send + 'static,
+) -> Flow {
     env.cx.db.put(key(id), &declining);
     let Declining { change, is_vote, .. } = declining;
     let spared = if is_vote { change.removed().to_vec() } else { Vec::new() };
@@ -82,7 +97,7 @@ fn cast(env: &mut Env<'_>, pending: &Pending, id: ProposalId, declining: Declini
     };
     let end = move |env: &mut Env<'_>| {
         forget(env.cx, id);
-        changed(ChangeStatus::Done)
+        then(env)
     };
     ballots::cast(env, pending, edit, move |env, cast| {
         let pending = cast.map_err(|denial| env.denied(denial))?;
