@@ -110,6 +110,19 @@ impl Pieces {
         }
     }
 
+    /// Where a list ends, durably. An earlier run may have been killed before it synced that.
+    pub fn synced_end(&self, shard: ShardId) -> Result<ListEnd> {
+        if fs::exists(self.list_path(shard))? {
+            File::open(self.list_path(shard))?.sync_data()?;
+        }
+        self.walk(shard, |_| Ok(()))
+    }
+
+    /// Whether a sound piece is here, durably.
+    pub fn has(&self, name: &PieceName) -> io::Result<bool> {
+        Ok(self.read(name).is_ok() && self.folder.has(&[*name])? == [true])
+    }
+
     /// Lists pieces that have been written, which cover the file log up to `position`.
     pub fn extend(
         &self,
@@ -207,6 +220,17 @@ impl Pieces {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_that_cannot_be_synced_is_not_built_on() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let pieces = Pieces::of(dir.path());
+        let end = pieces.extend(0, ListEnd::default(), &[], 5)?;
+        assert_eq!(pieces.synced_end(0)?, end);
+        std::os::unix::fs::symlink("/dev/null", pieces.list_path(1))?;
+        assert!(pieces.walk(1, |_| Ok(())).is_ok() && pieces.synced_end(1).is_err());
+        Ok(())
+    }
 
     #[test]
     fn a_list_survives_a_torn_end_and_shows_other_damage() -> Result<()> {

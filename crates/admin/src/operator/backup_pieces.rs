@@ -202,7 +202,7 @@ impl Worker {
     fn copy_shard(&mut self, shard: ShardId) -> Result<()> {
         let shared = self.shared.clone();
         let known = shared.state().ends.get(&shard).copied();
-        let mut end = known.map_or_else(|| shared.pieces.walk(shard, |_| Ok(())), Ok)?;
+        let mut end = known.map_or_else(|| shared.pieces.synced_end(shard), Ok)?;
         loop {
             shared.state().ends.insert(shard, end);
             self.tell(shard, end.position)?;
@@ -284,7 +284,7 @@ impl Worker {
 
     /// False if the cluster no longer has it.
     fn copy_piece(&mut self, name: PieceName) -> Result<bool> {
-        if self.shared.pieces.read(&name).is_ok() {
+        if self.shared.pieces.has(&name)? {
             return Ok(true);
         }
         let line = self.line()?;
