@@ -32,7 +32,22 @@ pub(crate) struct Pieces {
 pub(crate) struct ListEnd {
     /// In the shard's file log.
     pub position: u64,
+    /// The highest position so far. It is above `position` only if the log has been read again.
+    pub highest: u64,
+    /// The last piece in the list.
+    pub last: Option<PieceName>,
     bytes: u64,
+}
+
+impl ListEnd {
+    /// For adding to the list from the start of the file log.
+    pub fn rewound(self) -> Self {
+        Self { position: 0, ..self }
+    }
+
+    fn after(self, position: u64, last: Option<PieceName>, bytes: u64) -> Self {
+        Self { position, highest: self.highest.max(position), last: last.or(self.last), bytes }
+    }
 }
 
 /// What a manifest says of the pieces.
@@ -97,13 +112,13 @@ impl Pieces {
             read += RECORD_BYTES as u64;
             match parse(&bytes) {
                 Some((position, hash)) if hash == Hash::default() => {
+                    end = end.after(position, page.last().copied().flatten(), read);
                     for name in page
                         .drain(..)
                         .filter(|it: &Option<PieceName>| it.is_none_or(|it| seen.insert(it)))
                     {
                         visit(name.with_context(|| format!("{} is damaged", path.display())))?;
                     }
-                    end = ListEnd { position, bytes: read };
                 }
                 piece => page.push(piece.map(|(upload, hash)| PieceName { shard, upload, hash })),
             }
@@ -145,7 +160,7 @@ impl Pieces {
             list.sync_data()?;
             bytes += records.len() as u64;
         }
-        Ok(ListEnd { position, bytes })
+        Ok(end.after(position, names.last().copied(), bytes))
     }
 
     pub fn write(&self, name: &PieceName, bytes: &Bytes) -> Result<()> {
@@ -170,7 +185,7 @@ impl Pieces {
     /// Fails if a list is shorter than the manifest knows it to have been.
     pub fn check_lists(&self, coverage: &Coverage) -> Result<()> {
         coverage.lists.iter().try_for_each(|(&shard, &position)| {
-            let is_whole = self.walk(shard, |_| Ok(()))?.position >= position;
+            let is_whole = self.walk(shard, |_| Ok(()))?.highest >= position;
             ensure!(is_whole, "{} is missing or cut short", self.list_path(shard).display());
             Ok(())
         })

@@ -275,6 +275,7 @@ impl Driver<'_> {
                 }
             }
             Action::Forked(shard) => {
+                self.pieces.iter().for_each(|it| it.read_again([shard]));
                 if let Some(kept) = self.writer.set_aside()? {
                     (self.tell)(BackupEvent::Forked { shard, kept })?;
                 }

@@ -43,6 +43,8 @@ struct State {
     due: BTreeMap<ShardId, Instant>,
     busy: BTreeMap<ShardId, Instant>,
     ends: BTreeMap<ShardId, ListEnd>,
+    /// The shards whose logs are to be read again from their starts.
+    forked: BTreeSet<ShardId>,
     /// The shards whose logs this run has once copied to their ends.
     caught_up: BTreeSet<ShardId>,
     /// The positions that the shards have been told, whether they were among those, and in which form.
@@ -94,6 +96,12 @@ impl PieceCopier {
             .into_iter()
             .for_each(|shard| _ = state.due.entry(shard).or_insert_with(Instant::now));
         self.0.changed.notify_all();
+    }
+
+    /// Has it read these shards' file logs again, since they may have lost what it had read.
+    pub fn read_again(&self, shards: impl IntoIterator<Item = ShardId> + Clone) {
+        self.0.state().forked.extend(shards.clone());
+        self.look_at(shards);
     }
 
     /// Has it ask for the pieces that the cluster had lost, unless it has done so lately.
@@ -202,7 +210,11 @@ impl Worker {
     fn copy_shard(&mut self, shard: ShardId) -> Result<()> {
         let shared = self.shared.clone();
         let known = shared.state().ends.get(&shard).copied();
-        let mut end = known.map_or_else(|| shared.pieces.synced_end(shard), Ok)?;
+        let mut end = known.map_or_else(|| self.resume(shard), Ok)?;
+        if shared.state().forked.remove(&shard) {
+            end = end.rewound();
+        }
+        let mut listed = BTreeSet::new();
         loop {
             shared.state().ends.insert(shard, end);
             self.tell(shard, end.position)?;
@@ -212,22 +224,46 @@ impl Worker {
                 self.tell(shard, end.position)?;
                 return self.copy_lost(shard, end);
             }
+            if end.position < end.highest && listed.is_empty() {
+                shared.pieces.walk(shard, |name| {
+                    listed.extend(name);
+                    Ok(())
+                })?;
+            }
             let mut copied = Vec::new();
             for event in events {
                 let (FileEvent::Whole(upload) | FileEvent::Expired(upload)) = &event;
                 for name in PieceName::all(shard, upload) {
                     match event {
                         FileEvent::Expired(_) => shared.pieces.forget_loss(&name),
-                        FileEvent::Whole(_) if self.copy_piece(name)? => copied.push(name),
+                        FileEvent::Whole(_)
+                            if listed.contains(&name) || self.copy_piece(name)? =>
+                        {
+                            copied.push(name)
+                        }
                         FileEvent::Whole(_) => shared.pieces.note_loss(&name)?,
                     }
                     shared.state().progressed = Some(Instant::now());
                 }
             }
             ensure!(!shared.state().has_ended, "the backup has ended");
+            let last = copied.last().copied();
+            copied.retain(|name| !listed.contains(name) || Some(*name) == last);
             end = shared.pieces.extend(shard, end, &copied, until)?;
             copied.iter().for_each(|name| shared.pieces.forget_loss(name));
         }
+    }
+
+    /// Where to go on from. A position means nothing in another history, so it counts only if the
+    /// shard's log still has the list's last piece there.
+    fn resume(&mut self, shard: ShardId) -> Result<ListEnd> {
+        let end = self.shared.pieces.synced_end(shard)?;
+        let Some(before) = end.position.checked_sub(1) else { return Ok(end) };
+        let agrees = matches!(
+            (self.file_log(shard, before)?.events.first(), end.last),
+            (Some(FileEvent::Whole(upload)), Some(last)) if PieceName::all(shard, upload).contains(&last)
+        );
+        Ok(if agrees { end } else { end.rewound() })
     }
 
     /// A shard that refuses is told at the next look.
