@@ -184,6 +184,9 @@ impl Operator {
                 }
                 driver.act(action)?;
             }
+            for node in driver.follower.silent(now_ms()) {
+                driver.pieces.iter().for_each(|it| it.set_node(node, None));
+            }
             let waited = driver.awaits_files.map(|since| since.elapsed());
             let file_lag = driver.pieces.as_ref().and_then(PieceCopier::lag);
             if file_lag < waited {

@@ -1,8 +1,10 @@
 //! Copies files' pieces into a backup. It has threads and connections of its own, so no cut waits for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::{Shutdown, TcpStream};
 use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -39,6 +41,8 @@ struct Shared {
 #[derive(Default)]
 struct State {
     nodes: BTreeMap<NodeId, String>,
+    /// Each worker's latest connection.
+    sockets: HashMap<ThreadId, (NodeId, TcpStream)>,
     /// The shards that may have new files, and those being copied, each with since when.
     due: BTreeMap<ShardId, Instant>,
     busy: BTreeMap<ShardId, Instant>,
@@ -67,16 +71,22 @@ impl PieceCopier {
         let shared = Arc::new(Shared { pieces, follower, tls, state, changed });
         for turn in 0..THREADS {
             let worker = Worker { shared: shared.clone(), line: None, turn };
-            std::thread::Builder::new().spawn(|| worker.run())?;
+            thread::Builder::new().spawn(|| worker.run())?;
         }
         Ok(Self(shared))
     }
 
     /// Any node can fetch any piece. `None` for one that has stopped answering.
     pub fn set_node(&self, node: NodeId, addr: Option<String>) {
-        let nodes = &mut self.0.state().nodes;
-        nodes.remove(&node);
-        nodes.extend(addr.map(|addr| (node, addr)));
+        let mut state = self.0.state();
+        if let Some(addr) = addr {
+            return drop(state.nodes.insert(node, addr));
+        }
+        state.nodes.remove(&node);
+        // A worker that waits for it holds up its shard's senders.
+        for (_, socket) in state.sockets.values().filter(|(to, _)| *to == node) {
+            socket.shutdown(Shutdown::Both).ok();
+        }
     }
 
     /// Takes the cluster's active version. After an upgrade, shards are told again in the new form.
@@ -142,7 +152,7 @@ impl PieceCopier {
                 "the backup is unfinished, since {}; run it again to go on",
                 self.trouble()
             );
-            std::thread::sleep(Duration::from_millis(10));
+            thread::sleep(Duration::from_millis(10));
         }
         Ok(())
     }
@@ -196,7 +206,7 @@ impl Worker {
             let error = self.copy_shard(shard).err().map(|error| format!("{error:#}"));
             if error.is_some() {
                 (self.line, self.turn) = (None, self.turn + 1);
-                std::thread::sleep(RETRY);
+                thread::sleep(RETRY);
             }
             let mut state = self.shared.state();
             state.busy.remove(&shard);
@@ -336,9 +346,12 @@ impl Worker {
         ensure!(!self.shared.state().has_ended, "the backup has ended");
         let open = || {
             let nodes = self.shared.state().nodes.clone();
-            let addr =
-                nodes.values().nth(self.turn % nodes.len().max(1)).context("no node answers")?;
-            Line::open(self.shared.tls.clone(), addr, TIMEOUT)
+            let (node, addr) =
+                nodes.iter().nth(self.turn % nodes.len().max(1)).context("no node answers")?;
+            let line = Line::open(self.shared.tls.clone(), addr, TIMEOUT)?;
+            let socket = line.stream.get_ref().sock.try_clone()?;
+            self.shared.state().sockets.insert(thread::current().id(), (*node, socket));
+            anyhow::Ok(line)
         };
         let line = self.line.take().map_or_else(open, Ok)?;
         Ok(self.line.insert(line))

@@ -238,6 +238,14 @@ impl Follower {
         &self.leaderless
     }
 
+    /// The nodes that have long owed an answer, and that rounds go on without.
+    pub fn silent(&self, now_ms: u64) -> impl Iterator<Item = NodeId> {
+        let overdue = self.busy.iter().filter(move |it| now_ms >= it.1 + MOST_PATIENCE_MS);
+        let is_spare =
+            |node: &NodeId| self.leaderless.is_empty() && !self.round.awaited.contains(node);
+        overdue.map(|(node, _)| *node).filter(is_spare)
+    }
+
     /// When [`Follower::next_action`] is due if nothing else happens.
     pub fn wake_at_ms(&self) -> u64 {
         let Round { awaited, phase_ms, deadline_ms, .. } = &self.round;
