@@ -79,6 +79,8 @@ struct Driver<'a> {
     lacks_files: bool,
     /// When cuts last went on after a gap, in which files may have been sent without waiting.
     resumed: Option<Instant>,
+    /// When such a gap was last seen, and the Unix time up to which the folder had all files then.
+    gap: Option<(Instant, u64)>,
     inputs: Sender<Input>,
     /// A thread for each node.
     askers: BTreeMap<NodeId, Sender<Question>>,
@@ -156,6 +158,7 @@ impl Operator {
             inherited_s: (is_on_disks && has_files).then(|| writer.has_files_until_s()),
             lacks_files: false,
             resumed: None,
+            gap: None,
             dir,
             tls: self.tls.clone(),
             follower,
@@ -265,6 +268,9 @@ impl Driver<'_> {
                     catalog.active_version.into_iter().for_each(|it| pieces.set_version(it));
                     pieces.seek_lost();
                 }
+                if self.cut.elapsed() >= LATE && self.writer.catalog().cut.is_some() {
+                    self.gap = Some((Instant::now(), self.writer.has_files_until_s()));
+                }
                 self.writer.cover(self.coverage()?);
                 self.writer.save(catalog, is_current)?;
                 if is_current && self.follower.leaderless().is_empty() {
@@ -310,7 +316,10 @@ impl Driver<'_> {
     fn coverage(&self) -> Result<Coverage> {
         let now = UNIX_EPOCH.elapsed()?;
         let coverage = self.pieces.as_ref().map(|pieces| {
-            let since_s = pieces.lag().map(|lag| now.saturating_sub(lag).as_secs());
+            let since_s = pieces.lag().map(|lag| match self.gap {
+                Some((seen, until_s)) if lag >= seen.elapsed() => until_s,
+                _ => now.saturating_sub(lag).as_secs(),
+            });
             Coverage { lists: pieces.positions(), behind_since_s: self.inherited_s.or(since_s) }
         });
         Ok(coverage.unwrap_or_default())
