@@ -8,6 +8,7 @@ mod commands;
 mod connecting;
 mod detours;
 mod failures;
+mod file_backups;
 mod files;
 mod founding;
 mod growth;

@@ -1,0 +1,74 @@
+//! Backups of files through forks, pauses and losses.
+
+use std::fs;
+use std::time::Duration;
+
+use lanternpost_admin::verify_backup;
+
+use crate::files::pieces_in;
+use crate::uploader::Uploader;
+use crate::world::{Cluster, PATIENCE, wait_until};
+
+fn back_up(cluster: &Cluster) -> anyhow::Result<lanternpost_admin::BackupSummary> {
+    cluster.operator().back_up(&cluster.backup_dir(), &mut |_| Ok(()))
+}
+
+#[test]
+fn a_backup_takes_the_files_of_a_history_that_reused_its_positions() {
+    let mut cluster = Cluster::new(1);
+    let uploader = Uploader::sign_up(&cluster);
+    cluster.stop(0).unwrap();
+    cluster.snapshot_disk(0).unwrap();
+    cluster.revive(0);
+    (0..3).for_each(|_| drop(uploader.upload(&cluster, 0).unwrap()));
+    back_up(&cluster).unwrap();
+    cluster.kill(0).unwrap();
+    cluster.roll_back_disk(0).unwrap();
+    cluster.reboot(0).unwrap();
+    cluster.revive(0);
+    uploader.upload(&cluster, 0).unwrap();
+    back_up(&cluster).unwrap_err();
+    cluster.operator().trust_disks(&cluster.status().unwrap()).unwrap();
+    back_up(&cluster).unwrap();
+    assert_eq!(pieces_in(&cluster.backup_dir()).len(), 8);
+    let folders = fs::read_dir(cluster.backup_dir()).unwrap().map(|it| it.unwrap().path());
+    let kept = Vec::from_iter(folders.filter(|it| it.join("backup.json").exists()));
+    verify_backup(&kept[0]).unwrap();
+}
+
+#[test]
+fn files_are_sent_under_a_follower_while_a_node_is_frozen() {
+    let mut cluster = Cluster::new(3);
+    let uploader = Uploader::sign_up(&cluster);
+    cluster.follow(PATIENCE).unwrap();
+    cluster.pause(0).unwrap();
+    // Each of the follower's threads gets a turn. Three tries are about what a device makes.
+    for file in 0..8 {
+        let pieces = [vec![file].into()];
+        assert!((0..3).any(|_| uploader.store(&cluster, 1, &pieces).is_ok()));
+    }
+}
+
+#[test]
+fn verify_dates_missing_files_from_before_a_followers_pause() {
+    let mut cluster = Cluster::new(1);
+    let (mut uploader, dir) = (Uploader::sign_up(&cluster), cluster.backup_dir());
+    cluster.follow(PATIENCE).unwrap();
+    uploader.send(&cluster, 0).unwrap();
+    wait_until("no file is behind", || {
+        verify_backup(&dir).is_ok_and(|it| it.files_behind_s.is_none())
+    });
+    cluster.pause_follower(true).unwrap();
+    fs::remove_dir(dir.join("files/unfinished")).unwrap();
+    fs::write(dir.join("files/unfinished"), "so no piece can be written").unwrap();
+    let sent_s = std::time::UNIX_EPOCH.elapsed().as_ref().map(Duration::as_secs).unwrap();
+    uploader.send(&cluster, 0).unwrap();
+    let entries = verify_backup(&dir).unwrap().entries;
+    cluster.pause_follower(false).unwrap();
+    cluster.wait_for_status("cuts go on without the file", |status| {
+        status.backup.as_ref().is_some_and(|it| it.files_behind)
+    });
+    wait_until("a cut has the message", || verify_backup(&dir).unwrap().entries > entries);
+    let summary = verify_backup(&dir).unwrap();
+    assert!(summary.taken_at_s - summary.files_behind_s.unwrap() <= sent_s, "{summary:?}");
+}
