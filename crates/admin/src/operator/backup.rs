@@ -81,6 +81,9 @@ struct Driver<'a> {
     resumed: Option<Instant>,
     /// When such a gap was last seen, and the Unix time up to which the folder had all files then.
     gap: Option<(Instant, u64)>,
+    /// When the latest round began, and when that of the last whole cut did.
+    marked: Instant,
+    cut_marked: Instant,
     inputs: Sender<Input>,
     /// A thread for each node.
     askers: BTreeMap<NodeId, Sender<Question>>,
@@ -159,6 +162,8 @@ impl Operator {
             lacks_files: false,
             resumed: None,
             gap: None,
+            marked: started,
+            cut_marked: started,
             dir,
             tls: self.tls.clone(),
             follower,
@@ -245,6 +250,9 @@ impl Driver<'_> {
     fn act(&mut self, action: Action) -> Result<()> {
         match action {
             Action::Ask(node, ask) => {
+                if matches!(ask, Ask::Mark(_)) {
+                    self.marked = Instant::now();
+                }
                 let addr = self.address(node);
                 let start = || start_asker(node, self.tls.clone(), self.inputs.clone());
                 self.askers.entry(node).or_insert_with(start).send((
@@ -268,8 +276,11 @@ impl Driver<'_> {
                     catalog.active_version.into_iter().for_each(|it| pieces.set_version(it));
                     pieces.seek_lost();
                 }
-                if self.cut.elapsed() >= LATE && self.writer.catalog().cut.is_some() {
-                    self.gap = Some((Instant::now(), self.writer.has_files_until_s()));
+                let age = self.cut_marked.elapsed();
+                if age >= LATE && self.writer.catalog().cut.is_some() {
+                    let marked_s = UNIX_EPOCH.elapsed()?.saturating_sub(age).as_secs();
+                    self.gap =
+                        Some((Instant::now(), self.writer.has_files_until_s().min(marked_s)));
                 }
                 self.writer.cover(self.coverage()?);
                 self.writer.save(catalog, is_current)?;
@@ -278,6 +289,7 @@ impl Driver<'_> {
                         self.resumed = Some(Instant::now());
                     }
                     (self.cut, self.last_error) = (Instant::now(), None);
+                    self.cut_marked = self.marked;
                 }
                 if has_more {
                     (self.tell)(BackupEvent::Copied { shards, of })?;

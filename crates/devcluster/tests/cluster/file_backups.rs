@@ -63,12 +63,11 @@ fn verify_dates_missing_files_from_before_a_followers_pause() {
     fs::write(dir.join("files/unfinished"), "so no piece can be written").unwrap();
     let sent_s = std::time::UNIX_EPOCH.elapsed().as_ref().map(Duration::as_secs).unwrap();
     uploader.send(&cluster, 0).unwrap();
-    let entries = verify_backup(&dir).unwrap().entries;
     cluster.pause_follower(false).unwrap();
     cluster.wait_for_status("cuts go on without the file", |status| {
         status.backup.as_ref().is_some_and(|it| it.files_behind)
     });
-    wait_until("a cut has the message", || verify_backup(&dir).unwrap().entries > entries);
+    wait_until("a cut lacks it", || verify_backup(&dir).unwrap().files_behind_s.is_some());
     let summary = verify_backup(&dir).unwrap();
     assert!(summary.taken_at_s - summary.files_behind_s.unwrap() <= sent_s, "{summary:?}");
 }
