@@ -8,7 +8,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `ids`, `era`, `patience` | Numbers |
+//! | `ids`, `era`, `patience`, `room` | Numbers |
 //! | `error`, `placement`, `speed`, `migrate::v1_extents`, `migrate::v2_map` | What needs only those |
 //! | `map` | The nodes, and where each shard lives |
 //! | `stored` | The records that are kept |
