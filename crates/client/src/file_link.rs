@@ -15,6 +15,8 @@ use crate::{CommandId, Ctx, Error, Input, Lost, Output, Reply};
 const IDLE_MS: u64 = 10_000;
 /// For each piece, how long a file waits for the cluster's backup to copy it.
 const BACKUP_PIECE_MS: u64 = 2_000;
+/// A node that has been unable to use the bucket for this long is left, since others may be able to.
+const NO_BUCKET_MS: u64 = 1_000;
 const GONE: &str =
     "the cluster does not have this file, as after a restore from backup; ask for it again";
 
@@ -38,6 +40,8 @@ pub(crate) struct FileLink {
     open: BTreeMap<CommandId, Open>,
     /// When part of a piece last travelled.
     moved_ms: u64,
+    /// Since when the node has answered nothing but that the bucket is out of reach.
+    no_bucket_ms: Option<u64>,
     close_ms: Option<u64>,
     wake_ms: Option<u64>,
 }
@@ -45,8 +49,8 @@ pub(crate) struct FileLink {
 impl FileLink {
     pub(crate) fn new(cx: &mut Ctx) -> Box<Self> {
         let (session, open) = (Session::second(cx.rng.next_u64()), BTreeMap::new());
-        let (is_signed_in, moved_ms, close_ms, wake_ms) = Default::default();
-        Box::new(Self { session, is_signed_in, open, moved_ms, close_ms, wake_ms })
+        let (is_signed_in, moved_ms, no_bucket_ms, close_ms, wake_ms) = Default::default();
+        Box::new(Self { session, is_signed_in, open, moved_ms, no_bucket_ms, close_ms, wake_ms })
     }
 
     pub(crate) fn start(
@@ -151,7 +155,7 @@ impl FileLink {
                     self.session.call(cx.now_ms, None, Request::SignIn(proof));
                 }
             }
-            Happening::Down => self.is_signed_in = false,
+            Happening::Down => (self.is_signed_in, self.no_bucket_ms) = (false, None),
             Happening::Notice(_) => {}
             Happening::Answer(None, Ok(_)) => {
                 self.is_signed_in = true;
@@ -160,8 +164,15 @@ impl FileLink {
             Happening::Answer(None, Err(Lost::Failed(_))) => self.session.reject_node(cx.now_ms),
             Happening::Answer(None, Err(_)) => {}
             Happening::Answer(Some(id), answer) => {
-                if answer.is_ok() {
-                    self.moved_ms = cx.now_ms;
+                match answer {
+                    Ok(_) => (self.moved_ms, self.no_bucket_ms) = (cx.now_ms, None),
+                    Err(Lost::Failed(Failure::Unavailable { why: Outage::Bucket, .. })) => {
+                        let since_ms = *self.no_bucket_ms.get_or_insert(cx.now_ms);
+                        if cx.now_ms >= since_ms + NO_BUCKET_MS {
+                            self.session.reject_node(cx.now_ms);
+                        }
+                    }
+                    Err(_) => {}
                 }
                 if let Some(reply) = self.open.get_mut(&id).and_then(|it| it.hear(cx, answer)) {
                     self.open.remove(&id);

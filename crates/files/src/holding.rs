@@ -35,6 +35,9 @@ pub struct FileStatus {
     pub short: Vec<ShardId>,
     /// How many shards' pieces it has yet to hand over.
     pub handing_over: usize,
+    /// How its disk fails, if that holds the hand-over up.
+    #[serde(default)]
+    pub hand_over_error: Option<String>,
     /// How many pieces it has found that no node has.
     pub lost: usize,
     /// Whether its disk refused the last piece, to keep its reserve.
@@ -80,6 +83,11 @@ impl FileService {
             log_ends: None,
             short,
             handing_over: state.strays.len(),
+            hand_over_error: state
+                .strays
+                .keys()
+                .find_map(|it| state.hand_over_errors.get(it))
+                .cloned(),
             lost: state.homes.values().map(|home| home.lost.len()).sum(),
             is_full: state.is_full,
             has_bucket: self.config.bucket.is_some(),

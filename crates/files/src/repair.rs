@@ -73,9 +73,12 @@ impl FileService {
     async fn follow_page(&self, stay @ Stay { shard, .. }: Stay) -> Option<()> {
         let Some(Progress { held, .. }) = self.edit(stay, |home| home.progress)? else {
             let read = move |disk: &dyn PieceDisk| Ok((disk.mark(shard)?, disk.progress(shard)));
-            let (mark, mut saved) = self.on_disk(read).await.ok()?;
-            saved.held = saved.held.min(self.state().log_end(shard));
-            return self.edit(stay, |home| (home.mark, home.progress) = (Some(mark), Some(saved)));
+            let (mark, saved) = self.on_disk(read).await.ok()?;
+            let held = saved.held.min(self.state().log_end(shard));
+            return self.edit(stay, |home| {
+                (home.mark, home.saved) = (Some(mark), saved);
+                home.progress = Some(Progress { held, ..saved });
+            });
         };
         let (names, until) = self.read_log(stay, held).await?;
         let has = self.has(names.clone()).await.ok()?;
@@ -123,12 +126,11 @@ impl FileService {
         }
     }
 
-    /// Wanted pieces are known only in memory, so no progress is saved past them.
+    /// Wanted and lost pieces are known only in memory, so no progress is saved past them.
     async fn advance(&self, stay: Stay, step: impl FnOnce(Progress) -> Progress) -> Option<()> {
-        let rounded = |it: Progress| (it.held / SAVE_EVERY, it.scrubbed / SAVE_EVERY);
         let unsaved = self.edit(stay, |home| {
             home.progress = home.progress.map(step);
-            home.progress.filter(|it| home.wanted.is_empty() && rounded(*it) != rounded(home.saved))
+            progress_to_save(home)
         })?;
         let Some(progress) = unsaved else { return Some(()) };
         let _saving = self.saving.lock().await;
@@ -153,6 +155,7 @@ impl FileService {
             wanted.truncate(if self.state().is_full { 1 } else { TURN_PIECES });
             let fetches = stream::iter(wanted).map(|(_, name)| self.fetch(stay, name));
             let settled: Vec<_> = fetches.buffer_unordered(COPIES).collect().await;
+            self.advance(stay, |progress| progress).await;
             if !settled.contains(&true) {
                 self.runtime.sleep(RETRY_MS).await;
             }
@@ -243,6 +246,16 @@ impl FileService {
             }
         }
     }
+}
+
+fn progress_to_save(home: &Home) -> Option<Progress> {
+    let Progress { held, scrubbed } =
+        if home.wanted.is_empty() { home.progress? } else { home.saved };
+    let first_loss = home.lost.first().map_or(u64::MAX, |name| name.upload);
+    let (held, scrubbed) = (held.min(first_loss), scrubbed.min(first_loss));
+    let is_due = |now: u64, saved: u64| now < saved || now / SAVE_EVERY > saved / SAVE_EVERY;
+    (is_due(held, home.saved.held) || is_due(scrubbed, home.saved.scrubbed))
+        .then_some(Progress { held, scrubbed })
 }
 
 /// Returns whether a pass has ended. Its end is set late, once the replica has replayed its log.

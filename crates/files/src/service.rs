@@ -63,6 +63,10 @@ pub(crate) struct State {
     /// The shards whose pieces don't belong on this disk, and may be there. Each has a count of
     /// the reasons to look.
     pub strays: BTreeMap<ShardId, u64>,
+    /// The home that took each piece which has yet to be deleted here.
+    pub given_to: BTreeMap<PieceName, NodeId>,
+    /// How the disk failed at the last try to hand each shard over.
+    pub hand_over_errors: BTreeMap<ShardId, String>,
     /// The shard whose pieces a hand-over is deleting.
     pub deleting: Option<ShardId>,
     /// See [`crate::FileStatus::is_full`].

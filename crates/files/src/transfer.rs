@@ -1,12 +1,13 @@
 //! Storing, finding and fetching pieces for devices, whom their gateway has already checked.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
-use futures_util::stream::{self, FuturesUnordered};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::stream::FuturesUnordered;
 use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_store::FileStage;
 use lanternpost_wire::{Answer, Denial, Failure, Outage};
@@ -74,18 +75,32 @@ impl FileService {
     }
 
     /// For each piece, whether it was `found` already or is in the bucket, if there is one.
+    /// A busy store refuses some requests, so those are repeated for as long as it serves others.
     pub(crate) async fn or_in_bucket(
         &self,
         names: Vec<PieceName>,
-        found: Vec<bool>,
+        mut found: Vec<bool>,
         proof: Proof,
     ) -> io::Result<Vec<bool>> {
         let Some(bucket) = &self.config.bucket else { return Ok(found) };
-        let ask = |(name, is_found)| async move {
-            Ok(is_found || self.in_time(is_in_bucket(&**bucket, name, proof)).await?)
+        let ask = |(at, name): (usize, PieceName)| async move {
+            (at, name, self.in_time(is_in_bucket(&**bucket, name, proof)).await)
         };
-        let answers = stream::iter(names.into_iter().zip(found)).map(ask);
-        answers.buffered(BUCKET_QUESTIONS).try_collect().await
+        let mut open = VecDeque::from_iter(names.into_iter().enumerate().filter(|it| !found[it.0]));
+        let (mut asked, mut failures_in_a_row) = (FuturesUnordered::new(), 0);
+        let at_once = open.len().min(BUCKET_QUESTIONS);
+        loop {
+            asked.extend(open.drain(..open.len().min(at_once - asked.len())).map(ask));
+            match asked.next().await {
+                Some((at, _, Ok(has))) => (found[at], failures_in_a_row) = (has, 0),
+                Some((.., Err(error))) if failures_in_a_row + 1 == at_once => return Err(error),
+                Some((at, name, Err(_))) => {
+                    failures_in_a_row += 1;
+                    open.push_back((at, name));
+                }
+                None => return Ok(found),
+            }
+        }
     }
 
     pub(crate) fn homes(&self, shard: ShardId) -> Vec<NodeId> {

@@ -24,5 +24,6 @@ mod world;
 pub use order::{Overtaken, SendOrder};
 pub use run::{Marks, Mode, Passed, run};
 pub use world::{
-    Backup, Drag, Frame, Setup, Straggler, Ticket, Upload, Verdict, Weather, Who, World,
+    Backup, BucketState, Drag, Frame, Setup, SharedBucket, Straggler, Ticket, Upload, Verdict,
+    Weather, Who, World,
 };

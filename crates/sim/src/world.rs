@@ -2,6 +2,7 @@
 //! network between them.
 
 mod backup;
+mod bucket;
 mod closures;
 mod connections;
 mod cores;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+pub use self::bucket::{BucketState, SharedBucket};
 pub use backup::Backup;
 pub use connections::{Frame, Verdict};
 pub(crate) use currency::messages;
@@ -65,6 +67,8 @@ pub struct Setup {
     pub miss_rate: f64,
     /// Whether signing up takes an [invitation](World::invite).
     pub invitations: bool,
+    /// Where the nodes keep pieces, if not on their disks.
+    pub bucket: Option<SharedBucket>,
 }
 
 impl Default for Setup {
@@ -83,6 +87,7 @@ impl Default for Setup {
             store: Default::default(),
             miss_rate: 0.0,
             invitations: false,
+            bucket: None,
         }
     }
 }

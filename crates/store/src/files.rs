@@ -16,8 +16,10 @@ use crate::{Copier, FileCharge, Outcome, Placed, file_quota};
 
 /// The most events in a page of the file log.
 const PAGE_EVENTS: usize = 64;
-/// The most messages that carry one file.
-const MAX_SENDS: usize = 256;
+/// The most unsent uploads that are looked at for a page.
+const MOST_ENDED: usize = 1024;
+/// How many of a file's messages its own row names. Before version 5 it can have no more.
+const SENDS_IN_ROW: usize = 256;
 
 /// The first version in which shards hold files, and know each follower.
 pub const FILE_HOLDS_VERSION: Version = 5;
@@ -57,8 +59,8 @@ pub(crate) struct File {
     expiry_ms: u64,
     /// Where the log says that it is whole.
     logged: Option<u64>,
-    /// The messages that carry it.
-    pub seqs: Vec<u64>,
+    /// The first messages that carry it.
+    seqs: Vec<u64>,
 }
 
 impl File {
@@ -118,16 +120,35 @@ impl File {
         }
     }
 
-    pub fn sendable(self, kv: &Kv) -> Result<Self, Denial> {
-        Denial::check_limit("the number of one file's messages", self.seqs.len() + 1, MAX_SENDS)?;
+    pub fn sendable(self, version: Version, kv: &Kv) -> Result<Self, Denial> {
+        if version < 5 {
+            Denial::check_limit(
+                "the number of one file's messages",
+                self.seqs.len() + 1,
+                SENDS_IN_ROW,
+            )?;
+        }
         (self.logged.is_some() && self.hold(kv).is_none()).then_some(self).ok_or(Denial::NoSuchFile)
     }
 
     /// Keeps it for good, and opens it to the readers of the message at `seq`.
     pub fn send(mut self, seq: u64, kv: &mut Kv) {
+        if self.seqs.len() >= SENDS_IN_ROW {
+            return Space::FileSend.of(self.charge.file).and(seq.to_be_bytes()).put(kv, &());
+        }
         self.seqs.push(seq);
         self.expiry_key().delete(kv);
         self.save(kv);
+    }
+
+    /// Whether a message at any of these places carries it.
+    pub fn is_sent_within(&self, places: &std::ops::RangeInclusive<u64>, kv: &Kv) -> bool {
+        let later = || {
+            let before = places.start().saturating_sub(1).to_be_bytes();
+            Space::FileSend.of(self.charge.file).page(kv, Some(&before), 1).pop()
+        };
+        self.seqs.iter().any(|seq| places.contains(seq))
+            || later().is_some_and(|(mut key, _)| places.contains(&u64::from_be_bytes(key.take())))
     }
 
     fn save(&self, kv: &mut Kv) {
@@ -161,6 +182,15 @@ fn log_key(position: u64) -> Key {
 fn next_to_expire(from_ms: u64, kv: &Kv) -> Option<(u64, FileId)> {
     let (mut key, _) = Space::FileExpiry.key().page(kv, Some(&from_ms.to_be_bytes()), 1).pop()?;
     Some((u64::from_be_bytes(key.take()), FileId(key.take())))
+}
+
+/// The numbers of uploads that ended with their era. Being the oldest, they are the next to expire.
+fn ended_uploads(index: u64, kv: &Kv) -> Vec<u64> {
+    let unsent = Space::FileExpiry.key().all(kv).take(MOST_ENDED).filter_map(|(mut key, _)| {
+        let (_, id) = (key.take::<8>(), FileId(key.take()));
+        Space::File.of(id).get::<File>(kv)
+    });
+    unsent.filter(|file| !file.counts_at(index)).map(|file| file.upload.number).collect()
 }
 
 impl Files {
@@ -269,10 +299,17 @@ impl Files {
         self.save(kv);
     }
 
-    pub(crate) fn page(&self, after: u64, kv: &Kv) -> FileLog {
+    /// Leaves out unsent uploads of eras before that of `index`, since nobody need keep those.
+    pub(crate) fn page(&self, after: u64, index: u64, kv: &Kv) -> FileLog {
         let mut rows = Space::FileLog.key().page(kv, Some(&after.to_be_bytes()), PAGE_EVENTS);
         let last = rows.get_mut(PAGE_EVENTS - 1).map(|(key, _)| u64::from_be_bytes(key.take()));
-        let events = rows.iter().map(|(_, event)| decode(event)).collect();
+        let ended = std::cell::LazyCell::new(|| ended_uploads(index, kv));
+        let has_ended = |event: &FileEvent| {
+            matches!(event, FileEvent::Whole(Upload { number, .. })
+                if number >> INDEX_ERA_SHIFT != index >> INDEX_ERA_SHIFT && ended.contains(number))
+        };
+        let events =
+            rows.iter().map(|(_, event)| decode(event)).filter(|it| !has_ended(it)).collect();
         FileLog { events, until: last.unwrap_or(self.log_end) }
     }
 }

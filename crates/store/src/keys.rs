@@ -123,6 +123,8 @@ pub(crate) enum Space {
     FileQuota = 104,
     /// File, at its account's shard: what was charged for it, and when.
     FileCharge = 105,
+    /// File, place: nothing. A message that carries it, past those that its own row names.
+    FileSend = 106,
     /// Nothing: how far each following backup has copied the file log.
     FileCopiers = 108,
     /// File: why no message may carry it for now.

@@ -561,10 +561,12 @@ impl Shard {
             }
             Query::SentFile { account, chat, file, .. } => {
                 let file = File::load(chat, file, kv)?;
-                let may_read = chats.may_read_any(account, chat, &file.seqs, kv);
+                let may_read = chats.may_read_file(account, chat, &file, kv);
                 may_read.then(|| file.outcome(&self.files, kv)).ok_or(Denial::NoSuchFile)?
             }
-            Query::FileLog { after, .. } => Outcome::FileLog(self.files.page(*after, kv)),
+            Query::FileLog { after, .. } => {
+                Outcome::FileLog(self.files.page(*after, account_index, kv))
+            }
             Query::LacksFacts { chat, ids } => Outcome::GroupFactIds(chat::lacking(chat, ids, kv)),
             Query::Open { chat, caller, .. } => return chats.open(chat, caller, kv).map(Work::Job),
             Query::EarlierEntries { before, caller } => {

@@ -29,6 +29,13 @@ pub(super) fn note_unheard(files: &mut FileStatus, earlier: &LogEnds) {
 }
 
 impl NodeStatus {
+    /// Whether it will give the homes its pieces, if it is waited for. If not, they must vouch.
+    pub(super) fn can_hand_over(&self) -> bool {
+        self.report
+            .as_ref()
+            .is_some_and(|it| !it.status.disk_hung && it.files.hand_over_error.is_none())
+    }
+
     fn holdings(&self) -> Vec<(ShardId, Holding)> {
         let Some(report) = self.report.as_ref().filter(|it| !it.status.disk_hung) else {
             return Vec::new();
@@ -71,8 +78,7 @@ impl ClusterStatus {
     pub(crate) fn stranded_files(&self, leaving: &[NodeId]) -> Option<String> {
         let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
         let mut members = self.nodes.iter().filter(|node| node.is_in_cluster()).filter(is_meant);
-        let silent =
-            members.find(|node| node.report.as_ref().is_none_or(|it| it.status.disk_hung))?;
+        let silent = members.find(|node| !node.can_hand_over())?;
         let whole = self.best_holdings(leaving).values().filter(|it| it.is_whole).count();
         (whole < self.shards).then(|| {
             format!(
@@ -119,6 +125,19 @@ mod tests {
         }
         let only_first = status([Some((9, true)), Some((9, false))]);
         assert!(only_first.stranded_files(&[1, 3]).is_some(), "the one that holds it leaves too");
+    }
+
+    #[test]
+    fn a_node_whose_disk_of_files_fails_may_go_as_a_silent_one_may() {
+        for is_whole in [false, true] {
+            let mut status = status([Some((9, is_whole)); 2]);
+            let hand_over_error = Some("read-only".into());
+            let files = FileStatus { handing_over: 1, hand_over_error, ..Default::default() };
+            status.nodes[2].report = Some(Report { files, ..Default::default() });
+            assert!(status.files_to_hand_over(&[]).unwrap().contains("read-only"));
+            assert_eq!(status.files_to_hand_over(&[3]), None);
+            assert_eq!(status.stranded_files(&[3]).is_none(), is_whole);
+        }
     }
 
     #[test]

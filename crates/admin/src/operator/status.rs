@@ -130,12 +130,23 @@ impl NodeStatus {
         self.files().is_some_and(|it| it.handing_over > 0)
     }
 
+    fn hand_over_error(&self) -> String {
+        let error = self.files().and_then(|it| it.hand_over_error.as_ref());
+        error.map_or(String::new(), |error| format!(", but its disk fails ({error})"))
+    }
+
     fn file_problems(&self) -> impl Iterator<Item = String> {
         let FileStatus { short, handing_over, lost, is_full, .. } =
             self.files().cloned().unwrap_or_default();
         let all = [
             (short.len(), format!("it is fetching the files of {} shards", short.len())),
-            (handing_over, format!("it is handing over the files of {handing_over} shards")),
+            (
+                handing_over,
+                format!(
+                    "it is handing over the files of {handing_over} shards{}",
+                    self.hand_over_error()
+                ),
+            ),
             (
                 is_full.into(),
                 "it takes no files, since its disk is down to the reserve; make room or add nodes"
@@ -399,12 +410,14 @@ impl ClusterStatus {
             .or_else(|| self.files_to_hand_over(leaving))
     }
 
-    fn files_to_hand_over(&self, leaving: &[NodeId]) -> Option<String> {
-        let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
-        let mut nodes = self.nodes.iter().filter(is_meant);
-        let node = nodes
-            .find(|node| node.is_in_cluster() && node.is_handing_over() && !node.has_hung_disk())?;
-        Some(format!("{} is still handing over files", node.info.name))
+    pub(super) fn files_to_hand_over(&self, leaving: &[NodeId]) -> Option<String> {
+        let is_awaited = |node: &&NodeStatus| match leaving {
+            [] => !node.has_hung_disk(),
+            _ => leaving.contains(&node.info.id) && node.can_hand_over(),
+        };
+        let mut nodes = self.nodes.iter().filter(is_awaited);
+        let node = nodes.find(|node| node.is_in_cluster() && node.is_handing_over())?;
+        Some(format!("{} is still handing over files{}", node.info.name, node.hand_over_error()))
     }
 
     /// The summary, why each node that should have answered has not, and how repairs stand.

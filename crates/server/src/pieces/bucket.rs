@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use lanternpost_files::{Bucket, PieceName};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::path::Path;
 use object_store::{ClientOptions, Error, ObjectStoreExt, RetryConfig, StaticCredentialProvider};
@@ -91,6 +91,8 @@ impl S3Bucket {
             .with_region(&settings.region)
             .with_bucket_name(&settings.bucket)
             .with_http_connector(direct()?)
+            // A bucket with Object Lock takes no object without one.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_disable_bulk_delete(true)
             .with_retry(RetryConfig { max_retries: 2, ..Default::default() })
             .build()?;
@@ -103,12 +105,10 @@ impl S3Bucket {
     }
 }
 
-/// A bucket that is missing is a mistake in the settings, and no sign that a piece is lost.
+/// A 404 may also be a proxy's, or be about the bucket. Neither is a sign that a piece is lost.
 fn unless_absent<T>(result: object_store::Result<T>) -> io::Result<Option<T>> {
     match result {
-        Err(error @ Error::NotFound { .. }) if !error.to_string().contains("NoSuchBucket") => {
-            Ok(None)
-        }
+        Err(error @ Error::NotFound { .. }) if error.to_string().contains("NoSuchKey") => Ok(None),
         result => result.map(Some).map_err(io::Error::other),
     }
 }
@@ -132,12 +132,63 @@ impl Bucket for S3Bucket {
     }
 
     fn has(&self, name: PieceName) -> BoxFuture<'_, io::Result<bool>> {
-        Box::pin(
-            async move { Ok(unless_absent(self.store.head(&self.path(name)).await)?.is_some()) },
-        )
+        Box::pin(async move {
+            match self.store.head(&self.path(name)).await {
+                // The answer to a HEAD has no body that could say what is missing.
+                Err(Error::NotFound { .. }) => Ok(self.get(name).await?.is_some()),
+                found => found.map(|_| true).map_err(io::Error::other),
+            }
+        })
     }
 
     fn delete(&self, name: PieceName) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async move { unless_absent(self.store.delete(&self.path(name)).await).map(drop) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+
+    use super::*;
+
+    const NAME: PieceName =
+        PieceName { shard: 0, upload: 1, hash: lanternpost_crypto::Hash([0; 32]) };
+
+    /// A store on loopback that gives the status and body that `rule` makes of a request's head.
+    fn store(rule: fn(&str) -> (u16, &'static str)) -> S3Bucket {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let (status, body) =
+                    rule(&String::from_iter(lines.take_while(|it| !it.is_empty())));
+                let headers =
+                    format!("ETag: 1\r\nConnection: close\r\nContent-Length: {}", body.len());
+                stream
+                    .write_all(format!("HTTP/1.1 {status} X\r\n{headers}\r\n\r\n{body}").as_bytes())
+                    .ok();
+            }
+        });
+        let key = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&key, "id\nsecret\n").unwrap();
+        let (region, bucket, credentials) = ("here".into(), "files".into(), key.path().into());
+        S3Bucket::open(&S3Settings { endpoint, region, bucket, credentials }, b"key").unwrap()
+    }
+
+    #[tokio::test]
+    async fn only_the_stores_own_word_shows_that_an_object_is_missing() {
+        let empty = store(|_| (404, "<Error><Code>NoSuchKey</Code></Error>"));
+        assert!(empty.get(NAME).await.unwrap().is_none() && !empty.has(NAME).await.unwrap());
+        let proxy = store(|_| (404, "404 page not found"));
+        assert!(proxy.get(NAME).await.is_err() && proxy.has(NAME).await.is_err());
+        assert!(proxy.delete(NAME).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_store_that_demands_a_checksum_takes_a_piece() {
+        let locked = store(|head| (if head.contains("x-amz-checksum-") { 200 } else { 400 }, ""));
+        locked.put(NAME, Bytes::new()).await.unwrap();
     }
 }

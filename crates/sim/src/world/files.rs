@@ -22,6 +22,10 @@ use tokio::sync::oneshot::{self, Sender};
 use super::World;
 use super::nodes::TWIN;
 
+/// Files whose presence stands for a fault that only pieces meet.
+const AT_RESERVE: &str = "at-reserve";
+const READ_ONLY: &str = "read-only";
+
 type Effect = Box<dyn FnOnce(&mut World, NodeId) + Send>;
 
 /// One run of a node's file service.
@@ -120,9 +124,20 @@ impl World {
         result.try_recv().ok()
     }
 
+    /// Has every node that starts from now on keep its pieces in the bucket.
+    pub fn switch_to_bucket(&mut self, bucket: super::SharedBucket) {
+        self.setup.bucket = Some(bucket);
+    }
+
     /// Empties the place of a node's pieces, and leaves the rest of its disk.
     pub fn empty_pieces(&mut self, id: NodeId) {
         self.disk(id).change_files(|files| files.clear()).ok();
+    }
+
+    /// Has the place of a node's pieces take no more of them, or with `is_read_only` delete none either.
+    pub fn block_pieces(&mut self, id: NodeId, is_read_only: bool) {
+        let sign = if is_read_only { READ_ONLY } else { AT_RESERVE };
+        self.disk(id).change_files(|files| drop(files.insert(sign.into(), Bytes::new()))).ok();
     }
 
     /// The pieces on a node's disk, each with whether it is sound.
@@ -147,7 +162,7 @@ impl World {
         let config = Config {
             me: id % TWIN,
             disk: Arc::new(Pieces(self.disk(id).clone())),
-            bucket: None,
+            bucket: self.setup.bucket.as_ref().map(|it| it.path_from(id)),
             copy_bytes_per_s: self.setup.tuning.copy_bytes_per_s,
         };
         let effects = Arc::new(Effects::default());
@@ -267,6 +282,10 @@ impl World {
 pub(super) struct Pieces(pub MemoryDisk);
 
 impl Pieces {
+    fn check(&self, sign: &str, fault: io::ErrorKind) -> io::Result<()> {
+        self.0.file(sign).map_or(Ok(()), |_| Err(fault.into()))
+    }
+
     fn set(&self, path: String, bytes: Bytes) -> io::Result<()> {
         self.0.change_files(|files| drop(files.insert(path, bytes))).map_err(|error| match error {
             DiskError::Full => io::ErrorKind::StorageFull.into(),
@@ -277,6 +296,8 @@ impl Pieces {
 
 impl PieceDisk for Pieces {
     fn write(&self, name: &PieceName, bytes: &Bytes) -> io::Result<()> {
+        self.check(AT_RESERVE, io::ErrorKind::StorageFull)?;
+        self.check(READ_ONLY, io::ErrorKind::ReadOnlyFilesystem)?;
         self.set(name.path(), bytes.clone())
     }
 
@@ -289,6 +310,7 @@ impl PieceDisk for Pieces {
     }
 
     fn delete(&self, name: &PieceName) -> io::Result<()> {
+        self.check(READ_ONLY, io::ErrorKind::ReadOnlyFilesystem)?;
         self.0.change_files(|files| drop(files.remove(&name.path()))).map_err(io::Error::other)
     }
 

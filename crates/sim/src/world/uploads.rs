@@ -73,6 +73,11 @@ impl Upload {
 
     /// Saves a message that carries it, and that no one can decrypt. Safe to repeat.
     pub fn send(&self, world: &mut World, node: NodeId) -> Result<(), Failure> {
+        self.send_as(world, node, MessageId(std::array::from_fn(|at| self.id().0[at])))
+    }
+
+    /// The same, with an id of the caller's choice.
+    pub fn send_as(&self, world: &mut World, node: NodeId, id: MessageId) -> Result<(), Failure> {
         let (chat, (account, keys)) = (self.chat, (self.sender.0, &self.sender.1));
         let Answer::Chat(state) = self.ask(world, node, Request::Open(chat))? else {
             panic!("a conversation was not opened")
@@ -90,7 +95,7 @@ impl Upload {
             epoch: seat.epoch,
             n: state.tip.n + 1,
             prev: state.tip.hash,
-            id: MessageId(std::array::from_fn(|at| self.id().0[at])),
+            id,
             body: Body::Message { generation: record.generation, ciphertext: vec![0; 48].into() },
             original: None,
             signature: Default::default(),

@@ -44,3 +44,20 @@ fn the_connection_closes_once_it_is_idle() {
     world.run_for(11_000);
     assert_eq!(world.nodes_of(ada).len(), before);
 }
+
+#[test]
+fn a_transfer_leaves_a_node_that_cannot_use_the_bucket() {
+    let bucket = lanternpost_sim::SharedBucket::default();
+    let setup = lanternpost_sim::Setup { bucket: Some(bucket.clone()), ..Default::default() };
+    let mut world = World::with(4, setup);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(ada, "@bob", "hello");
+    let chat = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
+    assert!(world.call(ada, store(chat)).is_ok());
+    let file = lanternpost_wire::FileId::of(&chat, &world.keys(ada).0, &[Piece::of(b"piece")]);
+    for node in 1..=3 {
+        bucket.state().refused = [node].into();
+        let call = FileCall::Put { chat, file, index: 0, ciphertext: "piece".into() };
+        assert_eq!(world.call(ada, Command::File { call, patience_ms: 5_000 }).err(), None);
+    }
+}

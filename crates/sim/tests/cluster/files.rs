@@ -3,7 +3,7 @@
 use lanternpost_client::{ChatCommand, ChatRef};
 use lanternpost_node::Inquiry;
 use lanternpost_replica::{Admin, DiskError, MemoryDisk};
-use lanternpost_sim::{Setup, Upload, Who, World};
+use lanternpost_sim::{Setup, SharedBucket, Upload, Who, World};
 use lanternpost_store::Restriction;
 use lanternpost_wire::limits::{MAX_FILE_PIECES, MAX_PIECES_IN_FLIGHT, UPLOAD_LIFE_MS};
 use lanternpost_wire::{Answer, ChatId, Denial, Failure, Limit, Outage, Request};
@@ -350,4 +350,132 @@ fn no_node_may_stop_while_a_new_disk_of_another_lacks_pieces() {
 #[test]
 fn pieces_that_vanish_under_a_running_node_are_missed_and_fetched_again() {
     lose_pieces_in_turn(World::empty_pieces);
+}
+
+fn scene_with_a_bucket() -> (World, Upload, SharedBucket) {
+    let bucket = SharedBucket::default();
+    let (world, upload, _) = scene(Setup { bucket: Some(bucket.clone()), ..Setup::default() });
+    (world, upload, bucket)
+}
+
+#[test]
+fn a_large_file_is_checked_in_a_bucket_that_refuses_every_second_request() {
+    let (mut world, like, bucket) = scene_with_a_bucket();
+    let upload = world.another_upload(&like, 100);
+    assert!(upload.ask(&mut world, 1, upload.store()).is_ok());
+    (0..100).for_each(|index| assert!(upload.ask(&mut world, 1, upload.put(index)).is_ok()));
+    bucket.state().is_throttled = true;
+    assert_eq!(upload.ask(&mut world, 1, upload.store()), Ok(Answer::MissingPieces(Vec::new())));
+    bucket.state().refused.insert(1);
+    assert_eq!(outage(upload.ask(&mut world, 1, upload.store())), Some(Outage::Bucket));
+}
+
+#[test]
+fn a_loss_in_the_bucket_is_still_counted_after_a_restart() {
+    let (mut world, upload, bucket) = scene_with_a_bucket();
+    // A new era's positions are far enough from 0 for progress to be saved.
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(3_000);
+    save(&mut world, &upload);
+    world.run_for(3_000);
+    bucket.state().objects.clear();
+    assert_eq!(upload.fetch(&mut world, 1), Err(Denial::FileLost.into()));
+    world.run_for(1_000);
+    world.kill_node(2);
+    world.start_node(2);
+    assert!(world.run_until(10_000, |world| world.file_status(2).is_some_and(|it| it.lost == 3)));
+}
+
+#[test]
+fn an_upload_that_a_restore_has_ended_is_not_lost() {
+    let (mut world, sent, _) = scene(Setup::default());
+    save(&mut world, &sent);
+    let unsent = world.another_upload(&sent, 2);
+    assert_eq!(unsent.complete(&mut world, 1), Ok(()));
+    let backup = world.back_up();
+    world.restore(&backup);
+    (1..=3).for_each(|id| world.empty_pieces(id));
+    world.run_for(70_000);
+    assert_eq!([1, 2, 3].map(|id| world.file_status(id).map(|it| it.lost)), [Some(3); 3]);
+}
+
+#[test]
+fn a_node_can_be_replaced_although_another_home_is_too_full_for_its_pieces() {
+    let (mut world, upload, _) = scene(Setup::default());
+    world.block_pieces(3, false);
+    save(&mut world, &upload);
+    world.block_pieces(2, false);
+    assert!(world.another_upload(&upload, 1).complete(&mut world, 1).is_err());
+    let new = world.add_node();
+    world.run_for(6_000);
+    world.admin(2, Admin::Drain(1));
+    assert!(world.run_until(30_000, |world| world.pieces_on(1).is_empty()));
+    assert_eq!([2, 3, new].map(|id| world.pieces_on(id).len()), [3, 0, 4]);
+}
+
+#[test]
+fn a_drained_node_keeps_pieces_that_no_majority_of_homes_has_room_for() {
+    let (mut world, upload, _) = scene(Setup::default());
+    world.block_pieces(3, false);
+    save(&mut world, &upload);
+    let new = world.add_node();
+    world.block_pieces(new, false);
+    world.run_for(6_000);
+    world.admin(2, Admin::Drain(1));
+    world.run_for(30_000);
+    assert_eq!((sound(&mut world), world.pieces_on(new).len()), (vec![3, 3, 0], 0));
+}
+
+#[test]
+fn a_node_says_that_its_disk_holds_up_a_hand_over() {
+    let (mut world, upload, _) = scene(Setup::default());
+    save(&mut world, &upload);
+    await_pieces(&mut world, 3);
+    world.block_pieces(1, true);
+    let new = world.add_node();
+    world.run_for(6_000);
+    world.admin(2, Admin::Drain(1));
+    assert!(world.run_until(30_000, |world| {
+        world.file_status(1).is_some_and(|it| it.hand_over_error.is_some())
+            && world.pieces_on(new).len() == 3
+    }));
+}
+
+#[test]
+fn a_file_can_be_sent_hundreds_of_times_and_a_newcomer_gets_it_by_the_last() {
+    let mut world = World::new(2, 3);
+    let [ada, _, cy, di] = ["ada", "bob", "cyd", "dia"].map(|it| world.sign_up(it).0);
+    let group = world.create_group(ada, "club", &["bob", "cyd"]);
+    world.say(ada, "club", "hello");
+    let upload = world.new_upload(cy, group, 1);
+    world.crash(cy);
+    save(&mut world, &upload);
+    let id = |count: u128| lanternpost_wire::MessageId(count.to_be_bytes());
+    for count in 0..260 {
+        world.run_for(200);
+        assert_eq!(upload.send_as(&mut world, 1, id(count)), Ok(()));
+    }
+    let people = vec!["@dia".parse().expect("a name")];
+    world.chat(ada, ChatCommand::AddToGroup { chat: ChatRef::Id(group), people });
+    world.say(ada, "club", "again");
+    assert_eq!(get_as(&mut world, di, &upload), Err(NO_SUCH_FILE));
+    assert_eq!(upload.send_as(&mut world, 1, id(260)), Ok(()));
+    assert_eq!(get_as(&mut world, di, &upload), Ok(()));
+}
+
+#[test]
+fn a_file_is_saved_halfway_through_the_switch_to_a_bucket() {
+    let (mut world, upload, _) = scene(Setup::default());
+    world.switch_to_bucket(SharedBucket::default());
+    for id in [2, 3] {
+        world.kill_node(id);
+        world.start_node(id);
+        world.run_for(5_000);
+    }
+    assert!(upload.ask(&mut world, 1, upload.store()).is_ok());
+    (0..3).for_each(|index| assert!(upload.ask(&mut world, 1, upload.put(index)).is_ok()));
+    world.run_for(1_000);
+    assert_eq!(sound(&mut world), [3, 0, 0]);
+    assert_eq!(upload.ask(&mut world, 1, upload.store()), Ok(Answer::MissingPieces(Vec::new())));
 }

@@ -131,8 +131,10 @@ impl Chats {
                 circle.check_returns(&entry, after, proposed.restores, reader, kv)
             })?;
         }
-        let carried =
-            |id| File::own((&chat, &id), &who.account, proposed.restores, kv)?.sendable(kv);
+        let carried = |id| {
+            File::own((&chat, &id), &who.account, proposed.restores, kv)?
+                .sendable(proposed.version, kv)
+        };
         let file = proposed.append.file.map(carried).transpose()?;
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 

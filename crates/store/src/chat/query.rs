@@ -220,16 +220,16 @@ impl Chats {
         })
     }
 
-    /// Whether the account may read the entry at any of these places.
-    pub(crate) fn may_read_any(
+    /// Whether the account may read any message that carries the file.
+    pub(crate) fn may_read_file(
         &self,
         account: &AccountId,
         chat: &ChatId,
-        seqs: &[u64],
+        file: &crate::files::File,
         kv: &Kv,
     ) -> bool {
         let (log, access) = self.authorise(account, chat, kv).unwrap_or_default();
-        access.ranges(&log).iter().any(|range| seqs.iter().any(|seq| range.contains(seq)))
+        access.ranges(&log).iter().any(|range| file.is_sent_within(range, kv))
     }
 
     fn authorise(
