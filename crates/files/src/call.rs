@@ -1,14 +1,20 @@
 //! What one node's file service asks of another's.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use lanternpost_cbor as cbor;
+use lanternpost_replica::ShardId;
 use lanternpost_wire::limits::MAX_PIECE_BYTES;
 use minicbor::{Decode, Encode};
 
-use crate::{LogEnds, PieceName};
+use crate::PieceName;
 
 /// The longest encoding of a call or a reply.
 pub const MAX_CALL_BYTES: usize = MAX_PIECE_BYTES + 1024;
+
+/// Where shards' file logs end.
+pub type LogEnds = BTreeMap<ShardId, u64>;
 
 /// A question about the pieces that a node has.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

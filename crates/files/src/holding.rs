@@ -10,19 +10,14 @@ use lanternpost_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::service::State;
-use crate::{Call, FileService, PieceDisk, Reply};
+use crate::{Call, FileService, LogEnds, PieceDisk, Reply};
 
 /// How long a node is given for the latest files. A busy one is always a little behind.
 const SETTLE_MS: u64 = 200;
-/// The same for a peer, whose replica may have yet to tell it of them.
-pub(crate) const PEER_SETTLE_MS: u64 = 500;
 /// How long the disk may take to show its marks.
 const MARKS_MS: u64 = 1_000;
 /// How long a peer may take over both.
 const PEER_MS: u64 = 2_000;
-
-/// Where shards' file logs end.
-pub type LogEnds = BTreeMap<ShardId, u64>;
 
 /// How a node's pieces stand.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

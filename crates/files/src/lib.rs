@@ -20,8 +20,8 @@ mod runtime;
 mod service;
 mod transfer;
 
-pub use call::{Call, MAX_CALL_BYTES, Reply};
-pub use holding::{FileStatus, LogEnds};
+pub use call::{Call, LogEnds, MAX_CALL_BYTES, Reply};
+pub use holding::FileStatus;
 pub use piece::PieceName;
 pub use runtime::{Bucket, PieceDisk, Progress, Runtime};
 pub use service::{Config, FileService};

@@ -8,8 +8,7 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::{FileEvent, FileLog};
 use lanternpost_wire::{Denial, Failure};
 
-use crate::service::{COPIES, Home, RETRY_MS, State, in_turn};
-use crate::transfer::Proof;
+use crate::service::{COPIES, Home, Proof, RETRY_MS, State, in_turn};
 use crate::{Call, FileService, PieceDisk, PieceName, Progress, Reply};
 
 /// A shard's log is not followed further while this many of its pieces are wanted. As many lost

@@ -10,14 +10,14 @@ use futures_util::future::{Either, select, try_join_all};
 use lanternpost_replica::{ClusterMap, NodeId, NodeState, ShardId};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
-use crate::holding::PEER_SETTLE_MS;
-use crate::transfer::Proof;
 use crate::{Bucket, Call, PieceDisk, PieceName, Progress, Reply, Runtime};
 
 /// How many pieces are with the disk at once. More would lengthen its queue for the Raft log.
 const DISK_JOBS: usize = 8;
 /// How long a peer, the disk or the bucket may take.
 const PATIENCE_MS: u64 = 10_000;
+/// How long a home is given for files that a peer knows of, and that its own replica may not yet.
+const PEER_SETTLE_MS: u64 = 500;
 /// How soon upkeep that has failed is tried again.
 pub(crate) const RETRY_MS: u64 = 500;
 /// How many pieces a repair or a hand-over moves at once.
@@ -33,6 +33,13 @@ pub struct Config {
     pub bucket: Option<Arc<dyn Bucket>>,
     /// The pace of repairs, and that of hand-overs.
     pub copy_bytes_per_s: u64,
+}
+
+/// What shows that the bucket has a piece.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Proof {
+    Name,
+    Contents,
 }
 
 /// Stores, fetches and looks after pieces, for one node.
@@ -69,7 +76,7 @@ pub(crate) struct State {
     pub hand_over_errors: BTreeMap<ShardId, String>,
     /// The shard whose pieces a hand-over is deleting.
     pub deleting: Option<ShardId>,
-    /// See [`crate::FileStatus::is_full`].
+    /// Whether the disk refused the last piece, to keep its reserve.
     pub is_full: bool,
     /// The peers that have yet to answer their last call.
     pub laggards: BTreeSet<NodeId>,

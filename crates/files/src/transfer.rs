@@ -12,6 +12,7 @@ use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_store::FileStage;
 use lanternpost_wire::{Answer, Denial, Failure, Outage};
 
+use crate::service::Proof;
 use crate::{Bucket, Call, FileService, PieceName, Reply};
 
 /// How long one node is waited for when others could answer.
@@ -28,13 +29,6 @@ pub enum Task {
     Get(PieceName),
     /// Answered `MissingPieces`, with those of a file's pieces that no majority has.
     Check(ShardId, Vec<PieceName>, FileStage),
-}
-
-/// What shows that the bucket has a piece.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Proof {
-    Name,
-    Contents,
 }
 
 fn unavailable(why: Outage) -> Failure {
