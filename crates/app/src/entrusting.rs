@@ -135,13 +135,13 @@ impl App {
 
     /// A line for each owner, about the latest of their shares that is in the best state.
     pub(crate) async fn list_held(&self, out: &Out) -> Result<Outcome, Error> {
-        let index = self.index_with_shares(None, out).await?;
+        let (index, synced) = self.index_with_shares(None, out).await?;
         let mut by_owner: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for held in index.held_shares().await? {
             by_owner.entry(held.share.from.clone()).or_default().push(held);
         }
         for (from, all) in by_owner {
-            let owner = self.look_up(&from, &index).await.ok();
+            let owner = self.look_up(&from, &index).await.ok().filter(|_| synced == Outcome::Done);
             let states = all.iter().map(|it| (held_state(it.origin, &owner), it.share.at_ms));
             let rank = |(state, _): &(ShareState, u64)| {
                 (matches!(state, ShareState::InForce), matches!(state, ShareState::Unknown))
@@ -156,12 +156,18 @@ impl App {
     /// Every share that `name` has entrusted, oldest first. What is no share is left out.
     pub(crate) async fn reveal(&self, name: &str, out: &Out) -> Result<Outcome, Error> {
         let name = bare(name);
-        let index = self.index_with_shares(Some(&name), out).await?;
+        let (index, synced) = self.index_with_shares(Some(&name), out).await?;
         let mut all = index.held_shares().await?;
         all.retain(|held| held.share.from.eq_ignore_ascii_case(&name));
         let missing = format!("you keep no share from @{name}; see `lanternpost shares held`");
-        let (mut shown, mut failure) = (BTreeSet::new(), Error::NotFound(missing));
-        let owner = if all.is_empty() { None } else { self.look_up(&name, &index).await.ok() };
+        let mut failure =
+            if synced == Outcome::Done { Error::NotFound(missing) } else { Error::NotCurrent };
+        let mut shown = BTreeSet::new();
+        let owner = if all.is_empty() || synced != Outcome::Done {
+            None
+        } else {
+            self.look_up(&name, &index).await.ok()
+        };
         for held in all {
             let HeldShare { from, at_ms, sealed, .. } = held.share;
             let share = match ask!(self.device, Ask::Unseal(sealed), Reply::Bytes(it) => it).await {
@@ -183,18 +189,27 @@ impl App {
     }
 
     /// The index, with the shares of `only`, or of everyone. A share is a message, and no sync
-    /// fetches those of a blocked account.
-    async fn index_with_shares(&self, only: Option<&str>, out: &Out) -> Result<Index, Error> {
-        let (index, me) = (self.current_index(out).await?, self.me().await?.account);
+    /// fetches those of a blocked account. The outcome says whether the index is current.
+    async fn index_with_shares(
+        &self,
+        only: Option<&str>,
+        out: &Out,
+    ) -> Result<(Index, Outcome), Error> {
+        let outcome = self.try_to_catch_up(out).await?;
+        let (index, me) = (self.index().await?, self.me().await?.account);
         let mut has_asked = false;
         for (account, person) in &index.settings().people {
             let is_meant = only.is_none_or(|name| person.name.eq_ignore_ascii_case(name));
-            if self.syncs && is_meant && person.standing == ContactStatus::Blocked {
+            if is_meant && person.standing == ContactStatus::Blocked {
                 let read = ChatCommand::ReadMuted(ChatId::direct(&me, account));
                 has_asked |= ask_chat!(self.device, read => Unread).await?;
             }
         }
-        if has_asked { self.current_index(out).await } else { Ok(index) }
+        if !has_asked {
+            return Ok((index, outcome));
+        }
+        let outcome = Self { syncs: true, ..self.clone() }.try_to_catch_up(out).await?;
+        Ok((self.index().await?, outcome))
     }
 
     async fn entrusted(&self, index: &Index) -> Result<Vec<Entrusted>, Error> {

@@ -182,13 +182,20 @@ impl Command {
                 all.iter().try_for_each(|(issued, status)| show_invitation(issued, status, json))
             }
             Self::Invitation(InvitationCommand::Revoke { codes }) => {
-                codes.iter().try_for_each(|code| {
-                    let (status, text) = match operator.revoke_invitation(code)? {
-                        InvitationStatus::Expired => ("expired", format!("{code} {ENDED}")),
-                        _ => ("revoked", format!("Revoked {code}.")),
+                let mut failures = Vec::new();
+                for code in codes {
+                    let (status, text) = match operator.revoke_invitation(code) {
+                        Ok(InvitationStatus::Expired) => ("expired", format!("{code} {ENDED}")),
+                        Ok(_) => ("revoked", format!("Revoked {code}.")),
+                        Err(why) => {
+                            failures.push(format!("{code:?} was not revoked: {why:#}"));
+                            continue;
+                        }
                     };
-                    say(json, json!({"invitation": code, "status": status}), text)
-                })
+                    say(json, json!({"invitation": code, "status": status}), text)?;
+                }
+                anyhow::ensure!(failures.is_empty(), failures.join("; "));
+                Ok(())
             }
             Self::Account(command) => command.run(operator, json),
         }

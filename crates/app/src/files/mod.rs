@@ -11,6 +11,7 @@ use lanternpost_client::{Attachment, ChatCommand, ChatId, Content, Error, Transf
 pub use self::exchange::FileOrder;
 pub(crate) use self::waiting::uploaded;
 use crate::device::ask_chat;
+use crate::held::despite_held;
 use crate::names::Purpose;
 use crate::sending::{Destination, next_id};
 pub use crate::spool::{Spool, Spooling};
@@ -59,7 +60,15 @@ impl App {
         to: String,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let (chat, at, _) = self.find_message(&message, Purpose::Read, out).await?;
+        // An old view could spread what has been deleted or edited since.
+        if let Err(why) = despite_held(self.catch_up(out).await) {
+            return self.report_answer(Sent::refused(next_id(), &why), out).await;
+        }
+        let synced = Self { syncs: false, ..self.clone() };
+        let (chat, at, _) = synced.find_message(&message, Purpose::Read, out).await?;
+        if self.held().await?.iter().any(|held| held.chat == chat) {
+            return self.report_answer(Sent::refused(next_id(), &Error::Held), out).await;
+        }
         let text = self.text_of(&chat.to_string(), at).await?.ok_or_else(deleted)?;
         let send = Send { chat: to, ..Send::default() };
         let to = match self.prepare_send(&send).await? {
@@ -85,8 +94,12 @@ impl App {
 
     /// The index has only a file's name and size, so that its pages stay small.
     async fn attachment(&self, chat: ChatId, at: Target) -> Result<Option<Attachment>, Error> {
-        let page = self.index().await?.page(chat, at.seq).await?;
-        page.post(at).filter(|post| post.text().is_ok()).ok_or_else(deleted)?;
+        let mut index = self.index().await?;
+        let page = index.page(chat, at.seq).await?;
+        // A blocked account's deletions are not fetched.
+        if index.hides(page.post(at).filter(|post| post.text().is_ok()).ok_or_else(deleted)?) {
+            return Err(invalid("you have blocked that message's author; unblock them first"));
+        }
         let after = at.seq.saturating_sub(1);
         let read = ChatCommand::History { chat: chat.into(), after, limit: 1 };
         let message = ask_chat!(self.device, read => Messages).await?.pop();

@@ -120,6 +120,21 @@ fn shares_recover_however_they_are_typed_and_mistakes_are_named() -> Result<()> 
 }
 
 #[test]
+fn a_keeper_denies_no_share_after_a_block_or_in_an_outage() -> Result<()> {
+    let World { mut stage, alice, bob, shares } = world()?;
+    let tablet = stage.link("bob", "tablet", &[&bob])?;
+    let laptop = stage.link("bob", "laptop", &[&bob, &tablet])?;
+    tablet.run(&["sync"])?.done()?;
+    alice.run_with(&["shares", "entrust", "@bob"], &shares[0])?.done()?;
+    bob.run(&["block", "@alice"])?.done()?;
+    let kept = tablet.run(&["shares", "reveal", "@alice"])?.done()?;
+    assert_eq!(kept.field("share")?, shares[0]);
+    stage.cluster.kill_together(&[0, 1, 2])?;
+    assert_eq!(laptop.run(&["--timeout", "1", "shares", "reveal", "@alice"])?.code, 4);
+    Ok(())
+}
+
+#[test]
 fn a_friend_keeps_a_share_across_devices_and_its_owner_cannot_read_it_back() -> Result<()> {
     let World { stage, alice, bob, shares } = world()?;
     assert_eq!(alice.run_with(&["shares", "entrust", "@bob"], &shares.join("\n"))?.code, 1);

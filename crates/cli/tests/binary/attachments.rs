@@ -130,6 +130,18 @@ fn a_file_is_named_harmlessly_found_forwarded_and_deleted() -> Result<()> {
 }
 
 #[test]
+fn what_a_blocked_account_has_deleted_is_neither_forwarded_nor_downloaded() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    let id = send(&alice, "regret", b"regret", &["@bob"])?;
+    bob.run(&["sync"])?.done()?;
+    bob.run(&["block", "@alice"])?.done()?;
+    alice.run(&["delete", "@bob", &id])?.done()?;
+    assert_eq!(bob.run(&["forward", "@alice", &id, "--to", "@bob"])?.code, 1);
+    assert!(download(&bob, "@alice", &id).is_err());
+    Ok(())
+}
+
+#[test]
 fn what_cannot_be_sent_or_written_is_refused_with_no_cluster() -> Result<()> {
     let World { mut stage, alice, .. } = world()?;
     let id = send(&alice, "mine", b"mine", &["@bob"])?;

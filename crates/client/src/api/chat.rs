@@ -158,8 +158,8 @@ pub enum ChatCommand {
     /// How many milliseconds ago part of a frame last came that takes long to arrive, on the
     /// connection that is in use.
     Trickle,
-    /// Starts to read a muted conversation, as far as it is known to reach. That covers all of it
-    /// that is older than this device. The answer says whether any of that was unread.
+    /// Starts to read a muted conversation, as far as it is known to reach. The answer
+    /// says whether any of that was unread.
     ReadMuted(ChatId),
     /// Which of a conversation's messages this device has.
     Received(ChatId),

@@ -342,4 +342,7 @@ fn invitations_are_listed_revoked_tied_to_a_name_and_expire() {
     assert!(expiry <= std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
     assert_eq!(sign_up("eve", &open), Ok(()));
     assert_says(sign_up("fay", &open), &["has been used"]);
+    let last = invite("");
+    Shell::new().fails(&town.command(&format!("invitation revoke {open} {last}")), &open);
+    assert_says(sign_up("fay", &last), &["revoked"]);
 }

@@ -186,12 +186,10 @@ impl Runner<'_> {
             ),
             ChatCommand::ReadMuted(chat) => {
                 let log = &self.names.scheduler.get(&cx.db, *chat).log;
-                let is_unread = log.listed > log.head;
+                let end = log.listed.max(log.muted_head);
+                let is_unread = end > log.head;
                 if is_unread {
-                    self.names.scheduler.update(cx, *chat, |_, it, _| {
-                        let listed = it.log.listed;
-                        it.log.reach(listed, 0);
-                    });
+                    self.names.scheduler.update(cx, *chat, |_, it, _| it.log.reach(end, 0));
                 }
                 ChatReply::Unread(is_unread)
             }

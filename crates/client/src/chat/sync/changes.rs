@@ -256,9 +256,7 @@ impl Heads {
             });
         }
         for head in &muted {
-            if scheduler.get(&cx.db, head.chat).log.exists() {
-                scheduler.update(cx, head.chat, |_, it, _| it.log.muted_head = head.seq);
-            }
+            scheduler.update(cx, head.chat, |_, it, _| it.log.muted_head = head.seq);
             // A check of a conversation that was muted before it could be listed would fetch it.
             if let Some(&seen) = expected.get(&head.chat).filter(|seen| **seen <= head.seq) {
                 expected.remove(&head.chat);
