@@ -2,7 +2,10 @@
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointSetData;
-use icu_properties::props::{DefaultIgnorableCodePoint, GraphemeExtend, XidContinue};
+use icu_properties::props::{
+    BinaryProperty, DefaultIgnorableCodePoint, GraphemeExtend, GraphemeLink, Ideographic,
+    VariationSelector, XidContinue,
+};
 
 use crate::unicode::fold;
 use crate::{Error, invalid};
@@ -14,6 +17,7 @@ const MAX_MARKS: usize = 5;
 const PUNCTUATION: &str = " .,&-‐‑–'‘’・＝゠־׳״་،";
 /// Persian and the scripts of India are spelled with these.
 const JOINERS: [char; 2] = ['\u{200c}', '\u{200d}'];
+const MONGOLIAN: std::ops::RangeInclusive<char> = '\u{1820}'..='\u{18aa}';
 
 /// A name without its invisible characters and spare spaces. It may be empty.
 ///
@@ -23,17 +27,16 @@ pub(crate) fn tidy(typed: &str) -> Result<String, Error> {
     if typed.len() > MAX_TYPED_BYTES {
         return Err(too_long());
     }
-    let invisible = CodePointSetData::new::<DefaultIgnorableCodePoint>();
-    let visible = typed.replace(|it| invisible.contains(it) && !JOINERS.contains(&it), "");
-    let words = visible.split_whitespace().map(|word| word.trim_matches(JOINERS));
+    let words = typed.split_whitespace().map(spelling);
     let name = Vec::from_iter(words.filter(|word| !word.is_empty())).join(" ");
     let name = ComposingNormalizerBorrowed::new_nfc().normalize(&name).into_owned();
 
     // These two letters look like the quotation mark that ends a name in a terminal.
-    let is_letter = |it| CodePointSetData::new::<XidContinue>().contains(it) && !"ʺˮ".contains(it);
-    let is_fit = |it: &char| is_letter(*it) || PUNCTUATION.contains(*it) || JOINERS.contains(it);
-    let is_mark = |it| CodePointSetData::new::<GraphemeExtend>().contains(it);
-    let marks = name.split(|it| !is_mark(it) && !JOINERS.contains(&it));
+    let is_letter = |it| has::<XidContinue>(it) && !"ʺˮ".contains(it);
+    let is_fit = |it: &char| {
+        is_letter(*it) || PUNCTUATION.contains(*it) || has::<DefaultIgnorableCodePoint>(*it)
+    };
+    let marks = name.split(|it| !has::<GraphemeExtend>(it) && !JOINERS.contains(&it));
     if let Some(sign) = name.chars().find(|it| !is_fit(it)) {
         Err(invalid(format!(
             "a display name can't have {sign:?}; use letters, digits, spaces and . , & - '"
@@ -47,6 +50,29 @@ pub(crate) fn tidy(typed: &str) -> Result<String, Error> {
     } else {
         Ok(name)
     }
+}
+
+/// A word with only those invisible characters that shape its letters.
+fn spelling(typed: &str) -> String {
+    let mut word = String::new();
+    for it in typed.chars() {
+        let is_kept = match it {
+            _ if JOINERS.contains(&it) => !word.is_empty(),
+            '\u{180b}'..='\u{180f}' => word.ends_with(|it| MONGOLIAN.contains(&it)),
+            _ if has::<VariationSelector>(it) => word.ends_with(has::<Ideographic>),
+            _ => !has::<DefaultIgnorableCodePoint>(it),
+        };
+        word.extend(is_kept.then_some(it));
+    }
+    // After a virama, a joiner forms a last letter.
+    while word.strip_suffix(JOINERS).is_some_and(|it| !it.ends_with(has::<GraphemeLink>)) {
+        word.pop();
+    }
+    word
+}
+
+fn has<Property: BinaryProperty>(it: char) -> bool {
+    CodePointSetData::new::<Property>().contains(it)
 }
 
 #[cfg(test)]
@@ -63,6 +89,10 @@ mod tests {
             assert_eq!(fold(&tidy(name).unwrap()), fold(name));
         }
         assert_eq!(tidy("\u{feff} \u{202e}Jose\u{301}\u{a0}\t B\u{200f}\r\n").unwrap(), "José B");
+        for name in ["മോഹന്\u{200d}", "葛\u{e0100}城", "ᠰᠠᠷ\u{180e}ᠠ"] {
+            assert_eq!(tidy(name).unwrap(), name);
+        }
+        assert_eq!(tidy("B\u{fe0f}o\u{180e}\u{200d}").unwrap(), "Bo");
         assert_eq!(tidy("\u{3164}\u{200d}").unwrap(), "");
     }
 

@@ -16,19 +16,28 @@ pub(crate) fn mentions_anyone(text: &str) -> bool {
 
 /// Without the marks that a name may have, but that more often follow one.
 fn bare(word: &str) -> &str {
-    word.trim_end_matches(['.', '-'])
+    let end = ["..", "--"].iter().filter_map(|pause| word.find(pause)).min();
+    word[..end.unwrap_or(word.len())].trim_end_matches(['.', '-'])
 }
 
 /// What follows each `@` that begins a word. Scripts without spaces may stand right beside it.
 fn words(text: &str) -> impl Iterator<Item = &str> {
+    let ends_link = |it: char| it.is_whitespace() || it >= '\u{2000}' && it != '＠';
+    text.split(ends_link).filter_map(|run| run.split("://").next()).flat_map(words_of_run)
+}
+
+fn words_of_run(text: &str) -> impl Iterator<Item = &str> {
+    let first = text.find(['@', '＠']);
     let is_in_name = |it: char| it.is_ascii_alphanumeric() || "._-".contains(it);
     let is_accented = |it: char| ('\u{c0}'..'\u{370}').contains(&it);
-    let joins =
-        move |it: char| it.is_ascii_alphanumeric() || "_/=@".contains(it) || is_accented(it);
+    let joins = move |it: char| it.is_ascii_alphanumeric() || "_=@".contains(it) || is_accented(it);
     text.match_indices('@').chain(text.match_indices('＠')).filter_map(move |(at, sign)| {
         let rest = &text[at + sign.len()..];
         let (word, after) = rest.split_at(rest.find(|it| !is_in_name(it)).unwrap_or(rest.len()));
-        (!text[..at].ends_with(joins) && !after.starts_with(is_accented)).then_some(word)
+        // A slash comes between two names, or else in a link's path.
+        let is_in_path = text[..at].ends_with('/') && first == Some(at);
+        (!text[..at].ends_with(joins) && !is_in_path && !after.starts_with(is_accented))
+            .then_some(word)
     })
 }
 
@@ -52,5 +61,10 @@ mod tests {
             assert!(!mentions(text, "jos") && mentions_anyone(text), "{text}");
         }
         assert!(mentions("ask @jr..", "jr."));
+        for text in ["@jos...are you there?", "@jos--look", "@al/@jos", "https://a.example。@jos"]
+        {
+            assert!(mentions(text, "jos") && mentions_anyone(text), "{text}");
+        }
+        assert!(!mentions_anyone("https://a.example/find?q=by:@jos"));
     }
 }

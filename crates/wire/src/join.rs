@@ -64,11 +64,18 @@ impl JoinLink {
 
 /// What mail, editors and people put around a link.
 fn is_wrapping(c: char) -> bool {
-    c.is_whitespace() || "\u{feff}<>\"'`“”‘’«»()[]*.,;:!?".contains(c)
+    is_unseen(c) || "<>\"'`()[]*.,;:!?".contains(c) || !c.is_ascii() && !c.is_alphanumeric()
+}
+
+/// White space, soft hyphens, and the marks of width, direction and byte order.
+fn is_unseen(c: char) -> bool {
+    c.is_whitespace()
+        || matches!(c, '\u{ad}' | '\u{61c}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}')
+        || matches!(c, '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
 fn cleaned(text: &str) -> String {
-    text.trim_matches(is_wrapping).split_whitespace().collect()
+    text.trim_matches(is_wrapping).replace(is_unseen, "")
 }
 
 impl FromStr for JoinLink {
@@ -142,6 +149,7 @@ mod tests {
             for passed in [
                 text.clone(),
                 format!("\u{feff} <{head}\r\n  {tail}>.\n"),
+                format!("\u{200e}„{head}\u{200b}{tail}“。"),
                 text.replace("https://", "Https://").replace("/#", "/?from=mail#") + "&later=1",
             ] {
                 assert!(JoinLink::is_meant_by(&passed));
