@@ -158,7 +158,7 @@ test("erasing the device takes every tab back to the start", async () => {
 });
 
 test("a device whose key the browser has lost is named, and stays until it is erased", async () => {
-  const { page } = await pair("kip", "lev");
+  const { page } = await pair("keyless", "kin");
   await page.evaluate(async () => {
     const deleting = indexedDB.deleteDatabase("lanternpost key");
     await new Promise((resolve) => deleting.addEventListener("success", resolve));
