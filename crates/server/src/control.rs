@@ -94,6 +94,9 @@ pub struct Report {
     /// What the files of an account may take by default.
     #[serde(default)]
     pub account_file_bytes: u64,
+    /// Whether its settings have backups leave its bucket out.
+    #[serde(default)]
+    pub backups_skip_bucket: bool,
     /// Whether a follower has just said that it lacks files.
     #[serde(default)]
     pub backup_lacks_files: bool,

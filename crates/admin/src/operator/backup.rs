@@ -70,7 +70,7 @@ struct Driver<'a> {
     tls: Arc<ClientConfig>,
     follower: Follower,
     writer: Writer,
-    /// `None` if the cluster keeps files in a bucket, where a restored one finds them again.
+    /// `None` if the cluster keeps files in a bucket that backups are to leave out.
     pieces: Option<PieceCopier>,
     /// Whether all is ready but the files, and if so since when.
     awaits_files: Option<Instant>,
@@ -149,16 +149,16 @@ impl Operator {
         ensure!(writer.catalog().era == status.era, outdated(dir));
         let follower = follower_of(dir, writer.catalog(), goal, nodes)?;
         let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
-        let mut files = status.nodes.iter().flat_map(|node| &node.report).map(|it| &it.files);
-        let has_files = files.clone().any(|it| it.has_files);
-        let is_on_disks = files.any(|it| !it.has_bucket || it.handing_over > 0);
+        let mut reports = status.nodes.iter().flat_map(|node| &node.report);
+        let has_files = reports.clone().any(|it| it.files.has_files);
+        let copies_files = reports.any(|it| !it.backups_skip_bucket || it.files.handing_over > 0);
         let copier = (goal == Goal::Follow).then(|| follower.copier());
         let mut driver = Driver {
-            pieces: is_on_disks
+            pieces: copies_files
                 .then(|| PieceCopier::start(dir, self.tls.clone(), copier))
                 .transpose()?,
             awaits_files: None,
-            inherited_s: (is_on_disks && has_files).then(|| writer.has_files_until_s()),
+            inherited_s: (copies_files && has_files).then(|| writer.has_files_until_s()),
             lacks_files: false,
             resumed: None,
             gap: None,

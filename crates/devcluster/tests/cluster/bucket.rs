@@ -35,8 +35,11 @@ impl Garage {
         fs::write(dir.path().join("garage.toml"), settings).unwrap();
         fs::write(&credentials, format!("{KEY_ID}\r\n{secret}\r\n")).unwrap();
         let (endpoint, region, bucket) = (format!("http://{api}"), "garage".into(), "files".into());
-        let mut garage =
-            Self { dir, server: None, s3: S3Settings { endpoint, region, bucket, credentials } };
+        let mut garage = Self {
+            dir,
+            server: None,
+            s3: S3Settings { endpoint, region, bucket, credentials, skip_backups: false },
+        };
         garage.start();
         let node = garage.run("node id -q").unwrap();
         for line in [
@@ -100,6 +103,7 @@ fn blames_bucket(result: Result<(), Failure>) -> bool {
 #[ignore = "it needs the program `garage`, which .ci/run installs"]
 fn files_move_to_garage_and_outlast_its_death_and_a_restore() {
     let (mut garage, mut cluster) = (Garage::new(), Cluster::new(3));
+    garage.s3.skip_backups = true;
     let mut uploader = Uploader::sign_up(&cluster);
     uploader.send(&cluster, 0).unwrap();
     restart_with(&mut cluster, &[0, 1, 2], &garage.s3);
@@ -170,7 +174,13 @@ fn a_node_does_not_start_without_the_buckets_credentials() {
     let credentials = cluster.dir().join("credentials");
     fs::write(&credentials, "only-a-secret\n").unwrap();
     let endpoint = format!("http://{}", free_addr());
-    let s3 = S3Settings { endpoint, region: "here".into(), bucket: "files".into(), credentials };
+    let s3 = S3Settings {
+        endpoint,
+        region: "here".into(),
+        bucket: "files".into(),
+        credentials,
+        skip_backups: false,
+    };
     restart_with(&mut cluster, &[0], &s3);
     wait_until("the node ends", || !cluster.is_running(0));
     let log = cluster.log_tail(0);
@@ -178,4 +188,19 @@ fn a_node_does_not_start_without_the_buckets_credentials() {
         log.contains("must hold an access key's id") && !log.contains("only-a-secret"),
         "{log}"
     );
+}
+
+#[test]
+#[ignore = "it needs the program `garage`, which .ci/run installs"]
+fn a_backup_brings_back_files_that_were_lost_with_their_bucket() {
+    let (garage, mut cluster) = (Garage::new(), Cluster::new(1));
+    restart_with(&mut cluster, &[0], &garage.s3);
+    let mut uploader = Uploader::sign_up(&cluster);
+    uploader.send(&cluster, 0).unwrap();
+    cluster.follow(PATIENCE).unwrap();
+    drop(garage);
+    cluster.kill(0).unwrap();
+    let new = cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    uploader.check(&cluster, new[0]).unwrap();
 }

@@ -27,6 +27,12 @@ pub struct S3Settings {
     pub bucket: String,
     /// A file that holds the access key's id, and then its secret.
     pub credentials: PathBuf,
+    // It spares backups the bucket's size, and sends their wait for a follower. It is off because an object
+    // that the store loses is then gone. Turn it on if the bucket has backups of its own. See
+    // journal/bug-0.4-bucket-has-no-backup.md.
+    /// Whether backups leave the bucket out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_backups: bool,
 }
 
 pub(crate) struct S3Bucket {
@@ -174,7 +180,11 @@ mod tests {
         let key = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&key, "id\nsecret\n").unwrap();
         let (region, bucket, credentials) = ("here".into(), "files".into(), key.path().into());
-        S3Bucket::open(&S3Settings { endpoint, region, bucket, credentials }, b"key").unwrap()
+        S3Bucket::open(
+            &S3Settings { endpoint, region, bucket, credentials, skip_backups: false },
+            b"key",
+        )
+        .unwrap()
     }
 
     #[tokio::test]

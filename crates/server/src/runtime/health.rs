@@ -176,6 +176,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         backup_version: visit(shared, |node| node.backup_version()).await?,
         files,
         backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),
+        backups_skip_bucket: shared.settings.files.backed_up_from().is_none(),
         account_file_bytes: shared.settings.files.account_bytes,
         status,
         cluster: visit(shared, |node| node.host().cluster_id()).await?,

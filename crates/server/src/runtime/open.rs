@@ -62,7 +62,7 @@ pub(super) fn node(dir: &Path, settings: &Settings, cores: usize) -> Result<(Nod
                 services: settings.wakeups.clone(),
             },
             receipt_key: cluster_key,
-            has_bucket: settings.files.s3.is_some(),
+            files_backed_up_from: settings.files.backed_up_from(),
             operator_key: Credentials::load(dir)?.operator_key()?,
             limits,
         },

@@ -192,7 +192,7 @@ impl World {
                 me: id % TWIN,
                 invitation_key: self.setup.invitations.then(invitation_keys),
                 receipt_key: cluster_key(),
-                has_bucket: false,
+                files_backed_up_from: Some(0),
                 wakeups: super::push::config(),
                 operator_key: operator_key(),
                 limits: self.setup.limits,

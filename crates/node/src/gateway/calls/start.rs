@@ -255,7 +255,8 @@ impl Gateway {
                     shard,
                     at_ms,
                     limit_bytes,
-                    has_bucket: self.config.has_bucket,
+                    is_backed_up: (self.config.files_backed_up_from)
+                        .is_some_and(|it| cx.cluster.active_version() >= it),
                     has_holds: cx.cluster.active_version() >= lanternpost_store::FILE_HOLDS_VERSION,
                 };
                 return Ok(Start::Plan(call.plan(request)));

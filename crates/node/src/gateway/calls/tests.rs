@@ -43,7 +43,7 @@ fn serving() -> Serving {
     let host = Host::open(config, Default::default(), MemoryDisk::new().disk(), 0).unwrap();
     let receipt_key = Secret::from_bytes([7; 32]);
     let config = Config {
-        has_bucket: false,
+        files_backed_up_from: Some(0),
         me: 1,
         invitation_key: None,
         receipt_key,

@@ -31,8 +31,8 @@ pub(crate) struct FileCall {
     pub at_ms: u64,
     /// What an account's files may take by default.
     pub limit_bytes: u64,
-    /// Backups don't copy a bucket.
-    pub has_bucket: bool,
+    /// Whether following backups copy files.
+    pub is_backed_up: bool,
     /// Whether the active version lets shards hold files.
     pub has_holds: bool,
 }
@@ -111,7 +111,7 @@ impl FileCall {
             let free = move |whole| {
                 self.hold(file, whole, None, || Ok(Plan::Answer(Answer::MissingPieces(Vec::new()))))
             };
-            if self.has_bucket || !must_wait(stage, &whole, &running, self.at_ms + waited_ms) {
+            if !self.is_backed_up || !must_wait(stage, &whole, &running, self.at_ms + waited_ms) {
                 return free(whole);
             }
             if waited_ms >= BACKUP_WAIT_MS {
