@@ -241,7 +241,7 @@ impl OldGroup {
         let (group, origin) =
             (Self(ChatId::group(&all[0], &nonce)), Origin::Group { creator: all[0], nonce });
         let members = Members::founded(origin, &all[0], &all).expect("its creator founds it");
-        group.write_record(&mut world, devices[0], (1, &members), all.to_vec(), Vec::new());
+        group.write_record(&mut world, devices[0], (1, &members), (all.to_vec(), Vec::new()), None);
         for who in devices {
             group.accept(&mut world, who);
         }
@@ -250,27 +250,34 @@ impl OldGroup {
 
     pub fn add(self, world: &mut World, admin: Who, who: Who) {
         let account = world.keys(who).0;
-        self.change(world, admin, vec![account], Vec::new());
+        self.change(world, admin, (vec![account], Vec::new()), None);
         self.accept(world, who);
+    }
+
+    /// Repeats the lost addition that was at `seq`.
+    pub fn add_again(self, world: &mut World, admin: Who, who: Who, seq: u64) {
+        let id = MessageId((u128::from(u32::MAX) << 96 | u128::from(seq)).to_be_bytes());
+        let account = world.keys(who).0;
+        self.change(world, admin, (vec![account], Vec::new()), Some(id));
     }
 
     pub fn remove(self, world: &mut World, admin: Who, who: Who) {
         let account = world.keys(who).0;
-        self.change(world, admin, Vec::new(), vec![account]);
+        self.change(world, admin, (Vec::new(), vec![account]), None);
     }
 
     pub fn rekey(self, world: &mut World, who: Who) {
-        self.change(world, who, Vec::new(), Vec::new());
+        self.change(world, who, Default::default(), None);
     }
 
     pub fn leave(self, world: &mut World, who: Who) {
         let (generation, record_seq, _) = self.latest(world, who);
-        self.write(world, who, Body::LeaveAt { generation, record_seq }, Vec::new());
+        self.write(world, who, Body::LeaveAt { generation, record_seq }, Vec::new(), None);
     }
 
     /// A leaving that names no key record.
     pub fn leave_as_in_0_2_0(self, world: &mut World, who: Who) {
-        self.write(world, who, Body::Leave, Vec::new());
+        self.write(world, who, Body::Leave, Vec::new(), None);
     }
 
     fn accept(self, world: &mut World, who: Who) {
@@ -295,11 +302,17 @@ impl OldGroup {
         log(world, who, self.0).into_iter().fold(None, next).expect("a record")
     }
 
-    fn change(self, world: &mut World, who: Who, added: Vec<AccountId>, removed: Vec<AccountId>) {
+    fn change(
+        self,
+        world: &mut World,
+        who: Who,
+        (added, removed): (Vec<AccountId>, Vec<AccountId>),
+        id: Option<MessageId>,
+    ) {
         let (generation, _, before) = self.latest(world, who);
         let members =
             before.changed(&world.keys(who).0, &added, &removed).expect("it has the right");
-        self.write_record(world, who, (generation + 1, &members), added, removed);
+        self.write_record(world, who, (generation + 1, &members), (added, removed), id);
     }
 
     fn write_record(
@@ -307,8 +320,8 @@ impl OldGroup {
         world: &mut World,
         who: Who,
         (generation, members): (u64, &Members),
-        added: Vec<AccountId>,
-        removed: Vec<AccountId>,
+        (added, removed): (Vec<AccountId>, Vec<AccountId>),
+        id: Option<MessageId>,
     ) {
         let (chat, accounts) = (self.0, members.list.iter().map(|it| it.account).collect());
         let Answer::Published(epochs) = ask_as(world, who, Request::Register { chat, accounts })
@@ -364,7 +377,7 @@ impl OldGroup {
             previous,
             info,
         };
-        self.write(world, who, Body::Key(record.into()), seals);
+        self.write(world, who, Body::Key(record.into()), seals, id);
     }
 
     fn write(
@@ -373,8 +386,15 @@ impl OldGroup {
         who: Who,
         body: Body,
         seals: Vec<(AccountId, lanternpost_crypto::Seal)>,
+        id: Option<MessageId>,
     ) {
-        let append = Append { seals, ..Pen::of(world, who).append(world, self.0, body) };
+        let pen = Pen::of(world, who);
+        let mut append = Append { seals, ..pen.append(world, self.0, body) };
+        if let Some(id) = id {
+            let entry = std::sync::Arc::make_mut(&mut append.entry);
+            entry.id = id;
+            entry.sign(pen.keys.signing());
+        }
         sabotage::set(Some(Rule::S5));
         let answer = ask_as(world, who, Request::Append(append));
         sabotage::set(None);

@@ -20,6 +20,7 @@ mod lost_leavings;
 mod missed;
 mod new_admins;
 mod old_groups;
+mod old_losses;
 mod order;
 mod past_admins;
 mod receiving;

@@ -365,6 +365,15 @@ impl Roster {
         self.old_leavers(u64::MAX).find(|(_, leaver)| leaver == account).map(|(seq, _)| seq)
     }
 
+    /// Whether the entry at `seq` has been read, and is a key record or a leaving from before facts.
+    /// Of other accounts' leavings, only those since the latest record are known.
+    pub(super) fn has_old_change(&self, db: &Db, at @ Position { chat, seq }: Position) -> bool {
+        let generation = self.generation_at(db, at);
+        self.leavings.contains_key(&seq)
+            || self.spans.iter().any(|&(_, left)| left == seq)
+            || Generation::after(db, chat, generation).is_some_and(|(_, row)| row.seq == seq)
+    }
+
     /// Whether this account, `me`, is out by its own act.
     pub fn has_quit(&self, me: &AccountId) -> bool {
         self.facts().map_or_else(|| self.old_leaving(me).is_some(), |view| view.has_quit)

@@ -68,7 +68,7 @@ impl MemberState {
                     self.see_given_back(&mut cx.db, given.account);
                 } else {
                     let (came, went) = (Vec::new(), vec![author.account]);
-                    self.see_old_change(cx, OldChange { seq, came, went });
+                    self.see_old_change(cx, OldChange { seq, first_seq: seq, came, went });
                     self.keep_leaving(&mut cx.db, seq, signed);
                 }
             } else {

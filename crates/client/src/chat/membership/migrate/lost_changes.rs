@@ -13,7 +13,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_group::{Change, Fact, FactId, State};
 use lanternpost_identity::AccountId;
 use lanternpost_wire::cbor::Tagged;
-use lanternpost_wire::{ERA_SHIFT, SignedLeaving};
+use lanternpost_wire::{ERA_SHIFT, MessageId, Position, SignedLeaving};
 use minicbor::{Decode, Encode};
 
 use crate::Ctx;
@@ -63,8 +63,20 @@ struct Known {
 /// What an old key record or leaving does to the members.
 pub(super) struct OldChange {
     pub seq: u64,
+    /// Where it was first made, which is earlier if it repeats a lost change.
+    pub first_seq: u64,
     pub came: Vec<AccountId>,
     pub went: Vec<AccountId>,
+}
+
+/// The place of the lost change that an entry repeats, which earlier versions wrote into its id.
+pub(super) fn repeated_seq(id: MessageId) -> Option<u64> {
+    let end = u128::from_be_bytes(id.0) as u64;
+    match id.0 {
+        [0xff, 0xff, 0xff, 0xff, ..] => Some(end),
+        [0xff, 0xff, 0xff, 0xfc, ..] => Some(end & ((1 << 48) - 1)),
+        _ => None,
+    }
 }
 
 /// What a device does about a lost change.
@@ -90,6 +102,10 @@ struct Present {
 }
 
 impl Present {
+    fn root(&self) -> FactId {
+        self.facts[0].id()
+    }
+
     fn has_dated(&self, is_meant: impl Fn(&Change) -> bool) -> bool {
         self.facts.iter().any(|fact| fact.at_ms() > 0 && is_meant(fact.change()))
     }
@@ -110,6 +126,12 @@ impl Known {
         self.root != root && (self.seq == IMPORTED || self.has_forked == Some(true))
     }
 
+    /// Whether a departure may be lost although the first fact is the same. Its addition is then lost
+    /// too, and a device that saw only that will repeat it.
+    fn may_hide_departure(&self) -> bool {
+        self.has_forked == Some(true) && !self.gone.is_empty()
+    }
+
     fn unseat(&mut self, account: AccountId) {
         self.members.retain(|it| *it != account);
         self.admins.retain(|it| *it != account);
@@ -128,8 +150,11 @@ impl Known {
     /// Those whom the store lists although they have gone.
     fn gone(&self, present: &Present) -> Vec<AccountId> {
         let is_gone = |it: &AccountId| {
-            (self.gone.contains(it) || present.is_imported(it) && !self.members.contains(it))
-                && !present.has_dated(|change| change.joiners().contains(it))
+            let has_gone = match present.is_imported(it) {
+                true => self.is_lost_in(present.root()) && !self.members.contains(it),
+                false => self.gone.contains(it),
+            };
+            has_gone && !present.has_dated(|change| change.joiners().contains(it))
         };
         present.state.members().filter(is_gone).collect()
     }
@@ -178,14 +203,17 @@ impl MemberState {
         chains: &mut Chains,
         common: u64,
     ) {
-        let known = self.known(&cx.db).or_else(|| {
-            let mut known = self.describe_known(&cx.db)?;
+        let now = self.describe_known(&cx.db).map(|mut known| {
             if let Some(doubt) = self.doubt(cx, chains, Warrant::OwnSight) {
                 known.doubted =
                     doubt.accounts.unwrap_or_else(|| known.members.iter().copied().collect());
             }
-            Some(known)
+            known
         });
+        let known = match (self.known(&cx.db), now) {
+            (Some(earlier), Some(now)) => Some(self.update_known(&cx.db, earlier, now)),
+            (earlier, now) => earlier.or(now),
+        };
         if let Some(mut known) = known {
             if common < known.seq {
                 known.has_forked = Some(true);
@@ -195,12 +223,25 @@ impl MemberState {
         self.resume_repeating(cx);
     }
 
+    /// Adds what is known `now` to what was known at an `earlier` reading of the log.
+    fn update_known(&mut self, db: &Db, mut earlier: Known, mut now: Known) -> Known {
+        let Some(present) = self.present(db) else { return earlier };
+        if now.root == earlier.root && now.seq >= earlier.seq {
+            now.gone.extend(earlier.gone.iter().filter(|it| !now.members.contains(it)));
+            earlier.gone(&present).into_iter().for_each(|it| now.unseat(it));
+            return Known { has_forked: earlier.has_forked, ..now };
+        }
+        let gone = now.gone.into_iter().filter(|it| present.has_unseated(it));
+        gone.for_each(|it| earlier.unseat(it));
+        earlier
+    }
+
     pub(in crate::chat::membership) fn resume_repeating(&mut self, cx: &mut Ctx) {
         if let Some(known) = self.known(&cx.db).filter(|it| it.has_forked.is_none()) {
-            // Version 0.4.0 kept it whenever it read a log again, so only a restore gives it weight.
-            match known.seq == IMPORTED || known.seq >> ERA_SHIFT < cx.restores() {
-                true => self.put_known(&mut cx.db, Known { has_forked: Some(true), ..known }),
-                false => cx.db.delete(Table::LostChanges.of(self.chat)),
+            // Version 0.4.0 kept it even if the second reading brought the last change again.
+            match self.roster.has_old_change(&cx.db, Position { chat: self.chat, seq: known.seq }) {
+                true => cx.db.delete(Table::LostChanges.of(self.chat)),
+                false => self.put_known(&mut cx.db, Known { has_forked: Some(true), ..known }),
             }
         }
         self.repeating.retry = self.known(&cx.db).map(|_| Retry::default());
@@ -209,14 +250,18 @@ impl MemberState {
     /// Takes an old change that the store has. If it is the last that was known, or follows that with
     /// no restore between, none is lost. One from after a restore adds to what was known, unless it
     /// begins or ends a time in which this account saw no changes.
-    pub(super) fn see_old_change(&self, cx: &mut Ctx, OldChange { seq, came, went }: OldChange) {
+    pub(super) fn see_old_change(&self, cx: &mut Ctx, change: OldChange) {
+        let OldChange { seq, first_seq, came, went } = change;
         let Some(mut known) = self.known(&cx.db).filter(|known| seq >= known.seq) else { return };
         let is_own = came.iter().chain(&went).any(|it| *it == cx.me().account);
         if is_own || seq >> ERA_SHIFT == known.seq >> ERA_SHIFT {
             return cx.db.delete(Table::LostChanges.of(self.chat));
         }
         went.into_iter().for_each(|it| known.unseat(it));
-        came.into_iter().for_each(|it| known.seat(it));
+        // What was known covers every earlier addition, and may have ended it.
+        if first_seq > known.seq {
+            came.into_iter().for_each(|it| known.seat(it));
+        }
         self.put_known(&mut cx.db, known);
     }
 
@@ -243,7 +288,12 @@ impl MemberState {
     /// What this account should make again, and may.
     pub fn repeats(&mut self, db: &Db, me: &AccountId) -> Vec<Repeat> {
         let Some((known, present)) = self.loss(db) else { return Vec::new() };
+        if known.seq != IMPORTED && !known.members.contains(me) && !present.is_imported(me) {
+            // Anyone may have come or gone between this account's leaving and the import.
+            return Vec::new();
+        }
         let mut changes = known.differences(&present, me);
+        changes.retain(|change| known.root != present.root() || change.is_departure());
         changes.retain(|change| present.state.check(me, change).is_ok());
         // It comes first, since the store takes none once the group has a fact.
         let leaving = self.admins_leaving(db, &known, &present, me).map(Box::new);
@@ -291,7 +341,10 @@ impl MemberState {
             return Vec::new();
         }
         let (known, present) = (self.known(&cx.db), self.present(&cx.db));
-        if known.zip(present).is_some_and(|(known, it)| known.root == it.facts[0].id()) {
+        if known
+            .zip(present)
+            .is_some_and(|(known, it)| known.root == it.root() && !known.may_hide_departure())
+        {
             cx.db.delete(Table::LostChanges.of(self.chat));
         }
         let changes = self.repeats(&cx.db, &cx.me().account);
@@ -316,7 +369,7 @@ impl MemberState {
     fn loss(&mut self, db: &Db) -> Option<(Known, Present)> {
         self.repeating.retry?;
         let (known, present) = (self.known(db)?, self.present(db)?);
-        known.is_lost_in(present.facts[0].id()).then_some((known, present))
+        (known.is_lost_in(present.root()) || known.may_hide_departure()).then_some((known, present))
     }
 
     fn present(&mut self, db: &Db) -> Option<Present> {

@@ -15,7 +15,7 @@ mod succession;
 
 use lanternpost_wire::{Members, Origin};
 
-use self::lost_changes::OldChange;
+use self::lost_changes::{OldChange, repeated_seq};
 pub use self::lost_changes::{Repeat, Repeating};
 pub use self::ratify::ratify;
 pub use self::succession::Succession;
@@ -47,7 +47,10 @@ impl MemberState {
         }
         let is_kept = |it: &_| record.roster.iter().any(|seat| seat.account == *it);
         let went = self.roster.accounts.iter().copied().filter(|it| !is_kept(it)).collect();
-        self.see_old_change(cx, OldChange { seq: row.seq, came: record.added.clone(), went });
+        let entry = evidence.keys.unverified(&cx.db, record.generation);
+        let first_seq = entry.and_then(|it| repeated_seq(it.id)).unwrap_or(row.seq);
+        let came = record.added.clone();
+        self.see_old_change(cx, OldChange { seq: row.seq, first_seq, came, went });
         self.introduce(&mut cx.db, candidate, joins);
         Ok(())
     }

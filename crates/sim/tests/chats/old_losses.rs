@@ -1,0 +1,132 @@
+//! A device changes a group from before facts only as far as it knows the store to have lost changes.
+
+use lanternpost_client::{Space, Storage};
+use lanternpost_group::Fact;
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::{Members, Origin};
+
+use super::admins::appoint;
+use super::by_hand::OldGroup;
+use super::restores::{members, reads, restore, wake};
+use super::*;
+
+fn last_seq(world: &mut World, who: Who, chat: ChatId) -> u64 {
+    log(world, who, chat).last().expect("an entry").seq
+}
+
+/// Leaves the note that version 0.4.0 kept when it read a log again, whose last change was at `seq`.
+fn note_as_0_4_0(world: &mut World, who: Who, chat: ChatId, seq: u64, known: [Who; 2]) {
+    let known = known.map(|who| world.keys(who).0);
+    let origin = Origin::Group { creator: known[0], nonce: [7; 16] };
+    let members = Members::founded(origin, &known[0], &known).expect("a group");
+    let (root, nobody) = (Fact::import(&members).expect("a group").id(), &known[..0]);
+    let note = Tagged((root, seq, known, &known[..1], nobody, nobody, None::<u8>, nobody));
+    let row = ([&[220][..], &chat.0].concat(), postcard::to_stdvec(&note).ok());
+    world.stop(who);
+    world.storage(who).commit(Space::Cache, [row].into_iter().collect()).expect("it is written");
+}
+
+#[test]
+fn a_member_who_returns_as_an_admin_undoes_nothing_that_it_missed() {
+    for (is_note_old, is_restored) in [(false, false), (true, false), (true, true)] {
+        let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(1);
+        let dee = world.sign_up("dee").0;
+        old.leave(&mut world, bob);
+        let left = last_seq(&mut world, ada, chat);
+        world.sync(bob);
+        world.stop(bob);
+        old.remove(&mut world, ada, cyd);
+        old.add(&mut world, ada, dee);
+        if is_restored {
+            let backup = world.back_up();
+            restore(&mut world, &backup, &[bob]);
+        }
+        world.chat(ada, add(chat, "bob"));
+        let mut lie = false_fork();
+        world.filter(move |who, frame| {
+            if let Frame::Down(FromNode::Answer { result: Ok(answer), .. }, _) = frame
+                && who == bob
+            {
+                lie(answer);
+            }
+            Verdict::Pass
+        });
+        wake(&mut world, bob);
+        if is_note_old {
+            note_as_0_4_0(&mut world, bob, chat, left, [ada, cyd]);
+            wake(&mut world, bob);
+        }
+        world.chat(ada, appoint(chat, "bob"));
+        world.run_for(10_000);
+        assert_eq!(members(&mut world, ada, chat), "ada dee bob", "{is_note_old} {is_restored}");
+        world.say(bob, &chat.to_string(), "back");
+        assert!(reads(&mut world, dee, "back") && !reads(&mut world, cyd, "back"));
+    }
+}
+
+#[test]
+fn a_member_whose_whole_stay_was_lost_undoes_nothing_that_came_after() {
+    let (mut world, [ada, cyd], old @ OldGroup(chat)) = OldGroup::club(2);
+    let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
+    let backup = world.back_up();
+    old.add(&mut world, ada, eve);
+    old.leave(&mut world, eve);
+    world.sync(eve);
+    restore(&mut world, &backup, &[eve]);
+    old.remove(&mut world, ada, cyd);
+    old.add(&mut world, ada, dee);
+    world.chat(ada, add(chat, "eve"));
+    world.chat(ada, appoint(chat, "eve"));
+    wake(&mut world, eve);
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada dee eve");
+}
+
+#[test]
+fn a_lost_removal_outlasts_the_repeat_of_the_addition_before_it() {
+    for (is_repeat_old, is_sleeper_first) in [(true, true), (false, true), (false, false)] {
+        let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(3);
+        let (cyd, laptop) = (world.sign_up("cyd").0, world.link(&[ada]));
+        let backup = world.back_up();
+        if is_repeat_old {
+            world.stop(laptop);
+        }
+        old.add(&mut world, ada, cyd);
+        let added = last_seq(&mut world, ada, chat);
+        world.stop(laptop);
+        old.remove(&mut world, ada, cyd);
+        world.sync(ada);
+        restore(&mut world, &backup, &[ada, laptop]);
+        let [first, second] = if is_sleeper_first { [laptop, ada] } else { [ada, laptop] };
+        wake(&mut world, first);
+        world.run_for(5_000);
+        if is_repeat_old {
+            old.add_again(&mut world, laptop, cyd, added);
+        }
+        wake(&mut world, second);
+        world.run_for(5_000);
+        assert_eq!(members(&mut world, ada, chat), "ada bob", "{is_repeat_old} {is_sleeper_first}");
+        world.say(bob, "club", "after");
+        assert!(reads(&mut world, ada, "after") && !reads(&mut world, cyd, "after"));
+        world.chat(ada, add(chat, "cyd"));
+        world.run_for(5_000);
+        world.say(bob, "club", "welcome");
+        assert!(reads(&mut world, cyd, "welcome"));
+    }
+}
+
+#[test]
+fn a_second_restore_repeats_no_addition_that_has_been_ended_since_the_first() {
+    let (mut world, [ada, _], old @ OldGroup(chat)) = OldGroup::club(4);
+    let [cyd, dee] = ["cyd", "dee"].map(|name| world.sign_up(name).0);
+    let older = world.back_up();
+    old.add(&mut world, ada, dee);
+    let newer = world.back_up();
+    old.add(&mut world, ada, cyd);
+    restore(&mut world, &newer, &[]);
+    world.run_for(5_000);
+    world.chat(ada, remove(chat, "cyd"));
+    restore(&mut world, &older, &[]);
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob dee");
+}
