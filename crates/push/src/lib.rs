@@ -4,6 +4,7 @@
 //! addresses, and tells no one what a service has answered.
 
 mod encryption;
+mod pauses;
 mod resolver;
 mod vapid;
 
@@ -13,7 +14,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
-use http::{Request, StatusCode, Uri};
+use http::{Request, StatusCode, Uri, response::Parts};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
@@ -22,6 +23,7 @@ use lanternpost_node::{PushServices, WakeupFate};
 use lanternpost_wire::{Subscription, Wakeup};
 use tokio::sync::Semaphore;
 
+use crate::pauses::Pauses;
 use crate::resolver::PublicResolver;
 pub use crate::vapid::VapidKey;
 
@@ -44,7 +46,8 @@ const WARNING_GAP_S: u64 = 60;
 
 struct Service {
     authorization: String,
-    renew_at_s: u64,
+    /// When the token is used. A clock that is put back needs a new one too.
+    used_s: std::ops::Range<u64>,
     turns: Semaphore,
 }
 
@@ -56,6 +59,7 @@ pub struct Pusher {
     /// By origin.
     services: Mutex<HashMap<String, Arc<Service>>>,
     turns: Semaphore,
+    pauses: Pauses,
     warned_at: AtomicU64,
 }
 
@@ -72,8 +76,8 @@ impl Pusher {
             .pool_idle_timeout(IDLE_CONNECTION)
             .http2_keep_alive_interval(TIMEOUT)
             .build(tls.https_or_http().enable_all_versions().wrap_connector(tcp));
-        let (services, warned_at) = Default::default();
-        Self { key, allowed, client, services, turns: Semaphore::new(REQUESTS), warned_at }
+        let (services, pauses, warned_at) = Default::default();
+        Self { key, allowed, client, services, turns: Semaphore::new(REQUESTS), pauses, warned_at }
     }
 
     /// Makes one attempt.
@@ -83,11 +87,20 @@ impl Pusher {
         };
         let Ok(body) = encryption::encrypt(to, wakeup.to_bytes()) else { return WakeupFate::Gone };
         let origin = origin(&uri);
-        // A service keeps only the latest of each topic, and no message may replace an alert.
-        let topic = if *wakeup == Wakeup::Alert { "acct" } else { "chat" };
-        match tokio::time::timeout(TIMEOUT, self.request(&origin, uri, topic, body)).await {
+        if self.pauses.holds(&to.endpoint) {
+            return self.failed(&origin, "it has asked for a pause");
+        }
+        let status = async {
+            let answer = self.request(uri, topic(wakeup), body).await;
+            answer.inspect(|it| self.pauses.note(&to.endpoint, it)).map(|it| it.status)
+        };
+        match tokio::time::timeout(TIMEOUT, status).await {
             Ok(Ok(status)) if status.is_success() => WakeupFate::Taken,
             Ok(Ok(StatusCode::NOT_FOUND | StatusCode::GONE)) => WakeupFate::Gone,
+            Ok(Ok(status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN))) => {
+                let why = format!("it answers {status}; check the clock and `wakeups.contact`");
+                self.failed(&origin, &why)
+            }
             Ok(Ok(status)) => self.failed(&origin, &format!("it answers {status}")),
             Ok(Err(error)) => {
                 let causes = std::iter::successors(Some(&*error as &dyn std::error::Error), |it| {
@@ -101,43 +114,48 @@ impl Pusher {
 
     async fn request(
         &self,
-        origin: &str,
         uri: Uri,
-        topic: &str,
+        topic: Option<&str>,
         body: Vec<u8>,
-    ) -> Result<StatusCode, Box<dyn std::error::Error + Send + Sync>> {
-        let service = self.service(origin);
+    ) -> Result<Parts, Box<dyn std::error::Error + Send + Sync>> {
+        let service = self.service(&uri, now_s());
         // The table and this request each hold it too.
         if Arc::strong_count(&service) >= WAITING_PER_SERVICE + 2 {
             return Err("too many wake-ups are waiting for it".into());
         }
         let _turns = (service.turns.acquire().await?, self.turns.acquire().await?);
-        let request = Request::post(uri)
+        let mut request = Request::post(uri)
             .header("authorization", &service.authorization)
             .header("content-encoding", "aes128gcm")
             .header("content-type", "application/octet-stream")
-            .header("topic", topic)
             .header("ttl", TTL_S)
             .header("urgency", "high");
+        if let Some(topic) = topic {
+            request = request.header("topic", topic);
+        }
         let (head, body) = self.client.request(request.body(body.into())?).await?.into_parts();
         // Only a connection whose answer has been read is used again.
         Limited::new(body, MAX_ANSWER_BYTES).collect().await.ok();
-        Ok(head.status)
+        Ok(head)
     }
 
-    fn service(&self, origin: &str) -> Arc<Service> {
+    fn service(&self, uri: &Uri, now_s: u64) -> Arc<Service> {
+        let origin = origin(uri);
         let mut services = self.services.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(known) = services.get(origin).filter(|it| now_s() < it.renew_at_s) {
+        if let Some(known) = services.get(&origin).filter(|it| it.used_s.contains(&now_s)) {
             return known.clone();
         }
         if services.len() >= MAX_SERVICES {
             services.retain(|_, it| Arc::strong_count(it) > 1);
         }
-        let (contact, renew_at_s) = (self.allowed.contact.as_deref(), now_s() + TOKEN_S);
-        let authorization = self.key.header(origin, contact, renew_at_s + TOKEN_S);
+        // Apple's service wants a contact in a real domain, and a node may know of no other.
+        let own = || format!("https://{}", uri.host().unwrap_or_default());
+        let (contact, used_s) =
+            (self.allowed.contact.clone().unwrap_or_else(own), now_s..now_s + TOKEN_S);
+        let authorization = self.key.header(&origin, &contact, used_s.end + TOKEN_S);
         let turns = Semaphore::new(REQUESTS_PER_SERVICE);
-        let service = Arc::new(Service { authorization, renew_at_s, turns });
-        services.insert(origin.into(), service.clone());
+        let service = Arc::new(Service { authorization, used_s, turns });
+        services.insert(origin, service.clone());
         service
     }
 
@@ -148,6 +166,15 @@ impl Pusher {
             tracing::warn!("a wake-up through {origin} failed, and will be tried again: {why}");
         }
         WakeupFate::Failed
+    }
+}
+
+/// A service keeps only the latest wake-up of each topic, so that one has to stand for them all.
+fn topic(wakeup: &Wakeup) -> Option<&'static str> {
+    match wakeup {
+        Wakeup::Alert => Some("acct"),
+        Wakeup::Messages { .. } => Some("chat"),
+        Wakeup::Mention { .. } => None,
     }
 }
 
@@ -165,6 +192,18 @@ mod tests {
     use lanternpost_crypto::Secret;
 
     use super::*;
+
+    #[test]
+    fn a_token_is_not_kept_once_the_clock_is_put_back() {
+        let key = VapidKey::of_cluster(&Secret::from_bytes([1; 32]));
+        let pusher = Pusher::new(key, PushServices::default());
+        let uri = Uri::from_static("https://push.example/");
+        let token = |now_s| pusher.service(&uri, now_s).authorization.clone();
+        let right = token(1_000);
+        assert_eq!(token(1_001), right);
+        assert_ne!(token(3_000_000), right);
+        assert_eq!(token(1_000), right);
+    }
 
     #[tokio::test]
     async fn a_service_that_stalls_gets_only_its_share_of_the_queue() {

@@ -24,9 +24,8 @@ impl VapidKey {
     }
 
     /// The `Authorization` header for the service at `origin`.
-    pub(crate) fn header(&self, origin: &str, contact: Option<&str>, expires_s: u64) -> String {
-        let mut claims = serde_json::json!({"aud": origin, "exp": expires_s});
-        contact.into_iter().for_each(|it| claims["sub"] = it.into());
+    pub(crate) fn header(&self, origin: &str, contact: &str, expires_s: u64) -> String {
+        let claims = serde_json::json!({"aud": origin, "exp": expires_s, "sub": contact});
         let parts = [r#"{"typ":"JWT","alg":"ES256"}"#, &claims.to_string()];
         let signed = parts.map(|it| BASE64.encode(it)).join(".");
         let signature: Signature = self.0.sign(signed.as_bytes());
