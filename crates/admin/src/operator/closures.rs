@@ -60,6 +60,10 @@ impl Operator {
             bail!("the node's answer does not fit the question");
         };
         let lock = lock(&self.dir)?;
+        // A restore's tokens hold the decisions that were made before them.
+        let mut roster = self.roster()?;
+        roster.cancel_restore();
+        self.save(&roster)?;
         let mut all = self.closures()?;
         let earlier = all.iter().chain(held.as_deref()).filter(|it| it.account == account);
         let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::ErrorKind;
 
 use anyhow::{Result, bail, ensure};
-use lanternpost_replica::{ClusterMap, NodeInfo, NodeState};
+use lanternpost_replica::{ClusterMap, NodeInfo, NodeState, Role};
 use lanternpost_server::control::{Order, Report};
 use lanternpost_wire::era_rank;
 
@@ -74,6 +74,12 @@ impl Contact {
         reports.map(|it| it.era).max_by_key(|era| era_rank(*era))
     }
 
+    /// Whether any shard has a leader, and so may be saving messages.
+    fn is_serving(&self) -> bool {
+        let mut shards = self.answers.values().flatten().flat_map(|it| &it.status.shards);
+        self.map.is_some() && shards.any(|shard| shard.role == Role::Leader)
+    }
+
     fn has_map_from(&self, node: &NodeInfo) -> bool {
         self.report(node).is_ok_and(|report| report.map.is_some())
     }
@@ -101,10 +107,10 @@ impl Contact {
 impl Operator {
     /// Asks every node about itself, all at once. Fails only if none answers.
     ///
-    /// Founders that wait for this folder's order are given it.
+    /// The founders of a new cluster are given their order, if they wait for it.
     pub fn status(&self) -> Result<ClusterStatus> {
         let (mut contact, mut roster) = self.survey()?;
-        if self.order_founding(&contact, &roster)? {
+        if roster.restore.is_none() && self.order_founding(&contact, &roster)? {
             (contact, roster) = self.survey()?;
         }
         let first = contact.status(&roster);
@@ -115,6 +121,36 @@ impl Operator {
         let reports = contact.answers.values_mut().flatten();
         reports.for_each(|report| holdings::note_unheard(&mut report.files, &ends));
         Ok(contact.status(&roster))
+    }
+
+    /// Founds the cluster, new or restored, if its founders wait for that. Nothing else founds a
+    /// restored one. Fails if its nodes run although it must not be founded.
+    pub fn found(&self) -> Result<()> {
+        let before = self.roster()?;
+        if before.restore.is_none() && before.first_founder().is_none() {
+            return Ok(());
+        }
+        let Ok((contact, roster)) = self.survey() else { return Ok(()) };
+        if let Some(restore) = &roster.restore {
+            if restore.founders.iter().all(|node| contact.report(node).is_err()) {
+                return Ok(());
+            }
+            ensure!(
+                !restore.is_cancelled,
+                "the old cluster has been used since `cluster restore`, so its tokens found nothing. \
+                 Stop the new nodes. To restore after all, run `cluster restore` again"
+            );
+            let old =
+                running(contact.answers.iter().filter(|(_, answer)| {
+                    !answer.as_ref().is_ok_and(|report| report.map.is_none())
+                }));
+            ensure!(
+                old.is_empty(),
+                "a restore replaces the whole cluster, so first stop {old}. To give the restore up, \
+                 stop its new nodes"
+            );
+        }
+        self.order_founding(&contact, &roster).map(drop)
     }
 
     /// No new machine can tell whether its token has been used before. The folder can, since it
@@ -130,7 +166,9 @@ impl Operator {
             return Ok(false);
         }
         self.save(&roster)?;
-        self.call(&first.addr, ORDER_TIMEOUT)?.ask(&Order::Found(disk)).map(|_| true)
+        // An order that is lost is given again the next time.
+        let line = self.call(&first.addr, ORDER_TIMEOUT);
+        Ok(line.and_then(|mut line| line.ask(&Order::Found(disk))).is_ok())
     }
 
     /// Asks the nodes, and brings the folder up to date.
@@ -163,6 +201,9 @@ impl Operator {
             contact = Contact::of(contact.answers.into_iter().chain(more).collect(), roster);
         }
         contact.era().into_iter().for_each(|era| roster.see_era(era));
+        if contact.is_serving() {
+            roster.cancel_restore();
+        }
         let expected = contact.expected(roster);
         let errors: Vec<_> = (expected.iter())
             .filter_map(|node| Some(format!("{}: {}", node.addr, contact.report(node).err()?)))
@@ -178,18 +219,7 @@ impl Operator {
     pub(super) fn ensure_stopped(&self, roster: &Roster, sites: &[Site]) -> Result<Vec<String>> {
         let known = roster.listed().map(|node| &node.addr);
         let answers = self.ask_all(known.chain(sites.iter().map(|site| &site.addr)));
-        let mut running = BTreeSet::new();
-        for (addr, answer) in &answers {
-            let member = match answer {
-                Ok(report) => {
-                    report.map.as_ref().and_then(|map| map.nodes.get(&report.status.node))
-                }
-                Err(error) if error.is::<OtherVersion>() => None,
-                Err(_) => continue,
-            };
-            running.insert(member.map_or(format!("the node at {addr}"), |it| it.info.name.clone()));
-        }
-        let running = Vec::from_iter(running).join(", ");
+        let running = running(answers.iter());
         ensure!(
             running.is_empty(),
             "a restore replaces the whole cluster, so first stop {running}"
@@ -210,6 +240,19 @@ impl Operator {
             asking.into_iter().map(|it| it.join().expect("asking does not panic")).collect()
         })
     }
+}
+
+/// Lists the nodes that have given these answers.
+fn running<'a>(answers: impl Iterator<Item = (&'a String, &'a Result<Report>)>) -> String {
+    let names = answers.filter_map(|(addr, answer)| {
+        let member = match answer {
+            Ok(report) => report.map.as_ref().and_then(|map| map.nodes.get(&report.status.node)),
+            Err(error) if error.is::<OtherVersion>() => None,
+            Err(_) => return None,
+        };
+        Some(member.map_or(format!("the node at {addr}"), |it| it.info.name.clone()))
+    });
+    Vec::from_iter(BTreeSet::from_iter(names)).join(", ")
 }
 
 #[cfg(test)]

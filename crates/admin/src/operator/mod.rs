@@ -161,7 +161,7 @@ impl Operator {
     fn save(&self, roster: &Roster) -> Result<()> {
         roster.save(&self.dir)?;
         let address = |node: &NodeInfo| NodeAddress { id: node.id, addr: node.addr.clone() };
-        let nodes = roster.listed().map(address).collect();
+        let nodes = roster.published().into_iter().map(address).collect();
         let file = ClusterFile {
             version: CLUSTER_FILE_VERSION,
             ca: self.credentials.authority.clone(),

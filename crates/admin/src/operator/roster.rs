@@ -45,6 +45,9 @@ pub(super) struct Roster {
 pub(super) struct PendingRestore {
     era: u64,
     pub founders: Vec<NodeInfo>,
+    /// The old cluster has gone on since, so the tokens would undo what it did.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cancelled: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -105,6 +108,14 @@ impl Roster {
         self.current().filter(is_kept).chain(self.awaited())
     }
 
+    /// The nodes that devices are told of.
+    pub fn published(&self) -> Vec<&NodeInfo> {
+        match &self.restore {
+            Some(restore) if !restore.is_cancelled => self.listed().collect(),
+            _ => self.current().collect(),
+        }
+    }
+
     /// The node that already has this site.
     pub fn at(&self, site: &Site) -> Result<Option<&NodeInfo>> {
         let node = self.current().find(|node| node.name == site.name && node.addr == site.addr);
@@ -159,13 +170,23 @@ impl Roster {
         });
         [spent, backup_era].into_iter().for_each(|era| self.spend(era));
         let era = self.next_era(now_s)?;
-        self.restore = Some(PendingRestore { era, founders: founders.clone() });
+        self.restore =
+            Some(PendingRestore { era, founders: founders.clone(), is_cancelled: false });
         self.founding = Founding::Due;
         Ok((era, founders))
     }
 
+    /// Ends the tokens of a restore that waits. Its addresses are still asked, since another copy of
+    /// the folder may have founded it.
+    pub fn cancel_restore(&mut self) {
+        if let Some(restore) = &mut self.restore {
+            (restore.is_cancelled, self.founding) = (true, Founding::Done);
+        }
+    }
+
     /// Takes an era for `trust-disk`. Nodes order those by their times, so no two share one.
     pub fn begin_era(&mut self, now_s: u64) -> Result<u64> {
+        self.cancel_restore();
         self.seen_era = self.next_era(now_s.max(halves(self.spent_era).1 + 1))?;
         Ok(self.seen_era)
     }
@@ -307,6 +328,18 @@ mod tests {
         (roster.era, roster.is_met) = (second, true);
         assert!([0, backup, first].into_iter().all(|era| roster.has_replaced(era)));
         assert!(!roster.has_replaced(1 << ERA_SHIFT | 901));
+    }
+
+    #[test]
+    fn a_later_era_ends_a_restores_tokens() {
+        let sites = ["a=127.0.0.1:1".parse().unwrap()];
+        let plan = Plan { shards: 2, replicas: 1, invitations: false };
+        let mut roster = Roster::new(plan, &sites).unwrap();
+        roster.begin_restore(&sites, 0, 100).unwrap();
+        roster.begin_era(200).unwrap();
+        assert!(roster.first_founder().is_none() && !roster.allow_founding(1));
+        let founders = roster.begin_restore(&sites, 0, 300).unwrap().1;
+        assert_eq!(roster.first_founder(), founders.first());
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lanternpost_server::control::Report;
 use lanternpost_server::runtime::against_stopping;
 
@@ -13,10 +13,21 @@ const POLL: Duration = Duration::from_millis(200);
 /// How long a change that is due, and may never come, is waited for.
 const GRACE: Duration = Duration::from_secs(10);
 
+/// No waiting mends this.
+#[derive(Debug)]
+struct NotFounded;
+
+impl std::fmt::Display for NotFounded {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("no cluster was founded")
+    }
+}
+
 impl Operator {
-    /// Waits until every shard is where the map wants it, with all its replicas voting.
+    /// Founds the cluster if that is due, and waits until every shard is where the map wants it, with
+    /// all its replicas voting.
     pub fn wait_settled(&self, timeout: Duration) -> Result<()> {
-        self.wait(timeout, |status| status.unsettled(&[]))
+        poll(timeout, || Ok(self.found_and_look()?.unsettled(&[])))
     }
 
     /// As [`Operator::wait_settled`], and until every node knows it and no further move is due.
@@ -26,7 +37,12 @@ impl Operator {
         timeout: Duration,
         progress: &mut dyn FnMut(&ClusterStatus),
     ) -> Result<ClusterStatus> {
-        wait_at_rest(|| self.status().inspect(|status| progress(status)), timeout)
+        wait_at_rest(|| self.found_and_look().inspect(|status| progress(status)), timeout)
+    }
+
+    fn found_and_look(&self) -> Result<ClusterStatus> {
+        self.found().context(NotFounded)?;
+        self.status()
     }
 
     /// Waits until `obstacle` names none.
@@ -60,7 +76,9 @@ fn wait_at_rest(
 
 fn poll(timeout: Duration, mut obstacle: impl FnMut() -> Result<Option<String>>) -> Result<()> {
     let started = Instant::now();
-    while let Some(why) = obstacle().unwrap_or_else(|error| Some(format!("{error:#}"))) {
+    while let Some(why) = obstacle().or_else(|error| {
+        if error.is::<NotFounded>() { Err(error) } else { Ok(Some(format!("{error:#}"))) }
+    })? {
         ensure!(
             started.elapsed() < timeout,
             "gave up waiting after {} s: {why}",

@@ -330,7 +330,7 @@ impl LocalCluster {
                     }
                     Ok(Report { unready, status, founding_disk, .. }) => {
                         if founding_disk.is_some() {
-                            self.operator.status().ok();
+                            self.operator.found()?;
                         }
                         let reasons = [unready, status.waiting].concat().join("; ");
                         format!("{} shards have no leader; {reasons}", status.leaderless)

@@ -20,7 +20,7 @@ use crate::commands::{Shell, free_addr, full_pipe};
 use crate::world::{Cluster, PATIENCE, PROGRAM, People, read_cluster_file, wait_until};
 
 /// A node outside any local cluster. It logs to `log` in its folder, and ends with the test.
-struct Lone(Child);
+pub struct Lone(Child);
 
 impl Lone {
     fn start(dir: &Path) -> Self {
@@ -45,7 +45,7 @@ impl Drop for Lone {
     }
 }
 
-fn join(shell: &Shell, token: &Token, dir: &str, options: &str) -> Lone {
+pub fn join(shell: &Shell, token: &Token, dir: &str, options: &str) -> Lone {
     fs::write(shell.path("token"), token.to_string()).unwrap();
     shell.run(&format!("node join token --dir {dir} --no-run {options}"));
     Lone::start(&shell.path(dir))
@@ -65,7 +65,7 @@ fn log(shell: &Shell, dir: &str) -> String {
 }
 
 /// A copy of the operator's folder as it is now.
-fn copy_operator(cluster: &Cluster, to: &Path) -> Operator {
+pub fn copy_operator(cluster: &Cluster, to: &Path) -> Operator {
     copy_folder(&cluster.dir().join("operator"), to)
 }
 
@@ -77,11 +77,11 @@ fn copy_folder(from: &Path, to: &Path) -> Operator {
     Operator::open(to).unwrap()
 }
 
-fn site(name: &str, addr: &str) -> Site {
+pub fn site(name: &str, addr: &str) -> Site {
     Site { name: name.into(), addr: addr.into(), zone: String::new() }
 }
 
-fn back_up(cluster: &Cluster, dir: &Path) {
+pub fn back_up(cluster: &Cluster, dir: &Path) {
     cluster.operator().back_up(dir, &mut |_| Ok(())).unwrap();
 }
 
@@ -223,6 +223,7 @@ fn assert_a_second_restore_counts_the_first(backup: &str) {
         let _node = join(&shell, &token, &format!("{name}-node"), &format!("--backup {backup}"));
         let mut era = 0;
         wait_until("it has founded", || {
+            operator.found().unwrap();
             era = operator.status().map_or(0, |status| status.era);
             era > 0
         });

@@ -17,6 +17,7 @@ mod identity;
 mod input;
 mod limits;
 mod neighbours;
+mod pending_restores;
 mod raw;
 mod restore;
 mod slow;
