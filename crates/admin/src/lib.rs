@@ -10,7 +10,7 @@ mod restore;
 pub use archive::{BackupSummary, verify_backup};
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
-    AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, InvitationStatus, Issued,
-    NodeStatus, Operator, Restoring, Risk, Site,
+    AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, FollowerStatus,
+    InvitationStatus, Issued, NodeStatus, Operator, Restoring, Risk, Site,
 };
 pub use restore::restore;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternpost_replica::{Done, Event, Export, ShardId};
+use lanternpost_replica::{BackupFolder, Done, Event, Export, ShardId};
 use lanternpost_store::{AccountLimits, Applied, Outcome};
 use lanternpost_wire::{Failure, NodeId, NodeList, Retired, Version};
 
@@ -345,6 +345,16 @@ impl Node {
     /// How far a following backup is behind. `None` if none has ever followed this cluster.
     pub fn backup_lag(&self) -> Option<Lag> {
         self.backups.lag(&self.host, self.now_ms())
+    }
+
+    /// The followers that shards wait for after a reboot, each with whether it has spoken here lately.
+    pub fn followers(&self) -> Vec<(BackupFolder, bool)> {
+        self.backups.followers(&self.host, self.now_ms())
+    }
+
+    /// Has no node wait for this follower, until it speaks again.
+    pub fn retire_follower(&mut self, folder: &BackupFolder) {
+        self.backups(|it, cx| it.list(cx, folder, false));
     }
 
     /// The newest version that every running backup speaks, if any runs.

@@ -13,7 +13,7 @@
 //! | `map` | The nodes, and where each shard lives |
 //! | `stored` | The records that are kept |
 //! | `disk`, `incarnation` | The log and the state, and which life of a node they are from |
-//! | `config`, `kv`, `transfer`, `old_entries`, `outside`, `migrate::v1_disks` | What reads them |
+//! | `config`, `followers`, `kv`, `transfer`, `old_entries`, `outside`, `migrate::v1_disks` | What reads them |
 //! | `frame`, `job`, `log_writer` | What goes to peers, and to the disk |
 //! | `api` | Events, and the trait [`Machine`] |
 //! | `links`, `status`, `backup`, `preload` | Peers, reports, and whole shards in and out |
@@ -32,6 +32,7 @@ mod control;
 mod disk;
 mod era;
 mod error;
+mod followers;
 mod frame;
 mod group;
 mod host;
@@ -68,6 +69,7 @@ pub use backup::{Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, Lo
 pub use config::{Config, Tuning};
 pub use disk::{Disk, MemoryDisk, sync_path};
 pub use error::DiskError;
+pub use followers::{BackupFolder, Followers};
 pub use host::{DiskProbe, Host, SHARE_PATIENCE_MS, Share};
 pub use ids::{NodeId, ShardId, Version, share_of};
 pub use job::{Done, Job, Lane};

@@ -11,7 +11,10 @@ use crate::job::Work;
 use crate::links::Outboxes;
 use crate::log_writer::LogWriter;
 use crate::stored::{MAP_GROUP, Position};
-use crate::{ClusterMap, Config, Disk, DiskError, Event, Job, Machine, ReadCounts, ShardId, Token};
+use crate::{
+    BackupFolder, ClusterMap, Config, Disk, DiskError, Event, Followers, Job, Machine, ReadCounts,
+    ShardId, Token,
+};
 
 pub(crate) struct Shared<M: Machine> {
     pub log: LogWriter,
@@ -48,13 +51,22 @@ pub(crate) struct Shared<M: Machine> {
 /// What backups have said since this process began.
 #[derive(Clone, Default)]
 pub(crate) struct Witness {
-    /// How long replicas wait for the first word, and since when one has.
+    /// The followers that are waited for without limit, and those that have spoken.
+    pub followers: Arc<Followers>,
+    pub heard: Arc<BTreeSet<BackupFolder>>,
+    /// How long replicas wait for any other, and since when one has.
     pub patience_ms: u64,
     pub needed_since_ms: Option<u64>,
     /// The folders that have spoken. A first word covers all that this node can have forgotten.
     pub folders: BTreeSet<u64>,
     /// The last entry of each shard that any of them has.
     pub saved: Arc<BTreeMap<ShardId, Position>>,
+}
+
+impl Witness {
+    pub fn awaited(&self) -> impl Iterator<Item = &BackupFolder> {
+        self.followers.listed().filter(|folder| !self.heard.contains(folder))
+    }
 }
 
 impl<M: Machine> Shared<M> {

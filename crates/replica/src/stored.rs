@@ -34,6 +34,7 @@ pub(crate) const MISSED_MEETINGS_KEY: u8 = b'M';
 pub(crate) const ACTIVE_VERSION_KEY: u8 = b'v';
 pub(crate) const ERA_KEY: u8 = b'E';
 pub(crate) const FOLLOWED_KEY: u8 = b'B';
+pub(crate) const FOLLOWERS_KEY: u8 = b'W';
 pub(crate) const RUNNING_TIME_KEY: u8 = b't';
 pub(crate) const SCRUB_KEY: u8 = b's';
 /// No slot up to this one is used again, so old state can't be taken for another shard's.

@@ -5,7 +5,7 @@
 
 use lanternpost_node::backup::{Ask, Lag, Point, Reader};
 use lanternpost_node::{AccountLimits, Inquiry};
-use lanternpost_replica::{Admin, ClusterMap, NodeId, ShardId, Status, Version};
+use lanternpost_replica::{Admin, BackupFolder, ClusterMap, NodeId, ShardId, Status, Version};
 use lanternpost_store::Outcome;
 use lanternpost_wire::Failure;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ pub enum Order {
     Activate(Version),
     /// A follower says whether it lacks files that it should have by now. It keeps repeating a yes.
     FilesBehind(bool),
+    /// No longer wait for this follower after a reboot.
+    RetireBackup(BackupFolder),
 }
 
 /// What a node answers.
@@ -88,6 +90,9 @@ pub struct Report {
     pub backup: Option<Lag>,
     /// The newest version that every running backup speaks, if any runs.
     pub backup_version: Option<Version>,
+    /// The followers that it would wait for after a reboot, each with whether it has spoken lately.
+    #[serde(default)]
+    pub followers: Vec<(BackupFolder, bool)>,
     /// How its files' pieces stand.
     #[serde(default)]
     pub files: lanternpost_files::FileStatus,

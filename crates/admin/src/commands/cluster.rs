@@ -110,6 +110,11 @@ enum Command {
         #[arg(long)]
         follow: bool,
     },
+    /// Give up a follower that has stopped, so that shards no longer wait for it after a power cut
+    RetireBackup {
+        /// Its folder, as `cluster status` names it
+        dir: PathBuf,
+    },
     /// Check that a backup is whole. It needs no cluster, and the backup may be following one
     Verify {
         /// The backup's folder
@@ -227,6 +232,13 @@ impl ClusterArgs {
                 done(format!("Removed, and safe to switch off: {}.", nodes.join(", ")))?;
             }
             Command::Backup { dir, follow } => backup::take(&open()?, dir, *follow, json)?,
+            Command::RetireBackup { dir } => {
+                open()?.retire_backup(dir)?;
+                done(format!(
+                    "Shards no longer wait for the silent follower of {}.",
+                    dir.display()
+                ))?;
+            }
             Command::Verify { backup } => backup::verify(backup, json)?,
             Command::Restore { backup, nodes } => {
                 let Restoring { tokens, unheard, is_noted } = open()?.restore(backup, nodes)?;

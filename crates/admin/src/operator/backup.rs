@@ -109,6 +109,7 @@ fn follower_of(
     let place = u64::from_be_bytes(std::array::from_fn(|i| hash.0[i]));
     Ok(Follower::new(rand::random(), goal, catalog.clone(), nodes)
         .at_place(place)
+        .at_path(dir.canonicalize()?.to_string_lossy().into())
         .speaking(version_from_env()))
 }
 

@@ -32,6 +32,8 @@ pub struct ClusterStatus {
     pub active_version: Option<lanternpost_wire::Version>,
     /// The backup that follows the cluster, if one ever has.
     pub backup: Option<super::BackupStatus>,
+    /// The followers that shards wait for after a reboot.
+    pub followers: Vec<super::FollowerStatus>,
     /// Every node that has a token or has joined, in order of number.
     pub nodes: Vec<NodeStatus>,
 }
@@ -256,6 +258,7 @@ impl ClusterStatus {
             active_version: (nodes.values().filter(|it| it.is_in_cluster()))
                 .filter_map(|it| Some(it.report.as_ref()?.status.active_version))
                 .max(),
+            followers: super::FollowerStatus::of(nodes.values().flat_map(|it| &it.report)),
             backup: super::BackupStatus::of(nodes.values().flat_map(|it| &it.report)),
             nodes: Vec::new(),
         };
@@ -513,6 +516,7 @@ impl fmt::Display for ClusterStatus {
         }
         write!(f, "\n{}", self.summary())?;
         self.backup.iter().try_for_each(|backup| write!(f, "\n{backup}"))?;
+        self.followers.iter().try_for_each(|follower| write!(f, "\n{follower}"))?;
         self.upgrade_advice().iter().try_for_each(|advice| write!(f, "\n{advice}"))?;
         let troubles = self.map_trouble().or_else(|| self.map_shortage());
         self.cost_of_a_loss().iter().chain(&troubles).try_for_each(|line| write!(f, "\n{line}"))?;

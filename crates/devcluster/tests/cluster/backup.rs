@@ -178,6 +178,7 @@ fn an_invitation_that_was_used_after_the_backup_stays_used() {
     runtime.block_on(sign_up("cyd", &lost).unwrap().close());
     cluster.kill(0).unwrap();
     cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
     wait_until("the account returns", || cluster.operator().account("ada").is_ok());
     assert!(sign_up("bob", &invitation).is_err(), "one invitation made two accounts");
     let revoked = cluster.operator().revoke_invitation(&invitation);
@@ -270,6 +271,7 @@ fn a_single_backup_that_finds_a_fork_fails_and_stops_the_shards() {
 
     cluster.kill_together(&[0, 1, 2]).unwrap();
     cluster.restore().unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
     wait_until("the lost account is back", || cluster.operator().account("ada").is_ok());
 }
 

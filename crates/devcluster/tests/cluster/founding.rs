@@ -577,3 +577,31 @@ fn a_node_whose_log_is_not_read_serves_and_stops() {
     kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
     assert_eq!(node.exit_code(), Some(0));
 }
+
+#[test]
+fn a_backup_of_a_restored_cluster_stops_a_node_from_before_it() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill(0).unwrap();
+    let sites = [site("new", &cluster.nodes()[0].addr)];
+    let restoring = cluster.operator().restore(&shell.path("kept"), &sites).unwrap();
+    let new = join(&shell, &restoring.tokens[0], "new", "--backup kept");
+    cluster.operator().wait_settled(PATIENCE).unwrap();
+    cluster.follow(PATIENCE).unwrap();
+    drop(new);
+    let dir = cluster.dir().join("n1");
+    assert_eq!(Lone::start(&dir).exit_code(), Some(1));
+    assert!(fs::read_to_string(dir.join("barred")).unwrap().contains("a backup of the new one"));
+}
+
+#[test]
+fn a_follower_is_listed_until_it_has_stopped_and_is_retired() {
+    let mut cluster = Cluster::new(1);
+    cluster.follow(PATIENCE).unwrap();
+    wait_until("it is listed", || cluster.status().is_ok_and(|it| it.followers.len() == 1));
+    cluster.kill_follower().unwrap();
+    let refusal = cluster.operator().retire_backup(cluster.dir()).unwrap_err().to_string();
+    assert!(refusal.contains("backup-0"), "{refusal}");
+    wait_until("it is retired", || cluster.operator().retire_backup(&cluster.backup_dir()).is_ok());
+    assert!(cluster.status().unwrap().followers.is_empty());
+}

@@ -35,6 +35,7 @@ impl Nemesis {
         self.hold(0.5)?;
         self.forget_nodes();
         self.cluster.restore()?;
+        self.cluster.wait_ready(PATIENCE)?;
         self.await_health()?;
         stolen.set_online(true);
         let synced = runtime.block_on(stolen.sync());

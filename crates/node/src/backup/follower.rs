@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternpost_replica::{NodeId, ShardId};
+use lanternpost_replica::{BackupFolder, NodeId, ShardId};
 use lanternpost_store::Copier;
 use lanternpost_wire::{VERSION, Version, era_rank};
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,7 @@ pub struct Follower {
     goal: Goal,
     log_limit: LogLimit,
     place: u64,
+    path: String,
     version: Version,
     catalog: Catalog,
     /// What was last saved.
@@ -174,6 +175,7 @@ impl Follower {
             goal,
             log_limit: LogLimit::default(),
             place: 0,
+            path: String::new(),
             version: VERSION,
             catalog,
             on_disk,
@@ -206,6 +208,11 @@ impl Follower {
     /// Tells its folder from the copies of it, which have the same catalog, by a number for where it is.
     pub fn at_place(self, place: u64) -> Self {
         Self { place, ..self }
+    }
+
+    /// Sets the folder's path, by which nodes know it even after its machine has rebooted.
+    pub fn at_path(self, path: String) -> Self {
+        Self { path, ..self }
     }
 
     /// Sets the newest version that it speaks.
@@ -425,7 +432,16 @@ impl Follower {
         let has: Vec<_> = has.collect();
         let cut = Vec::from_iter(self.on_disk.cut.iter().flat_map(|it| &it.points).map(Point::end));
         let ask = |wants| {
-            Ask::Fetch(Fetch { run, round, reader, has: has.clone(), cut: cut.clone(), wants })
+            let name = Some(BackupFolder { number: self.catalog.folder, path: self.path.clone() });
+            Ask::Fetch(Fetch {
+                run,
+                round,
+                reader,
+                name,
+                has: has.clone(),
+                cut: cut.clone(),
+                wants,
+            })
         };
         let asks = wants.into_iter().map(|(node, wants)| (node, ask(wants))).collect();
         self.begin_phase(Phase::Fetching, asks, now_ms);

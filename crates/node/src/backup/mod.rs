@@ -22,7 +22,7 @@ pub use cut::{ConsistentCut, Point, Stretch};
 pub(crate) use follower::ROUND_MS;
 pub use follower::{Action, Follower, Goal, answer_limit_ms};
 use lanternpost_cbor as cbor;
-use lanternpost_replica::{NodeId, Position, ShardId};
+use lanternpost_replica::{BackupFolder, Followers, NodeId, Position, ShardId};
 use lanternpost_store::Moment;
 use lanternpost_wire::{LogHash, Version};
 use minicbor::{Decode, Encode};
@@ -50,6 +50,16 @@ pub enum Ask {
     Mark(Marker),
     /// Answered [`Answer::Fetched`].
     Fetch(Fetch),
+}
+
+impl Ask {
+    /// The era in which the asker's cluster was founded or restored, if it says.
+    pub fn era(&self) -> Option<u64> {
+        match self {
+            Self::Mark(marker) => Some(marker.era),
+            Self::Fetch(_) => None,
+        }
+    }
 }
 
 /// Begins one round of one follower.
@@ -86,6 +96,8 @@ pub(crate) enum BackupMessage {
     Followed {
         #[n(0)]
         stops_in_ms: u64,
+        #[n(1)]
+        followers: Option<Followers>,
     },
     /// A run's last marker, repeated on a new link, and how long removals still wait for that run.
     #[n(2)]
@@ -137,6 +149,9 @@ pub struct Fetch {
     pub(crate) run: u64,
     pub(crate) round: u64,
     pub(crate) reader: Reader,
+    /// The name under which nodes wait for this follower after a reboot.
+    #[serde(default)]
+    pub(crate) name: Option<BackupFolder>,
     /// For each shard, the last entry that the folder has on disk.
     pub(crate) has: Vec<Option<u64>>,
     /// Where its cut passes through each shard, if it has one.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternpost_replica::{Export, ShardId};
+use lanternpost_replica::{BackupFolder, Export, ShardId};
 use lanternpost_wire::{NodeId, Version};
 
 use super::Context;
@@ -16,14 +16,18 @@ use crate::{Host, message::PeerMessage};
 const FORGET_MS: u64 = 60_000;
 /// How long the logs are kept for a follower that has stopped.
 const KEEP_MS: u64 = 3_600_000;
-/// How long a disk that knows of no follower waits for one. It may be from before the first began.
-const UNFOLLOWED_MS: u64 = 1_000;
+/// How long a disk waits for followers of which it doesn't know. It may be from before they began.
+const UNLISTED_MS: u64 = 1_000;
+/// From this version on, every follower gives its name, and every node keeps the list.
+const LISTS_FOLLOWERS: Version = 5;
 /// How many of a follower's rounds are remembered until it says which it has saved.
 const ROUNDS: usize = 16;
 #[derive(Default)]
 pub(crate) struct Source {
     pub coverage: Coverage,
     runs: BTreeMap<u64, Run>,
+    /// When each follower last spoke here.
+    spoke_ms: BTreeMap<BackupFolder, u64>,
     /// By folder. After a start, `None` stands for a follower that has yet to speak.
     holds: BTreeMap<Option<u64>, Hold>,
 }
@@ -52,6 +56,11 @@ impl Marker {
     fn follows(&self, host: &Host) -> bool {
         self.follows && self.has_a_say(host)
     }
+}
+
+/// How long a cluster that has been followed waits for a follower that is not listed.
+fn patience_ms(host: &Host) -> u64 {
+    if *host.followers() == Default::default() { STOPPED_MS } else { UNLISTED_MS }
 }
 
 impl Source {
@@ -88,6 +97,27 @@ impl Source {
     pub fn lag(&self, host: &Host, now_ms: u64) -> Option<Lag> {
         let shards = host.map().filter(|_| self.coverage.is_followed)?.placement.len();
         Some(self.coverage.lag(shards as ShardId, now_ms))
+    }
+
+    /// Lists or retires a follower, and tells the peers.
+    pub fn list(&mut self, cx: &mut Context, folder: &BackupFolder, is_listed: bool) {
+        if let Some(word) = cx.host.followers().change(folder, is_listed) {
+            cx.host.learn_followers(&word);
+            cx.links.send_to_peers(&PeerMessage::Backup(self.followed(cx.host, cx.now_ms)));
+            cx.links.flush(cx.outputs);
+        }
+    }
+
+    /// The listed followers, each with whether it has spoken here lately.
+    pub fn followers(&self, host: &Host, now_ms: u64) -> Vec<(BackupFolder, bool)> {
+        let is_heard = |it| self.spoke_ms.get(it).is_some_and(|at_ms| now_ms < at_ms + STOPPED_MS);
+        host.followers().listed().map(|it| (it.clone(), is_heard(it))).collect()
+    }
+
+    fn followed(&self, host: &Host, now_ms: u64) -> BackupMessage {
+        let stops_in_ms = self.coverage.stops_at_ms().saturating_sub(now_ms);
+        let followers = Some(host.followers().clone()).filter(|it| *it != Default::default());
+        BackupMessage::Followed { stops_in_ms, followers }
     }
 
     /// The newest version that every running backup speaks, if any runs.
@@ -150,7 +180,7 @@ impl Source {
     fn fetch(
         &mut self,
         cx: &mut Context,
-        Fetch { run, round, reader, has, cut, wants }: Fetch,
+        Fetch { run, round, reader, name, has, cut, wants }: Fetch,
     ) -> Answering {
         let has = (0..).zip(has).filter_map(|(shard, index)| Some((shard, index?)));
         self.hold(reader, cx.now_ms).extend(has);
@@ -159,10 +189,15 @@ impl Source {
             self.holds.remove(&None);
         }
         self.keep_logs(cx.host);
-        let run = self.runs.get(&run);
-        if run.is_some_and(|run| run.marker.follows(cx.host)) {
-            cx.host.hear_backup(reader.folder, &cut);
+        if !cut.is_empty() && self.runs.get(&run).is_some_and(|run| run.marker.follows(cx.host)) {
+            cx.host.hear_backup(reader.folder, name.as_ref(), &cut);
+            cx.host.expect_backup(UNLISTED_MS);
+            if let Some(name) = name.filter(|_| cx.host.active_version() >= LISTS_FOLLOWERS) {
+                self.list(cx, &name, true);
+                self.spoke_ms.insert(name, cx.now_ms);
+            }
         }
+        let run = self.runs.get(&run);
         let kept_note = run.is_some_and(|run| run.marker.round == round && run.is_reported);
         let read = |want: Want| (want, cx.host.read_log(want.shard, want.after, want.until));
         let fetched = Fetched { round, kept_note, stretches: Vec::new(), lacks: Vec::new() };
@@ -177,17 +212,18 @@ impl Source {
             }
             BackupMessage::Followed { .. } => true,
         };
+        let lists_news = matches!(&word, BackupMessage::Followed { followers: Some(it), .. } if cx.host.learn_followers(it));
         let is_news = follows && !self.coverage.is_followed;
         if is_news {
             self.coverage.is_followed = true;
             cx.host.note_followed();
-            cx.host.expect_backup(STOPPED_MS);
+            cx.host.expect_backup(patience_ms(cx.host));
             self.coverage.expect_from(now_ms);
         }
         match &word {
-            BackupMessage::Followed { stops_in_ms } => {
+            BackupMessage::Followed { stops_in_ms, .. } => {
                 self.coverage.expect_by(now_ms + stops_in_ms);
-                if !is_news {
+                if !is_news && !lists_news {
                     return;
                 }
             }
@@ -246,10 +282,8 @@ impl Source {
             let (lasts_ms, folder) = self.coverage.known(marker.run, cx.now_ms);
             BackupMessage::Repeat { marker: marker.clone(), lasts_ms, folder }
         });
-        let stops_in_ms = self.coverage.stops_at_ms().saturating_sub(cx.now_ms);
-        for word in markers
-            .chain(self.coverage.is_followed.then_some(BackupMessage::Followed { stops_in_ms }))
-        {
+        let followed = self.coverage.is_followed.then(|| self.followed(cx.host, cx.now_ms));
+        for word in markers.chain(followed) {
             cx.links.send(peer, PeerMessage::Backup(word));
         }
         cx.links.flush(cx.outputs);
@@ -263,9 +297,9 @@ impl Source {
             self.holds.insert(None, Hold { after, until_ms: cx.now_ms + KEEP_MS });
             self.keep_logs(cx.host);
             self.coverage.expect_from(cx.now_ms);
-            cx.host.expect_backup(STOPPED_MS);
+            cx.host.expect_backup(patience_ms(cx.host));
         } else if cx.host.map().is_some() {
-            cx.host.expect_backup(UNFOLLOWED_MS);
+            cx.host.expect_backup(UNLISTED_MS);
         }
     }
 

@@ -183,6 +183,7 @@ impl NodeControl {
         self.load_version(cx)?;
         self.claim_disk(cx)?;
         self.load_era(cx)?;
+        cx.shared.witness.followers = crate::Followers::load(&cx.shared.disk)?.into();
         Count::recall(&*self.identity.outside.counter, self.incarnations.own, cx.shared.log.found)?;
         self.resume(cx)
     }

@@ -15,17 +15,16 @@ impl<M: Machine> Group<M> {
     /// They have answered since the witness spoke, so sound disks have all that it has.
     pub(super) fn satisfies_witness(&mut self, cx: &mut Context<M>, best: Position) -> bool {
         let witness = &mut cx.shared.witness;
-        if witness.folders.is_empty() {
-            let since_ms = *witness.needed_since_ms.get_or_insert(cx.now_ms);
-            return cx.now_ms >= since_ms + witness.patience_ms;
-        }
+        let since_ms = *witness.needed_since_ms.get_or_insert(cx.now_ms);
+        let has_heard_all =
+            cx.now_ms >= since_ms + witness.patience_ms && witness.awaited().next().is_none();
         let saved = witness.saved.get(&self.shard()).copied().unwrap_or_default();
         let is_whole = best.term >= saved.term && best.index >= saved.index
             || saved.may_be_given_up_by(self.latest_term());
         if !is_whole {
             self.stop_as_forked(cx);
         }
-        is_whole
+        is_whole && has_heard_all
     }
 
     /// Takes a backup's word that `leader` lacks saved entries in `term`.

@@ -10,10 +10,10 @@ use crate::control::NodeControl;
 use crate::disk::LogOp;
 use crate::era::date_of_recovery;
 use crate::frame::Briefing;
-use crate::stored::{self, FOLLOWED_KEY, NODE_SLOT, Position, RUNNING_TIME_KEY};
+use crate::stored::{self, FOLLOWED_KEY, FOLLOWERS_KEY, NODE_SLOT, Position, RUNNING_TIME_KEY};
 use crate::{
-    Admin, ClusterMap, Commit, Export, Kv, Liveness, Load, Loaded, LogRead, Machine, NodeId,
-    NodeInfo, Refusal, ShardId, Slow, Status, Terms, Token, Version,
+    Admin, BackupFolder, ClusterMap, Commit, Export, Followers, Kv, Liveness, Load, Loaded,
+    LogRead, Machine, NodeId, NodeInfo, Refusal, ShardId, Slow, Status, Terms, Token, Version,
 };
 
 /// A test of the disk that is under way.
@@ -93,7 +93,7 @@ impl<M: Machine> Host<M> {
         self.control(|it, cx| it.vouch_for_disk(cx, date));
     }
 
-    /// Has replicas that no peer replica can vouch for wait up to `patience_ms` for [`Host::hear_backup`].
+    /// Has replicas that no peer replica can vouch for wait `patience_ms` for followers that are not listed.
     pub fn expect_backup(&mut self, patience_ms: u64) {
         self.gather();
         self.shared.witness.patience_ms = patience_ms;
@@ -101,15 +101,35 @@ impl<M: Machine> Host<M> {
 
     /// Takes the last entry of each shard that a following backup has in its `folder`. Where a
     /// shard's voters are recovering, and none has that entry, they wait for an operator.
-    pub fn hear_backup(&mut self, folder: u64, saved: &[Position]) {
+    pub fn hear_backup(&mut self, folder: u64, name: Option<&BackupFolder>, saved: &[Position]) {
         self.gather();
-        if !saved.is_empty() && self.shared.witness.folders.insert(folder) {
+        let witness = &mut self.shared.witness;
+        let name = name.filter(|name| !witness.heard.contains(name));
+        if !saved.is_empty() && (witness.folders.insert(folder) || name.is_some()) {
+            Arc::make_mut(&mut witness.heard).extend(name.cloned());
             for (shard, at) in (0..).zip(saved) {
                 let known = Arc::make_mut(&mut self.shared.witness.saved).entry(shard).or_default();
                 *known = *at.max(known);
             }
             self.control(NodeControl::ask_anew);
         }
+    }
+
+    /// The followers for which such replicas wait without limit.
+    pub fn followers(&self) -> &Followers {
+        &self.shared.witness.followers
+    }
+
+    /// Stores what `word` adds to those, and says whether it adds anything.
+    pub fn learn_followers(&mut self, word: &Followers) -> bool {
+        self.gather();
+        let has_news = Arc::make_mut(&mut self.shared.witness.followers).merge(word);
+        if has_news {
+            let value = stored::encode(self.followers());
+            self.shared.log.ops.push(LogOp::Put(NODE_SLOT, FOLLOWERS_KEY, value));
+            self.shared.must_review = true;
+        }
+        has_news
     }
 
     /// Records that a backup follows the cluster. It is on disk before any later entry is.

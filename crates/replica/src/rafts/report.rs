@@ -158,7 +158,12 @@ impl<M: Machine> RaftHost<M> {
                 .flat_map(|group| group.unanswered())
                 .collect();
             let is_waiting = self.groups.values().any(|group| group.recovery.is_waiting());
-            let until = if silent.is_empty() && is_waiting {
+            let awaited = Vec::from_iter(shared.witness.awaited().map(|it| &it.path));
+            let until = if silent.is_empty() && is_waiting && !awaited.is_empty() {
+                format!(
+                    "the followers of {awaited:?} answer, or `cluster retire-backup` gives them up"
+                )
+            } else if silent.is_empty() && is_waiting {
                 "enough fellows prove whole, or `cluster trust-disk` accepts the risk".into()
             } else if silent.is_empty() {
                 "they have caught up from whole fellows".into()

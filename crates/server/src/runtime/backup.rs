@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_files::{PieceName, Task};
+use lanternpost_node::Node;
 use lanternpost_node::backup::{Ask, Pin, Point, Reader};
 use lanternpost_replica::{Export, ShardId};
 use lanternpost_wire::{Answer, Denial, Failure};
@@ -14,6 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Shared;
 use super::input::visit;
+use super::peer_check::Own;
 use crate::control::{MAX_LINE_BYTES, Reply};
 
 /// What an operator's connection is to be sent after the reply.
@@ -26,8 +28,13 @@ pub(super) enum Backup {
 }
 
 impl Backup {
-    pub async fn ask(&mut self, shared: &Shared, ask: Ask) -> Result<()> {
-        let answering = visit(shared, |node| node.ask_for_backup(ask)).await?;
+    pub async fn ask(&mut self, shared: &Arc<Shared>, ask: Ask) -> Result<()> {
+        let own = shared.clone();
+        let take = move |node: &mut Node| {
+            Own::by_map(node).check_backup(&own, ask.era());
+            node.ask_for_backup(ask)
+        };
+        let answering = visit(shared, take).await?;
         *self = Self::Answer(
             spawn_blocking(|| lanternpost_wire::cbor::to_vec(&answering.run())).await?,
         );

@@ -173,6 +173,7 @@ pub(super) async fn report(shared: &Shared) -> Result<Report> {
         stored_bytes,
         disk_free_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         backup: visit(shared, |node| node.backup_lag()).await?,
+        followers: visit(shared, |node| node.followers()).await?,
         backup_version: visit(shared, |node| node.backup_version()).await?,
         files,
         backup_lacks_files: lacked_files.is_some_and(|at| at.elapsed() < FOLLOWERS_WORD_LASTS),

@@ -88,6 +88,11 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
             raised
                 .map_err(|node| anyhow!("node {node} is out of reach, or runs an older release"))?;
         }
+        Order::RetireBackup(folder) => {
+            tracing::warn!(?folder, "an operator retires a backup");
+            visit(shared, move |node| node.retire_follower(&folder)).await?;
+            probe_disk(shared).await?;
+        }
         Order::Found(disk) => {
             visit(shared, move |node| node.host_mut().found(disk)).await?;
             probe_disk(shared).await?;

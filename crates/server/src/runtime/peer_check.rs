@@ -151,6 +151,16 @@ impl Own {
         Self { era: node.host().map().map(|map| map.era), cluster: node.host().cluster_id() }
     }
 
+    /// Checks the era of a backup that calls. Unlike a token's, it is that of a cluster that has run.
+    pub fn check_backup(self, shared: &Shared, era: Option<u64>) {
+        if era.zip(self.era).is_some_and(|(theirs, ours)| era_rank(theirs) > era_rank(ours)) {
+            let why = "a restore has replaced this node's cluster, and a backup of the new one has \
+                       called. This disk lacks what that backup has, so the node has stopped. If the \
+                       new cluster is lost, restore from that backup";
+            stop_outdated(shared, why.into());
+        }
+    }
+
     /// Checks who has answered a dial to `peer`.
     ///
     /// A later era counts only here, at an address of this node's own cluster. If a caller's counted

@@ -164,6 +164,15 @@ impl World {
         Some(self.backups.running.remove(&run)?.folder)
     }
 
+    /// Tells one node to retire the followers that it has not heard lately.
+    pub fn retire_followers(&mut self, id: NodeId) {
+        self.operate(id, |node| {
+            for (folder, _) in node.followers().iter().filter(|(_, is_heard)| !is_heard) {
+                node.retire_follower(folder);
+            }
+        });
+    }
+
     /// Makes room for a second follower. The first runs on until the function that is returned kills
     /// it, and gives its folder.
     pub fn set_follower_aside(&mut self) -> impl FnOnce(&mut Self) -> Backup + use<> {
@@ -250,13 +259,19 @@ impl World {
         self.node_ids().into_iter().map(|node| self.disk(node).copy()).collect()
     }
 
-    /// Puts every node back on its old disk, with no new era to announce it.
+    /// Puts every node back on its old disk, with no new era to announce it. If no follower runs, the
+    /// operator retires those that the disks would wait for.
     pub fn roll_back(&mut self, disks: Vec<MemoryDisk>) {
         self.currency.forget_store();
         self.node_ids().into_iter().for_each(|node| self.reboot(node));
         for (node, disk) in self.node_ids().into_iter().zip(disks) {
             *self.disk(node) = disk;
             self.start_node(node);
+            if self.backups.running.is_empty()
+                && self.node(node).is_some_and(|it| !it.followers().is_empty())
+            {
+                self.retire_followers(node);
+            }
         }
         self.run_for(20_000);
     }

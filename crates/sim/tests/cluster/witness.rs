@@ -172,13 +172,44 @@ fn a_sole_founder_from_before_its_cluster_grew_does_not_serve() {
 }
 
 #[test]
-fn a_power_cut_heals_by_itself_whatever_has_become_of_the_follower() {
-    for (is_alive, within_ms) in [(true, 2_000), (false, STOPPED_MS + 2_000)] {
+fn a_power_cut_heals_once_the_follower_has_spoken_or_is_retired() {
+    for fate in ["runs", "returns", "is retired"] {
         let Story { mut world, .. } = story(5, Setup::default(), true);
-        if !is_alive {
-            world.stop_following();
-        }
+        let folder = if fate == "runs" { None } else { world.stop_following() };
         cut_all_power(&mut world, Vec::new());
-        assert!(world.run_until(within_ms, |world| world.is_serving()));
+        if fate != "runs" {
+            assert!(!world.run_until(5 * STOPPED_MS, |world| world.is_serving()), "{fate}");
+            let waiting = world.node(1).unwrap().host().status().waiting.concat();
+            assert!(waiting.contains("retire-backup"), "{waiting}");
+            if fate == "returns" {
+                world.start_following(folder)
+            } else {
+                world.retire_followers(1)
+            }
+        }
+        assert!(world.run_until(2_000, |world| world.is_serving()), "{fate}");
+        cut_all_power(&mut world, Vec::new());
+        assert!(world.run_until(2_000, |world| world.is_serving()), "{fate}, again");
     }
+}
+
+#[test]
+fn old_disks_wait_for_the_current_follower_however_late_and_whoever_else_speaks() {
+    let mut world = World::with(6, Setup { shards: 1, ..Setup::default() });
+    let ada = world.sign_up("ada").0;
+    world.follow();
+    let stale = world.stop_following();
+    world.follow();
+    let disks = world.copy_disks();
+    world.say(ada, "@ada", "in the current backup alone");
+    world.run_for(1_000);
+    let current = world.stop_following();
+    world.crash(ada);
+    cut_all_power(&mut world, disks);
+    world.start_following(stale);
+    assert!(!world.run_until(5 * STOPPED_MS, |world| world.leader(0).is_some()));
+    let _stale = world.set_follower_aside();
+    world.start_following(current);
+    assert!(!world.run_until(STOPPED_MS, |world| world.leader(0).is_some()));
+    assert!(!forked(&world).is_empty());
 }

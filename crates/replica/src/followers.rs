@@ -1,0 +1,53 @@
+//! The backups that have followed the cluster. Every node stores the list, and passes its news on.
+//!
+//! It is not in the map, since it is needed, and must be changed, while no group has a leader.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::stored::{self, FOLLOWERS_KEY, NODE_SLOT};
+use crate::{Disk, DiskError};
+
+/// A following backup's folder. It stays the same through restarts of the follower and its machine.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+pub struct BackupFolder {
+    /// Drawn when the folder was made. Its copies have the same.
+    #[n(0)]
+    pub number: u64,
+    /// Where it is on its machine.
+    #[n(1)]
+    pub path: String,
+}
+
+/// How often each folder has begun to follow or been retired. The higher count is the later word.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Followers(#[n(0)] BTreeMap<BackupFolder, u64>);
+
+impl Followers {
+    pub(crate) fn load(disk: &Disk) -> Result<Self, DiskError> {
+        disk.log.get(NODE_SLOT, FOLLOWERS_KEY).map_or(Ok(Self::default()), |it| stored::decode(&it))
+    }
+
+    /// Those that have not been retired.
+    pub fn listed(&self) -> impl Iterator<Item = &BackupFolder> {
+        self.0.iter().filter(|(_, changes)| *changes % 2 == 1).map(|(folder, _)| folder)
+    }
+
+    /// The word that lists or retires `folder`, unless it is so already.
+    pub fn change(&self, folder: &BackupFolder, is_listed: bool) -> Option<Self> {
+        let changes = self.0.get(folder).copied().unwrap_or(0);
+        let word = || Self([(folder.clone(), changes.saturating_add(1))].into());
+        ((changes % 2 == 1) != is_listed).then(word)
+    }
+
+    /// Returns whether `other` had any news.
+    pub(crate) fn merge(&mut self, other: &Self) -> bool {
+        let mut news = other.0.clone();
+        news.retain(|folder, changes| self.0.get(folder) < Some(changes));
+        let has_news = !news.is_empty();
+        self.0.extend(news);
+        has_news
+    }
+}

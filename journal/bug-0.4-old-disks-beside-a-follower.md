@@ -1,0 +1,21 @@
+# Old disks served although a backup followed
+
+**Found by** a model that tested backups, and one that checked the known issues. With all machines put back to snapshots, messages were saved if a stale follower spoke before the current one, if the
+follower was over 8 s late, or if the snapshots were from before a restore.
+
+**Cause.** Nodes stored only that some backup had followed, so any folder's word, or a timer, ended their wait. And they ignored a marker of any other era, even a later one.
+
+**Fix.** Each node stores a list of followers, and a replica that too few can vouch for waits for all of them. A backup of a later era bars the node.
+
+## Options
+
+- *The list in the cluster's map.* It could not be changed during the wait, since the map's group waits too. So nodes pass it on themselves, and the higher count of changes wins.
+- *Listing a follower by its markers.* Peers repeat those of dead runs, which would undo a retirement. Only its own fetch lists it.
+- *Knowing it by `Reader::folder`.* That changes when its machine reboots, so a power cut would never heal. The catalog's number alone lets a stale copy speak for its original, and inode numbers
+  are not stable on every file system. The number and the path are used together.
+
+**Tests.** The last two of `witness.rs` in the simulator, and `a_backup_of_a_restored_cluster_stops_a_node_from_before_it`.
+
+**Cost.** After a power cut, service waits for every listed follower or for `cluster retire-backup`, and always for 1 s, in which a follower that is newer than the disks can speak. With one replica, every reboot is such a cut.
+
+**Left open.** Disks from before any follower began look exactly like those of a cluster that has none, and that cluster must heal from a power cut by itself. They serve until the follower reaches them.
