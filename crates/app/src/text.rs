@@ -164,13 +164,10 @@ impl Display for Line {
                 write!(f, "{}\n\nTo sign on another device, run:\n\n", waiting.advice)?;
                 writeln!(f, "  lanternpost proposal sign {proposal:.12}")
             }
-            Self::RemovalPreview { removes, approved, voided } => {
+            Self::RemovalPreview { removes, approved, .. } => {
                 write!(f, "This removes {}.", labelled(removes))?;
                 if !approved.is_empty() {
                     write!(f, "\nCheck the devices that it approved: {}.", labelled(approved))?;
-                }
-                if !voided.is_empty() {
-                    write!(f, "\nThese would be out as well: {}.", labelled(voided))?;
                 }
                 Ok(())
             }

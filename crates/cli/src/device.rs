@@ -3,16 +3,18 @@
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use lanternpost_app::{
-    App, Command, Credentials, DeviceCommand, Error, Line, Link, Out, Outcome, Protection, Send,
+    App, Command, Credentials, DeviceCommand, Error, Link, Out, Outcome, Protection, Send,
     SharesCommand,
 };
 use lanternpost_ui::Server;
 use lanternpost_wire::JoinLink;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use crate::args::{Options, Ui};
 use crate::{input, output, suspend};
@@ -37,8 +39,8 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
     let joins = !command.needs_account();
     let shows_messages = matches!(command, Command::Sync(_) | Command::Watch(_));
     let outcome = with_app(options, shows_messages, |runtime, app| {
-        if !options.json && !confirmed(runtime, app, &command)? {
-            bail!("nothing was removed");
+        if !options.json {
+            preview_removal(runtime, app, &command);
         }
         execute(runtime, app, command, options.json)
     })?;
@@ -212,23 +214,25 @@ fn execute(runtime: &Runtime, app: &App, command: Command, json: bool) -> Result
     }
 }
 
-/// Before a removal, shows which other devices it touches. Asks if it would void any.
-fn confirmed(runtime: &Runtime, app: &App, command: &Command) -> Result<bool> {
+/// Before a removal, shows what it touches. A thief can hold that back, so it gets little time.
+/// The removal itself reports any error.
+fn preview_removal(runtime: &Runtime, app: &App, command: &Command) {
+    const PATIENCE: Duration = Duration::from_secs(2);
     let Command::Device(DeviceCommand::Remove { devices, dry_run: false }) = command else {
-        return Ok(true);
+        return;
     };
     let preview =
         Command::Device(DeviceCommand::Remove { devices: devices.clone(), dry_run: true });
     let (out, mut lines) = Out::channel();
-    let mut voids = false;
     let noting = async {
         while let Some(line) = lines.recv().await {
-            voids |= matches!(&line, Line::RemovalPreview { voided, .. } if !voided.is_empty());
             output::note(line);
         }
     };
-    runtime.block_on(async { tokio::join!(app.run(preview, out), noting).0 })?;
-    Ok(!voids || !io::stdin().is_terminal() || input::yes("Go on?")?)
+    let showing = async { tokio::join!(app.run(preview, out), noting) };
+    if runtime.block_on(async { timeout(PATIENCE, showing).await }).is_err() {
+        output::note("Afterwards, check with `device list` that you know all your devices.");
+    }
 }
 
 /// Ends at the first SIGINT or SIGTERM. A second one ends the process.

@@ -197,12 +197,6 @@ pub(crate) fn new_passphrase() -> io::Result<String> {
     Ok(passphrase)
 }
 
-pub(crate) fn yes(question: &str) -> io::Result<bool> {
-    write!(io::stderr(), "{question} [y/N] ")?;
-    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
-}
-
 #[cfg(test)]
 mod tests {
     use std::os::fd::BorrowedFd;

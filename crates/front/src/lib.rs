@@ -151,6 +151,8 @@ fn read_key(path: &Path) -> Result<FrontKey> {
 
 fn tune(socket: &TcpStream, stall: Duration) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
+    // What a slow line can't take should wait at the node, where answers can pass it.
+    SockRef::from(socket).set_tcp_notsent_lowat(16 * 1024)?;
     SockRef::from(socket).set_tcp_keepalive(&KEEP_ALIVE)?;
     SockRef::from(socket).set_tcp_user_timeout(Some(stall))
 }

@@ -151,17 +151,13 @@ export function devicesPane() {
   const remove = async (it) => {
     const { device, this: own } = it;
     const label = called(device);
-    /** @type {import("./types").RemovalPreview} */
-    const { approved, voided } = await one({
-      device: { remove: { devices: [device], dry_run: true } },
-    }).catch((error) => {
-      latest = { what: `Remove ${label}`, status: "failed" };
-      report(latest, "failed", `Not removed. ${describe(error)}`);
-      throw new Failed(describe(error));
-    });
-    /** @type {(lead: string, devices: typeof approved) => HTMLElement | false} */
-    const also = (lead, devices) =>
-      devices.length > 0 && h("p", "", lead, devices.map((it) => it.label).join(", "));
+    /** @type {Promise<import("./types").RemovalPreview>} */
+    const previewing = one({ device: { remove: { devices: [device], dry_run: true } } });
+    // A thief can hold the preview back, so it gets little time. The removal reports any error.
+    /** @type {Promise<undefined>} */
+    const patience = new Promise((resolve) => setTimeout(resolve, 2000));
+    const preview = await Promise.race([previewing.catch(() => undefined), patience]);
+    const approved = preview?.approved.map((it) => it.label).join(", ");
     ask(
       `Remove ${label}?`,
       "Remove",
@@ -173,8 +169,8 @@ export function devicesPane() {
           "danger",
           "This is the device you are using. You will need another, or your shares.",
         ),
-      also("Check that you know the devices that it approved: ", approved),
-      also("These would be out as well: ", voided),
+      !preview && h("p", "", "Afterwards, check that you know all your devices."),
+      !!approved && h("p", "", "Check that you know the devices that it approved: ", approved),
     );
   };
 

@@ -137,7 +137,7 @@ export interface Notice {
   labels: Record<string, string>;
 }
 
-export type RemovalPreview = Record<"approved" | "voided", { label: string }[]>;
+export type RemovalPreview = Record<"approved", { label: string }[]>;
 
 export interface Person {
   name: string;

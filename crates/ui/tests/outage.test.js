@@ -396,7 +396,7 @@ test("edits of one message that wait in an outage are saved in their order", asy
   assert.deepEqual(history("rex"), ["third edit"]);
 });
 
-test("a removal that can't even be previewed leaves a line that names it", async () => {
+test("a removal that can't even be previewed is tried, and leaves a line that names it", async () => {
   stage.signUp("ray", "--device", "desk");
   stage.link("ray", "ray-old");
   const page = await stage.open("ray", {}, ["--timeout", "2"]);
@@ -405,7 +405,9 @@ test("a removal that can't even be previewed leaves a line that names it", async
   stage.signalNodes("SIGSTOP");
   try {
     await press(page, "Remove ray-old");
-    await page.getByLabel("Your devices").getByText("Remove ray-old: Not removed.").waitFor();
+    await press(page.getByRole("dialog"), "Remove");
+    const line = /Remove ray-old: (Failed|Not confirmed)\./;
+    await page.getByLabel("Your devices").getByText(line).waitFor();
   } finally {
     stage.signalNodes("SIGCONT");
   }

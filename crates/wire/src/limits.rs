@@ -42,6 +42,8 @@ pub const MAX_HINT_READERS: usize = 64 * MAX_GROUP_ACCOUNTS;
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 /// A node stops adding entries or facts to an answer once it has this many bytes.
 pub const PAGE_BYTES: usize = 512 * 1024;
+/// The same for an account's facts or secrets. A command on a slow line has time for a few such pages.
+pub const JOURNAL_PAGE_BYTES: usize = 64 * 1024;
 /// The most entries in a page.
 pub const PAGE_ENTRIES: u32 = 4096;
 /// The most unsaved entries that a device may have in flight in one conversation. The store

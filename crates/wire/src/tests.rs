@@ -136,3 +136,12 @@ fn a_signature_covers_unknown_fields_and_whether_a_kind_may_be_skipped() {
     assert_ne!(marked(true).hash(), marked(false).hash());
     assert!(Body::parse(false, &cbor::to_vec(&message())).is_err());
 }
+
+#[test]
+fn a_pushed_entry_is_known_by_the_start_of_its_frame() {
+    let (entry, hash) = (entry(1, message()).into(), Default::default());
+    let stored =
+        crate::Stored { seq: 1, prev_seq: 0, at_ms: 0, hash, entry, hints: Vec::new(), seal: None };
+    let frame = crate::encode(&crate::FromNode::Notice(crate::Notice::Entry(stored)));
+    assert_eq!(crate::Bulk::of(&frame), Some(crate::Bulk::Push));
+}

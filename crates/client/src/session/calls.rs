@@ -65,15 +65,20 @@ impl<T> Calls<T> {
         self.queued.push_back((tag, request));
     }
 
-    /// The next queued call, if the node has room for it.
-    pub(super) fn release(&mut self, now_ms: u64) -> Option<Call> {
+    /// The next queued call that `may_leave`, if the node has room for it.
+    pub(super) fn release(
+        &mut self,
+        now_ms: u64,
+        mut may_leave: impl FnMut(&Request) -> bool,
+    ) -> Option<Call> {
         let span = self.sent.keys().next().map_or(0, |oldest| self.last_id - oldest);
         if self.sent.len() + HEADROOM >= MAX_CALLS_IN_FLIGHT
             || span + HEADROOM as u64 >= CALL_ID_WINDOW
         {
             return None;
         }
-        let (tag, request) = self.queued.pop_front()?;
+        let at = self.queued.iter().position(|(_, request)| may_leave(request))?;
+        let (tag, request) = self.queued.remove(at)?;
         let call = self.untracked(request);
         self.sent.insert(call.id, (tag, now_ms));
         Some(call)

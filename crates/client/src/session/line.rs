@@ -2,17 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_wire::{Answer, Call, ChangesSince, End, Failure, Filter, Page, Request};
+use lanternpost_wire::{Answer, Call, ChangesSince, End, Failure, Filter, Page, Read, Request};
 
 /// What a new link may have on its way. TCP needs several round trips to send this much anyway.
 const FIRST_WINDOW_BYTES: u64 = 128 << 10;
+/// The reads that a new link may have open. As many of the longest entries pass a slow line in time.
+const FIRST_READS: usize = 3;
 /// Less than this says nothing of a line's rate, and is never worth holding back.
 const BURST_BYTES: u64 = 16 << 10;
+/// A read that is answered this soon has not queued on the line.
+const PROMPT_MS: u64 = 500;
 
 /// What one link has shown of its speed.
 pub(super) struct Line {
     /// What all open reads may ask for together: about a second of the line.
     window_bytes: u64,
+    /// A page brings at least one entry, so on a slow line only their number bounds the reads.
+    most_open: usize,
     received_bytes: u64,
     /// For each open read, when it left and what had been received by then.
     open: BTreeMap<u64, (u64, u64)>,
@@ -20,7 +26,20 @@ pub(super) struct Line {
 
 impl Line {
     pub(super) fn new() -> Self {
-        Self { window_bytes: FIRST_WINDOW_BYTES, received_bytes: 0, open: BTreeMap::new() }
+        Self {
+            window_bytes: FIRST_WINDOW_BYTES,
+            most_open: FIRST_READS,
+            received_bytes: 0,
+            open: BTreeMap::new(),
+        }
+    }
+
+    /// Says of one call after another whether it may leave now.
+    pub(super) fn room(&self) -> impl FnMut(&Request) -> bool + use<> {
+        let mut places = self.open.len()..self.most_open;
+        move |request| {
+            !matches!(request, Request::Read(it) if catches_up(it)) || places.next().is_some()
+        }
     }
 
     /// Limits each backlog that `calls` ask for to its share of the window.
@@ -29,12 +48,7 @@ impl Line {
         for Call { id, request } in calls {
             limits.push(match request {
                 Request::ChangesSince { backlog: Some(backlog), .. } => &mut backlog.bytes,
-                Request::Read(read)
-                    if (read.filter, read.from) == (Filter::All, End::Oldest)
-                        && !read.is_short() =>
-                {
-                    read.bytes.get_or_insert(u32::MAX)
-                }
+                Request::Read(read) if catches_up(read) => read.bytes.get_or_insert(u32::MAX),
                 _ => continue,
             });
             self.open.insert(*id, (now_ms, self.received_bytes));
@@ -54,6 +68,7 @@ impl Line {
         trickled_ms: Option<u64>,
     ) {
         let Some(asked) = self.open.remove(&id) else { return };
+        self.most_open += usize::from(trickled_ms.is_none() || now_ms < asked.0 + PROMPT_MS);
         if let Ok(
             Answer::Page(Page { entries, .. })
             | Answer::ChangesSince(ChangesSince { backlog: entries, .. }),
@@ -78,15 +93,34 @@ impl Line {
         // A page that is late but comes at once shows a busy node, for which small reads are more work.
         if trickled_ms >= Some(sent_ms) {
             self.window_bytes = per_s.max(BURST_BYTES);
+            self.most_open = (self.window_bytes / bytes).max(1) as usize;
         } else if meanwhile_bytes >= BURST_BYTES {
             self.window_bytes = per_s.max(self.window_bytes + bytes);
         }
     }
 }
 
+fn catches_up(read: &Read) -> bool {
+    (read.filter, read.from) == (Filter::All, End::Oldest)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn short_reads_share_the_window_too_and_take_turns_on_a_slow_line() {
+        let (chat, from, filter) = (Default::default(), End::Oldest, Filter::All);
+        let read = Read { chat, after: 0, until: 4, from, filter, limit: 4, bytes: None };
+        let mut calls = Vec::from_iter((0..16).map(|id| Call { id, request: Request::Read(read) }));
+        Line::new().fit(0, &mut calls);
+        let fitted = Request::Read(Read { bytes: Some(8 << 10), ..read });
+        assert!(calls.iter().all(|call| call.request == fitted));
+
+        let mut slow = Line::new();
+        slow.note_page(2_000, (0, 0), 60_000, Some(1_900));
+        assert_eq!([&fitted, &fitted, &Request::Ping].map(slow.room()), [true, false, true]);
+    }
 
     #[test]
     fn the_window_follows_the_line_but_does_not_shrink_for_a_busy_node() {

@@ -385,7 +385,9 @@ impl<T> Session<T> {
         }
         self.review_patience(now_ms);
         if let Some(link) = &mut self.active {
-            let mut frames = Vec::from_iter(std::iter::from_fn(|| self.calls.release(now_ms)));
+            let mut has_room = link.line.room();
+            let mut frames =
+                Vec::from_iter(std::iter::from_fn(|| self.calls.release(now_ms, &mut has_room)));
             link.line.fit(now_ms, &mut frames);
             self.outputs
                 .extend(frames.into_iter().map(|frame| Output::Send { link: link.id, frame }));

@@ -41,6 +41,10 @@ const BULK_WRITES: usize = 2;
 const RATE_LIMITED: Failure = Failure::Unavailable { why: Outage::RateLimited, retry_ms: 1_000 };
 /// A connection that has bytes waiting and takes none for this long is dropped.
 const STALL: Duration = Duration::from_secs(60);
+/// A line is behind once bytes have waited for this long without a break. Its queue is then rearranged
+/// this often.
+const BEHIND: Duration = Duration::from_millis(500);
+const REARRANGE_EVERY: Duration = Duration::from_millis(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// WebSocket's code for a normal closure.
 const NORMAL_CLOSURE: &[u8] = &1000u16.to_be_bytes();
@@ -79,6 +83,8 @@ pub(super) struct Device {
     held_bytes: usize,
     /// Since when it has had bytes waiting and taken none.
     stalled: Option<Instant>,
+    /// When its queue is next to be rearranged, unless it empties before.
+    rearrange_at: Option<Instant>,
     seat: Seat,
     _descriptor: OwnedSemaphorePermit,
 }
@@ -101,6 +107,7 @@ impl Device {
             closed: false,
             held_bytes: 0,
             stalled: None,
+            rearrange_at: None,
             seat,
             _descriptor: descriptor,
         })
@@ -520,8 +527,14 @@ impl Sockets {
             return;
         };
         device.to_write = false;
+        if device.rearrange_at.is_some_and(|at| at <= self.now) {
+            device.stream.rearrange(super::behind::make_way);
+            device.rearrange_at = Some(self.now + REARRANGE_EVERY);
+        }
         let flushed = device.stream.flush(&mut self.scratch, websocket::header);
         let unsent = device.stream.unsent_bytes();
+        device.rearrange_at =
+            (unsent > 0).then(|| device.rearrange_at.unwrap_or(self.now + BEHIND));
         device.stalled = match flushed {
             _ if unsent == 0 && !device.closed => None,
             Ok(false) if device.stalled.is_some() => device.stalled,

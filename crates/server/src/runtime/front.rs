@@ -276,7 +276,7 @@ fn adopt(
         Some(binding) => binding,
         None => tls.export_keying_material([0; 32], BINDING_LABEL, None)?,
     });
-    let device = Device::new(Stream::new(socket, tls, inbound)?, gate, seat, file);
+    let device = Device::new(Stream::new(socket, tls, inbound)?.paced()?, gate, seat, file);
     let core = NEXT_CORE.fetch_add(1, Relaxed) % shared.crew.cores();
     shared.tell_core(core, devices::Input::Adopt(device, None));
     Ok(())

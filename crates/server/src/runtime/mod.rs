@@ -15,6 +15,7 @@
 mod acceptor;
 mod backup;
 mod bad_link;
+mod behind;
 mod clock;
 mod crew;
 mod devices;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::RawFd;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::event::Event;
@@ -11,6 +12,10 @@ use mio::{Interest, Registry, Token};
 
 /// How much plaintext is gathered for one write.
 const WRITE_BYTES: usize = 256 * 1024;
+/// The least that a paced stream gathers, and the most that its socket holds unsent.
+const PACED_BYTES: usize = 16 * 1024;
+/// A paced stream gathers twice as much after a write that has left within this time.
+const QUICK: Duration = Duration::from_millis(100);
 
 /// Appends the bytes that go before a frame of this kind and length.
 pub(super) type Header = fn(kind: u8, length: usize, out: &mut Vec<u8>);
@@ -37,6 +42,10 @@ pub(super) struct Stream {
     queued_bytes: usize,
     /// The plaintext that was last handed to TLS, until all of it has been written.
     sealed_bytes: usize,
+    /// How much is gathered for the next write.
+    write_bytes: usize,
+    /// When that was last done, if the stream is paced.
+    sealed_at: Option<Instant>,
     readable: bool,
     writable: bool,
     /// The other end has closed, so reading must go on until it shows.
@@ -61,10 +70,20 @@ impl Stream {
             queue,
             queued_bytes: 0,
             sealed_bytes: 0,
+            write_bytes: WRITE_BYTES,
+            sealed_at: None,
             readable: true,
             writable: true,
             closing: false,
         })
+    }
+
+    /// Keeps what the line can't take soon in the queue, where it can still be rearranged.
+    pub fn paced(mut self) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat(PACED_BYTES as u32)?;
+        (self.write_bytes, self.sealed_at) = (PACED_BYTES, Some(Instant::now()));
+        Ok(self)
     }
 
     /// Renumbers its descriptor to `least` or above, if one is free. Call it before registering.
@@ -149,12 +168,18 @@ impl Stream {
         self.queue.push_back((kind, frame));
     }
 
+    /// Lets `edit` change the frames that have yet to be encrypted.
+    pub fn rearrange(&mut self, edit: impl FnOnce(&mut VecDeque<(u8, Bytes)>)) {
+        edit(&mut self.queue);
+        self.queued_bytes = self.queue.iter().map(|(_, frame)| cost(frame)).sum();
+    }
+
     /// Writes as much as the socket takes, in as few calls as it can. Says whether it took any.
     pub fn flush(&mut self, scratch: &mut Scratch, header: Header) -> io::Result<bool> {
         let mut progress = false;
         while self.writable {
             if !self.tls.wants_write() {
-                self.sealed_bytes = 0;
+                self.note_written();
                 if self.queue.is_empty() {
                     self.queue.shrink_to(4);
                     break;
@@ -174,10 +199,19 @@ impl Stream {
         self.socket.shutdown(std::net::Shutdown::Write).ok();
     }
 
+    fn note_written(&mut self) {
+        let bytes = std::mem::take(&mut self.sealed_bytes);
+        if let Some(sealed_at) = self.sealed_at {
+            let is_quick = bytes >= PACED_BYTES && sealed_at.elapsed() < QUICK;
+            self.write_bytes =
+                if is_quick { WRITE_BYTES.min(2 * self.write_bytes) } else { PACED_BYTES };
+        }
+    }
+
     fn seal(&mut self, plaintext: &mut Vec<u8>, header: Header) -> io::Result<()> {
         plaintext.clear();
         plaintext.shrink_to(2 * WRITE_BYTES);
-        while plaintext.len() < WRITE_BYTES
+        while plaintext.len() < self.write_bytes
             && let Some((kind, frame)) = self.queue.pop_front()
         {
             self.queued_bytes -= cost(&frame);
@@ -185,6 +219,9 @@ impl Stream {
             plaintext.extend_from_slice(&frame);
         }
         self.sealed_bytes = plaintext.len();
+        if self.sealed_bytes >= PACED_BYTES {
+            self.sealed_at = self.sealed_at.map(|_| Instant::now());
+        }
         self.tls.writer().write_all(plaintext)
     }
 }

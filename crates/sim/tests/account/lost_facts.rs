@@ -519,13 +519,20 @@ fn a_fact_that_a_contact_gave_back_gets_its_secrets_from_a_member_that_fetched_i
         world.restart(tablet);
         world.run_for(30_000);
         let (account, keys) = world.keys(tablet);
-        let facts = world.ask(1, account, &keys, Request::Facts { account, after: 0 });
-        let Ok(Answer::Facts(page)) = facts else { panic!() };
-        assert!(page.facts.len() >= 2 + rotations);
-        let lost = Request::Secrets(page.facts[2..].iter().map(|fact| fact.id()).collect());
-        let Ok(Answer::Secrets(own)) = world.ask(1, account, &keys, lost) else { panic!() };
-        let is_whole = own.iter().all(|(_, secrets)| secrets.seal.is_some());
-        assert!(is_whole, "one of {rotations} lost facts has no secrets");
+        let mut facts = Vec::new();
+        while let after = facts.len() as u64
+            && let Answer::Facts(page) =
+                world.ask(1, account, &keys, Request::Facts { account, after }).unwrap()
+            && !page.facts.is_empty()
+        {
+            facts.extend(page.facts);
+        }
+        assert!(facts.len() >= 2 + rotations);
+        for fact in &facts[2..] {
+            let lost = Request::Secrets(vec![fact.id()]);
+            let Ok(Answer::Secrets(own)) = world.ask(1, account, &keys, lost) else { panic!() };
+            assert!(own[0].1.seal.is_some(), "one of {rotations} lost facts has no secrets");
+        }
     }
 }
 

@@ -610,6 +610,10 @@ fn write_long_notes(world: &mut World, stolen: Who) {
 
 /// Runs `command` in a new process that gets 12 MB, which is its 10 s at 10 Mbit/s.
 fn on_a_slow_line(world: &mut World, who: Who, command: Command) -> Result<Reply, Error> {
+    with_bytes(12_000_000, world, who, command)
+}
+
+fn with_bytes(most: usize, world: &mut World, who: Who, command: Command) -> Result<Reply, Error> {
     let mut received = 0;
     world.filter(move |whose, frame| {
         if whose != who {
@@ -618,7 +622,7 @@ fn on_a_slow_line(world: &mut World, who: Who, command: Command) -> Result<Reply
         if let Frame::Down(frame, _) = frame {
             received += encode(&*frame).len();
         }
-        if received > 12_000_000 { Verdict::Drop } else { Verdict::Pass }
+        if received > most { Verdict::Drop } else { Verdict::Pass }
     });
     world.restart(who);
     let outcome = world.call(who, command);
@@ -902,4 +906,14 @@ fn a_recovery_that_stopped_after_its_removal_is_finished_elsewhere_with_all_hist
     world.crash(bob);
     let heir = world.recover(&new);
     assert_eq!(world.texts(heir, "@bob"), ["hello", "under the thief's key", "with no device"]);
+}
+
+#[test]
+fn repeated_commands_get_through_300_epochs_at_240_kbit_a_second() {
+    let (mut world, [tablet, stolen], _) = ada_with(41);
+    let remove = crate::removal(&mut world, stolen);
+    world.crash(tablet);
+    (0..300).for_each(|_| _ = world.change(&[stolen], Command::Rotate));
+    assert!((0..8).any(|_| with_bytes(300_000, &mut world, tablet, remove.clone()).is_ok()));
+    assert!(world.status(stolen).removed);
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternpost_crypto::PublicKey;
 use lanternpost_identity::{AccountId, Audience, DeviceId, EpochId, Fact, FactId, Journal};
 use lanternpost_replica::{Kv, ShardId};
-use lanternpost_wire::limits::{MAX_FRAME_BYTES, MAX_SECRETS_ASKED, PAGE_BYTES};
+use lanternpost_wire::limits::{JOURNAL_PAGE_BYTES, MAX_SECRETS_ASKED, PAGE_BYTES};
 use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 
 use super::journals::Reading;
@@ -105,7 +105,7 @@ impl Accounts {
         let start = after.min(end);
         let ids = journal.ids_after(start, audience);
         let facts = ids.map_while(|id| Some((id, journal.encoded_fact(&Reading(kv), id)?.into())));
-        let facts = fill(facts, PAGE_BYTES, |(_, fact): &(_, Bytes)| fact.len());
+        let facts = fill(facts, JOURNAL_PAGE_BYTES, |(_, fact): &(_, Bytes)| fact.len());
         let next = start + facts.len() as u64;
         let invitation = (own && start == 0).then(|| Space::Invitation.of(id).get(kv)).flatten();
         Ok(EncodedFacts {
@@ -116,7 +116,7 @@ impl Accounts {
         })
     }
 
-    /// Leaves off those that would overfill a frame. The device asks again for what it still lacks.
+    /// Leaves off those that would overfill a page. The device asks again for what it still lacks.
     pub(crate) fn secrets(
         &mut self,
         id: &AccountId,
@@ -130,7 +130,7 @@ impl Accounts {
         let secrets = epochs.iter().filter_map(|epoch| {
             Some((*epoch, journal.own_secrets(&Reading(kv), *epoch, DeviceId(key.0))?))
         });
-        Ok(Answer::Secrets(fill(secrets, MAX_FRAME_BYTES / 2, |own| encode(own).len())))
+        Ok(Answer::Secrets(fill(secrets, JOURNAL_PAGE_BYTES, |own| encode(own).len())))
     }
 
     pub(crate) fn progress(&mut self, id: &AccountId, kv: &Kv) -> Result<Progress, Denial> {
