@@ -11,8 +11,8 @@ use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use serde::{Deserialize, Serialize};
 
 use crate::Times;
-use crate::account::Rules;
 use crate::keys::Space;
+use crate::rules::Rules;
 
 /// A dispute that ends so shortly before a backup may be open again after its restore.
 const TICK_MS: u64 = 60_000;

@@ -5,11 +5,12 @@ use lanternpost_identity::{AccountId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
 use lanternpost_wire::{Answer, Denial, ERA_SHIFT, LogHash, Version};
 
-use crate::account::{self, Accounts, Rules, Terms, wakeups};
+use crate::account::{self, Accounts, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::files::{File, Files};
 use crate::keys::Space;
 use crate::log_hash::Trail;
+use crate::rules::Rules;
 use crate::served::{Served, Watch};
 use crate::{
     Applied, Asker, Change, Claim, Closure, Command, Commit, HeldDeviceSet, IndexJump, Moment,

@@ -8,10 +8,11 @@ use lanternpost_wire::{
     Act, Answer, Approval, Ballot, Ballots, Cast, Denial, HeldBallot, SignedBallot,
 };
 
-use super::dispute::{Dispute, Rules, Scene, Standing, load_ballots};
+use super::dispute::{Dispute, Scene, Standing, load_ballots};
 use super::proposals::Proposals;
 use super::{Account, Accounts, require_holder};
 use crate::keys::Space;
+use crate::rules::Rules;
 use crate::{Caller, Change, Times};
 
 /// All that ballots change. Nothing is stored before it is closed, so a denial changes nothing.

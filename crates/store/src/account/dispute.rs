@@ -10,42 +10,17 @@
 
 mod doubts;
 mod rows;
-#[cfg(test)]
-mod search;
 
 use std::collections::BTreeSet;
 
 use lanternpost_identity::{Change, DeviceId, Holders};
-use lanternpost_wire::Version;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use serde::{Deserialize, Serialize};
 
 use self::doubts::Vote;
 pub(super) use self::rows::load_ballots;
 use crate::Times;
-
-/// Which rules judge a command. A log replays under those that it was written under.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Rules {
-    /// There are no ballots (S9).
-    V3,
-    V4,
-    V5,
-}
-
-impl Rules {
-    pub fn of(version: Version) -> Self {
-        match version {
-            ..=3 => Self::V3,
-            4 => Self::V4,
-            5.. => Self::V5,
-        }
-    }
-
-    pub fn has_ballots(self) -> bool {
-        self >= Self::V4
-    }
-}
+use crate::rules::Rules;
 
 /// All that a vote is judged by, besides the dispute.
 #[derive(Clone, Copy)]
@@ -121,7 +96,7 @@ pub(super) fn takes_two(grant: u8, devices: usize) -> bool {
 
 impl Dispute {
     /// An answer may be among what a restore has lost, so every wait starts again.
-    fn note_restore(&mut self, restored_ms: u64, holders: &Holders) {
+    pub fn note_restore(&mut self, restored_ms: u64, holders: &Holders) {
         self.restored_ms = restored_ms;
         self.bars().for_each(|bar| bar.since_ms = restored_ms);
         self.doubt_all();
@@ -129,7 +104,7 @@ impl Dispute {
         self.await_lost_facts(holders, restored_ms);
     }
 
-    fn advance(&mut self, now_ms: u64) {
+    pub fn advance(&mut self, now_ms: u64) {
         self.close_if_over(now_ms);
         // The count goes back if all nodes stop before they have saved it.
         self.until_ms = self.until_ms.min(now_ms + REMOVAL_WAIT_MS);
@@ -389,5 +364,19 @@ impl Dispute {
 
     fn bars(&mut self) -> impl Iterator<Item = &mut Bar> {
         self.removals.iter_mut().filter_map(|removal| removal.bar.as_mut())
+    }
+}
+
+#[cfg(test)]
+impl Dispute {
+    pub fn has_vote(&self, voter: DeviceId, target: DeviceId) -> bool {
+        self.removal(target).is_some_and(|it| it.signers.contains(&voter))
+    }
+
+    /// All of it, with its times counted from `now_ms`.
+    pub fn timeless(mut self, now_ms: u64) -> impl Serialize {
+        self.until_ms = self.until_ms.saturating_sub(now_ms);
+        self.bars().for_each(|it| it.since_ms = (now_ms - it.since_ms).min(REMOVAL_WAIT_MS));
+        (std::mem::take(&mut self.doubts), self)
     }
 }

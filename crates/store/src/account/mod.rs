@@ -16,7 +16,6 @@ pub(crate) mod wakeups;
 
 use std::collections::BTreeSet;
 
-pub(crate) use dispute::Rules;
 use dispute::{Dispute, Scene};
 use journals::{Journals, Writing};
 use lanternpost_crypto::PublicKey;
@@ -33,6 +32,7 @@ use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Space;
+use crate::rules::Rules;
 use crate::{AccountChange, Bar, Caller, Change, DeviceSet, Origin, Times, sender_sessions};
 
 /// As [`AccountChange::bars`].

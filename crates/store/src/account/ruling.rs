@@ -3,12 +3,16 @@
 //! A fact is judged by what it does, not by what it says: a removal that is dated back also puts
 //! out the devices that its target approved since (J4).
 
+#[cfg(test)]
+mod search;
+
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_identity::{Candidate, Change, DeviceId, Holders, Referee, Refusal};
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 
 use super::Terms;
-use super::dispute::{Dispute, Rules, Scene, takes_two};
+use super::dispute::{Dispute, Scene, takes_two};
+use crate::rules::Rules;
 use crate::{Origin, Times};
 
 /// Judges one batch of facts.

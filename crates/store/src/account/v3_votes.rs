@@ -9,10 +9,11 @@ use lanternpost_replica::Kv;
 use lanternpost_wire::{Answer, Denial, Vote};
 use serde::{Deserialize, Serialize};
 
-use super::dispute::{Dispute, Rules, Scene};
+use super::dispute::{Dispute, Scene};
 use super::proposals::{Proposals, check_not_made};
 use super::{Accounts, Terms, require_holder};
 use crate::keys::{Key, Space};
+use crate::rules::Rules;
 use crate::{Caller, Change, Origin, Times};
 
 impl Accounts {

@@ -1,13 +1,13 @@
 //! An account whose disputes follow the real rules, and whose journal is only its list of members.
 
 use lanternpost_identity::{Change, DeviceId, Holders, Policy, Refusal};
-use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use serde::Serialize;
 
 use crate::account::Terms;
-use crate::account::dispute::{Dispute, Rules, Scene, Standing};
+use crate::account::dispute::{Dispute, Scene, Standing};
 use crate::account::ruling::{Effect, Ruling};
 use crate::keys::encode;
+use crate::rules::Rules;
 use crate::served::Watch;
 use crate::{Origin, Times};
 
@@ -78,7 +78,7 @@ impl Account {
     }
 
     pub fn has_voted(&self, voter: u8, target: u8) -> bool {
-        self.dispute.removal(id(target)).is_some_and(|it| it.signers.contains(&id(voter)))
+        self.dispute.has_vote(id(voter), id(target))
     }
 
     /// J1.
@@ -152,11 +152,9 @@ impl Account {
 
     /// The same for accounts that differ only by how long ago they were made.
     pub fn key(&self) -> bytes::Bytes {
-        let (mut dispute, now_ms) = (self.dispute.clone(), self.times().now_ms);
-        dispute.until_ms = dispute.until_ms.saturating_sub(now_ms);
-        dispute.bars().for_each(|it| it.since_ms = (now_ms - it.since_ms).min(REMOVAL_WAIT_MS));
+        let dispute = self.dispute.clone().timeless(self.times().now_ms);
         let journal = (self.members, self.policy, self.has_linked);
-        encode(&(journal, &self.waiting, &dispute, &dispute.doubts))
+        encode(&(journal, &self.waiting, dispute))
     }
 
     fn advance(&mut self, device: u8, mut waiting: Waiting) {

@@ -1,0 +1,26 @@
+//! The versions of the rules for disputes.
+
+use lanternpost_wire::Version;
+
+/// Which rules judge a command. A log replays under those that it was written under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rules {
+    /// There are no ballots (S9).
+    V3,
+    V4,
+    V5,
+}
+
+impl Rules {
+    pub fn of(version: Version) -> Self {
+        match version {
+            ..=3 => Self::V3,
+            4 => Self::V4,
+            5.. => Self::V5,
+        }
+    }
+
+    pub fn has_ballots(self) -> bool {
+        self >= Self::V4
+    }
+}
