@@ -85,7 +85,11 @@ impl App {
             self.warn_of_strangers(&before, &removed, out).await?;
         }
         let status = ask!(self.device, Ask::ConfirmGroup(chat), Reply::Change(status) => status);
-        let (status, _, outcome) = progress(status.await?);
+        let (status, _, outcome) = match status.await {
+            // The change is saved, so an owner that stalls now does not make it fail.
+            Err(Error::HomeInUse(_)) => return Err(Error::Unconfirmed),
+            status => progress(status?),
+        };
         out.emit(Line::Group { chat, status: Some(status) }).await?;
         Ok(outcome)
     }

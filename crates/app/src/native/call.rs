@@ -119,7 +119,7 @@ pub(super) fn give_up(calls: Vec<Call>, why: &Error, overdue: &Overdue) {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_client::{ChatId, ChatRef};
+    use lanternpost_client::{ChatId, ChatRef, Person};
     use lanternpost_crypto::Secret;
 
     use super::*;
@@ -138,6 +138,28 @@ mod tests {
             let (call, mut reply) = Call::new(command, None, Instant::now());
             call.left().resumed().caller.answer(Err(refusal.clone()));
             assert_eq!(reply.try_recv().unwrap().err().as_ref(), Some(expected));
+        }
+    }
+
+    #[test]
+    fn no_change_of_a_group_that_an_owner_may_have_read_is_called_failed() {
+        let (chat, bob) = (|| ChatRef::from(ChatId::default()), || Person::Name("bob".into()));
+        let (home, busy) = (tempfile::tempdir().unwrap(), Error::HomeInUse("it".into()));
+        let overdue = Overdue::new(home.path(), &Secret::from_bytes([1; 32]));
+        for change in [
+            ChatCommand::AppointAdmins { chat: chat(), people: vec![bob()] },
+            ChatCommand::DemoteAdmins { chat: chat(), people: vec![bob()] },
+            ChatCommand::Vouch { chat: chat(), people: vec![bob()] },
+            ChatCommand::HandOver { chat: chat(), to: bob() },
+            ChatCommand::RenameGroup { chat: chat(), title: "club".into() },
+        ] {
+            let call = || Call::new(Command::Chat(change.clone()), None, Instant::now());
+            let ((resumed, first), (unanswered, second)) = (call(), call());
+            resumed.left().resumed().caller.answer(Err(Error::Refused("no admin".into())));
+            give_up(vec![unanswered.left()], &busy, &overdue);
+            for mut reply in [first, second] {
+                assert_eq!(reply.try_recv().unwrap().err(), Some(Error::Unconfirmed));
+            }
         }
     }
 

@@ -78,33 +78,112 @@ pub(super) enum Repeat {
 }
 
 impl Repeat {
+    /// No arm is a wildcard, so that a new command can't pass for harmless unexamined.
     pub(super) fn of(command: &Command) -> Self {
-        use ChatCommand as Chat;
         match command {
+            Command::Chat(command) => Self::of_chat(command),
             Command::SignUp(_)
             | Command::Link { .. }
             | Command::Recover { .. }
             | Command::Approve { .. }
-            | Command::Sign(_)
-            | Command::Chat(Chat::CreateGroup { .. } | Chat::Send { key: None, .. }) => Self::Never,
+            | Command::Sign(_) => Self::Never,
             Command::Remove(_)
             | Command::Decline(_)
             | Command::InstallShares { .. }
             | Command::Confirmed(_)
             | Command::Rotate
             | Command::SetPolicy { .. }
-            | Command::Chat(
-                Chat::Send { .. }
-                | Chat::SendWithId { .. }
-                | Chat::SendKept { .. }
-                | Chat::SendNew { .. }
-                | Chat::SendAgain { .. }
-                | Chat::SendKeyAgain { .. }
-                | Chat::AddToGroup { .. }
-                | Chat::RemoveFromGroup { .. }
-                | Chat::LeaveGroup(_),
-            ) => Self::Resumes,
-            _ => Self::Freely,
+            | Command::RenewCluster(_)
+            | Command::Subscribe(_)
+            | Command::SetStance { turn: u64::MAX, .. }
+            | Command::SetMuted { turn: u64::MAX, .. } => Self::Resumes,
+            // These repeat a setting that is saved already, and a turn keeps a late one from counting.
+            Command::SetStance { .. } | Command::SetMuted { .. } | Command::Accept(_) => {
+                Self::Freely
+            }
+            Command::UseCluster(_)
+            | Command::TryCluster(_)
+            | Command::Joined
+            | Command::PreviewRemoval(_)
+            | Command::ConfirmGroup(_)
+            | Command::ConfirmRemovals
+            | Command::AwaitBackup(_)
+            | Command::SharesShown(_)
+            | Command::WarningsShown(_)
+            | Command::Proposals
+            | Command::Devices
+            | Command::Notices
+            | Command::NoticesBefore(_)
+            | Command::Status
+            | Command::LocalStatus
+            | Command::Sync
+            | Command::Contact { .. }
+            | Command::SealFor { .. }
+            | Command::Unseal(_)
+            | Command::AppRead { .. }
+            | Command::AppWrite { .. }
+            | Command::CheckShare(_)
+            | Command::Shares
+            | Command::StanceTurn
+            | Command::CountRemoved
+            | Command::Acquaintances { .. }
+            | Command::PushKey
+            | Command::File { .. } => Self::Freely,
+        }
+    }
+
+    fn of_chat(command: &ChatCommand) -> Self {
+        use ChatCommand as Chat;
+        match command {
+            Chat::CreateGroup { .. }
+            | Chat::Send { key: None, .. }
+            | Chat::TakeSettled
+            | Chat::Unread { take: true, .. } => Self::Never,
+            Chat::Send { .. }
+            | Chat::SendWithId { .. }
+            | Chat::SendKept { .. }
+            | Chat::SendNew { .. }
+            | Chat::SendAgain { .. }
+            | Chat::SendKeyAgain { .. }
+            | Chat::AddToGroup { .. }
+            | Chat::RemoveFromGroup { .. }
+            | Chat::AppointAdmins { .. }
+            | Chat::DemoteAdmins { .. }
+            | Chat::HandOver { .. }
+            | Chat::RenameGroup { .. }
+            | Chat::Vouch { .. }
+            | Chat::LeaveGroup(_) => Self::Resumes,
+            Chat::Open(_)
+            | Chat::List
+            | Chat::Info(_)
+            | Chat::History { .. }
+            | Chat::HistoryBefore { .. }
+            | Chat::Inbox { .. }
+            | Chat::InboxChats { .. }
+            | Chat::Unread { .. }
+            | Chat::MarkRead { .. }
+            | Chat::Recorded { .. }
+            | Chat::Unsettled
+            | Chat::Settled
+            | Chat::ForgetSettled(_)
+            | Chat::Era
+            | Chat::HoldSends
+            | Chat::Held
+            | Chat::MemberChanges(_)
+            | Chat::SendKeys(_)
+            | Chat::Abandon(_)
+            | Chat::ReadOwnChat { .. }
+            | Chat::Backlogs
+            | Chat::FindGroups
+            | Chat::Namesakes(_)
+            | Chat::Trickle
+            | Chat::ReadMuted(_)
+            | Chat::Received(_)
+            | Chat::PreviewKeys(_)
+            | Chat::GroupLog(_)
+            | Chat::SendReceipts(_)
+            | Chat::SendTyping { .. }
+            | Chat::Activity { .. } => Self::Freely,
         }
     }
 }
