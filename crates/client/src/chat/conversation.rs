@@ -23,6 +23,7 @@ use crate::chat::receiving::holds::Holds;
 use crate::chat::receiving::{Others, Receiver};
 use crate::chat::repair::Repair;
 use crate::chat::repair::keys::{KeyChore, Route};
+use crate::chat::sending::additions::{Additions, Owed};
 use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Outbox;
 use crate::chat::sending::own_ids::IdSearch;
@@ -60,6 +61,7 @@ pub struct Conversation {
 
     /// Present only while there is something to send.
     pub outbox: Option<Box<Outbox>>,
+    pub additions: Additions,
     pub unsettled: Unsettled,
     id_search: Option<Box<IdSearch>>,
 
@@ -97,6 +99,7 @@ impl Conversation {
             reported: Vec::new(),
             check: Check::default(),
             outbox: None,
+            additions: Additions::default(),
             unsettled: Unsettled::default(),
             id_search: None,
             repair: Repair::load(db, chat),
@@ -140,6 +143,7 @@ impl Conversation {
         Sender {
             chat: self.chat,
             outbox: self.outbox.get_or_insert_default(),
+            additions: &mut self.additions,
             unsettled: &mut self.unsettled,
             id_search: &mut self.id_search,
             log: &mut self.log,
@@ -165,6 +169,7 @@ impl Conversation {
         }
         self.pass_on_missed(cx, around);
         self.send(cx, around);
+        self.finish_additions(cx, around);
         if self.log.wants_rewind {
             self.rewind(cx, around.shared, (u64::MAX, 0), None);
         }
@@ -567,11 +572,31 @@ impl Conversation {
     }
 
     fn pass_on_missed(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
-        let has_read_all = cx.online() && around.shared.knows_heads && self.log.is_caught_up();
+        // The answer to an addition has told this log's head, whatever other shards do.
+        let knows_head = around.shared.knows_heads || !self.additions.is_empty();
+        let has_read_all = cx.online() && knows_head && self.log.is_caught_up();
         let known = (&*self.members.roster, &*self.log);
         for envelope in self.repair.missed.due(cx, known, has_read_all, &mut self.alarm) {
             self.sender(around).add_chore(cx, Task::disclosure(envelope));
         }
+    }
+
+    fn finish_additions(&mut self, cx: &mut Ctx, around: &mut Surroundings<'_>) {
+        if self.additions.is_empty() {
+            return;
+        }
+        // One may have been saved in this very step.
+        self.pass_on_missed(cx, around);
+        self.send(cx, around);
+        let is_read = self.log.is_caught_up()
+            && !self.members.is_behind()
+            && !self.holds.contains(Waiter::Roster(self.chat));
+        let owed = match (self.repair.missed.is_idle(), is_read) {
+            (true, true) => Owed::Nothing,
+            (true, false) => Owed::Unknown,
+            (false, _) => Owed::Something,
+        };
+        self.additions.answer(cx, self.chat, owed, &mut self.alarm);
     }
 
     fn add_key_chore(

@@ -33,7 +33,8 @@ fn after_a_return() -> (World, [Who; 2], ChatId, Content) {
     let last = edit(&mut world, bob, chat, "at 7");
     world.stop(bob);
     on_appends(&mut world, ada, Verdict::Drop, |it| matches!(it.entry.body, Body::Message { .. }));
-    world.chat(ada, add(chat, "cyd"));
+    world.start(ada, lanternpost_client::Command::Chat(add(chat, "cyd")));
+    world.run_for(500);
     world.crash(ada);
     world.sync(cyd);
     (world, [bob, cyd], chat, last)
@@ -180,5 +181,27 @@ fn an_edit_that_every_member_read_under_0_3_0_is_passed_on() {
     world.run_for(20_000);
     for who in [ada, cyd] {
         assert_eq!(held(&mut world, who, chat), ["at 5".into(), last.clone()]);
+    }
+}
+
+#[test]
+fn an_addition_is_done_only_once_what_the_member_has_missed_is_saved() {
+    for is_lost in [false, true] {
+        let (mut world, [ada, bob, cyd], chat) = club(1);
+        world.stop(bob);
+        world.say(ada, &chat.to_string(), "at 5");
+        world.sync(cyd);
+        world.chat(ada, remove(chat, "cyd"));
+        let last = edit(&mut world, ada, chat, "at 6");
+        if is_lost {
+            on_appends(&mut world, ada, Verdict::Drop, |it| {
+                matches!(it.entry.body, Body::Message { .. })
+            });
+        }
+        let added = world.call(ada, lanternpost_client::Command::Chat(add(chat, "cyd")));
+        world.crash(ada);
+        world.sync(cyd);
+        assert_eq!(added.err(), is_lost.then_some(lanternpost_client::Error::Unconfirmed));
+        assert_eq!(held(&mut world, cyd, chat).contains(&last), !is_lost);
     }
 }

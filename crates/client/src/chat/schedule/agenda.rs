@@ -106,6 +106,7 @@ impl Work {
         let is_idle = !is_reading && holds.is_empty() && outbox.is_none();
         if is_idle
             && unsettled.is_empty()
+            && conversation.additions.is_empty()
             && repair.is_idle()
             && members.exchange.is_idle()
             && !members.has_warning()
@@ -115,8 +116,8 @@ impl Work {
         let (reads, long_reads) = fetch.open_reads();
         let is_mending = outbox.is_some_and(|it| it.is_repairing());
         let holds_own = cx.member().is_some_and(|me| holds.contains_device(*chat, me.device));
-        let has_caller =
-            outbox.is_some_and(|it| it.jobs.iter().any(|job| !job.commands.is_empty()));
+        let has_caller = !conversation.additions.is_empty()
+            || outbox.is_some_and(|it| it.jobs.iter().any(|job| !job.commands.is_empty()));
         let load = Load {
             unfinished: (is_reading
                 || !holds.are_reported()

@@ -3,7 +3,9 @@
 //! A `job` waits in the `outbox`, and `pump` sends what it can. `compose` signs a job, with
 //! `change` for a group's facts and `key_record` for a new key. A job ends in `answer`, or in
 //! `settle` if no answer came. `own_ids` keeps a repeated send from being saved twice.
+//! `additions` holds back the answer to an addition until its members lack nothing.
 
+pub mod additions;
 mod answer;
 mod change;
 pub mod compose;
@@ -16,6 +18,7 @@ pub mod settle;
 
 use lanternpost_wire::{ChatId, Limit};
 
+use self::additions::Additions;
 pub use self::answer::SavedJob;
 pub use self::job::Wish;
 use self::outbox::Outbox;
@@ -37,6 +40,7 @@ use crate::{Ctx, Error};
 pub struct Sender<'a> {
     pub chat: ChatId,
     pub outbox: &'a mut Outbox,
+    pub additions: &'a mut Additions,
     pub unsettled: &'a mut Unsettled,
     pub id_search: &'a mut Option<Box<IdSearch>>,
     pub log: &'a mut Tracked<Log>,

@@ -181,6 +181,9 @@ impl Sender<'_> {
         if matches!(job.task, Task::Message { keyed: true, .. }) {
             settle::supersede(&mut cx.db, chat, job.id);
         }
+        if matches!((&outcome, &job.task), (Outcome::Done, Task::Change(Wish::Add(_)))) {
+            return self.additions.hold(cx, job.commands, job.deadline_ms);
+        }
         let sent = |status| Ok(ChatReply::Sent(Sent { id: job.id, chat, status, cause }));
         let reply = match (outcome, job.is_message()) {
             (Outcome::Done, true) => sent(SendStatus::Saved),
