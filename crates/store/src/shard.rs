@@ -455,9 +455,10 @@ impl Shard {
                 let (taken, groups) = strangers::set_stance(&account, taken, by, kv);
                 return Ok((Work::Ready(Ok(Outcome::Stance(taken, groups))), None));
             }
-            Command::Consent { chat, is_direct, account, consent } => {
-                (Answer::Done, chats.consent((&chat, is_direct), &account, consent, index, kv))
-            }
+            Command::Consent { chat, is_direct, account, consent } => (
+                Answer::Done,
+                chats.consent((&chat, is_direct), &account, consent, (index, version), kv),
+            ),
             Command::Abandon { account } => done(account::abandon(&account, kv)?),
             Command::Release { claim, account } => {
                 directory::release(&claim, &account, kv);

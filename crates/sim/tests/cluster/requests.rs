@@ -376,3 +376,37 @@ fn a_muted_conversation_is_read_to_its_end_although_a_restore_has_shortened_it()
     world.sync(new);
     assert_eq!(world.texts(new, "@ada"), ["a share"]);
 }
+
+#[test]
+fn a_former_contact_is_a_stranger_again_unless_it_has_been_written_to() {
+    for has_written in [false, true] {
+        let mut world = World::new(14, 3);
+        let (ada, (lost, shares)) = (world.sign_up("ada").0, world.sign_up("bob"));
+        set_stance(&mut world, lost, ada, Stance::Known);
+        if has_written {
+            world.say(lost, "@ada", "hello");
+        }
+        world.crash(lost);
+        let bob = world.recover(&shares);
+        set_stance(&mut world, bob, ada, Stance::Stranger);
+        assert_eq!(create_at_once(&mut world, ada, MAX_GROUP_REQUESTS), MAX_GROUP_REQUESTS);
+        assert_eq!(create_at_once(&mut world, ada, 1), usize::from(has_written));
+    }
+}
+
+#[test]
+fn a_new_device_gets_a_removed_ones_messages_to_someone_who_has_been_blocked_twice() {
+    let mut world = World::new(15, 3);
+    let (ada, (lost, shares)) = (world.sign_up("ada").0, world.sign_up("bob"));
+    world.say(lost, "@ada", "mine");
+    world.crash(lost);
+    let bob = world.recover(&shares);
+    for stance in [Stance::Blocked, Stance::Stranger, Stance::Blocked] {
+        set_stance(&mut world, bob, ada, stance);
+    }
+    let laptop = world.link(&[bob]);
+    world.sync(laptop);
+    let all = world.chat(laptop, ChatCommand::Recorded { after: 0, limit: 10, only: None });
+    let lanternpost_client::ChatReply::Recorded(all) = all else { panic!("no messages") };
+    assert_eq!(Vec::from_iter(all.into_iter().map(|(_, it)| it.content)), ["mine".into()]);
+}

@@ -196,7 +196,7 @@ impl Chats {
             self.cut(&Caller { device, ..who }, &chat, seq, kv);
             super::group::note_chain_end(&saved.entry, kv);
             if version > 1 && target.is_some_and(|writer| writer.named.is_some()) {
-                keep_answer(&chat, &who.account, kv);
+                keep_answer(&chat, &who.account, version, kv);
             }
         }
         Ok((

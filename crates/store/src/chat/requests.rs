@@ -10,14 +10,15 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::UNANSWERED_BYTES_PER_DAY;
 use lanternpost_wire::{
-    Body, ChatId, Denial, ERA_SHIFT, Entry, Limit, Members, Origin, Stance, Taken, account_prefix,
+    Body, ChatId, Denial, ERA_SHIFT, Entry, Limit, Members, Origin, Stance, Taken, Version,
+    account_prefix,
 };
 
 use super::Chats;
 use super::device_set::writing_devices;
 use super::reader::Reader;
 use super::screen::{Wishes, blocks, stance_key};
-use super::state::{Access, Circle};
+use super::state::{Access, Circle, CutWriter};
 use crate::Change;
 use crate::command::Consent;
 use crate::cursor::Commit;
@@ -79,10 +80,13 @@ impl Circle {
 }
 
 /// A device that has been cut is not asked whether it has written, so it leaves its answer here.
-pub(super) fn keep_answer(chat: &ChatId, account: &AccountId, kv: &mut Kv) {
+pub(super) fn keep_answer(chat: &ChatId, account: &AccountId, version: Version, kv: &mut Kv) {
     let key = Access::key(account, chat);
     let mut access: Access = key.get(kv).unwrap_or_default();
     access.later.wishes.is_accepted = true;
+    if version >= 5 {
+        access.later.cut_writer = CutWriter::Known;
+    }
     key.put(kv, &access);
 }
 
@@ -132,7 +136,9 @@ impl Chats {
     pub(crate) fn is_answered(&self, chat: &ChatId, account: &AccountId, kv: &Kv) -> bool {
         let has_written =
             |device| self.writers.peek(&(*chat, device), kv).is_some_and(|it| it.named.is_some());
-        Access::key(account, chat).get::<Access>(kv).is_some_and(|it| it.later.wishes.is_accepted)
+        let kept = Access::key(account, chat).get::<Access>(kv).unwrap_or_default().later;
+        kept.wishes.is_accepted
+            || kept.cut_writer == CutWriter::Known
             || writing_devices(account, kv).any(has_written)
     }
 
@@ -142,19 +148,24 @@ impl Chats {
         (chat, is_direct): (&ChatId, bool),
         account: &AccountId,
         consent: Consent,
-        index: u64,
+        (index, version): (u64, Version),
         kv: &mut Kv,
     ) -> Option<Change> {
+        let mut ends_contact = false;
         if let Consent::Stance(Taken { other, stance, turn }) = consent {
             let key = stance_key(account, chat, &other);
-            if key.get::<(Stance, u64)>(kv).is_some_and(|(_, known)| known > turn) {
+            let (former, former_turn): (Stance, u64) = key.get(kv).unwrap_or_default();
+            if former_turn > turn {
                 return None;
             }
+            ends_contact =
+                version >= 5 && is_direct && (former, stance) == (Stance::Known, Stance::Stranger);
             key.put(kv, &(stance, turn));
         }
         let key = Access::key(account, chat);
         let mut access = key.get::<Access>(kv).or(is_direct.then(Access::default))?;
         let (before, is_answered) = (access.later.wishes, self.is_answered(chat, account, kv));
+        let may_have_written = is_answered || access.later.cut_writer == CutWriter::Possible;
         let log_index = self.logs.peek(chat, kv).map_or(0, |log| log.index);
         access.later.wishes = match consent {
             Consent::Stance(it)
@@ -169,18 +180,23 @@ impl Chats {
                 if !applies || before.muted_at.is_some() {
                     return None;
                 }
-                let muted_at = Some(if is_answered { log_index } else { 0 });
+                let muted_at = Some(if may_have_written { log_index } else { 0 });
                 Wishes { is_accepted: false, muted_at, ..before }
             }
-            Consent::Stance(it) if !is_direct || it.stance == Stance::Stranger => {
-                Wishes { muted_at: None, ..before }
-            }
+            Consent::Stance(it) if !is_direct || it.stance == Stance::Stranger => Wishes {
+                is_accepted: before.is_accepted && !ends_contact,
+                muted_at: None,
+                ..before
+            },
             Consent::Accept | Consent::Stance(_) => {
                 Wishes { is_accepted: true, muted_at: None, ..before }
             }
         };
         if access.later.wishes == before {
             return None;
+        }
+        if version >= 5 && is_direct && (before.is_accepted || before.muted_at > Some(0)) {
+            access.later.cut_writer = access.later.cut_writer.max(CutWriter::Possible);
         }
         if let Some(circle) = self.circles.load(chat, kv) {
             circle.edit().screen.heed(account, access.later.wishes);

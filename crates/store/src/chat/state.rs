@@ -273,6 +273,19 @@ pub(super) struct LaterAccess {
     pub pace: Pace,
     /// The generation at the end of the last stay, or 0 if that was not recorded.
     pub left_generation: u64,
+    /// Recorded from version 5 on.
+    #[serde(skip_serializing_if = "is_default")]
+    pub cut_writer: CutWriter,
+}
+
+/// Whether a device of the account that has since been cut has a message in the conversation.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum CutWriter {
+    #[default]
+    NoneKnown,
+    /// An acceptance has ended, and up to version 4 such a message was recorded as one.
+    Possible,
+    Known,
 }
 
 impl Row for LaterAccess {
@@ -282,6 +295,7 @@ impl Row for LaterAccess {
             wishes: fields.take()?,
             pace: fields.added()?,
             left_generation: fields.added()?,
+            cut_writer: fields.added()?,
         })
     }
 }
