@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use lanternpost_client::{Attachment, ChatRef, Content, Error, MessageId};
+use lanternpost_client::{Attachment, ChatCommand, ChatRef, Content, Error, MessageId};
 use lanternpost_platform::{sleep, timeout};
 
+use crate::device::ask_chat;
 use crate::files::uploaded;
 use crate::index::Row;
 use crate::migrate;
@@ -245,13 +246,12 @@ impl App {
 
     async fn compose(&self, Item { message, tries }: &Item) -> Result<(ChatRef, Content), Error> {
         let (chat, text) = (self.destination(&message.chat).await?, message.text.clone());
-        let mut index = self.index().await?;
         if let ChatRef::Name(name) = &chat
             && !tries.in_doubt
-            && index.settings().blocks_name(name)
         {
-            return Err(Error::Refused(format!("you have blocked @{name}; unblock them first")));
+            self.check_not_blocked(name).await?;
         }
+        let mut index = self.index().await?;
         let content = match (&message.file, message.edit, message.reply_to) {
             (Some(file), ..) => self.attach(message, file).await?.into(),
             (_, Some(on), _) => Note::Mark { on, kind: MarkKind::Edit, value: text }.into(),
@@ -265,6 +265,20 @@ impl App {
             return Err(invalid(format!("the message that it {verb} has been deleted")));
         }
         Ok((chat, content))
+    }
+
+    /// Another device may have blocked `name` while this one was away. So the settings must be
+    /// current, or else the account's shard must know of no block that they lack.
+    async fn check_not_blocked(&self, name: &str) -> Result<(), Error> {
+        let read =
+            ask_chat!(self.device, ChatCommand::ReadOwnChat { anew: false } => OwnChat).await?;
+        let settings = self.settings_with(&read.early).await?;
+        if settings.blocks_name(name) {
+            return Err(Error::Refused(format!("you have blocked @{name}; unblock them first")));
+        }
+        let is_sure =
+            read.is_current || self.told_blocks().await?.all.iter().all(|it| settings.blocks(it));
+        if is_sure { Ok(()) } else { Err(Error::Unreachable) }
     }
 
     /// The messages that the page will try again.
@@ -304,7 +318,10 @@ impl App {
 
 #[cfg(test)]
 mod tests {
-    use lanternpost_client::{ChatCommand, ChatId, ChatReply, Command, Reply};
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use lanternpost_client::{ChatId, ChatInfo, ChatReply, Command, OwnChatRead, Reply};
 
     use super::*;
 
@@ -360,6 +377,46 @@ mod tests {
         assert!(app.unsent().await.unwrap() == withdrawn);
         assert_eq!(withdrawn[0].message.text, "pay 100");
         assert_eq!(app.unsent_ids().await, Ok(Vec::new()));
+    }
+
+    #[tokio::test]
+    async fn a_text_to_a_person_waits_until_the_latest_blocks_are_known() {
+        let is_online = Arc::new(AtomicBool::new(true));
+        let line = is_online.clone();
+        let home = tempfile::tempdir().unwrap();
+        let app = crate::model::app(home.path(), move |command| {
+            let Command::Chat(command) = command else { return Err(Error::Unreachable) };
+            Ok(Reply::Chat(match command {
+                ChatCommand::Era => ChatReply::Era(0),
+                ChatCommand::Recorded { .. } => ChatReply::Recorded(Vec::new()),
+                ChatCommand::ReadOwnChat { .. } => {
+                    let is_current = is_online.load(Ordering::Relaxed);
+                    let (is_held, early, inbox) = Default::default();
+                    ChatReply::OwnChat(OwnChatRead { is_current, is_held, early, inbox })
+                }
+                ChatCommand::Info(_) => ChatReply::Info(ChatInfo {
+                    former_titles: Vec::new(),
+                    chat: ChatId([2; 16]),
+                    title: "@bob".into(),
+                    group: false,
+                    creator: None,
+                    added_by: None,
+                    has_quit: false,
+                    members: Vec::new(),
+                    left: false,
+                    answered: true,
+                    last_seq: 2,
+                    last_at_ms: 0,
+                }),
+                _ => return Err(Error::Unreachable),
+            }))
+        });
+        let (id, chat, text) = (MessageId([1; 16]), "@bob".into(), "my address".into());
+        let message = Queued { id, chat, text, reply_to: None, edit: None, file: None };
+        let item = Item { message, tries: Tries::default() };
+        assert_eq!(app.compose(&item).await.err(), None);
+        line.store(false, Ordering::Relaxed);
+        assert_eq!(app.compose(&item).await.err(), Some(Error::Unreachable));
     }
 
     #[test]
