@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use lanternpost_client::MessageId;
 
+use super::anchor::Anchor;
 use super::cursor::CursorFile;
 use super::spool::SpoolFolder;
 use super::trying::Trying;
@@ -16,41 +17,54 @@ use crate::device::Guard;
 use crate::home::Home;
 use crate::{Error, Protection, Spool, disk_error};
 
-pub(crate) struct Folder(PathBuf);
+pub(crate) struct Folder {
+    path: PathBuf,
+    anchor: Option<Anchor>,
+}
 
 impl Folder {
+    pub(super) fn of(anchor: Anchor) -> Arc<dyn Home> {
+        Arc::new(Self { path: anchor.home().to_owned(), anchor: Some(anchor) })
+    }
+
+    /// For a model of a device, which has no vault.
+    #[cfg(test)]
     pub(crate) fn at(path: &Path) -> Arc<dyn Home> {
-        Arc::new(Self(path.to_owned()))
+        Arc::new(Self { path: path.to_owned(), anchor: None })
+    }
+
+    fn path(&self) -> Result<&Path, Error> {
+        self.anchor.iter().try_for_each(Anchor::check).map(|()| &*self.path)
     }
 }
 
 impl Home for Folder {
     fn protection(&self) -> Result<Protection, Error> {
-        Ok(Protection::of(&self.0)?.unwrap_or(Protection::None))
+        Ok(Protection::of(self.path()?)?.unwrap_or(Protection::None))
     }
 
     fn try_lock(&self, name: &str) -> Result<Option<Guard>, Error> {
-        Ok(try_lock(&self.0.join(name))?.map(|file| Box::new(file) as Guard))
+        Ok(try_lock(&self.path()?.join(name))?.map(|file| Box::new(file) as Guard))
     }
 
     fn mark_trying(&self, id: MessageId) -> Result<Guard, Error> {
-        Ok(Box::new(Trying::begin(&self.0, id)?))
+        Ok(Box::new(Trying::begin(self.path()?, id)?))
     }
 
     fn trying(&self) -> BTreeSet<MessageId> {
-        Trying::ids(&self.0)
+        Trying::ids(&self.path)
     }
 
     fn spool(&self) -> Arc<dyn Spool> {
-        Arc::new(SpoolFolder(self.0.join("waiting")))
+        Arc::new(SpoolFolder(self.path.join("waiting")))
     }
 
     fn cursor(&self) -> Result<Arc<dyn Cursor>, Error> {
-        Ok(Arc::new(CursorFile::open(&self.0)?))
+        Ok(Arc::new(CursorFile::open(self.path()?)?))
     }
 
     fn printed(&self) -> Result<u64, Error> {
-        CursorFile::printed(&self.0)
+        CursorFile::printed(self.path()?)
     }
 }
 

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "none of this is compiled for a browser")]
 
+mod anchor;
 mod call;
 mod cursor;
 mod files;
@@ -52,6 +53,7 @@ impl App {
             let unlocking = tokio::task::spawn_blocking(move || keys.unlock(&folder));
             unlocking.await.unwrap_or(Err(Error::Closed))
         };
-        Ok(Self::new(Shared::open(home, unlock, timeout, shows_messages).await?, Folder::at(home)))
+        let device = Shared::open(home, unlock, timeout, shows_messages).await?;
+        Ok(Self::new(device, Folder::of(anchor::Anchor::at(home)?)))
     }
 }

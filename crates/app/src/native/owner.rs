@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::anchor::Anchor;
 use super::call::Call;
 use super::folder_watch::FolderWatch;
 use super::link::{Link, Pause};
@@ -45,6 +46,14 @@ pub(super) struct Owner {
     rendezvous: Rendezvous,
 }
 
+/// Why an owner has stopped.
+pub(super) enum End {
+    Closed,
+    Paused(Pause),
+    /// The home's path no longer leads to its device.
+    Displaced,
+}
+
 /// The steps of an owner's exit.
 #[derive(Clone, Default)]
 struct Exit {
@@ -71,12 +80,13 @@ impl Owner {
         Ok(Self { home: home.to_owned(), client, viewers, key: key.clone(), listener, rendezvous })
     }
 
-    /// Runs the device until it is to close, or until the pause that is returned.
+    /// Runs the device until it is to close, its home has gone, or a pause is asked for.
     pub(super) async fn run(
         mut self,
         link: &mut Link,
         pauses: &mut mpsc::UnboundedReceiver<Pause>,
-    ) -> Option<Pause> {
+        anchor: &Anchor,
+    ) -> End {
         let (mut own, mut replies, mut id) = (BTreeMap::new(), FuturesUnordered::new(), 0);
         let exit = Exit::default();
         let mut followers = JoinSet::new();
@@ -84,10 +94,10 @@ impl Owner {
         let mut folders = FolderWatch::new();
         link.overdue.remove_drafts();
         self.hand_in(None, link, &mut followers, &exit).await;
-        let pause = loop {
+        let end = loop {
             tokio::select! {
                 call = link.next() => {
-                    let Some(call) = call else { break None };
+                    let Some(call) = call else { break End::Closed };
                     id += 1;
                     let deadline = call.deadline.into_std().into();
                     let command = call.command.clone();
@@ -96,13 +106,16 @@ impl Owner {
                     own.insert(id, call);
                 }
                 Some(response) = replies.next() => pass_on(response, &mut own),
-                Some(pause) = pauses.recv() => break Some(pause),
+                Some(pause) = pauses.recv() => break End::Paused(pause),
                 Some(stream) = accept(self.listener.as_ref()) => {
                     self.hand_in(Some(stream), link, &mut followers, &exit).await;
                 }
                 Some(_) = followers.join_next() => {}
                 () = folders.changed() => {
                     folders.watch(self.folders(link));
+                    if anchor.check().is_err() {
+                        break End::Displaced;
+                    }
                     self.hand_in(None, link, &mut followers, &exit).await;
                     if !self.rendezvous.can_be_found(&self.home) {
                         self.listener = self.rendezvous.listen(&self.home).ok();
@@ -123,7 +136,7 @@ impl Owner {
             std::future::pending().await
         };
         let finish_own = async {
-            while pause.is_some()
+            while !matches!(end, End::Closed)
                 && let Some(response) = replies.next().await
             {
                 pass_on(response, &mut own);
@@ -138,7 +151,7 @@ impl Owner {
         for call in own.into_values().rev().filter(|call| !call.caller.has_gone()) {
             link.orphans.push_front(call.left().resumed());
         }
-        pause
+        end
     }
 
     /// Where its socket or lock file can be cleaned away, or an overdue send can be left.
@@ -336,7 +349,9 @@ mod tests {
             closing.cancel();
             (matches!(hello, Ok(Some(_))), matches!(first, Some(Response::Pulse(_))))
         };
-        let (_, (is_greeted, is_served)) = join(owner.run(&mut link, &mut pauses), joining).await;
+        let anchor = Anchor::at(home).unwrap();
+        let (_, (is_greeted, is_served)) =
+            join(owner.run(&mut link, &mut pauses, &anchor), joining).await;
         assert!(is_greeted, "it was not greeted");
         assert!(is_served);
     }

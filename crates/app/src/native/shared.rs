@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::mem::take;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -17,11 +17,12 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::anchor::Anchor;
 use super::call::{Call, give_up};
 use super::follower::Follower;
 use super::link::{Link, Pause, overdue_check};
 use super::overdue::Overdue;
-use super::owner::{FAREWELL, Owner};
+use super::owner::{End, FAREWELL, Owner};
 use super::rendezvous::{self, Rendezvous};
 use crate::device::{Answer, Device, Guard, Handle};
 use crate::pulse::Pulse;
@@ -68,7 +69,7 @@ impl Shared {
             overdue: overdue.clone(),
         };
         let (pauses, asked) = mpsc::unbounded_channel();
-        tokio::spawn(link.run(role, asked, (home.to_owned(), key), timeout, shows_messages));
+        tokio::spawn(link.run(role, asked, (Anchor::at(home)?, key), timeout, shows_messages));
         Ok(Device::new(Self { calls, pauses, closing, overdue }, pulse, timeout))
     }
 }
@@ -115,15 +116,16 @@ impl Link {
         mut self,
         mut role: Role,
         mut pauses: mpsc::UnboundedReceiver<Pause>,
-        (home, key): (PathBuf, Secret),
+        (anchor, key): (Anchor, Secret),
         timeout: Duration,
         shows_messages: bool,
     ) {
         loop {
             match role {
-                Role::Owner(owner) => match owner.run(&mut self, &mut pauses).await {
-                    Some(pause) => grant(pause).await,
-                    None => return,
+                Role::Owner(owner) => match owner.run(&mut self, &mut pauses, &anchor).await {
+                    End::Paused(pause) => grant(pause).await,
+                    End::Displaced => {}
+                    End::Closed => return,
                 },
                 Role::Follower(follower) => {
                     let mut following = pin!(follower.run(&mut self, shows_messages));
@@ -138,7 +140,11 @@ impl Link {
             self.pulse.send_modify(Pulse::renew);
             role = loop {
                 let pulse = self.pulse.clone();
-                match self.wait_for(attach(&home, &key, &pulse, timeout, shows_messages)).await {
+                let attaching = async {
+                    anchor.check()?;
+                    attach(anchor.home(), &key, &pulse, timeout, shows_messages).await
+                };
+                match self.wait_for(attaching).await {
                     None => return,
                     Some(Ok(role)) => break role,
                     Some(Err(error)) => {

@@ -238,3 +238,19 @@ fn a_command_that_starts_while_its_account_is_suspended_says_so() -> Result<()> 
     assert!(ran.code == 3 && ran.field("reason")?.contains("suspended"), "{ran:?}");
     Ok(())
 }
+
+#[test]
+fn the_processes_of_a_home_that_was_moved_aside_do_not_serve_the_next_one_there() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let watches = [watch(&alice)?, watch(&alice)?];
+    std::fs::rename(&alice.dir, alice.dir.with_extension("aside"))?;
+    let carol = stage.sign_up("carol", "alice")?.0;
+    assert_eq!(carol.dir, alice.dir);
+    for watch in watches {
+        let ended = watch.finish()?;
+        assert!(ended.code == 1 && ended.stderr.contains("was moved"), "{ended:?}");
+    }
+    carol.send("@bob", "a tip")?;
+    assert_eq!(bob.run(&["sync"])?.done()?.column("from"), ["carol"]);
+    Ok(())
+}
