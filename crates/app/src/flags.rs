@@ -44,11 +44,19 @@ impl App {
         is_on: bool,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        self.current_index(out).await?;
+        let index = self.current_index(out).await?;
         let chat = self.chat_info(chat).await?.chat;
         let others = muted(&*self.settings().await?).filter(|it| *it != chat).count();
         if flag == Flag::Muted && is_on && others >= MAX_MUTED_CHATS {
             return Err(invalid(format!("{MAX_MUTED_CHATS} chats are muted already; unmute one")));
+        }
+        // Under a mute, the message that has brought it out of the archive would no longer count.
+        if (flag, is_on) == (Flag::Muted, true)
+            && self.settings().await?.flagged_ms(Flag::Archived, chat).is_some()
+            && let [listed] = &self.summaries(&index, Some(&chat.to_string()), true).await?[..]
+            && !listed.flags.archived
+        {
+            self.store(Setting::Flag { flag: Flag::Archived, chat, is_on: false }).await?;
         }
         self.store(Setting::Flag { flag, chat, is_on }).await?;
         self.tell_mutes().await.map_err(after_acting)?;

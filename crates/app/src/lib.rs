@@ -37,6 +37,7 @@ pub mod fuzzing;
 mod groups;
 mod hazards;
 mod held;
+mod hidden;
 mod home;
 mod index;
 mod labels;

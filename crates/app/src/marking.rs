@@ -6,13 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error, Message};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, DeviceId, Error, Message};
 use lanternpost_platform::timeout;
 
 use crate::device::ask_chat;
-use crate::index::{ReadMarks, Row, Seen, is_former_mark};
+use crate::hidden::Hidden;
+use crate::index::{Index, ReadMarks, Row, Seen, Walk, is_former_mark};
 use crate::note::{Setting, place};
 use crate::people::after_acting;
+use crate::unread::unread;
 use crate::{App, Line, Out, Outcome, Progress};
 
 const ROW: &[u8] = b"vault/seen1";
@@ -79,25 +81,68 @@ impl App {
             |it: &&Message| it.account != me && !marks.cover(&it.device, (it.seq, it.at_ms));
         let unread = recent.iter().filter(is_unread).filter(|it| !settings.blocks(&it.account));
         let is_synced = |it: &Message| (1..=shown).contains(&it.position);
-        let is_printed =
-            |it: &&Message| is_synced(it) || from <= it.seq && printed.covers(&it.device, it.seq);
-        // Whatever is unread before the window must have been printed along with its first message.
-        let follows_on = |it: &Message| is_synced(it) || from == 0 && is_printed(&it);
-        if recent.len() == WINDOW && !unread.clone().next().is_some_and(follows_on) {
+        let is_listed = |device: &DeviceId, seq| from <= seq && printed.covers(device, seq);
+        let is_printed = |it: &&Message| is_synced(it) || is_listed(&it.device, it.seq);
+        // Either reader prints on from where it began, so the ends of a longer stretch speak for it.
+        if recent.len() == WINDOW
+            && let Some(first) = self.first_unread(chat, &marks).await?
+            && first.seq < recent[0].seq
+            && !(is_synced(&first) && unread.clone().next().is_some_and(is_synced))
+            && !(from <= first.seq && place(recent[0].seq) <= printed.end())
+        {
             return Ok(());
         }
+        let mut hidden = self.hidden(chat).await?.0;
+        hidden.retain(|device, it| {
+            let is_shown = from <= it.first && is_listed(device, it.last.0);
+            !(is_shown || marks.cover(device, it.last) || settings.blocks(&it.account))
+        });
         let (printed, passed): (Vec<_>, Vec<_>) = unread.partition(is_printed);
         let Some(newest) = printed.last() else { return Ok(()) };
         let mut seen = Seen::of(&received, newest.seq);
         passed.iter().for_each(|it| seen.stop_at(it.device, it.seq - 1));
+        hidden.iter().for_each(|(device, it)| seen.stop_at(*device, it.first - 1));
         self.keep_mark(&info, newest.seq, &seen).await?;
         let in_reach = timeout(SEND_PATIENCE, self.check_settings_in_reach()).await;
         in_reach.unwrap_or(Err(Error::Unreachable))?;
         tokio::join!(self.save_marks(), self.offer_receipts()).0
     }
 
-    /// Notes what `history` has printed, for [`App::mark_printed`].
-    pub(crate) async fn note_printed(&self, chat: ChatId, printed: Printed) -> Result<(), Error> {
+    async fn first_unread(
+        &self,
+        chat: ChatId,
+        marks: &ReadMarks,
+    ) -> Result<Option<Message>, Error> {
+        let first = unread(&self.index().await?, Walk::newest_first(chat), marks).await?.first;
+        let Some(first) = first else { return Ok(None) };
+        let read = ChatCommand::History { chat: chat.into(), after: first - 1, limit: 1 };
+        Ok(ask_chat!(self.device, read => Messages).await?.pop())
+    }
+
+    /// Notes what `history` has printed from `start`, for [`App::mark_printed`].
+    pub(crate) async fn note_printed(
+        &self,
+        (index, info): (&Index, &ChatInfo),
+        (start, mut seen): Printed,
+    ) -> Result<(), Error> {
+        let (chat, marks) = (info.chat, self.read_marks(info).await?);
+        let mut walk = Walk::newest_first(chat);
+        let Some(first) = unread(index, walk.clone(), &marks).await?.first else { return Ok(()) };
+        let mut hidden = Hidden::default();
+        'walk: while let Some(page) = walk.next(index).await? {
+            for post in page.posts().rev() {
+                let (author, at) = (post.author(), (post.at().seq, post.at_ms()));
+                if marks.cover_all(at) {
+                    break 'walk;
+                }
+                if index.blocks(&author.account) && !marks.cover(&author.device, at) {
+                    hidden.add(author.account, author.device, at);
+                }
+            }
+        }
+        self.note_hidden(chat, &hidden).await?;
+        hidden.0.iter().for_each(|(device, it)| seen.stop_at(*device, it.first - 1));
+        let printed = (if start <= first { 0 } else { start }, seen);
         let note = |(from, seen): &mut Printed| {
             let does_meet =
                 place(printed.0) <= seen.end() + 1 && place(*from) <= printed.1.end() + 1;

@@ -147,9 +147,7 @@ impl App {
             return Ok(chat);
         }
         match circle.names(&all).chain([me.name.as_str()]).find(|name| fold(name) == folded) {
-            Some(name) => Err(Error::Invalid(format!(
-                "{title:?} is both a person and a group that you have not accepted under that name; write @{name} for the person, or use the group's id: {id}"
-            ))),
+            Some(name) => Err(also_a_person(&title, name, *id)),
             None => Ok(chat),
         }
     }
@@ -160,23 +158,7 @@ impl App {
         match &chat {
             ChatRef::Name(name) => return self.check_recipient(name).await.map(|()| chat),
             ChatRef::Account(_) => return Ok(chat),
-            ChatRef::Title(title) => {
-                // A newer group may have the same name.
-                let deadline = self.deadline();
-                self.device.call(Ask::Chat(ChatCommand::FindGroups)).await?;
-                self.read_known_settings().await?;
-                self.check_namesakes(title).await?;
-                self.read_namesakes(title, deadline).await?;
-                let mut accepted = self.groups(title).await?;
-                accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
-                match pick(accepted, title, purpose) {
-                    Ok(info) if !info.left => {
-                        return Ok(self.if_fit(info, purpose).await?.chat.into());
-                    }
-                    _ => despite_held(self.device.call(Ask::Sync).await)?,
-                }
-                self.read_namesakes(title, deadline).await?;
-            }
+            ChatRef::Title(title) => return self.reach_title(title, purpose).await.map(Into::into),
             ChatRef::Id(_) => {
                 if !matches!(self.chat_info(typed).await, Err(Error::NotFound(_))) {
                     return Ok(chat);
@@ -195,6 +177,42 @@ impl App {
             }
         }
         Ok(self.find_chat(typed, purpose).await?.chat.into())
+    }
+
+    /// The group that has this title now, by the word of its own shard.
+    pub(crate) async fn reach_title(&self, title: &str, purpose: Purpose) -> Result<ChatId, Error> {
+        let deadline = self.deadline();
+        self.device.call(Ask::Chat(ChatCommand::FindGroups)).await?;
+        self.read_known_settings().await?;
+        self.until(deadline).check_namesakes(title).await?;
+        self.read_namesakes(title, deadline).await?;
+        let mut accepted = self.groups(title).await?;
+        accepted.retain(|(welcome, _)| *welcome >= Welcome::Known);
+        if !pick(accepted, title, purpose).is_ok_and(|info| !info.left) {
+            despite_held(self.until(deadline).device.call(Ask::Sync).await)?;
+            self.read_namesakes(title, deadline).await?;
+        }
+        let mut confirmed = None;
+        loop {
+            let found = pick(self.groups(title).await?, title, purpose)?;
+            let chat = self.if_fit(found, purpose).await?.chat;
+            if confirmed.replace(chat) == Some(chat) {
+                return Ok(chat);
+            }
+            self.until(deadline).device.call(Ask::Chat(ChatCommand::ConfirmTitle(chat))).await?;
+        }
+    }
+
+    /// The request that `typed` means. A stranger can name a group after someone who has just written.
+    pub(crate) async fn find_request(&self, typed: &str) -> Result<ChatInfo, Error> {
+        let info = self.find_chat(typed, Purpose::Accept).await?;
+        let Ok(ChatRef::Title(title)) = typed.parse() else { return Ok(info) };
+        let all = self.chat_infos().await?;
+        let people = all.iter().filter(|it| !it.group).flat_map(|it| &it.members);
+        match people.map(|it| &it.name).find(|name| fold(name) == fold(&title)) {
+            Some(name) => Err(also_a_person(&title, name, info.chat)),
+            None => Ok(info),
+        }
     }
 
     /// Reads the settings that the device knows it lacks.
@@ -286,6 +304,12 @@ impl App {
 /// An account's name as the cluster has it.
 pub(crate) fn plain(typed: &str) -> String {
     typed.trim().trim_start_matches('@').to_ascii_lowercase()
+}
+
+fn also_a_person(title: &str, name: &str, id: ChatId) -> Error {
+    Error::Invalid(format!(
+        "{title:?} is both a person and a group that you have not accepted under that name; write @{name} for the person, or use the group's id: {id}"
+    ))
 }
 
 pub(crate) fn not_the_saved_one(name: &str) -> Error {

@@ -6,7 +6,7 @@ use lanternpost_identity::AccountId;
 use crate::account::bare;
 use crate::device::{ask, ask_chat};
 use crate::index::{Index, Settings, settings_in};
-use crate::names::{Purpose, not_the_saved_one, plain};
+use crate::names::{not_the_saved_one, plain};
 use crate::note::{Kept, Note, Setting};
 use crate::{App, ContactCommand, ContactStatus, Line, Out, Outcome, Progress};
 
@@ -147,7 +147,7 @@ impl App {
 
     pub(crate) async fn accept(&self, chat: &str, out: &Out) -> Result<Outcome, Error> {
         self.current_index(out).await?;
-        let info = self.find_chat(chat, Purpose::Accept).await?;
+        let info = self.find_request(chat).await?;
         if !info.group {
             return self.set_standing(&info.title, ContactStatus::Contact, out).await;
         }

@@ -220,14 +220,8 @@ impl App {
         let most = history.first.or(history.last).unwrap_or(usize::MAX);
         let start = seqs.start;
         // The page, which does not sync here, says for itself what it has shown.
-        if let Some(last) = print(&mut index, chat, seqs, most, out).await?.filter(|_| self.syncs)
-            && let Some(first) =
-                unread(&index, Walk::newest_first(chat), &self.read_marks(&info).await?)
-                    .await?
-                    .first
-        {
-            let from = if start <= first { 0 } else { start };
-            self.note_printed(chat, (from, Seen::of(&received, last))).await.ok();
+        if let Some(last) = print(&mut index, chat, seqs, most, out).await?.filter(|_| self.syncs) {
+            self.note_printed((&index, &info), (start, Seen::of(&received, last))).await.ok();
         }
         Ok(Outcome::Done)
     }
@@ -262,7 +256,7 @@ impl App {
 
     /// The conversations worth listing: not those with blocked accounts, nor bare settings. A list
     /// that `is_whole` leaves out no message that is shown, such as one's own to a blocked account.
-    async fn summaries(
+    pub(crate) async fn summaries(
         &self,
         index: &Index,
         only: Option<&str>,

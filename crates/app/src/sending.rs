@@ -174,11 +174,19 @@ impl App {
 
     pub(crate) async fn amend(
         &self,
-        to: MessageRef,
+        mut to: MessageRef,
         amend: Amend,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        let (chat, on, author) = self.find_message(&to, Purpose::Write, out).await?;
+        let deadline = self.deadline();
+        if let Ok(ChatRef::Title(title)) = to.chat.parse() {
+            to.chat = self.reach_title(&title, Purpose::Write).await?.to_string();
+        }
+        // A shard that the send does not need can fail the sync, and a backlog can prolong it.
+        let half = deadline.saturating_duration_since(Instant::now()) / 2;
+        let hurried = self.until(Instant::now() + half);
+        let (chat, on, author) = hurried.find_message(&to, Purpose::Write, out).await?;
+        let app = self.until(deadline.max(Instant::now() + half));
         let mine = author == self.me().await?.account;
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
         let mark = |kind, value| Note::Mark { on, kind, value };
@@ -190,14 +198,14 @@ impl App {
                 return invalid("a reaction is one emoji; send a reply to say more");
             }
             Amend::Reply(text) => {
-                let sent = self.submit(chat.into(), Note::Reply { to: on, text }.into()).await?;
+                let sent = app.submit(chat.into(), Note::Reply { to: on, text }.into()).await?;
                 return self.report_answer(sent, out).await;
             }
             Amend::React(emoji) => mark(MarkKind::Reaction, emoji),
             Amend::Edit(text) => mark(MarkKind::Edit, text),
             Amend::Delete => mark(MarkKind::Delete, String::new()),
         };
-        self.send_note(chat.into(), note, out).await
+        app.send_note(chat.into(), note, out).await
     }
 
     pub(crate) async fn unsettled(&self, out: &Out) -> Result<Outcome, Error> {
@@ -320,6 +328,14 @@ impl App {
             Err(why @ (Error::NotCurrent | Error::Unreachable)) if send.key.is_none() => {
                 Ok(Err(why))
             }
+            Err(
+                why @ (Error::Removed { .. }
+                | Error::Barred { .. }
+                | Error::AccountLost(_)
+                | Error::Restricted(_)
+                | Error::Unavailable(_)),
+            ) if send.key.is_none() => Ok(Err(why)),
+            Err(Error::Unavailable(_)) => Err(Error::NotCurrent),
             to => Ok(Ok((app, to?))),
         }
     }
@@ -483,6 +499,38 @@ mod tests {
         let to = Destination { chat: ChatRef::Id(ChatId([1; 16])), keys: None };
         let sent = app.submit_message(&to, ("hello".into(), None), None, true).await;
         assert_eq!(sent.map(|it| it.status), Ok(SendStatus::Saved));
+    }
+
+    /// A device that only notes the time which each sync is given.
+    struct Stopwatch(std::sync::mpsc::Sender<Duration>);
+
+    impl crate::device::Handle for Stopwatch {
+        fn submit(
+            &self,
+            command: Command,
+            _: Option<MessageId>,
+            limit: Duration,
+        ) -> crate::device::Answer {
+            if matches!(command, Command::Sync) {
+                self.0.send(limit).unwrap();
+            }
+            Box::pin(async { Err(Error::Unreachable) })
+        }
+
+        fn close(&self) -> futures_util::future::BoxFuture<'_, ()> {
+            Box::pin(async {})
+        }
+    }
+
+    #[tokio::test]
+    async fn a_reply_gives_its_sync_no_more_than_half_of_its_time() {
+        let ((note, limits), (out, _lines)) = (std::sync::mpsc::channel(), Out::channel());
+        let mut app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Closed));
+        app.device = crate::device::Device::new(Stopwatch(note), app.device.pulse(), App::TIMEOUT);
+        app.syncs = true;
+        let to = MessageRef { chat: "@bob".into(), id: "abcd".into() };
+        assert!(app.amend(to, Amend::Reply("hi".into()), &out).await.is_err());
+        assert!(limits.try_recv().unwrap() <= App::TIMEOUT / 2);
     }
 
     #[test]

@@ -592,6 +592,7 @@ impl<'a> Reader<'a> {
                 return Box::pin(self.batch(after)).await;
             }
         }
+        self.note_hidden(&index, &messages[..lines.len()]).await?;
         Ok(Batch { lines, list, aside })
     }
 

@@ -77,6 +77,15 @@ impl App {
                 ask_chat!(self.device, ChatCommand::Namesakes(info.chat) => Namesakes).await?,
             );
         }
+        // One that this device knows only under other titles has been renamed since.
+        let has_had_it =
+            |it: &ChatInfo| it.former_titles.iter().chain([&it.title]).any(|it| fold(it) == folded);
+        for info in all.iter().filter(|it| told.contains(&it.chat) && !has_had_it(it)) {
+            let confirm = lanternpost_client::Command::Chat(ChatCommand::ConfirmTitle(info.chat));
+            if !info.title.is_empty() && self.device.call(confirm).await.is_err() {
+                return Err(unread_namesakes(title, Vec::from_iter(told.clone())));
+            }
+        }
         if told.iter().all(|chat| all.iter().any(|it| it.chat == *chat && !it.title.is_empty())) {
             return Ok(());
         }

@@ -4,9 +4,8 @@ use lanternpost_client::Error;
 
 use crate::Quote;
 use crate::index::{Index, ReadMarks, View, Walk};
-use crate::note::place;
 
-/// Counting stops here.
+/// The count goes no higher. A mention is looked for among all unread messages.
 pub(crate) const MAX_UNREAD: usize = 1000;
 
 #[derive(Default)]
@@ -14,7 +13,7 @@ pub(crate) struct Unread {
     pub count: usize,
     /// The `seq` of the first.
     pub first: Option<u64>,
-    /// The latest of those counted that mentions this account, after its date.
+    /// The latest that mentions this account, after its date.
     pub mention: Option<(u64, Quote)>,
 }
 
@@ -31,8 +30,7 @@ pub(crate) async fn unread(
         post.at().seq > answered && !is_read && !index.is_own(*post) && !index.hides(*post)
     };
     let mut unread = Unread::default();
-    while unread.count < MAX_UNREAD {
-        let Some(page) = walk.next(index).await? else { return Ok(unread) };
+    while let Some(page) = walk.next(index).await? {
         for post in page.posts().rev() {
             if post.at().seq <= answered || marks.cover_all((post.at().seq, post.at_ms())) {
                 return Ok(unread);
@@ -44,15 +42,6 @@ pub(crate) async fn unread(
                     unread.mention = Some((post.at_ms(), index.start_of(post)));
                 }
             }
-        }
-    }
-    // The first of a long backlog is found from its other end.
-    let reached = unread.first.unwrap_or(0);
-    let floor = answered.max(reached - place(reached) + marks.lasting().floor());
-    let mut walk = Walk::new(chat, floor..reached, false);
-    while let Some(page) = walk.next(index).await? {
-        if let Some(post) = page.posts().find(is_unread) {
-            return Ok(Unread { first: Some(post.at().seq), ..unread });
         }
     }
     Ok(unread)

@@ -183,6 +183,8 @@ impl Repeat {
             | Chat::GroupLog(_)
             | Chat::SendReceipts(_)
             | Chat::SendTyping { .. }
+            | Chat::ConfirmTitle(_)
+            | Chat::KeepSignalsFrom(_)
             | Chat::Activity { .. } => Self::Freely,
         }
     }

@@ -5,7 +5,7 @@ mod showing;
 
 use std::time::Duration;
 
-use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Error};
+use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command, Error};
 
 use crate::device::ask_chat;
 use crate::held::despite_held;
@@ -84,6 +84,9 @@ impl App {
         let read =
             ask_chat!(self.device, ChatCommand::ReadOwnChat { anew: false } => OwnChat).await?;
         self.settings_with(&read.early).await?;
+        let settings = self.settings().await?;
+        let blocked = settings.people.keys().copied().filter(|it| settings.blocks(it)).collect();
+        self.device.call(Command::Chat(ChatCommand::KeepSignalsFrom(blocked))).await?;
         read.is_current.then_some(()).ok_or(Error::NotCurrent)
     }
 

@@ -146,10 +146,11 @@ impl Reader<'_> {
                 let (before, next) = (all.clone(), left.next());
                 all.remove(&account);
                 all.extend(left.peek().map(|next| (account, *next)));
-                let mut line = None;
+                let (mut line, mut revealed) = (None, None);
                 if let Some((position, last)) = next.zip(last.as_ref()) {
                     for message in self.inbox(position - 1, 1).await? {
                         line = self.line(&mut index, &message, (last, &all)).await?;
+                        revealed = shown.is_some().then_some(message);
                     }
                 }
                 // As with the home's place, a line is taken before it is printed.
@@ -162,6 +163,9 @@ impl Reader<'_> {
                 }
                 shown.iter().try_for_each(|it| it.set_printing(None))?;
                 printed?;
+                if let Some(message) = revealed.filter(|_| is_taken) {
+                    self.app.note_revealed(&message).await?;
+                }
                 if !is_taken || left.peek().is_none() {
                     break;
                 }

@@ -3,13 +3,15 @@
 //! They are in the settings. But no command calls a block or its end done before the account's
 //! shard has been told too, so that shard can stand in while the settings are out of reach.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanternpost_client::Error;
+use lanternpost_client::{Error, Message};
 use lanternpost_platform::Instant;
 
 use super::Reader;
 use crate::Event;
+use crate::hidden::Hidden;
 use crate::index::Index;
 
 /// How long settings that were out of reach a moment ago get to answer.
@@ -19,6 +21,18 @@ impl Reader<'_> {
     /// The index, with the blocks that were last confirmed.
     pub(super) async fn index(&self) -> Result<Index, Error> {
         Ok(self.app.index().await?.with_blocks(self.told.as_ref().map(|told| told.all.clone())))
+    }
+
+    /// Notes the messages that blocks hide, before the home's place moves past them.
+    pub(super) async fn note_hidden(&self, index: &Index, batch: &[Message]) -> Result<(), Error> {
+        let mut all = BTreeMap::<_, Hidden>::new();
+        for it in batch.iter().filter(|it| self.own.is_none() && index.blocks(&it.account)) {
+            all.entry(it.chat).or_default().add(it.account, it.device, (it.seq, it.at_ms));
+        }
+        for (chat, hidden) in &all {
+            self.app.note_hidden(*chat, hidden).await?;
+        }
+        Ok(())
     }
 
     /// True if the cluster answers, but withholds part of the settings. Then only the messages that

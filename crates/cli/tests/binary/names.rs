@@ -198,3 +198,15 @@ fn a_name_that_cannot_be_seen_is_refused_and_removing_the_wrong_person_warns() -
     }
     Ok(())
 }
+
+#[test]
+fn a_strangers_group_is_not_accepted_by_the_name_of_someone_who_has_written() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let pest = stage.sign_up("pest", "pest")?.0;
+    bob.send("@alice", "it is bob")?;
+    let group = create(&pest, "Bob")?;
+    let unclear = alice.run(&["accept", "bob"])?;
+    assert!(unclear.code == 1 && unclear.stderr.contains("write @bob"), "{unclear:?}");
+    assert_eq!(alice.run(&["send", "bob", "secret"])?.code, 1);
+    alice.run(&["accept", &group])?.done().map(drop)
+}

@@ -270,3 +270,32 @@ fn an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time() {
     let texts = history_after_an_absence("edit", &["never mind"]).unwrap();
     assert_eq!(texts, ["never mind"], "she still has the old text");
 }
+
+#[test]
+fn a_mute_archives_nothing_and_a_mention_is_found_behind_any_backlog() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.send("@bob", "hello")?;
+    alice.run(&["archive", "@bob"])?.done()?;
+    let listed = || anyhow::Ok(alice.run(&["chats"])?.done()?.last()?.clone());
+    while listed()?["archived"] == true {
+        bob.send("@alice", "back again")?;
+    }
+    alice.run(&["mute", "@bob"])?.done()?;
+    assert_ne!(listed()?["archived"], true);
+    bob.send("@alice", "look, @alice")?;
+    send_all(&bob, "@alice", &numbered("chatter", 1500))?;
+    assert_eq!(listed()?["mention"]["excerpt"], "look, @alice");
+    Ok(())
+}
+
+#[test]
+fn a_removed_device_without_a_cache_refuses_each_line() -> Result<()> {
+    let World { stage, alice, .. } = world()?;
+    let made = alice.run(&["group", "create", "walk", "@bob"])?.done()?;
+    let bot = stage.link("alice", "bot", &[&alice])?;
+    alice.run(&["device", "remove", "bot"])?.done()?;
+    std::fs::remove_dir_all(bot.dir.join("cache"))?;
+    let sent = bot.run_with(&["send", made.field("chat")?, "--lines"], "one\ntwo")?;
+    assert_eq!(sent.column("code"), ["removed"; 2]);
+    Ok(())
+}

@@ -110,3 +110,43 @@ fn a_group_with_a_blocked_member_is_told_nothing() -> Result<()> {
     assert_eq!(bob.run(&["typing", chat])?.code, 3);
     Ok(())
 }
+
+fn first_unread(home: &Home) -> Result<Value> {
+    Ok(home.run(&["chats"])?.done()?.last()?["first_unread"].clone())
+}
+
+#[test]
+fn a_new_devices_send_leaves_its_history_unread_however_much_it_has_printed_since() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let unseen = say(&bob, "@alice")?;
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    crate::send_all(&bob, "@alice", &crate::numbered("later", 300))?;
+    assert_eq!(laptop.texts(&["sync"])?.len(), 300);
+    laptop.send("@bob", "ok")?;
+    assert_eq!(first_unread(&laptop)?, unseen);
+    assert_eq!(alice.texts(&["sync"])?.len(), 302);
+    alice.send("@bob", "ok")?;
+    assert_eq!(first_unread(&alice)?, Value::Null);
+    Ok(())
+}
+
+#[test]
+fn a_send_leaves_unread_what_a_block_has_hidden_until_that_is_printed() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let carol = stage.sign_up("carol", "carol")?.0;
+    let made = alice.run(&["group", "create", "club", "@bob", "@carol"])?.done()?;
+    let club = made.field("chat")?;
+    for reader in [&["sync"][..], &["history", club]] {
+        alice.run(&["block", "bob"])?.done()?;
+        let hidden = say(&bob, club)?;
+        say(&carol, club)?;
+        alice.run(reader)?.done()?;
+        alice.run(&["unblock", "bob"])?.done()?;
+        alice.send(club, "hello again")?;
+        assert_eq!(first_unread(&alice)?, hidden, "{reader:?}");
+        alice.run(&["history", club])?.done()?;
+        alice.send(club, "seen")?;
+        assert_eq!(first_unread(&alice)?, Value::Null, "{reader:?}");
+    }
+    Ok(())
+}

@@ -152,6 +152,9 @@ pub enum ChatCommand {
     /// Waits until the device has heard what has moved, and has found out which of that is a group and
     /// what it is called. It reads no backlog for that. Answered `Done`.
     FindGroups,
+    /// Waits until this group's own shard has vouched for the title that the device holds, since the
+    /// last `FindGroups`. Answered `Done`.
+    ConfirmTitle(ChatId),
     /// The groups that the account's other devices have taken up under this one's title. The device
     /// may not know them yet.
     Namesakes(ChatId),
@@ -187,6 +190,9 @@ pub enum ChatCommand {
         chat: ChatRef,
         people: Vec<Person>,
     },
+    /// From now on, no receipt or word of typing goes where one of these accounts would get it.
+    /// Answered `Done`.
+    KeepSignalsFrom(Vec<AccountId>),
     SendReceipts(Vec<(ChatId, u64)>),
     SendTyping {
         chat: ChatId,

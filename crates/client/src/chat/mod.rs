@@ -230,6 +230,10 @@ impl Chats {
                 let inbox = self.scheduler.shared.history.inbox.last();
                 return self.own_chat.wait(cx, inbox, (id, deadline_ms), anew);
             }
+            ChatCommand::KeepSignalsFrom(accounts) => {
+                self.telling.kept_from = accounts;
+                return cx.reply(id, Ok(crate::Reply::Chat(crate::ChatReply::Done)));
+            }
             ChatCommand::SendReceipts(all) => {
                 let all = all.into_iter().map(|(chat, read)| (chat, Subject::Receipt(read)));
                 return self.telling.begin(id, deadline_ms, all.collect());
@@ -254,6 +258,7 @@ impl Chats {
         // The push that brings the group may still be on its way.
         if commands::title_of(&command).is_some_and(|it| self.scheduler.titled(cx, it).is_empty()) {
             self.heads.begin_sync_pass();
+            self.scheduler.shared.wants_heads = true;
         }
         let (names, open) = (self.names(), OpenCommand { id, deadline_ms, command });
         self.commands.attempt(cx, &mut self.scheduler, names, open);

@@ -1,6 +1,6 @@
 //! What all of a device's conversations share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{ChatId, MessageId, Target};
@@ -49,6 +49,8 @@ pub struct Shared {
     /// Whether the store has said what moved since the device was opened, or last saw it lose data.
     pub has_heard_heads: bool,
     pub questions: Questions,
+    /// The groups that have been asked for their titles since the last search or interruption.
+    pub titles_asked: BTreeSet<ChatId>,
     /// Whether the device has caught up at any time since it was opened.
     pub has_caught_up: bool,
     /// Until when a send asks the store for the key first, unless the device has caught up by then.
@@ -78,6 +80,7 @@ impl Shared {
             knows_heads: false,
             has_heard_heads: false,
             questions: Questions::default(),
+            titles_asked: BTreeSet::new(),
             has_caught_up: false,
             doubts_keys_until_ms: None,
             wants_heads: false,
@@ -90,8 +93,15 @@ impl Shared {
         }
     }
 
+    /// Whether the store has yet to say what has moved, and no shard has been found out of reach.
+    pub fn awaits_heads(&self) -> bool {
+        (self.wants_heads || !self.knows_heads)
+            && self.questions.answered == self.questions.complete
+    }
+
     pub fn on_interruption(&mut self) {
         self.knows_heads = false;
+        self.titles_asked.clear();
     }
 
     /// A fresh id, above this device's earlier ones.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, Fact, Journal};
-use lanternpost_wire::{Answer, Facts, Failure, Request};
+use lanternpost_wire::{Answer, Denial, Facts, Failure, Request};
 
 use super::{Tag, backoff_ms};
 use crate::contacts::{Known, Lookup, canonical_name};
@@ -194,6 +194,20 @@ impl Ctx {
                 self.contacts.unproven.entry(account).or_default().push(name);
                 self.contacts.ask(0, Lookup::Facts(account));
             }
+            // Such a denial is about this device, and says nothing of the name.
+            (Lookup::Name(name), Err(Lost::Failed(Failure::Denied(why))))
+                if why != Denial::NoSuchAccount =>
+            {
+                self.signals.push_back(Signal::Name(name, Err(self.cause_of(&why))));
+            }
+            (Lookup::Facts(account), Err(Lost::Failed(Failure::Denied(why))))
+                if why != Denial::NoSuchAccount =>
+            {
+                for name in self.contacts.unproven.remove(&account).unwrap_or_default() {
+                    self.signals.push_back(Signal::Name(name, Err(self.cause_of(&why))));
+                }
+                self.end_fetch(account, false);
+            }
             (Lookup::Facts(account), Ok(_) | Err(Lost::Failed(Failure::Denied(_)))) => {
                 self.end_fetch(account, false);
             }
@@ -214,6 +228,13 @@ impl Ctx {
                 self.contacts.queue.insert((self.now_ms + pause_ms, lookup));
             }
         }
+    }
+
+    fn cause_of(&self, denial: &Denial) -> Error {
+        self.shut_out().unwrap_or_else(|| match denial {
+            Denial::NotSignedIn => Error::Unreachable,
+            denial => crate::error::refusal(denial),
+        })
     }
 
     fn on_facts(&mut self, account: AccountId, page: Facts) {

@@ -280,7 +280,7 @@ fn a_title_that_a_newer_group_shares_sends_nothing_while_that_ones_shard_is_down
 }
 
 #[test]
-fn a_namesake_is_made_only_once_its_note_is_saved_or_seems_out_of_reach() {
+fn a_namesake_is_made_only_once_its_note_is_saved() {
     for is_answered in [true, false] {
         let (mut world, [ada, _, cyd]) = people(49);
         world.create_group(ada, "club", &["bob"]);
@@ -297,8 +297,8 @@ fn a_namesake_is_made_only_once_its_note_is_saved_or_seems_out_of_reach() {
         if is_answered {
             world.release();
         }
-        world.run_for(if is_answered { 300 } else { 1_300 });
-        assert!(is_made(&mut world), "{is_answered}");
+        world.run_for(if is_answered { 300 } else { 30_000 });
+        assert_eq!(is_made(&mut world), is_answered);
     }
 }
 

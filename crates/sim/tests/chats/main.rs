@@ -30,6 +30,7 @@ mod sending;
 mod signals;
 mod starting_over;
 mod succession;
+mod titles;
 mod versions;
 
 use lanternpost_client::{ChatCommand, ChatEvent, ChatId, ChatRef, Event, Person, SendStatus};

@@ -1043,3 +1043,19 @@ fn a_new_key_that_a_suspension_left_in_doubt_is_settled_as_not_saved() {
     assert_eq!(send_once(&mut world, ada, "key", "ship it"), sent.id);
     assert_eq!(world.texts(bob, "@ada"), ["before", "ship it"]);
 }
+
+#[test]
+fn a_lookup_that_is_denied_does_not_make_a_name_look_free() {
+    let (mut world, [ada, _]) = people(77);
+    world.filter(|_, frame| {
+        if let Frame::Down(FromNode::Answer { result, .. }, _) = frame
+            && matches!(result, Ok(Answer::Account(_)))
+        {
+            *result = Err(lanternpost_wire::Failure::Denied(lanternpost_wire::Denial::Removed));
+        }
+        Verdict::Pass
+    });
+    let ticket = world.start_send(ada, "@bob", "hello");
+    let ended = world.finish(ticket);
+    assert!(matches!(ended, Err(lanternpost_client::Error::Removed { .. })), "{ended:?}");
+}

@@ -325,3 +325,20 @@ fn a_burst_of_signals_is_pushed_in_a_batch_and_in_order() {
     world.run_for(600);
     assert!(given.take().into_iter().map(|it| it.1).eq(burst));
 }
+
+#[test]
+fn no_signal_reaches_a_shunned_account_that_joins_while_it_waits() {
+    for is_shunned in [false, true] {
+        let (mut world, [ada, bob], chat) = super::club(9);
+        let dee = world.sign_up("dee").0;
+        world.stop(bob);
+        world.chat(ada, super::add(chat, "dee"));
+        world.say(dee, &chat.to_string(), "there?");
+        let shunned = Vec::from_iter(is_shunned.then_some(world.keys(dee).0));
+        world.restart(bob);
+        world.start(bob, Command::Chat(ChatCommand::KeepSignalsFrom(shunned)));
+        world.chat(bob, ChatCommand::SendReceipts(vec![(chat, 0)]));
+        world.run_for(500);
+        assert_eq!(ticks(&mut world, dee, bob, chat)[0].is_empty(), is_shunned);
+    }
+}

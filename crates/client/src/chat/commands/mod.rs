@@ -22,6 +22,8 @@ use crate::{Ctx, Reply};
 pub struct Commands {
     /// Those that wait for a name to be looked up, or for a group to be found.
     waiting: Vec<OpenCommand>,
+    /// The conversations that they name, without repeats.
+    awaited: Vec<ChatRef>,
     searches: Vec<Search>,
 }
 
@@ -39,13 +41,16 @@ impl Commands {
             return self.searches.push(search);
         }
         let chat = chat_of(&open.command);
-        let is_behind = chat.is_some()
-            && self.waiting.iter().rev().any(|earlier| chat_of(&earlier.command) == chat);
-        let mut runner = Runner { names: Names { scheduler, state } };
+        let mut runner = Runner { names: Names { scheduler, state, is_over: !open.may_wait(cx) } };
+        // One that may not wait begins nothing, and only its conversation knows how it stands.
+        let is_behind = chat.filter(|_| open.may_wait(cx)).is_some_and(|chat| {
+            self.awaited.iter().any(|it| it == chat || runner.names.may_be_same(cx, it, chat))
+        });
         let reply = match if is_behind { Err(Halt::Lookup) } else { runner.run(cx, &open) } {
             Ok(reply) => Ok(reply),
             Err(Halt::Queued) => return,
             Err(Halt::Lookup) if open.may_wait(cx) => {
+                self.awaited.extend(chat.filter(|it| !self.awaited.contains(it)).cloned());
                 return self.waiting.push(open);
             }
             Err(Halt::Lookup) => runner.refuse(cx, &open.command),
@@ -56,11 +61,11 @@ impl Commands {
 
     /// Tries the waiting commands again, in their order.
     pub fn retry(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, state: NameState<'_>) {
+        self.awaited.clear();
         for open in std::mem::take(&mut self.waiting) {
             self.attempt(cx, scheduler, state, open);
         }
-        let names = Names { scheduler, state };
-        self.searches.retain_mut(|search| search.waits(cx, &names));
+        self.searches.retain_mut(|search| search.waits(cx, scheduler));
     }
 
     /// Whether a command waits for something other than a name's lookup, whose end is announced.
@@ -69,7 +74,7 @@ impl Commands {
             || self.waiting.iter().any(|open| {
                 !open.may_wait(cx)
                     || title_of(&open.command).is_some()
-                    || matches!(open.command, ChatCommand::HoldSends)
+                    || matches!(open.command, ChatCommand::HoldSends | ChatCommand::ConfirmTitle(_))
             })
     }
 

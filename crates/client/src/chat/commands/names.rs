@@ -10,7 +10,8 @@ use super::describe::creator;
 use super::describe::group_log;
 use crate::api::chat::{ChatRef, GroupEvent, Person};
 use crate::chat::conversation::Conversation;
-use crate::chat::schedule::Scheduler;
+use crate::chat::schedule::{Scheduler, titles};
+use crate::contacts::canonical_name;
 use crate::storage::Table;
 use crate::{Ctx, Error};
 
@@ -57,6 +58,8 @@ pub struct NameState<'a> {
 pub struct Names<'a> {
     pub scheduler: &'a mut Scheduler,
     pub state: NameState<'a>,
+    /// Whether the command can begin nothing any more, and only asks how it stands.
+    pub is_over: bool,
 }
 
 impl Names<'_> {
@@ -118,14 +121,38 @@ impl Names<'_> {
         Ok(target)
     }
 
-    /// Whether the device may be about to learn of a group that it does not know.
-    pub fn may_lack_groups(&self) -> bool {
-        let is_unread = |Conversation { log, members, holds, reported, .. }: &Conversation| {
-            let is_coming = log.head > 0 && !(log.is_caught_up() && holds.is_empty());
-            members.roster.generation == 0 && is_coming && reported.is_empty()
-        };
-        !self.scheduler.shared.has_heard_heads
-            || self.scheduler.active().any(|(conversation, _)| is_unread(conversation))
+    /// Whether two commands may turn out to name one conversation.
+    pub fn may_be_same(&mut self, cx: &mut Ctx, one: &ChatRef, other: &ChatRef) -> bool {
+        use ChatRef::{Account, Id, Name, Title};
+        let me = cx.me().account;
+        match (one, other) {
+            (Id(_), Id(_)) | (Account(_), Account(_)) => one == other,
+            (Title(one), Title(other)) | (Name(one), Name(other)) => is_same_name(one, other),
+            (Title(_), Name(_) | Account(_)) | (Name(_) | Account(_), Title(_)) => false,
+            (Id(chat), Account(peer)) | (Account(peer), Id(chat)) => {
+                *chat == ChatId::direct(&me, peer)
+            }
+            (Name(name), Account(peer)) | (Account(peer), Name(name)) => {
+                may_be_named(cx, *peer, name)
+            }
+            (Name(name), Id(chat)) | (Id(chat), Name(name)) => {
+                let roster = &self.scheduler.get(&cx.db, *chat).members.roster;
+                let mut seated = roster.seats.iter().map(|seat| seat.account);
+                let peer = seated.find(|it| !roster.is_group() && ChatId::direct(&me, it) == *chat);
+                !roster.is_group() && peer.is_none_or(|peer| may_be_named(cx, peer, name))
+            }
+            (Title(title), Id(chat)) | (Id(chat), Title(title)) => {
+                let has_heard = self.scheduler.shared.has_heard_heads;
+                let group = self.scheduler.get(&cx.db, *chat);
+                let held = group.members.roster.title.as_ref();
+                group.may_be_retitled()
+                    || held.is_some_and(|it| !has_heard || is_same_name(it, title))
+                    // The push that gives it a title which no group has may be on its way.
+                    || held.is_some()
+                        && self.scheduler.shared.awaits_heads()
+                        && self.scheduler.titled(cx, title).is_empty()
+            }
+        }
     }
 
     /// Whether others' renaming has taken `title` from an accepted group to this `chat`.
@@ -144,8 +171,11 @@ impl Names<'_> {
     }
 
     fn titled(&mut self, cx: &mut Ctx, title: &str, intent: Intent) -> Result<ChatId, Halt> {
-        // A newer group may have the same title.
-        if intent != Intent::Read && self.may_lack_groups() {
+        // Another group may have the title by now.
+        if intent != Intent::Read
+            && (titles::seek_renamings(cx, self.scheduler)
+                || titles::may_lack_groups(self.scheduler))
+        {
             return Err(Halt::Lookup);
         }
         let me = cx.me().account;
@@ -171,6 +201,9 @@ impl Names<'_> {
                 ids()
             ))
             .into()),
+            [(_, chat)] if intent != Intent::Read && !self.is_over && !titles::confirm(cx, self.scheduler, chat) => {
+                Err(Halt::Lookup)
+            }
             [(_, chat)] if intent != Intent::Read && self.has_passed_on(cx, title, chat) => {
                 Err(Error::invalid(format!("another group has had the name {title:?}; if you mean the one that has it now, use its id: {chat}")).into())
             }
@@ -189,6 +222,15 @@ impl Names<'_> {
             .into()),
         }
     }
+}
+
+fn is_same_name(one: &str, other: &str) -> bool {
+    one.to_lowercase() == other.to_lowercase()
+}
+
+fn may_be_named(cx: &mut Ctx, account: AccountId, name: &str) -> bool {
+    cx.load_journal(&account);
+    cx.name_of(&account).is_none_or(|it| canonical_name(name).is_ok_and(|name| name == it))
 }
 
 /// Being a group's admin is no sign of it: whoever adds this account can hand it the post by leaving.

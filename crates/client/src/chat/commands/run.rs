@@ -13,7 +13,7 @@ use crate::api::chat::{
 };
 use crate::chat::common::tables::Table;
 use crate::chat::history;
-use crate::chat::schedule::namesakes;
+use crate::chat::schedule::{namesakes, titles};
 use crate::chat::sending::job::Task;
 use crate::chat::sending::outbox::Founding;
 use crate::chat::sending::settle;
@@ -174,10 +174,21 @@ impl Runner<'_> {
             ),
             ChatCommand::ReadOwnChat { .. }
             | ChatCommand::FindGroups
+            | ChatCommand::KeepSignalsFrom(_)
             | ChatCommand::SendReceipts(_)
             | ChatCommand::SendTyping { .. }
             | ChatCommand::Activity { .. } => {
                 unreachable!("it waits elsewhere")
+            }
+            // A device that may read nothing learns the cause from its next command.
+            ChatCommand::ConfirmTitle(_) if cx.removed() || cx.shut_out().is_some() => {
+                ChatReply::Done
+            }
+            ChatCommand::ConfirmTitle(chat) => {
+                match titles::confirm(cx, self.names.scheduler, *chat) {
+                    true => ChatReply::Done,
+                    false => return Err(Halt::Lookup),
+                }
             }
             ChatCommand::Namesakes(chat) => ChatReply::Namesakes(namesakes::told(cx, *chat)),
             ChatCommand::Backlogs => ChatReply::Backlogs(self.names.scheduler.backlogs().collect()),
@@ -327,11 +338,12 @@ impl Runner<'_> {
             }),
         };
         let namesake = taken_up.cloned().and_then(|title| {
-            namesakes::tell(cx, self.names.scheduler, target.chat, title.trim(), open.deadline_ms)
+            let taken = (target.chat, title.trim());
+            namesakes::tell(cx, self.names.scheduler, taken, &task, open.deadline_ms)
         });
         self.names.scheduler.update(cx, target.chat, |cx, conversation, around| {
             let mut sender = conversation.sender(around);
-            sender.outbox.namesake = namesake.or(sender.outbox.namesake);
+            sender.outbox.namesakes.extend(namesake.map(|it| (open.id, it)));
             if let Some(peer) = target.peer {
                 sender.outbox.founding = Some(Founding::direct([cx.me().account, peer]));
             } else if sender.members.roster.generation == 0

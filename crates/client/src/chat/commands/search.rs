@@ -1,9 +1,9 @@
-//! Looking for new groups before a name is taken to mean an old one.
+//! Looking for new groups and renamings before a name is taken to mean an old one.
 //!
 //! Only a question that is asked after the command will do, since a connection can be dead unnoticed.
 
-use super::names::Names;
 use crate::api::chat::ChatReply;
+use crate::chat::schedule::{Scheduler, titles};
 use crate::chat::shared::Shared;
 use crate::{CommandId, Ctx, Error, Reply};
 
@@ -25,13 +25,14 @@ pub struct Search {
 impl Search {
     pub fn begin(id: CommandId, deadline_ms: u64, shared: &mut Shared) -> Self {
         shared.wants_heads = true;
+        shared.titles_asked.clear();
         let too_early = shared.questions.asked;
         Self { id, deadline_ms, too_early, heard_ms: None, due_ms: deadline_ms }
     }
 
     /// Answers the command, or says that it still waits.
-    pub fn waits(&mut self, cx: &mut Ctx, names: &Names<'_>) -> bool {
-        let questions = names.scheduler.shared.questions;
+    pub fn waits(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) -> bool {
+        let questions = scheduler.shared.questions;
         let has_heads = questions.complete > self.too_early;
         if questions.answered > self.too_early {
             let heard_ms = *self.heard_ms.get_or_insert(cx.now_ms);
@@ -42,13 +43,18 @@ impl Search {
         // A device that may read nothing learns the cause from its next command.
         let is_hopeless =
             cx.removed() || cx.shut_out().is_some() || questions.denied > self.too_early;
-        let is_over = is_hopeless || has_heads && !names.may_lack_groups();
-        if !is_over && cx.now_ms < self.due_ms {
-            return true;
-        }
-        let reply = match is_over || self.heard_ms.is_some() {
-            true => Ok(Reply::Chat(ChatReply::Done)),
-            false => Err(Error::Unreachable),
+        let is_due = cx.now_ms >= self.due_ms;
+        let is_reading = self.heard_ms.is_some() && titles::seek_renamings(cx, scheduler);
+        let has_all = has_heads && !titles::may_lack_groups(scheduler);
+        let reply = match self.heard_ms {
+            _ if is_hopeless => Ok(Reply::Chat(ChatReply::Done)),
+            Some(_) if !is_reading && (has_all || is_due) => Ok(Reply::Chat(ChatReply::Done)),
+            _ if cx.now_ms < self.deadline_ms => {
+                self.due_ms = if is_due { self.deadline_ms } else { self.due_ms };
+                return true;
+            }
+            Some(_) => Err(Error::NotCurrent),
+            None => Err(Error::Unreachable),
         };
         cx.reply(self.id, reply);
         false

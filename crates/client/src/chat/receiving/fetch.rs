@@ -88,6 +88,11 @@ impl Fetch {
             || !log.is_caught_up()
     }
 
+    /// Whether the latest read got no answer.
+    pub fn is_failing(&self) -> bool {
+        self.retry.tries > 0
+    }
+
     pub fn is_reading_control(&self) -> bool {
         self.control != Control::Idle
     }

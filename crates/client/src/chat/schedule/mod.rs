@@ -8,6 +8,7 @@ pub mod agenda;
 mod directory;
 mod migrate;
 pub mod namesakes;
+pub mod titles;
 
 use std::collections::{BTreeMap, BTreeSet};
 

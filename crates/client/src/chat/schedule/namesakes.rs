@@ -23,24 +23,25 @@ fn own_chat(cx: &Ctx) -> ChatId {
 }
 
 /// This device is about to create `chat`, rename it or first write in it, under `title`. That waits
-/// for the note, but not for long, since the note's shard may be down.
+/// for the note. A message does not wait for long, since the note's shard may be down.
 pub fn tell(
     cx: &mut Ctx,
     scheduler: &mut Scheduler,
-    chat: ChatId,
-    title: &str,
+    (chat, title): (ChatId, &str),
+    task: &Task,
     deadline_ms: u64,
 ) -> Option<Namesake> {
     let me = cx.me().account;
     let others = scheduler.titled(cx, title).into_iter().filter(|it| *it != chat);
     let older = Vec::from_iter(others.take(MAX_OLDER));
     let named = *older.first()?;
-    let until_ms = cx.now_ms + PATIENCE_MS.min(deadline_ms.saturating_sub(cx.now_ms) / 2);
+    let patience_ms = PATIENCE_MS.min(deadline_ms.saturating_sub(cx.now_ms) / 2);
+    let until_ms = matches!(task, Task::Message { .. }).then_some(cx.now_ms + patience_ms);
     let envelope = Bytes::from([&NAMESAKE[..], &cbor::to_vec(&(chat, older))].concat());
     scheduler.update(cx, own_chat(cx), |cx, conversation, around| {
         let mut sender = conversation.sender(around);
         sender.outbox.founding = Some(Founding::direct([me, me]));
-        sender.add_chore(cx, Task::disclosure(envelope));
+        sender.add_chore_until(cx, Task::disclosure(envelope), deadline_ms);
     });
     Some(Namesake { older: named, until_ms })
 }

@@ -76,7 +76,7 @@ impl Sender<'_> {
         if self.log.stop.is_some() && !matches!(job.task, Task::ChainEnd { .. }) {
             return Err(Stop::Denied(Error::Upgrade));
         }
-        if !job.commands.is_empty() && self.awaits_namesake_note(cx) {
+        if job.commands.first().copied().is_some_and(|it| self.awaits_namesake_note(cx, it)) {
             return Err(Stop::Wait);
         }
         let job = &self.outbox.jobs[index];
@@ -218,12 +218,14 @@ impl Sender<'_> {
     }
 
     /// Whether the note that this group shares its title may yet be saved first.
-    fn awaits_namesake_note(&mut self, cx: &Ctx) -> bool {
-        let Some(Namesake { older, until_ms }) = self.outbox.namesake else { return false };
+    fn awaits_namesake_note(&mut self, cx: &Ctx, command: crate::CommandId) -> bool {
+        let Some(&Namesake { older, until_ms }) = self.outbox.namesakes.get(&command) else {
+            return false;
+        };
         let is_saved =
             cx.db.get::<ChatId>(&Table::Namesakes.of(older).bytes(&self.chat.0)).is_some();
-        if is_saved || self.alarm.is_due(cx, until_ms) {
-            self.outbox.namesake = None;
+        if is_saved || until_ms.is_some_and(|it| self.alarm.is_due(cx, it)) {
+            self.outbox.namesakes.remove(&command);
             return false;
         }
         let me = cx.me().account;

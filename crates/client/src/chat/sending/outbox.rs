@@ -79,12 +79,12 @@ impl StoreView {
 #[derive(Clone, Copy)]
 pub struct Namesake {
     pub older: lanternpost_wire::ChatId,
-    /// When the group's entries stop waiting for that.
-    pub until_ms: u64,
+    /// When the command stops waiting for that, if it may go ahead without.
+    pub until_ms: Option<u64>,
 }
 
 pub struct Outbox {
-    pub namesake: Option<Namesake>,
+    pub namesakes: BTreeMap<crate::CommandId, Namesake>,
     pub jobs: VecDeque<Job>,
     /// The ids of the queued messages.
     ids: BTreeSet<MessageId>,
@@ -120,7 +120,7 @@ impl Default for Outbox {
             jobs: VecDeque::new(),
             ids: BTreeSet::new(),
             founding: None,
-            namesake: None,
+            namesakes: BTreeMap::new(),
             store: StoreView::default(),
             store_generation: 0,
             awaited: BTreeSet::new(),

@@ -63,9 +63,14 @@ impl Sender<'_> {
 
     /// Queues an entry that no caller waits for, unless it is queued already.
     pub fn add_chore(&mut self, cx: &mut Ctx, task: Task) {
-        if !self.is_queued(&task) {
+        self.add_chore_until(cx, task, 0);
+    }
+
+    /// The same for one that is tried at least until `deadline_ms`.
+    pub fn add_chore_until(&mut self, cx: &mut Ctx, task: Task, deadline_ms: u64) {
+        if !self.outbox.jobs.iter().any(|job| job.task == task && job.deadline_ms >= deadline_ms) {
             let id = self.shared.next_id(cx);
-            self.enqueue(cx, id, task, None, cx.now_ms + CHORE_MS);
+            self.enqueue(cx, id, task, None, deadline_ms.max(cx.now_ms + CHORE_MS));
         }
     }
 

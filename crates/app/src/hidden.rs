@@ -1,0 +1,60 @@
+//! The messages that a block has kept this home from printing. A send must not mark them as read.
+
+use std::collections::BTreeMap;
+
+use lanternpost_client::{AccountId, ChatId, DeviceId, Error, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::App;
+use crate::index::Row;
+
+/// From the first to the last of one device's hidden messages.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub account: AccountId,
+    pub first: u64,
+    /// Its `seq` and date.
+    pub last: (u64, u64),
+}
+
+/// Those of one conversation.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Hidden(pub BTreeMap<DeviceId, Span>);
+
+impl Hidden {
+    pub(crate) fn add(&mut self, account: AccountId, device: DeviceId, at: (u64, u64)) {
+        self.widen(device, Span { account, first: at.0, last: at });
+    }
+
+    fn widen(&mut self, device: DeviceId, by: Span) {
+        let span = self.0.entry(device).or_insert(by);
+        (span.first, span.last) = (span.first.min(by.first), span.last.max(by.last));
+    }
+}
+
+impl App {
+    pub(crate) async fn hidden(&self, chat: ChatId) -> Result<Hidden, Error> {
+        Ok(Row::read(&self.device, &key(chat)).await?.1)
+    }
+
+    pub(crate) async fn note_hidden(&self, chat: ChatId, more: &Hidden) -> Result<(), Error> {
+        let add = |all: &mut Hidden| {
+            more.0.iter().for_each(|(device, span)| all.widen(*device, *span));
+            Ok(())
+        };
+        if more.0.is_empty() { Ok(()) } else { Row::update(&self.device, &key(chat), add).await }
+    }
+
+    /// A message that was set aside has been printed, as have its sender's earlier ones.
+    pub(crate) async fn note_revealed(&self, message: &Message) -> Result<(), Error> {
+        let forget = |all: &mut Hidden| {
+            all.0.retain(|device, span| (*device, span.last.0) != (message.device, message.seq));
+            Ok(())
+        };
+        Row::update(&self.device, &key(message.chat), forget).await
+    }
+}
+
+fn key(chat: ChatId) -> Vec<u8> {
+    [b"hidden1/", chat.as_ref()].concat()
+}

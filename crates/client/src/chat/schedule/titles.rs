@@ -1,0 +1,77 @@
+//! Whether the titles that the device holds are the ones that its groups have now.
+
+use lanternpost_wire::{ChatId, Origin};
+
+use crate::Ctx;
+use crate::chat::conversation::Conversation;
+use crate::chat::schedule::Scheduler;
+use crate::chat::wait::Waiter;
+
+/// A shorter backlog comes as quickly as its key records alone.
+const LONG_BACKLOG: u64 = 256;
+/// The most groups whose key records are read ahead at one time.
+const MAX_READS: usize = 8;
+
+impl Conversation {
+    /// Whether the store has listed entries that have not been searched for a renaming.
+    fn lacks_records(&self) -> bool {
+        self.members.roster.is_group() && !self.log.has_control(self.log.listed.min(self.log.head))
+    }
+
+    fn is_verifying(&self) -> bool {
+        self.members.roster.is_group() && self.holds.contains(Waiter::Roster(self.chat))
+    }
+
+    /// Whether what the device has yet to read or verify may give it another title.
+    pub fn may_be_retitled(&self) -> bool {
+        let roster = &self.members.roster;
+        roster.origin != Some(Origin::Direct)
+            && (roster.generation == 0 || self.lacks_records() || self.is_verifying())
+    }
+}
+
+fn read_records(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) {
+    scheduler.update(cx, chat, |_, it, _| it.fetch.want_control(it.members.roster.seq));
+}
+
+/// Whether the device may be about to learn of a new group, or to verify a change to one.
+pub fn may_lack_groups(scheduler: &Scheduler) -> bool {
+    let is_unread = |it @ Conversation { log, members, holds, reported, .. }: &Conversation| {
+        let is_coming = log.head > 0 && !(log.is_caught_up() && holds.is_empty());
+        (members.roster.generation == 0 && is_coming || it.is_verifying()) && reported.is_empty()
+    };
+    !scheduler.shared.has_heard_heads || scheduler.active().any(|(it, _)| is_unread(it))
+}
+
+/// Whether a renaming may lie unread in a group that is within reach. It has those read ahead of
+/// their backlogs.
+pub fn seek_renamings(cx: &mut Ctx, scheduler: &mut Scheduler) -> bool {
+    let all = scheduler.active().map(|(it, _)| it);
+    let unread = Vec::from_iter(all.filter(|it| it.lacks_records() && !it.fetch.is_failing()));
+    let long = unread.iter().filter(|it| it.log.backlog() > LONG_BACKLOG).take(MAX_READS);
+    let due = Vec::from_iter(long.filter(|it| !it.fetch.is_reading_control()).map(|it| it.chat));
+    let is_any_unread = !unread.is_empty();
+    due.into_iter().for_each(|chat| read_records(cx, scheduler, chat));
+    is_any_unread
+}
+
+/// Whether the group's own shard has vouched for its title. If not, that shard is asked.
+pub fn confirm(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) -> bool {
+    let knows_heads = scheduler.shared.knows_heads;
+    let group = scheduler.get(&cx.db, chat);
+    let is_listed = knows_heads && group.log.has_control(group.log.muted_head);
+    // The store has lost such a group, and a send makes it again.
+    let is_lost = group.log.head == 0;
+    let is_settled = is_lost || !group.may_be_retitled() && !group.members.lacks_title();
+    if is_listed {
+        return is_settled;
+    }
+    if group.fetch.is_reading_control() {
+        return false;
+    }
+    let is_due = scheduler.shared.titles_asked.insert(chat);
+    if is_due {
+        read_records(cx, scheduler, chat);
+    }
+    is_settled && !is_due
+}

@@ -1,0 +1,115 @@
+//! A title means the group that has it now, and calls keep their order however they name a chat.
+//!
+//! The script would put a group's id in place of its exact title, so these write `Club` for `club`.
+
+use lanternpost_client::{ChatReply, Command, Error};
+use lanternpost_store::Placed;
+
+use super::*;
+
+fn rename(chat: ChatId, title: &str) -> ChatCommand {
+    ChatCommand::RenameGroup { chat: chat.into(), title: title.into() }
+}
+
+/// Ada's laptop has just started, and `club` was renamed after many messages that it has not read.
+fn renamed_behind_a_backlog() -> (World, [Who; 2], ChatId) {
+    let (mut world, [phone, bob], chat) = club(1);
+    let laptop = world.link(&[phone]);
+    world.sync(laptop);
+    world.stop(laptop);
+    say_all(&mut world, bob, "club", &numbered(1500));
+    world.chat(phone, rename(chat, "old club"));
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
+            if who == laptop && page.entries.len() > 16 =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(laptop);
+    (world, [laptop, bob], chat)
+}
+
+#[test]
+fn a_search_for_groups_finds_a_renaming_ahead_of_the_backlog() {
+    let (mut world, [laptop, _], chat) = renamed_behind_a_backlog();
+    world.chat(laptop, ChatCommand::FindGroups);
+    let ChatReply::Info(info) = world.chat(laptop, ChatCommand::Info(chat.into())) else {
+        panic!()
+    };
+    assert_eq!(info.title, "old club");
+}
+
+#[test]
+fn a_title_that_was_lost_behind_a_backlog_sends_nothing() {
+    let (mut world, [laptop, bob], chat) = renamed_behind_a_backlog();
+    let ticket = world.start_send(laptop, "Club", "secret");
+    world.run_for(1_000);
+    world.release();
+    assert!(matches!(world.finish(ticket), Err(Error::NotFound(_))));
+    assert_eq!(world.texts(bob, &chat.to_string()), numbered(1500));
+}
+
+#[test]
+fn a_title_waits_for_its_own_groups_shard_and_for_no_other() {
+    const SHARDS: u16 = 16;
+    let arrange = |seed| {
+        let setup =
+            lanternpost_sim::Setup { nodes: 7, shards: SHARDS, replicas: 1, ..<_>::default() };
+        let mut world = World::with(seed, setup);
+        let [phone, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let [chat, other] = ["club", "other"].map(|it| world.create_group(phone, it, &["bob"]));
+        let [me, him] = [phone, bob].map(|who| world.keys(who).0);
+        let down = world.leader(chat.shard(SHARDS)).expect("it has a leader");
+        let chats = [other, ChatId::direct(&me, &me)].map(|it| it.shard(SHARDS));
+        let needed = [chats, [me, him].map(|it| it.shard(SHARDS))].concat();
+        let is_apart = needed.iter().all(|shard| world.leader(*shard) != Some(down));
+        is_apart.then_some((world, [phone, bob], chat, down))
+    };
+    let (mut world, [phone, bob], chat, down) = (1..).find_map(arrange).expect("some seed fits");
+    let laptop = world.link(&[phone]);
+    world.sync(laptop);
+    world.say(laptop, "other", "hello");
+    world.stop(laptop);
+    world.chat(phone, rename(chat, "old club"));
+    world.kill_node(down);
+    world.restart(laptop);
+    let ticket = world.start_send(laptop, "Club", "secret");
+    let elsewhere = ["Other", "other"].map(|it| world.start_send(laptop, it, "elsewhere"));
+    for ticket in elsewhere {
+        assert_eq!(world.finish_send(ticket).status, SendStatus::Saved);
+    }
+    world.start_node(down);
+    assert!(world.finish(ticket).is_err());
+    assert!(world.texts(bob, &chat.to_string()).is_empty());
+}
+
+#[test]
+fn a_send_by_id_does_not_overtake_one_by_title_or_by_name() {
+    let (mut world, [ada, bob], chat) = club(2);
+    world.stop(ada);
+    world.restart(ada);
+    world.start_send(ada, "Club", "first");
+    world.say(ada, &chat.to_string(), "second");
+    assert_eq!(world.texts(bob, "club"), ["first", "second"]);
+
+    let cyd = world.sign_up("cyd").0;
+    let chat = world.keys(cyd).0.into();
+    world.start_send(ada, "@cyd", "first");
+    world.chat(ada, ChatCommand::Send { chat, content: "second".into(), key: None });
+    assert_eq!(world.texts(cyd, "@ada"), ["first", "second"]);
+}
+
+#[test]
+fn a_send_by_id_does_not_overtake_a_removal_by_title() {
+    let (mut world, [ada, bob], chat) = club(3);
+    world.stop(ada);
+    world.restart(ada);
+    let (club, people) = (ChatRef::Title("club".into()), vec![Person::Name("bob".into())]);
+    let removal =
+        world.start(ada, Command::Chat(ChatCommand::RemoveFromGroup { chat: club, people }));
+    world.say(ada, &chat.to_string(), "secret");
+    world.finish(removal).expect("he is removed");
+    assert!(world.texts(bob, "club").is_empty());
+}
