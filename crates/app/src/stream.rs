@@ -563,22 +563,25 @@ impl<'a> Reader<'a> {
             }
         }
         let (mut index, list) = (self.index().await?, self.aside().await?);
-        let (mut aside, mut muted) = (list.all.clone(), Muted::new());
+        let (mut aside, mut muted, mut undecided) = (list.all.clone(), Muted::new(), Vec::new());
         self.is_preceded = aside.keys().any(|account| !index.blocks(account));
         if self.is_preceded {
             return Ok(Batch::default());
         }
         for message in &messages {
-            self.is_stuck = is_in_doubt(self.confirmed, message)
-                && (!is_futile || index.blocks(&message.account))
-                || self.told.as_ref().is_some_and(|told| told.doubted.contains(&message.account));
+            let is_unconfirmed = is_in_doubt(self.confirmed, message);
+            self.is_stuck = is_unconfirmed && !is_futile;
             if self.is_stuck {
                 break;
             }
+            let may_be_lifted = index.blocks(&message.account)
+                && (is_unconfirmed
+                    || self.told.as_ref().is_some_and(|it| it.doubted.contains(&message.account)));
+            undecided.extend(may_be_lifted.then_some(message));
             // A list that begins earlier covers this message too.
             if index.blocks(&message.account)
                 && aside.get(&message.account).is_none_or(|from| *from > message.position)
-                && self.is_muted(&index, message, &mut muted).await?
+                && (may_be_lifted || self.is_muted(&index, message, &mut muted).await?)
             {
                 set_aside(&mut aside, message.account, message.position);
             }
@@ -592,6 +595,7 @@ impl<'a> Reader<'a> {
                 return Box::pin(self.batch(after)).await;
             }
         }
+        self.note_undecided(&undecided).await?;
         self.note_hidden(&index, &messages[..lines.len()]).await?;
         Ok(Batch { lines, list, aside })
     }

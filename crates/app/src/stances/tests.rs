@@ -494,8 +494,8 @@ async fn while_the_own_chat_is_away_messages_are_judged_by_the_blocks_at_the_acc
         (Blocked, true, Stance::Blocked, &["cy"]),
         (Contact, true, Stance::Blocked, &["cy"]),
         (Blocked, true, Stance::Stranger, &["bob", "cy"]),
-        (Blocked, false, Stance::Stranger, &[]),
-        (Contact, false, Stance::Blocked, &[]),
+        (Blocked, false, Stance::Stranger, &["cy"]),
+        (Contact, false, Stance::Blocked, &["cy"]),
     ] {
         let home = Home::default();
         home.model().save(of_bob(here));

@@ -3,6 +3,8 @@
 //! The cluster keeps most of those back. But a device fetches the ones that precede a message in a
 //! shared group, and those of a group that a command names. Others cross the block. The home's readers
 //! share one list of them. A caller with a place of its own carries its list in its position.
+//!
+//! While a block may have ended unseen, its account's messages are set aside in every conversation.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -15,6 +17,10 @@ use crate::index::{Index, Row, Walk};
 use crate::shown::Shown;
 
 const KEY: &[u8] = b"aside2";
+const UNDECIDED: &[u8] = b"undecided1";
+
+/// For each account, the first and last positions that were passed over while its block was in doubt.
+type Undecided = BTreeMap<AccountId, (u64, u64)>;
 
 /// For each account, the position from which such messages have been passed over.
 pub(super) type Aside = BTreeMap<AccountId, u64>;
@@ -75,6 +81,21 @@ impl Reader<'_> {
             }
         }
         Ok(true)
+    }
+
+    pub(super) async fn note_undecided(&self, messages: &[&Message]) -> Result<(), Error> {
+        let note = |all: &mut Undecided| {
+            for &&Message { account, position, .. } in messages {
+                let (first, last) = all.entry(account).or_insert((position, position));
+                (*first, *last) = (position.min(*first), position.max(*last));
+            }
+            Ok(())
+        };
+        if messages.is_empty() {
+            Ok(())
+        } else {
+            Row::update(&self.app.device, UNDECIDED, note).await
+        }
     }
 
     pub(super) async fn aside(&self) -> Result<List, Error> {
@@ -186,7 +207,7 @@ impl Reader<'_> {
         }
     }
 
-    /// The positions of the account's messages in what its block muted, from `from` up to `place`.
+    /// The positions of the account's messages that are set aside, from `from` up to `place`.
     async fn passed_over(
         &self,
         index: &Index,
@@ -195,12 +216,16 @@ impl Reader<'_> {
         place: u64,
     ) -> Result<Vec<u64>, Error> {
         let (mut muted, mut found) = (Muted::new(), Vec::new());
+        let (_, undecided) = Row::read::<Undecided>(&self.app.device, UNDECIDED).await?;
+        let undecided = undecided.get(&account).map_or(0..=0, |&(first, last)| first..=last);
         while from <= place {
             let page = self.inbox(from - 1, BATCH).await?;
             let Some(last) = page.last() else { break };
             from = last.position + 1;
             for message in page.iter().filter(|it| it.account == account && it.position <= place) {
-                if self.is_muted(index, message, &mut muted).await? {
+                if undecided.contains(&message.position)
+                    || self.is_muted(index, message, &mut muted).await?
+                {
                     found.push(message.position);
                 }
             }

@@ -36,7 +36,7 @@ impl Reader<'_> {
     }
 
     /// True if the cluster answers, but withholds part of the settings. Then only the messages that
-    /// would be hidden wait, since a gap in one sender's messages must delay no one else's.
+    /// would be hidden are set aside, since a gap in one sender's messages must delay no one else's.
     pub(super) async fn confirm_settings(&mut self) -> Result<bool, Error> {
         let read = match self.told.take() {
             Some(_) => {

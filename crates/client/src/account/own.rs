@@ -511,7 +511,8 @@ impl Own {
         if super::given_up::next_lost(cx).is_some() {
             (self.reviews_ballots, self.due.proposals) = (true, true);
         }
-        if welcome.role == Role::Member && welcome.current {
+        if matches!(welcome.role, Role::Member | Role::Barred { .. } | Role::Out) && welcome.current
+        {
             cx.on_latest_sender_session(welcome.run);
         }
         if welcome.role == Role::Member {

@@ -16,6 +16,7 @@ const REPLY: u8 = 0;
 /// Begins a mark there. The message that it is on follows, and then its kind.
 const MARK: u8 = 1;
 const EDIT: u8 = 0;
+const REACTION: u8 = 1;
 const DELETION: u8 = 2;
 /// Begins a display name and a picture there.
 const PROFILE: u8 = 7;
@@ -39,19 +40,28 @@ pub(crate) fn has_mention(envelope: &[u8]) -> bool {
     Content::decode(envelope).text().is_some_and(crate::mention::mentions_anyone)
 }
 
-/// An edit or a deletion from the command line or the page.
+/// An edit, a deletion or a reaction from the command line or the page.
+#[derive(Clone, Copy, minicbor::Encode, minicbor::Decode)]
 pub(crate) struct Amendment {
     /// The store's place of the message that it changes.
+    #[n(0)]
     pub on: u64,
+    #[n(1)]
     pub is_deletion: bool,
+    #[n(2)]
+    pub is_reaction: bool,
 }
 
 impl Amendment {
     pub(crate) fn of(envelope: &[u8]) -> Option<Self> {
         let mark = envelope.strip_prefix(&[VERSION, Content::FIRST_APP_KIND, MARK])?;
         let (seq, _, kind, _): (u64, MessageId, u8, &str) = postcard::from_bytes(mark).ok()?;
-        let amendment = Self { on: seq & PLACE_MASK, is_deletion: kind == DELETION };
-        matches!(kind, EDIT | DELETION).then_some(amendment)
+        let amendment = Self {
+            on: seq & PLACE_MASK,
+            is_deletion: kind == DELETION,
+            is_reaction: kind == REACTION,
+        };
+        matches!(kind, EDIT | REACTION | DELETION).then_some(amendment)
     }
 }
 

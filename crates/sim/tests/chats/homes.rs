@@ -627,3 +627,25 @@ fn a_send_to_a_new_name_ends_as_soon_as_its_device_hears_of_its_removal() {
     assert!(matches!(sent.cause, Some(Error::Removed { .. })), "{sent:?}");
     assert!(world.now_ms() < began_ms + 2_000, "it waited out its timeout");
 }
+
+#[test]
+fn an_old_copy_of_a_removed_device_does_not_refuse_a_key_that_was_saved() {
+    let (mut world, [phone, _], chat) = club(61);
+    let bot = world.link(&[phone]);
+    world.sync(bot);
+    world.say(bot, "club", "hello");
+    world.stop(bot);
+    let copy = world.storage(bot).snapshot();
+    world.restart(bot);
+    let send = |world: &mut World, who| {
+        let send =
+            ChatCommand::Send { chat: chat.into(), content: "pay".into(), key: Some("17".into()) };
+        let ticket = world.start(who, Command::Chat(send));
+        world.finish_send(ticket).status
+    };
+    assert_eq!(send(&mut world, bot), SendStatus::Saved);
+    world.remove(&[phone], bot);
+    world.stop(bot);
+    let old = world.add_device_on(copy, Default::default());
+    assert!(!matches!(send(&mut world, old), SendStatus::Refused(_)));
+}

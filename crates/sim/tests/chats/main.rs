@@ -21,6 +21,7 @@ mod missed;
 mod new_admins;
 mod old_groups;
 mod old_losses;
+mod one_shard_down;
 mod order;
 mod past_admins;
 mod receiving;

@@ -10,7 +10,7 @@ use super::receiving::seal;
 use super::*;
 
 /// The app's edit of the first message that `who` holds.
-fn edit(world: &mut World, who: Who, chat: ChatId, text: &str) -> Content {
+pub(super) fn edit(world: &mut World, who: Who, chat: ChatId, text: &str) -> Content {
     let on = world.history(who, &chat.to_string()).remove(0);
     let bytes = to_bytes(&(1u8, on.seq, on.id, 0u8, text));
     let content = Content::App { kind: Content::FIRST_APP_KIND, bytes };
@@ -204,4 +204,43 @@ fn an_addition_is_done_only_once_what_the_member_has_missed_is_saved() {
         assert_eq!(added.err(), is_lost.then_some(lanternpost_client::Error::Unconfirmed));
         assert_eq!(held(&mut world, cyd, chat).contains(&last), !is_lost);
     }
+}
+
+/// The app's reaction (1) to the first message that `who` holds, or its deletion (2).
+fn mark(world: &mut World, who: Who, chat: ChatId, kind: u8, value: &str) -> Content {
+    let on = world.history(who, &chat.to_string()).remove(0);
+    let bytes = to_bytes(&(1u8, on.seq, on.id, kind, value));
+    let content = Content::App { kind: Content::FIRST_APP_KIND, bytes };
+    world.chat(who, ChatCommand::Send { chat: chat.into(), content: content.clone(), key: None });
+    content
+}
+
+#[test]
+fn an_accounts_last_reaction_is_passed_on_beside_its_edit() {
+    let (mut world, [ada, bob, cyd], chat) = club(31);
+    world.say(bob, "club", "at 5");
+    let first = mark(&mut world, bob, chat, 1, "+");
+    world.chat(ada, remove(chat, "cyd"));
+    let edited = edit(&mut world, bob, chat, "at 6");
+    mark(&mut world, bob, chat, 1, "?");
+    let last = mark(&mut world, bob, chat, 1, "-");
+    world.chat(ada, add(chat, "cyd"));
+    world.run_for(10_000);
+    assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), first, edited, last]);
+}
+
+#[test]
+fn a_deletion_is_passed_on_by_an_admin_who_joined_after_its_text() {
+    let (mut world, [ada, bob], chat) = club(32);
+    let cyd = world.sign_up("cyd").0;
+    world.say(ada, "club", "regretted");
+    world.chat(ada, add(chat, "cyd"));
+    world.chat(ada, remove(chat, "bob"));
+    let deletion = mark(&mut world, ada, chat, 2, "");
+    world.chat(ada, ChatCommand::HandOver { chat: chat.into(), to: Person::Name("cyd".into()) });
+    world.stop(ada);
+    world.sync(cyd);
+    world.chat(cyd, add(chat, "bob"));
+    world.run_for(10_000);
+    assert_eq!(held(&mut world, bob, chat).last(), Some(&deletion));
 }

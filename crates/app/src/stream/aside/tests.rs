@@ -16,6 +16,8 @@ use crate::{App, ContactStatus, Out, Resume};
 const ME: AccountId = AccountId([1; 32]);
 const BOB: AccountId = AccountId([2; 32]);
 const CYD: AccountId = AccountId([3; 32]);
+/// The settings are withheld while the last message says this.
+const GAP: &str = "gap";
 const BOBS_GROUP: ChatId = ChatId([7; 16]);
 const CYDS_GROUP: ChatId = ChatId([8; 16]);
 
@@ -76,7 +78,8 @@ fn app_with(home: &Path, held: Arc<Mutex<Vec<Message>>>) -> App {
             ChatCommand::History { .. } => ChatReply::Messages(Vec::new()),
             ChatCommand::ReadOwnChat { .. } => {
                 let (early, inbox) = (Vec::new(), all.len() as u64);
-                ChatReply::OwnChat(OwnChatRead { is_current: true, is_held: false, early, inbox })
+                let is_held = all.last().is_some_and(|it| it.content.text() == Some(GAP));
+                ChatReply::OwnChat(OwnChatRead { is_current: !is_held, is_held, early, inbox })
             }
             ChatCommand::Info(ChatRef::Id(BOBS_GROUP)) => group(BOBS_GROUP, BOB),
             ChatCommand::Info(ChatRef::Id(CYDS_GROUP)) => group(CYDS_GROUP, CYD),
@@ -221,4 +224,12 @@ async fn an_unblock_prints_nothing_that_was_hidden_in_a_shared_group() {
         let early = [first, waits, hidden, message(CYD, 5, "other".into())];
         assert_eq!(hellos_after(&[&early, &[setting(6, ContactStatus::Stranger)]]).await, [0; 2]);
     }
+}
+
+#[tokio::test]
+async fn a_block_that_is_in_doubt_holds_back_no_one_else_and_loses_nothing() {
+    let texts = [(BOB, 2, "hello"), (CYD, 3, "hello"), (CYD, 4, GAP)];
+    let early = texts.map(|(from, position, text)| in_group(CYDS_GROUP, from, position, text));
+    assert_eq!(hellos_after(&[&early]).await, [1; 2]);
+    assert_eq!(hellos_after(&[&early, &[setting(5, ContactStatus::Stranger)], &[]]).await, [2; 2]);
 }

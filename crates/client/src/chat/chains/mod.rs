@@ -119,7 +119,21 @@ impl Chains {
     pub fn has_accepted(&mut self, db: &Db, device: DeviceId, target: Target) -> bool {
         let chain = self.get(db, device, Lane::Live);
         chain.seq == target.seq && LogHash::of(&chain.tip.hash) == target.entry
-            || chain.seq > target.seq && self.recent.contains(&target.entry)
+            || chain.seq > target.seq
+                && (self.recent.contains(&target.entry)
+                    || self.last_message(db, device) == Some(target.entry))
+    }
+
+    /// An entry that is no message is about to follow `chain`. Hints may go on naming the last that was.
+    pub fn keep_last_message(&self, db: &mut Db, device: DeviceId, chain: &Chain, next: Tip) {
+        let key = Table::LastMessages.of(self.chat).bytes(&device.0);
+        let kept = db.get::<(LogHash, u64)>(&key).filter(|(_, n)| *n == chain.tip.n);
+        db.put(key, &(kept.map_or(LogHash::of(&chain.tip.hash), |(hash, _)| hash), next.n));
+    }
+
+    fn last_message(&self, db: &Db, device: DeviceId) -> Option<LogHash> {
+        let kept = db.get::<(LogHash, u64)>(&Table::LastMessages.of(self.chat).bytes(&device.0));
+        kept.map(|(hash, _)| hash)
     }
 
     /// The chain end that has come for a device, whether or not it counts.
@@ -170,7 +184,7 @@ impl Chains {
 
     pub fn rewind(&mut self, db: &mut Db) {
         *self = Self::new(self.chat);
-        for table in [Table::Chains, Table::ChainEnds, Table::Proved] {
+        for table in [Table::Chains, Table::ChainEnds, Table::Proved, Table::LastMessages] {
             table.clear_of(db, self.chat);
         }
     }

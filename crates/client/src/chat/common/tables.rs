@@ -103,6 +103,10 @@ pub enum Table {
     MissedChecked = 203,
     /// By chat and chat: a group that the account has taken up under the first one's title.
     Namesakes = 204,
+    /// By chat and device: the hash of its last message, and the `n` up to which other entries follow.
+    LastMessages = 208,
+    /// By chat, generation and `seq`: amendments under a key record that has yet to be verified.
+    UnjudgedAmendments = 209,
     /// By chat, first fact and count: a group's facts.
     GroupFacts = 180,
     /// By chat: what follows from those.

@@ -6,7 +6,6 @@ use lanternpost_wire::{Body, ChatId, Entry, Target, Tip};
 use super::Receiver;
 use super::disclosed::{Opened, note_namesakes};
 use crate::Ctx;
-use crate::api::content::Amendment;
 use crate::calls::{ChainId, Lane};
 use crate::chat::chains::Chain;
 use crate::chat::chains::signed::Signed;
@@ -54,6 +53,9 @@ impl Receiver<'_> {
             }
         }
         let message = entry.body.as_message(cx.config.version()).filter(|it| !it.1.is_empty());
+        if message.is_none() && id.lane == Lane::Live && chain.generation > 0 {
+            self.chains.keep_last_message(&mut cx.db, id.device, &chain, signed.tip());
+        }
         let chain = Chain {
             account: entry.account,
             tip: signed.tip(),
@@ -303,8 +305,6 @@ impl Receiver<'_> {
             return Err(Wait::Gap { until: stored.seq });
         }
         match envelope {
-            // Only the verified roster says who has missed it.
-            Some(envelope) if !verified && Amendment::of(&envelope).is_some() => Err(Wait::Record),
             Some(envelope) => {
                 if note_namesakes(cx, self.chat, &envelope) {
                     return Ok(Fate::Disclose(None));

@@ -25,9 +25,8 @@ pub(super) struct Opened {
     disclosure: Disclosure,
     /// Its entry, if this account has missed it.
     missed: Option<Signed>,
-    is_deletion: bool,
+    amendment: Amendment,
     envelope: Vec<u8>,
-    on: u64,
     /// That of the message which carried it.
     generation: u64,
 }
@@ -60,19 +59,19 @@ impl Receiver<'_> {
             let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };
             let key = Secret::from_bytes(disclosure.key);
             let envelope = self.keys.channel(*sealed_in).decrypt_alone(&key, &at, ciphertext)?;
-            let Amendment { on, is_deletion } = Amendment::of(&envelope)?;
+            let amendment = Amendment::of(&envelope)?;
             let stored = Stored { seq, at_ms, entry: entry.clone(), ..carrier.clone() };
             let counts = matches!(status, AuthorStatus::Member | AuthorStatus::Out);
-            let has_read = roster.could_read(&cx.me().account, on);
+            let has_read = roster.could_read(&cx.me().account, amendment.on);
             let wanted = Vec::from_iter((is_missed && has_read && counts).then_some(stored));
             let missed = signed::vouched(cx, self.chat, wanted).pop();
-            Some(Opened { disclosure, missed, is_deletion, envelope, on, generation })
+            Some(Opened { disclosure, missed, amendment, envelope, generation })
         };
         let Some(mut opened) = open() else { return Ok(None) };
         // A deletion needs no proof, so that an unfinished removal leaves no deleted text in sight.
         if let Some(missed) = &opened.missed
             && status == AuthorStatus::Out
-            && !opened.is_deletion
+            && !opened.amendment.is_deletion
             && !self.leads_to_chain_end(cx, missed, carrier)?
         {
             self.await_chain_end(cx, Author::of(&entry));
@@ -148,9 +147,9 @@ impl Receiver<'_> {
 
     /// It is filed as history, since later messages of its sender may have been shown (P8).
     pub(super) fn take_disclosure(&mut self, cx: &mut Ctx, opened: Opened) {
-        let Opened { disclosure, missed, envelope, on, generation, .. } = opened;
+        let Opened { disclosure, missed, envelope, amendment, generation } = opened;
         let readers = (&*self.members.roster, generation);
-        self.repair.missed.note_passed(&mut cx.db, readers, on, &disclosure);
+        self.repair.missed.note_passed(&mut cx.db, readers, amendment, &disclosure);
         let Some(Signed { stored, .. }) = missed else { return };
         let next = history::after(cx, self.chat, stored.seq - 1, 1).pop();
         if next.is_none_or(|held| held.seq != stored.seq) {

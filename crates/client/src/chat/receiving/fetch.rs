@@ -88,6 +88,11 @@ impl Fetch {
             || !log.is_caught_up()
     }
 
+    /// How many reads in a row have got no answer.
+    pub fn failures(&self) -> u32 {
+        self.retry.tries
+    }
+
     /// Whether the latest read got no answer.
     pub fn is_failing(&self) -> bool {
         self.retry.tries > 0
@@ -142,7 +147,7 @@ impl Fetch {
             let until = if self.is_sparse { end } else { end.min(after.saturating_add(RANGE)) };
             // Pushes bring the short end of a busy log, so it gets one read at a time.
             let is_deep = !self.is_sparse && end.saturating_sub(cursor) > RANGE;
-            let most = if is_deep { MAX_READS_PER_LANE } else { 1 };
+            let most = if is_deep && !self.is_failing() { MAX_READS_PER_LANE } else { 1 };
             (until > after && slots.len() < most).then_some(NextRead::Range { lane, after, until })
         })
     }
@@ -247,8 +252,12 @@ impl Fetch {
                 self.retry = Retry::default();
             }
             // A page that makes no progress is from a replica that is behind.
-            _ => {
+            answer => {
                 slot.state = SlotState::Due;
+                // A shard that is down must keep no room from the others.
+                if answer.is_err() {
+                    self.reads[lane as usize].split_off(&after);
+                }
                 if self.retry.due_ms <= cx.now_ms {
                     self.retry.back_off(cx, 0, MAX_RETRY_MS);
                 }

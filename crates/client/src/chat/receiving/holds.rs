@@ -99,7 +99,9 @@ impl Hold {
 
     /// When it is to be reported, if it is ripe for that.
     fn report_ms(&self, cx: &Ctx) -> Option<u64> {
-        let is_unanswered = matches!(self.wait, Wait::Facts(_)) || self.refetch == Refetch::Asked;
+        let is_unanswered = matches!(self.wait, Wait::Facts(_))
+            || self.refetch == Refetch::Asked
+            || self.retry.tries > self.answers;
         match self.answers >= FAIR_TRIES {
             true => Some(self.since_ms + REPORT_AFTER_MS),
             false => {

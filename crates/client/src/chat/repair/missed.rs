@@ -1,4 +1,4 @@
-//! Edits and deletions that a member has missed while it was out of a group (D12).
+//! Edits, deletions and reactions that a member has missed while it was out of a group (D12).
 //!
 //! Each message has a key of its own, so a member can pass on one signed entry and open no other.
 //! Every member keeps such an entry until it has seen that done.
@@ -53,10 +53,23 @@ struct Row {
     disclosure: Disclosure,
 }
 
+/// An amendment of which it is not known yet who has missed it.
+#[derive(Encode, Decode)]
+struct Unjudged {
+    #[n(0)]
+    generation: u64,
+    #[n(1)]
+    amendment: Amendment,
+    #[n(2)]
+    disclosure: Disclosure,
+}
+
 pub struct Missed {
     pub chat: ChatId,
     /// The cohort of members that the rows were last compared with.
     compared: u64,
+    /// The verified generation when unjudged amendments were last looked for.
+    judged: u64,
     /// While a member lacks something: the earliest time for this device's next try.
     next_try_ms: Option<u64>,
     /// Whether this process has looked for what an earlier version read.
@@ -75,15 +88,16 @@ impl Disclosure {
 
 impl Missed {
     pub fn new(chat: ChatId) -> Self {
-        Self { chat, compared: 0, next_try_ms: None, is_checked: false }
+        Self { chat, compared: 0, judged: 0, next_try_ms: None, is_checked: false }
     }
 
     pub fn is_idle(&self) -> bool {
         self.next_try_ms.is_none()
     }
 
-    fn key(&self, on: u64, author: &AccountId) -> Key {
-        Table::Missed.of(self.chat).u64(on).bytes(&author.0)
+    fn key(&self, amendment: Amendment, author: &AccountId) -> Key {
+        let key = Table::Missed.of(self.chat).u64(amendment.on).bytes(&author.0);
+        if amendment.is_reaction { key.bytes(b"r") } else { key }
     }
 
     /// Keeps a message of `generation` if it amends one that someone who is out has been able to read.
@@ -95,14 +109,35 @@ impl Missed {
         envelope: &[u8],
         message_key: impl FnOnce() -> Secret,
     ) {
-        let Some(Amendment { on, is_deletion }) =
-            Amendment::of(envelope).filter(|_| roster.cohort > roster.first)
-        else {
-            return;
-        };
-        let key = self.key(on, &stored.entry.account);
+        let is_verified = generation <= roster.of(generation).generation;
+        let may_be_missed = roster.cohort > roster.first || !is_verified;
+        let Some(amendment) = Amendment::of(envelope).filter(|_| may_be_missed) else { return };
+        let (Stored { seq, at_ms, entry, .. }, secret) = (stored.clone(), message_key());
+        let disclosure = Disclosure { seq, at_ms, entry, key: *secret.as_bytes() };
+        let unjudged = Unjudged { generation, amendment, disclosure };
+        if is_verified {
+            return self.judge(db, roster, unjudged);
+        }
+        db.put(Table::UnjudgedAmendments.of(self.chat).u64(generation).u64(seq), &Tagged(unjudged));
+    }
+
+    /// Only the verified roster says who has missed an amendment.
+    fn judge_verified(&mut self, db: &mut Db, roster: &Roster) {
+        for Tagged::<Unjudged>(it) in Table::UnjudgedAmendments.all_of(db, self.chat) {
+            if it.generation <= roster.of(it.generation).generation {
+                let key = Table::UnjudgedAmendments.of(self.chat).u64(it.generation);
+                db.delete(key.u64(it.disclosure.seq));
+                self.judge(db, roster, it);
+            }
+        }
+    }
+
+    fn judge(&mut self, db: &mut Db, roster: &Roster, it: Unjudged) {
+        let Unjudged { generation, amendment, disclosure } = it;
+        let Amendment { on, is_deletion, .. } = amendment;
+        let key = self.key(amendment, &disclosure.entry.account);
         let is_later = |Tagged(row): Tagged<Row>| {
-            (row.is_deletion, row.disclosure.seq) >= (is_deletion, stored.seq)
+            (row.is_deletion, row.disclosure.seq) >= (is_deletion, disclosure.seq)
         };
         if db.get(&key).is_some_and(is_later) {
             return;
@@ -111,8 +146,6 @@ impl Missed {
         if absent.is_empty() {
             return db.delete(key);
         }
-        let (Stored { seq, at_ms, entry, .. }, secret) = (stored.clone(), message_key());
-        let disclosure = Disclosure { seq, at_ms, entry, key: *secret.as_bytes() };
         // Only a changed client writes an entry so large that no message can carry it.
         if disclosure.envelope().len() + SEALING_BYTES > MAX_CIPHERTEXT_BYTES {
             return;
@@ -121,15 +154,16 @@ impl Missed {
         self.compared = 0;
     }
 
-    /// Someone has passed an amendment of the message at `on` to those with a seat in `generation`.
+    /// Someone has passed an amendment to those with a seat in `generation`.
     pub fn note_passed(
         &mut self,
         db: &mut Db,
         (roster, generation): (&Roster, u64),
-        on: u64,
+        amendment: Amendment,
         passed: &Disclosure,
     ) {
-        let key = self.key(on, &passed.entry.account);
+        self.judge_verified(db, roster);
+        let key = self.key(amendment, &passed.entry.account);
         let Some(Tagged::<Row>(mut row)) = db.get(&key) else { return };
         if (row.disclosure.seq, &row.disclosure.entry) == (passed.seq, &passed.entry) {
             row.absent.retain(|account| !roster.had_seat(account, generation));
@@ -150,6 +184,9 @@ impl Missed {
         has_read_all: bool,
         alarm: &mut Alarm,
     ) -> Vec<Bytes> {
+        if std::mem::replace(&mut self.judged, roster.generation) != roster.generation {
+            self.judge_verified(&mut cx.db, roster);
+        }
         if roster.cohort > roster.first && self.compared != roster.cohort {
             self.compare(cx, roster, log);
         }
@@ -191,7 +228,9 @@ impl Missed {
 
 /// Who could read the message at `on`, and has no seat in `generation`.
 pub fn absentees(db: &Db, roster: &Roster, on: Position, generation: u64) -> Vec<AccountId> {
-    let mut absent = roster.readers(roster.generation_at(db, on)).to_vec();
+    // Whoever was in when this account joined may have read an earlier message.
+    let read_in = Some(roster.generation_at(db, on)).filter(|it| *it > 0).unwrap_or(roster.first);
+    let mut absent = roster.readers(read_in).to_vec();
     absent.retain(|account| !roster.had_seat(account, generation));
     absent
 }

@@ -22,8 +22,8 @@ pub enum Priority {
     History,
 }
 
-/// At each priority, a recent conversation goes before an older one.
-type Rank = (Priority, Reverse<u64>, ChatId);
+/// At each priority, those whose reads have failed least go first, and of those the more recent.
+type Rank = (Priority, u32, Reverse<u64>, ChatId);
 
 /// Entries that are at hand, and wait to be taken in.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,7 +144,8 @@ impl Work {
                 Lane::Backfill => Priority::History,
             };
             let is_first = log.backlog() > 0 && is_own();
-            (priority, Reverse(if is_first { u64::MAX } else { log.at_ms }), *chat)
+            let at_ms = if is_first { u64::MAX } else { log.at_ms };
+            (priority, fetch.failures(), Reverse(at_ms), *chat)
         };
         let intake = Lane::BOTH.into_iter().find_map(|lane| {
             let parked = holds.first_ready(lane).map(|_| Intake::Parked);
@@ -220,7 +221,7 @@ impl Agenda {
 
     /// What is to be taken in next, of the priorities up to `last`.
     pub fn next_intake(&self, last: Priority) -> Option<(ChatId, Lane, Intake)> {
-        let &(priority, intake, (_, _, chat)) = self.intakes.first()?;
+        let &(priority, intake, (.., chat)) = self.intakes.first()?;
         let lane = if priority == Priority::Live { Lane::Live } else { Lane::Backfill };
         (priority <= last).then_some((chat, lane, intake))
     }
@@ -228,7 +229,7 @@ impl Agenda {
     /// Who is to start a read next, of the priorities up to `last`.
     pub fn next_reader(&self, last: Priority, allows_long: bool) -> Option<ChatId> {
         let lists = &self.readers[..if allows_long { 2 } else { 1 }];
-        let &(priority, _, chat) = lists.iter().filter_map(BTreeSet::first).min()?;
+        let &(priority, .., chat) = lists.iter().filter_map(BTreeSet::first).min()?;
         (priority <= last).then_some(chat)
     }
 

@@ -37,7 +37,9 @@ fn check(cx: &mut Ctx, roster: &Roster, chat: ChatId) -> bool {
             message.content.encode().and_then(|it| Amendment::of(&it)).is_some_and(|amendment| {
                 let generation = roster.generation_at(&cx.db, Position { chat, seq: message.seq });
                 let on = Position { chat, seq: amendment.on };
-                !absentees(&cx.db, roster, on, generation).is_empty()
+                !amendment.is_reaction
+                    && roster.generation_at(&cx.db, on) > 0
+                    && !absentees(&cx.db, roster, on, generation).is_empty()
             })
         };
         if page.iter().take_while(|it| it.seq <= last).any(is_missed) {

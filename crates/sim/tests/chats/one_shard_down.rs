@@ -1,0 +1,99 @@
+//! A shard that is down holds back only the senders who need it (P9).
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternpost_sim::Setup;
+use lanternpost_store::Placed;
+use lanternpost_wire::{Failure, Outage};
+
+use super::*;
+
+/// Fails the calls of `victim` that are `picked`, as a shard without a majority does.
+fn fail(
+    world: &mut World,
+    victim: Who,
+    picked: impl Fn(&Request) -> bool + 'static,
+) -> Rc<Cell<u32>> {
+    let failed = Rc::new(Cell::new(0));
+    let count = failed.clone();
+    world.filter(move |who, frame| {
+        if let Frame::Down(FromNode::Answer { result, .. }, Some(request)) = frame
+            && who == victim
+            && picked(request)
+        {
+            count.set(count.get() + 1);
+            *result = Err(Failure::Unavailable { why: Outage::NoMajority, retry_ms: 0 });
+        }
+        Verdict::Pass
+    });
+    failed
+}
+
+#[test]
+fn backlogs_that_cannot_be_read_keep_no_room_from_another() {
+    let (mut world, [ada, bob, cyd]) = people(1);
+    let healthy = world.create_group(cyd, "healthy", &["bob"]);
+    let dead = ["a", "b", "c", "d", "e", "f", "g", "h", "i"]
+        .map(|it| world.create_group(ada, it, &["bob"]));
+    world.sync(bob);
+    world.stop(bob);
+    say_all(&mut world, cyd, "healthy", &numbered(600));
+    dead.iter().for_each(|it| say_all(&mut world, ada, &it.to_string(), &numbered(600)));
+    fail(&mut world, bob, move |it| matches!(it, Request::Read(it) if dead.contains(&it.chat)));
+    world.restart(bob);
+    world.run_for(10_000);
+    let read = ChatCommand::History { chat: healthy.into(), after: 0, limit: 1000 };
+    let lanternpost_client::ChatReply::Messages(all) = world.chat(bob, read) else { panic!() };
+    assert_eq!(all.len(), 600);
+}
+
+#[test]
+fn an_edit_does_not_wait_for_the_facts_of_whoever_wrote_its_key() {
+    let (mut world, [ada, bob, cyd], chat) = club(2);
+    world.say(cyd, "club", "typo");
+    world.sync(bob);
+    world.stop(bob);
+    world.change(&[ada], lanternpost_client::Command::Rotate);
+    world.say(ada, "club", "held");
+    missed::edit(&mut world, cyd, chat, "mended");
+    world.say(cyd, "club", "later");
+    let hers = world.keys(ada).0;
+    let failed = fail(
+        &mut world,
+        bob,
+        move |it| matches!(it, Request::Facts { account, .. } if *account == hers),
+    );
+    world.restart(bob);
+    world.run_for(10_000);
+    assert!(failed.get() > 0);
+    assert_eq!(world.shown(bob).last().map(String::as_str), Some("later"));
+}
+
+#[test]
+fn with_each_node_down_in_turn_a_message_needs_only_its_own_shards() {
+    const SHARDS: u16 = 16;
+    let mut judged = 0;
+    for (seed, turn) in (1..4).flat_map(|seed| (0..7).map(move |turn| (seed, turn))) {
+        let mut world =
+            World::with(seed, Setup { nodes: 7, shards: SHARDS, replicas: 1, ..<_>::default() });
+        let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+        let [first, second] = ["first", "second"].map(|it| world.create_group(ada, it, &["bob"]));
+        let needed = [second.shard(SHARDS), world.keys(bob).0.shard(SHARDS)];
+        world.say(ada, "first", "shown");
+        world.chat(ada, ChatCommand::RenameGroup { chat: first.into(), title: "renamed".into() });
+        world.sync(bob);
+        world.stop(bob);
+        world.say(ada, "second", "news");
+        let down = world.node_ids()[turn];
+
+        if needed.iter().all(|it| world.leader(*it) != Some(down)) {
+            judged += u32::from(world.leader(first.shard(SHARDS)) == Some(down));
+            world.kill_node(down);
+            world.restart(bob);
+            world.run_for(20_000);
+            assert_eq!(world.shown(bob).last().map(String::as_str), Some("news"), "{seed} {turn}");
+        }
+    }
+    assert!(judged > 0);
+}

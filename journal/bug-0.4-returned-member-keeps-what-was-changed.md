@@ -1,0 +1,13 @@
+# A returned member kept a deleted text, or a changed reaction
+
+**Found by** a model that tested groups.
+
+**How it showed.** A text stayed if the admin who added the member again had joined after it. A changed reaction always stayed.
+
+**Cause.** No one counted as a reader of a message from before the device's own joining. Reactions were never passed on.
+
+**Fix.** Whoever was in at that joining counts as a reader, and the returned member takes only what amends a message of its own stays. Each account's last reaction is passed on like an edit. Someone who had left before that joining still depends on a member of longer standing.
+
+**Test.** The last two tests in `crates/sim/tests/chats/missed.rs`.
+
+**Cost.** A return costs one entry for each reaction that was missed. A device of 0.4.0 ignores those.
