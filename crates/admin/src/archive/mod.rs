@@ -160,7 +160,7 @@ pub struct BackupSummary {
 /// Checks all that a restore from `dir` would read, and the inventories. The backup may be growing meanwhile.
 pub fn verify_backup(dir: &Path) -> Result<BackupSummary> {
     let summary = verify_with(dir, |file| file.verify(dir))?;
-    Backup::open(dir)?.add_pieces(summary, |pieces, name| Ok(pieces.read(name)?.len() as u64))
+    Backup::open(dir)?.verify_pieces(summary)
 }
 
 /// No finished file is read twice, or a large backup that keeps changing might never be got through.
@@ -238,6 +238,11 @@ impl Backup {
                 .map(|since_s| self.manifest.taken_at_s.saturating_sub(since_s)),
             lost_pieces: Pieces::of(&self.dir).lost().len(),
         }
+    }
+
+    /// Reads every listed piece, and adds their sizes to a summary.
+    pub fn verify_pieces(&self, summary: BackupSummary) -> Result<BackupSummary> {
+        self.add_pieces(summary, |pieces, name| Ok(pieces.read(name)?.len() as u64))
     }
 
     /// Adds each listed piece's `size` to a summary.

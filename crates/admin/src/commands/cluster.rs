@@ -127,6 +127,9 @@ enum Command {
         /// The new nodes. Give at least one an old node's address, where devices will look
         #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
         nodes: Vec<Site>,
+        /// Go on although pieces of files are damaged or missing in the backup
+        #[arg(long)]
+        give_up_files: bool,
     },
     /// Let shards that wait go on from the disks that are left. What only others had is lost, and open invitations end
     TrustDisk {
@@ -240,8 +243,9 @@ impl ClusterArgs {
                 ))?;
             }
             Command::Verify { backup } => backup::verify(backup, json)?,
-            Command::Restore { backup, nodes } => {
-                let Restoring { tokens, unheard, is_noted } = open()?.restore(backup, nodes)?;
+            Command::Restore { backup, nodes, give_up_files } => {
+                let Restoring { tokens, unheard, is_noted } =
+                    open()?.restore_with(backup, nodes, *give_up_files)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 remark(FOUND);
                 if !is_noted {

@@ -222,6 +222,16 @@ impl Operator {
     /// Returns tokens for nodes that found the cluster anew from `backup`. Once they have, all
     /// present nodes are given up.
     pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Restoring> {
+        self.restore_with(backup, sites, false)
+    }
+
+    /// With `give_up_files`, it takes a backup whose pieces are damaged or missing.
+    pub(crate) fn restore_with(
+        &self,
+        backup: &Path,
+        sites: &[Site],
+        give_up_files: bool,
+    ) -> Result<Restoring> {
         let backup = Backup::open(backup)?;
         ensure!(
             backup.authority() == self.credentials.authority,
@@ -231,6 +241,9 @@ impl Operator {
         let mut roster = self.roster()?;
         self.ensure_stopped(&roster, sites)?;
         backup.verify()?;
+        if !give_up_files && let Err(error) = backup.verify_pieces(backup.summary()) {
+            bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
+        }
         // That can take hours, in which nodes may have come back.
         let unheard = self.ensure_stopped(&roster, sites)?;
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();

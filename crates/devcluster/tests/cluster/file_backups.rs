@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use lanternpost_admin::verify_backup;
 
-use crate::files::pieces_in;
+use crate::commands::Shell;
+use crate::files::{flip_a_bit, pieces_in};
 use crate::uploader::Uploader;
 use crate::world::{Cluster, PATIENCE, wait_until};
 
@@ -70,4 +71,21 @@ fn verify_dates_missing_files_from_before_a_followers_pause() {
     wait_until("a cut lacks it", || verify_backup(&dir).unwrap().files_behind_s.is_some());
     let summary = verify_backup(&dir).unwrap();
     assert!(summary.taken_at_s - summary.files_behind_s.unwrap() <= sent_s, "{summary:?}");
+}
+
+#[test]
+fn a_restore_leaves_files_out_only_if_they_are_given_up() {
+    let mut cluster = Cluster::new(1);
+    Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
+    back_up(&cluster).unwrap();
+    cluster.kill(0).unwrap();
+    let (shell, dir, operator) =
+        (Shell::new(), cluster.backup_dir(), cluster.dir().join("operator"));
+    let (operator, addr) = (operator.display(), &cluster.nodes()[0].addr);
+    let restore = format!("cluster --operator {operator} restore {} a={addr}", dir.display());
+    flip_a_bit(&pieces_in(&dir)[0]);
+    shell.fails(&restore, "is damaged");
+    fs::remove_dir_all(dir.join("files")).unwrap();
+    shell.fails(&restore, "--give-up-files");
+    shell.run(&format!("{restore} --give-up-files"));
 }
