@@ -27,8 +27,24 @@ pub enum Task {
     Put(PieceName, Bytes),
     /// Answered `Piece`.
     Get(PieceName),
+    /// The same, for a backup. That asks again later, so it need not wait for a silent node's word on a
+    /// piece that most homes lack.
+    BackUp(PieceName),
     /// Answered `MissingPieces`, with those of a file's pieces that no majority has.
     Check(ShardId, Vec<PieceName>, FileStage),
+}
+
+/// A search that found no piece.
+pub(crate) struct Miss {
+    failure: Failure,
+    /// The nodes that said that they have none.
+    lacking: Vec<NodeId>,
+}
+
+impl From<Miss> for Failure {
+    fn from(miss: Miss) -> Self {
+        miss.failure
+    }
 }
 
 fn unavailable(why: Outage) -> Failure {
@@ -64,7 +80,15 @@ impl FileService {
                 self.or_in_bucket(names, none, proof).await.map(missing).map_err(bucket_failed)
             }
             (Task::Check(shard, names, _), None) => self.check(shard, names).await,
-            (Task::Get(name), _) => self.get(name).await.map(Answer::Piece),
+            (Task::Get(name), _) => Ok(Answer::Piece(self.get(name).await?)),
+            (Task::BackUp(name), bucket) => {
+                self.get(name).await.map(Answer::Piece).map_err(|miss| {
+                    let homes = self.homes(name.shard);
+                    let lacking = homes.iter().filter(|home| miss.lacking.contains(home)).count();
+                    let is_lost = bucket.is_none() && lacking * 2 > homes.len();
+                    if is_lost { Denial::FileLost.into() } else { miss.failure }
+                })
+            }
         }
     }
 
@@ -152,9 +176,9 @@ impl FileService {
         Ok(missing(copies.into_iter().map(|count| count >= majority)))
     }
 
-    async fn get(&self, name: PieceName) -> Result<Bytes, Failure> {
+    async fn get(&self, name: PieceName) -> Result<Bytes, Miss> {
         let (found, homes) = (self.find(name).await, self.homes(name.shard));
-        if matches!(found, Err(Failure::Denied(Denial::FileLost))) {
+        if matches!(found, Err(Miss { failure: Failure::Denied(Denial::FileLost), .. })) {
             let told = join_all(homes.iter().map(|node| self.ask(*node, Call::Seek(name))));
             self.within(HEDGE_MS, told).await;
         }
@@ -167,7 +191,7 @@ impl FileService {
 
     /// A sound copy from any node, and the nodes that were found to lack one. A former home has
     /// its pieces until it has handed them over, so the search goes on past the homes.
-    pub(crate) async fn find(&self, name: PieceName) -> Result<(Bytes, Vec<NodeId>), Failure> {
+    pub(crate) async fn find(&self, name: PieceName) -> Result<(Bytes, Vec<NodeId>), Miss> {
         let sources = self.sources(name.shard);
         let (mut unasked, mut asked) = (sources.iter().copied(), FuturesUnordered::new());
         let mut lacking = Vec::new();
@@ -181,11 +205,12 @@ impl FileService {
                 _ => {}
             }
         }
-        Err(match (lacking.len() == sources.len().max(1), &self.config.bucket) {
+        let failure = match (lacking.len() == sources.len().max(1), &self.config.bucket) {
             (true, _) => Denial::FileLost.into(),
             (false, Some(_)) => unavailable(Outage::Bucket),
             (false, None) => unavailable(Outage::NoMajority),
-        })
+        };
+        Err(Miss { failure, lacking })
     }
 
     /// The homes, the other nodes, and the homes again, since a piece may be on its way to them.

@@ -89,3 +89,17 @@ fn a_restore_leaves_files_out_only_if_they_are_given_up() {
     shell.fails(&restore, "--give-up-files");
     shell.run(&format!("{restore} --give-up-files"));
 }
+
+#[test]
+fn a_backup_gets_past_a_lost_piece_while_a_node_is_down() {
+    let mut cluster = Cluster::new(3);
+    let mut uploader = Uploader::sign_up(&cluster);
+    cluster.kill(2).unwrap();
+    uploader.send(&cluster, 0).unwrap();
+    cluster.kill_together(&[0, 1]).unwrap();
+    cluster.nodes().iter().flat_map(|it| pieces_in(&it.data)).for_each(|it| drop(flip_a_bit(&it)));
+    (0..2).for_each(|node| cluster.restart(node).unwrap());
+    uploader.send(&cluster, 0).unwrap();
+    assert_eq!(back_up(&cluster).unwrap().lost_pieces, 2);
+    assert_eq!(pieces_in(&cluster.backup_dir()).len(), 2);
+}

@@ -43,7 +43,7 @@ impl Backup {
 
     pub async fn piece(&mut self, shared: &Shared, name: PieceName) -> Result<Reply> {
         let (done, result) = tokio::sync::oneshot::channel();
-        shared.files.wait().run(Task::Get(name), |answer| drop(done.send(answer)));
+        shared.files.wait().run(Task::BackUp(name), |answer| drop(done.send(answer)));
         match result.await? {
             Ok(Answer::Piece(bytes)) => *self = Self::Answer(bytes.into()),
             Err(Failure::Denied(Denial::FileLost)) => return Ok(Reply::Lost),
