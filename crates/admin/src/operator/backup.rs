@@ -20,6 +20,7 @@ use lanternpost_wire::{cbor, next::version_from_env};
 use rustls::ClientConfig;
 
 use super::backup_pieces::PieceCopier;
+use super::headway::Headway;
 use super::{Line, ORDER_TIMEOUT, Operator};
 use crate::archive::{
     Backup, BackupSummary, CopyError, CopyFiles, Coverage, NewCopy, Pieces, Writer, read_chunk,
@@ -89,7 +90,7 @@ struct Driver<'a> {
     askers: BTreeMap<NodeId, Sender<Question>>,
     copying: usize,
     /// When a copy last ended well or the log grew, and when there last was a whole cut.
-    moved: Instant,
+    moved: Headway,
     cut: Instant,
     slowest_answer: Duration,
     last_error: Option<anyhow::Error>,
@@ -172,7 +173,7 @@ impl Operator {
             inputs,
             askers: BTreeMap::new(),
             copying: 0,
-            moved: started,
+            moved: Headway::made(started),
             cut: started,
             slowest_answer: Duration::ZERO,
             last_error: None,
@@ -203,7 +204,7 @@ impl Operator {
                 (driver.tell)(BackupEvent::Ready)?;
             }
             let patience = STUCK + STUCK_ANSWERS * driver.slowest_answer;
-            let is_stuck = driver.copying == 0 && driver.moved.elapsed() >= patience;
+            let is_stuck = driver.copying == 0 && driver.moved.at.elapsed() >= patience;
             if goal == Goal::Once && is_stuck {
                 bail!(
                     "the backup is unfinished, since {}; run it again to go on",
@@ -267,7 +268,7 @@ impl Driver<'_> {
                 self.pieces.iter().for_each(|it| it.look_at([stretch.shard]));
                 self.writer.append(&stretch)?;
                 if self.follower.leaderless().is_empty() {
-                    self.moved = Instant::now();
+                    self.moved = Headway::made(Instant::now());
                 }
             }
             Action::Save { catalog, is_current } => {
@@ -360,8 +361,9 @@ impl Driver<'_> {
                 self.follower.copy_ended(node, files.as_ref().ok().map(CopyFiles::bytes));
                 self.writer.end_copy(copy, files.as_ref().ok().cloned());
                 match files {
-                    Ok(_) => self.moved = Instant::now(),
+                    Ok(_) => self.moved = Headway::made(Instant::now()),
                     Err(CopyError::Node(error) | CopyError::Folder(error)) => {
+                        self.moved.note_failed_copy(node, Instant::now());
                         self.last_error = Some(error.context(format!("node {node}")));
                     }
                 }

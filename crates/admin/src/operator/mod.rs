@@ -8,6 +8,7 @@ mod closures;
 mod contact;
 mod followers;
 mod front;
+mod headway;
 mod holdings;
 mod invitations;
 mod line;
