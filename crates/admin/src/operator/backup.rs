@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Sender, SyncSender};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -182,6 +182,7 @@ impl Operator {
         let now_ms = || started.elapsed().as_millis() as u64;
         let (mut has_cut, mut is_behind) = (false, false);
         let mut listed = self.roster()?;
+        let keeper = start_roster_keeper(Self::open(&self.dir)?);
         loop {
             let limit = driver.resumed.map_or(FILES_LATE, |at| at.elapsed().min(FILES_LATE));
             let is_late = driver.pieces.as_ref().and_then(PieceCopier::lag) >= Some(limit);
@@ -221,6 +222,7 @@ impl Operator {
                 };
                 (driver.tell)(event)?;
             }
+            keeper.try_send(driver.follower.addresses().cloned().collect()).ok();
             // Nodes that have all moved at once can't say where to.
             if lags && let Ok(roster) = self.roster() {
                 for node in roster.current().filter(|it| listed.current().all(|old| old != *it)) {
@@ -438,6 +440,23 @@ fn take_copy(new: NewCopy, Line { mut stream }: Line) -> Result<CopyFiles, CopyE
         Ok(read_chunk(&mut stream)?.unwrap_or_default())
     };
     new.take(&header.unwrap_or_default(), &mut ask)
+}
+
+/// Brings the operator's folder up to date whenever it lacks one of the addresses that are sent, since
+/// the next run starts from that folder. The thread ends with the sender.
+fn start_roster_keeper(operator: Operator) -> SyncSender<Vec<String>> {
+    let (keeper, known) = mpsc::sync_channel::<Vec<String>>(0);
+    std::thread::spawn(move || {
+        for addresses in known {
+            if let Ok(roster) = operator.roster()
+                && addresses.iter().any(|addr| roster.listed().all(|node| node.addr != *addr))
+            {
+                operator.survey().ok();
+            }
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    });
+    keeper
 }
 
 /// The thread ends with the sender.

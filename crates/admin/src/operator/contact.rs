@@ -172,7 +172,7 @@ impl Operator {
     }
 
     /// Asks the nodes, and brings the folder up to date.
-    fn survey(&self) -> Result<(Contact, Roster)> {
+    pub(super) fn survey(&self) -> Result<(Contact, Roster)> {
         let before = self.roster()?;
         let mut roster = before.clone();
         let contact = self.contact(&mut roster)?;

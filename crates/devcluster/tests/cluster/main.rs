@@ -10,6 +10,7 @@ mod detours;
 mod failures;
 mod file_backups;
 mod files;
+mod follower_folders;
 mod founding;
 mod growth;
 mod health;

@@ -235,6 +235,11 @@ impl Follower {
         self.nodes.get(&node).map(String::as_str)
     }
 
+    /// The addresses of all the nodes that it knows.
+    pub fn addresses(&self) -> impl Iterator<Item = &String> {
+        self.nodes.values()
+    }
+
     /// Takes an operator's word for a node's address, until a node names another.
     pub fn set_address(&mut self, node: NodeId, addr: String) {
         self.nodes.insert(node, addr);
