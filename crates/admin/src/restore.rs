@@ -4,18 +4,27 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_replica::DiskError;
+use lanternpost_server::files;
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
 use lanternpost_server::settings::Settings;
 use lanternpost_server::token::Restore;
 
 use crate::archive::{Backup, Pieces};
 
-/// Loads a founder's share of `backup` into its empty data folder.
+/// Says which backup a data folder is loaded from, in which era, and for which node.
+const LOADED_FOR: &str = "loaded-for";
+
+/// Loads a founder's share of `backup` into its empty data folder, unless an earlier try has.
 pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path) -> Result<()> {
     let (from, backup, mut unreadable) = (backup, Backup::open(backup)?, 0);
     ensure!(backup.id == restore.backup, "this token was made for another backup");
     let data = dir.join(&settings.data);
+    let note = data.join(LOADED_FOR);
+    let purpose = format!("{} {} {}", restore.backup, restore.era, settings.node.id);
     let restored = disk_to_restore(&data, settings).and_then(|disk| {
+        if disk.is_only_restored() && files::read_text(&note).is_ok_and(|it| it == purpose) {
+            return Ok(());
+        }
         let (config, chunks) = (host_config(settings), &mut |shard| backup.chunks(shard));
         let loaded = lanternpost_replica::Restore::begin(
             disk,
@@ -25,6 +34,7 @@ pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path
             backup.active_version(),
             chunks,
         )?;
+        files::write(&note, &purpose).map_err(|error| DiskError::Failed(format!("{error:#}")))?;
         // The replay ends by marking the folder as restored.
         let (pieces, folder) = (Pieces::of(from), settings.files.folder(&data));
         let lost = pieces.lost();

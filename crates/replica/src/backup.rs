@@ -141,6 +141,12 @@ pub(crate) fn restored_slot(shard: ShardId) -> Slot {
 }
 
 impl Disk {
+    /// Whether it holds a whole backup, and has never been in a cluster.
+    pub fn is_only_restored(&self) -> bool {
+        let has = |key| self.log.get(NODE_SLOT, key).is_some();
+        has(RESTORED_KEY) && !has(CLUSTER_KEY)
+    }
+
     /// Whether it holds nothing but part of a backup, from a restore that was cut short.
     pub fn is_half_restored(&self) -> bool {
         let has = |key| self.log.get(NODE_SLOT, key).is_some();

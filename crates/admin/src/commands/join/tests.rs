@@ -236,6 +236,16 @@ fn a_repeated_restore_fills_an_emptied_data_folder() {
 }
 
 #[test]
+fn a_join_that_was_killed_after_loading_takes_only_its_own_data() {
+    let (_root, node, token, options) = restored_and_emptied();
+    join(&node, &token, &options).unwrap();
+    fs::remove_file(node.join("node.toml")).unwrap();
+    let restore = token.restore.clone().map(|it| Restore { era: 2 << 32, ..it });
+    assert_fails(join(&node, &Token { restore, ..token.clone() }, &options), "empty data folder");
+    join(&node, &token, &options).unwrap();
+}
+
+#[test]
 fn settings_with_no_shards_are_refused() {
     let (root, _, token) = init();
     let plan = Plan { shards: 0, ..PLAN };
