@@ -15,6 +15,7 @@
 
 mod chunks;
 mod copy;
+mod duplicate;
 mod log;
 mod migrate;
 mod pieces;
@@ -37,6 +38,7 @@ pub(crate) use self::chunks::{read_chunk, write_chunk};
 pub(crate) use self::copy::{CopyError, CopyFiles, NewCopy};
 pub(crate) use self::pieces::{Coverage, ListEnd, Pieces};
 pub(crate) use self::writer::Writer;
+pub use duplicate::copy_backup;
 use lanternpost_server::files;
 
 const VERSION: u32 = 2;

@@ -226,6 +226,27 @@ impl Pieces {
         Ok(unreadable)
     }
 
+    /// Copies all that is listed, with the notes of losses, to a new backup.
+    pub fn duplicate(&self, shards: ShardId, to: &Self) -> Result<()> {
+        // A note goes only after its piece is listed, and comes before the list passes that piece.
+        let copy_notes = || self.lost().iter().try_for_each(|name| to.note_loss(name));
+        copy_notes()?;
+        for shard in 0..shards {
+            let mut names = Vec::new();
+            let end = self.walk(shard, |name| {
+                let name = name?;
+                names.push(name);
+                to.forget_loss(&name);
+                to.write(&name, &self.read(&name)?)
+            })?;
+            if end.highest > 0 {
+                let listed = to.extend(shard, ListEnd::default(), &names, end.highest)?;
+                to.extend(shard, listed, &[], end.position)?;
+            }
+        }
+        Ok(copy_notes()?)
+    }
+
     /// Has the backup in `dir`, which is inside this one's folder, use the same pieces.
     pub fn share_with(dir: &Path) -> io::Result<()> {
         std::os::unix::fs::symlink(Path::new("..").join(FOLDER), dir.join(FOLDER))

@@ -265,6 +265,18 @@ fn verify_reads_no_finished_file_again_when_the_writer_deletes_one_that_it_needs
 }
 
 #[test]
+fn a_copy_moves_on_when_the_files_of_its_cut_are_deleted() {
+    let (dir, to) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mut writer = written(dir.path());
+    let begun = Backup::open(dir.path()).unwrap();
+    copy(&mut writer, 2, &[b"b"]);
+    cut_through(&mut writer, 2);
+    begun.copy_to(to.path()).unwrap();
+    verify_backup(to.path()).unwrap();
+    assert_eq!(restored(to.path()), restored(dir.path()));
+}
+
+#[test]
 fn a_value_of_any_size_is_backed_up_and_read_back() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = open(dir.path()).unwrap();

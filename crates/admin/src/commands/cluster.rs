@@ -120,6 +120,13 @@ enum Command {
         /// The backup's folder
         backup: PathBuf,
     },
+    /// Copy a backup to a new folder, and verify the copy. The backup may be following a cluster
+    CopyBackup {
+        /// The backup's folder
+        backup: PathBuf,
+        /// A folder that does not exist yet
+        to: PathBuf,
+    },
     /// Replace a cluster that is lost: make tokens for new nodes that start from a backup
     Restore {
         /// The backup's folder
@@ -243,6 +250,10 @@ impl ClusterArgs {
                 ))?;
             }
             Command::Verify { backup } => backup::verify(backup, json)?,
+            Command::CopyBackup { backup, to } => {
+                crate::archive::copy_backup(backup, to)?;
+                backup::verify(to, json)?
+            }
             Command::Restore { backup, nodes, give_up_files } => {
                 let Restoring { tokens, unheard, is_noted } =
                     open()?.restore_with(backup, nodes, *give_up_files)?;

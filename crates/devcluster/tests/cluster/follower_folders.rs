@@ -4,7 +4,10 @@ use std::fs;
 
 use lanternpost_admin::{BackupEvent, Operator};
 
-use crate::world::{Cluster, read_cluster_file, wait_until};
+use crate::commands::Shell;
+use crate::files::pieces_in;
+use crate::uploader::Uploader;
+use crate::world::{Cluster, PATIENCE, read_cluster_file, wait_until};
 
 #[test]
 fn a_follower_keeps_its_own_operators_folder_up_to_date() {
@@ -20,4 +23,16 @@ fn a_follower_keeps_its_own_operators_folder_up_to_date() {
     assert!(events.iter().any(|event| event == BackupEvent::Ready));
     cluster.add_node().unwrap();
     wait_until("the folder has the new node", || read_cluster_file(&file).nodes.len() == 2);
+}
+
+#[test]
+fn a_followers_folder_is_copied_with_its_files() {
+    let mut cluster = Cluster::new(1);
+    let (shell, dir) = (Shell::new(), cluster.backup_dir());
+    cluster.follow(PATIENCE).unwrap();
+    Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
+    let copy = format!("cluster copy-backup {} copied", dir.display());
+    assert!(shell.run(&copy).contains("is whole"));
+    assert_eq!(pieces_in(&shell.path("copied")).len(), 2);
+    shell.fails(&copy, "can't create");
 }

@@ -1,0 +1,58 @@
+//! Copying a backup's folder, which may be growing.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use lanternpost_replica::{ShardId, sync_path};
+
+use super::{Backup, Manifest, Pieces, log};
+
+/// Copies the latest cut in `from` to the new folder `to`, which is no backup until that has ended.
+pub fn copy_backup(from: &Path, to: &Path) -> Result<()> {
+    let backup = Backup::open(from)?;
+    let made = fs::DirBuilder::new().mode(0o700).create(to);
+    made.with_context(|| format!("can't create {}", to.display()))?;
+    backup.copy_to(to)
+}
+
+impl Backup {
+    /// A follower deletes what only earlier cuts need. The copy then moves on to its latest cut.
+    pub(super) fn copy_to(mut self, to: &Path) -> Result<()> {
+        let mut whole = BTreeSet::new();
+        while let Err(error) = self.manifest.copy_files(&self.dir, to, &mut whole) {
+            let later = Self::open(&self.dir)?;
+            if later.manifest.copies == self.manifest.copies {
+                return Err(error);
+            }
+            self = later;
+        }
+        for outdated in whole.difference(&self.manifest.names(to, |_| true)?) {
+            fs::remove_file(to.join(outdated))?;
+        }
+        Pieces::of(&self.dir).duplicate(self.cut.points.len() as ShardId, &Pieces::of(to))?;
+        let (era, copy) = (self.latest_era(), Self { dir: to.into(), ..self });
+        if era != copy.latest_era() {
+            copy.note_restore(era)?;
+        }
+        sync_path(to)?;
+        copy.manifest.save(&File::open(to)?, to)
+    }
+}
+
+impl Manifest {
+    /// Copies the files that it names, apart from those that are `whole` already.
+    fn copy_files(&self, from: &Path, to: &Path, whole: &mut BTreeSet<String>) -> Result<()> {
+        for name in &self.names(from, |_| true)? - &*whole {
+            fs::copy(from.join(&name), to.join(&name))
+                .and_then(|_| File::open(to.join(&name))?.sync_all())
+                .with_context(|| format!("can't copy {}", from.join(&name).display()))?;
+            if name != log::name(self.log.file) {
+                whole.insert(name);
+            }
+        }
+        Ok(())
+    }
+}
