@@ -26,7 +26,7 @@ pub struct Closure {
     /// Its name.
     #[n(1)]
     pub name: String,
-    /// The Unix time of the decision, and above that of every earlier one. The highest counts.
+    /// The Unix time of the decision, and above that of every earlier one.
     #[n(2)]
     pub at_ms: u64,
     /// The operator's signature on [`Closing::digest`] of these fields. `None` opens the account.
@@ -35,9 +35,18 @@ pub struct Closure {
     /// As [`Closing::last_facts`].
     #[n(4)]
     pub last_facts: Vec<GroupFactId>,
+    /// When a closing was last repeated. Groups know it by `at_ms`, so that stays. From version 5.
+    #[n(5)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeated_ms: Option<u64>,
 }
 
 impl Closure {
+    /// When the operator last gave this decision. The highest counts.
+    pub fn decided_ms(&self) -> u64 {
+        self.repeated_ms.unwrap_or(self.at_ms)
+    }
+
     /// Those of an account's `facts` that its closing names. The last ones stand for their past, but
     /// a restore loses one for good if no device has seen it, so earlier ones fill the room that is left.
     pub fn choose(facts: impl Iterator<Item = AgedFact>) -> Vec<AgedFact> {
@@ -58,7 +67,8 @@ impl Closure {
         (mut at_ms, mut found): (u64, Vec<GroupFactId>),
     ) -> (u64, Vec<GroupFactId>) {
         let last = all.iter().rposition(|it| it.account == *account);
-        if let Some(at) = last.filter(|&at| all[at].signature.is_some() && all[at].at_ms >= held_ms)
+        if let Some(at) =
+            last.filter(|&at| all[at].signature.is_some() && all[at].decided_ms() >= held_ms)
         {
             let mut first = all.remove(at);
             first.last_facts.retain(|it| !found.contains(it));
@@ -76,7 +86,7 @@ impl Closure {
     /// Stores it unless a later one is held, and gives the closing that it then is.
     pub(crate) fn apply(&self, kv: &mut Kv) -> Option<Closing> {
         let is_news = Self::load(&self.account, kv).is_none_or(|held| {
-            (held.at_ms, held.last_facts.len()) < (self.at_ms, self.last_facts.len())
+            (held.decided_ms(), held.last_facts.len()) < (self.decided_ms(), self.last_facts.len())
         });
         if is_news {
             Space::Closure.of(self.account).put(kv, &Tagged(self));

@@ -67,16 +67,18 @@ impl Operator {
         let mut all = self.closures()?;
         let earlier = all.iter().chain(held.as_deref()).filter(|it| it.account == account);
         let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let at_ms = earlier.map(|it| it.at_ms.saturating_add(1)).fold(now_ms, u64::max);
+        let decided_ms = earlier.map(|it| it.decided_ms().saturating_add(1)).fold(now_ms, u64::max);
         let closes = found.is_some();
-        let held_ms = held.map_or(0, |it| it.at_ms);
-        let (at_ms, last_facts) = found.map_or((at_ms, Vec::new()), |it| {
-            Closure::amend(&mut all, &account, held_ms, (at_ms, it))
+        let held_ms = held.map_or(0, |it| it.decided_ms());
+        let (at_ms, last_facts) = found.map_or((decided_ms, Vec::new()), |it| {
+            Closure::amend(&mut all, &account, held_ms, (decided_ms, it))
         });
         let sign =
             || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms, &last_facts));
         let signature = closes.then(sign).transpose()?.map(Into::into);
-        let closure = Closure { account, name: name.clone(), at_ms, signature, last_facts };
+        let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms && desk.active_version >= 5);
+        let closure =
+            Closure { account, name: name.clone(), at_ms, signature, last_facts, repeated_ms };
         all.push(closure.clone());
         files::write_json(&self.dir.join(CLOSURES), &all)?;
         drop(lock);

@@ -6,6 +6,7 @@ mod backup;
 mod bucket;
 mod commands;
 mod connecting;
+mod decisions;
 mod detours;
 mod failures;
 mod file_backups;

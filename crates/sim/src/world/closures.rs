@@ -41,15 +41,19 @@ impl World {
     }
 
     fn decide(&mut self, account: AccountId, name: &str, found: Option<Vec<GroupFactId>>) -> bool {
-        let at_ms = self.closures.iter().map(|it| it.at_ms + 1).fold(self.unix_ms(), u64::max);
+        let decided_ms =
+            self.closures.iter().map(|it| it.decided_ms() + 1).fold(self.unix_ms(), u64::max);
         let is_closed = found.is_some();
-        let (at_ms, last_facts) = found.map_or((at_ms, Vec::new()), |it| {
-            Closure::amend(&mut self.closures, &account, 0, (at_ms, it))
+        let (at_ms, last_facts) = found.map_or((decided_ms, Vec::new()), |it| {
+            Closure::amend(&mut self.closures, &account, 0, (decided_ms, it))
         });
         let digest = Closing::digest(&account, at_ms, &last_facts);
         let signed = operator().sign(OperatorKey::CONTEXT, &digest.0);
         let signature = is_closed.then(|| signed.0.to_vec().into());
-        let closure = Closure { account, name: name.into(), at_ms, signature, last_facts };
+        let is_upgraded = self.node(1).is_some_and(|it| it.host().active_version() >= 5);
+        let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms && is_upgraded);
+        let closure =
+            Closure { account, name: name.into(), at_ms, signature, last_facts, repeated_ms };
         self.closures.push(closure.clone());
         self.ask_as_operator(Inquiry::Close(vec![closure])).is_some()
     }

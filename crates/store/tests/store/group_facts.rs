@@ -128,8 +128,14 @@ fn give_back(w: &mut World, lost: &Group, skipped: usize) {
 
 fn set_closed(w: &mut World, account: AccountId, at_ms: u64, is_closed: bool) {
     let signature = is_closed.then(|| vec![1].into());
-    let all =
-        [Closure { account, name: "someone".into(), at_ms, signature, last_facts: Vec::new() }];
+    let all = [Closure {
+        account,
+        name: "someone".into(),
+        at_ms,
+        signature,
+        last_facts: Vec::new(),
+        repeated_ms: None,
+    }];
     Closure::commands(&all, SHARDS, 0).for_each(|it| assert_eq!(w.run(it), Ok(Answer::Done)));
 }
 

@@ -1,0 +1,26 @@
+//! What the operator has decided holds after `trust-disk`.
+
+use crate::commands::Shell;
+use crate::founding::copy_operator;
+use crate::world::{Cluster, People};
+
+#[test]
+fn a_repeated_closing_outranks_a_reopening_that_had_not_arrived() {
+    let (cluster, shell) = (Cluster::new(1), Shell::new());
+    let _people = People::sign_up(&cluster.cluster_file(), 2);
+    let name = cluster.operator().accounts(1).unwrap().0.remove(0).name;
+    cluster.operator().close_account(&name).unwrap();
+    let other = copy_operator(&cluster, &shell.path("other"));
+    // As a `reopen` leaves its folder if it is killed before it tells the cluster.
+    let path = shell.path("other/closures.json");
+    let mut all: Vec<serde_json::Value> = lanternpost_server::files::read_json(&path).unwrap();
+    let mut reopening = all[0].clone();
+    reopening["at_ms"] = (all[0]["at_ms"].as_u64().unwrap() + 1).into();
+    reopening["signature"].take();
+    all.push(reopening);
+    lanternpost_server::files::write_json(&path, &all).unwrap();
+
+    cluster.operator().close_account(&name).unwrap();
+    other.trust_disks(&other.status().unwrap()).unwrap();
+    assert!(other.account(&name).unwrap().closed);
+}
