@@ -5,13 +5,14 @@
 use anyhow::{Context, Result, bail};
 use lanternpost_identity::AccountId;
 use lanternpost_node::Inquiry;
+use lanternpost_server::control::{Order, Report};
 use lanternpost_server::files;
 use lanternpost_server::pki::Authority;
 use lanternpost_store::{Closure, Outcome};
 use lanternpost_wire::{Answer, BackedUp, Closing, GroupFactId};
 
 use super::accounts::{AccountInfo, Desk};
-use super::{Operator, lock};
+use super::{ClusterStatus, ORDER_TIMEOUT, Operator, lock};
 
 const CLOSURES: &str = "closures.json";
 /// How many decisions go in one inquiry.
@@ -40,6 +41,19 @@ impl Operator {
     pub(super) fn closures(&self) -> Result<Vec<Closure>> {
         let path = self.dir.join(CLOSURES);
         if path.try_exists()? { files::read_json(&path) } else { Ok(Vec::new()) }
+    }
+
+    /// Gives every decision to the nodes that answer, so that no shard serves in `era` without them.
+    pub(super) fn hand_out_closures(&self, status: &ClusterStatus, era: u64) -> Result<()> {
+        let all = self.closures()?;
+        let takes_them = |report: &Report| !all.is_empty() && report.status.version >= 5;
+        for node in status.nodes.iter().filter(|it| it.report.as_ref().is_some_and(takes_them)) {
+            let mut line = self.call(&node.info.addr, ORDER_TIMEOUT)?;
+            for some in all.chunks(AT_ONCE) {
+                line.ask(&Order::HoldClosures(era, some.into()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Tells the cluster of every decision again.

@@ -99,6 +99,7 @@ impl Operator {
         roster.see_era(status.present_era());
         let era = roster.begin_era(std::time::UNIX_EPOCH.elapsed()?.as_secs())?;
         self.save(&roster)?;
+        self.hand_out_closures(status, era)?;
         let order = Order::TrustDisk(status.gone().map(|node| node.info.id).collect(), era);
         lines.into_iter().try_for_each(|mut line| line.ask(&order).map(drop))
     }

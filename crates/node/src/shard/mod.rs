@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::AtomicUsize};
 
 use lanternpost_replica::{Event, Refusal, ShardId, Token, share_of};
-use lanternpost_store::{Applied, Change, Command, Commit, Times};
+use lanternpost_store::{Applied, Change, Closure, Command, Commit, Times};
 use lanternpost_wire::NodeId;
 
 pub(crate) use self::backups::Source as Backups;
@@ -187,6 +187,10 @@ impl Shards {
     /// Acts on an era that an operator has begun. Returns its word, once.
     fn follow_era(&mut self, cx: &mut Context) -> Option<u64> {
         self.reconciling.follow_era(cx)
+    }
+
+    pub fn hold_closures(&mut self, cx: &Context, era: u64, closures: Arc<[Closure]>) {
+        self.reconciling.hold_closures(cx, era, closures);
     }
 
     fn own(&self, cx: &Context) -> impl Iterator<Item = ShardId> + use<> {

@@ -3,9 +3,10 @@
 //! other shards to do the same. See [`IndexJump`]. A leader also tells its shard the time, if that asks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Command, IndexJump};
+use lanternpost_store::{Closure, Command, IndexJump, Placed};
 
 use super::Context;
 use crate::errand::{Errand, ErrandId};
@@ -19,6 +20,9 @@ pub(super) struct Reconciling {
     to_jump: BTreeSet<ShardId>,
     /// As in [`Command::IndexJump`], for the latest era that the node has acted on.
     recovery_id: u64,
+    /// The decisions that came with the operator's word for an era, and the shards that have yet to be given them.
+    closures: (u64, Arc<[Closure]>),
+    to_close: BTreeSet<ShardId>,
     /// When the next attempt may begin, which is never while one is under way.
     due_ms: BTreeMap<ErrandId, u64>,
 }
@@ -35,20 +39,33 @@ impl Reconciling {
         Some(recovery_id)
     }
 
+    pub fn hold_closures(&mut self, cx: &Context, era: u64, closures: Arc<[Closure]>) {
+        (self.closures, self.to_close) = ((era, closures), (0..cx.shards()).collect());
+    }
+
     /// This node has just come to lead `shard`.
     pub fn check_era_of(&mut self, cx: &mut Context, shard: ShardId) {
         self.to_jump.insert(shard);
         self.jump_first(cx, shard);
     }
 
-    /// A shard that this node leads jumps before it takes any other command.
+    /// A shard that this node leads jumps, and closes accounts again, before it takes any other command.
     pub fn jump_first(&mut self, cx: &mut Context, shard: ShardId) {
-        if self.to_jump.remove(&shard) && self.must_jump(cx, shard) {
-            let index_jump = Command::IndexJump { shard, recovery_id: self.recovery_id };
-            // It can be lost only with the leadership, and the next leader looks again.
-            if cx.host.propose(shard, index_jump.encode()).is_err() {
-                self.to_jump.insert(shard);
-            }
+        if !self.to_jump.remove(&shard) || !cx.leads(shard) {
+            return;
+        }
+        let (must_jump, shards) = (self.must_jump(cx, shard), cx.shards());
+        let jump = must_jump.then_some(Command::IndexJump { shard, recovery_id: self.recovery_id });
+        let (era, closures) = &self.closures;
+        // An earlier leader may have saved the jump alone.
+        let must_close = IndexJump::recovery_id_of(*era) == self.recovery_id
+            && (self.to_close.remove(&shard) || must_jump);
+        let closures = Closure::commands(if must_close { closures } else { &[] }, shards, *era);
+        let mut commands = jump.into_iter().chain(closures.filter(|it| it.shard(shards) == shard));
+        // They can be lost only with the leadership, and the next leader looks again.
+        if commands.any(|command| cx.host.propose(shard, command.encode()).is_err()) {
+            self.to_jump.insert(shard);
+            self.to_close.insert(shard);
         }
     }
 

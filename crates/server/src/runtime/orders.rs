@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use lanternpost_node::{Inquiry, Node};
+use lanternpost_store::Closure;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -25,14 +26,14 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// Serves a connection that has proved to be an operator's.
 pub(super) async fn serve(shared: Arc<Shared>, tls: TlsStream<TcpStream>) -> Result<()> {
     let mut tls = BufReader::new(tls);
-    let mut backup = Backup::default();
+    let (mut backup, mut closures) = (Backup::default(), Vec::new());
     loop {
         let mut line = String::new();
         if timeout(PATIENCE, (&mut tls).take(MAX_LINE_BYTES).read_line(&mut line)).await?? == 0 {
             return Ok(());
         }
         let reply = match serde_json::from_str(&line) {
-            Ok(order) => obey(&shared, order, &mut backup).await,
+            Ok(order) => obey(&shared, order, &mut backup, &mut closures).await,
             Err(_) => Err(anyhow!(
                 "the node doesn't know that order; upgrade it, or this program if that is older"
             )),
@@ -62,7 +63,12 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), reply: &Reply) -> io::Resu
     stream.flush().await
 }
 
-async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result<Reply> {
+async fn obey(
+    shared: &Arc<Shared>,
+    order: Order,
+    backup: &mut Backup,
+    closures: &mut Vec<Closure>,
+) -> Result<Reply> {
     match order {
         Order::Report => return Ok(Reply::Report(Box::new(report(shared).await?))),
         Order::Inquire(inquiries) => return inquire(shared, inquiries).await,
@@ -96,6 +102,11 @@ async fn obey(shared: &Arc<Shared>, order: Order, backup: &mut Backup) -> Result
         Order::Found(disk) => {
             visit(shared, move |node| node.host_mut().found(disk)).await?;
             probe_disk(shared).await?;
+        }
+        Order::HoldClosures(era, more) => {
+            closures.extend(more);
+            let all = closures.clone();
+            visit(shared, move |node| node.hold_closures(era, all)).await?;
         }
         Order::TrustDisk(gone, era) => {
             tracing::warn!(?gone, "an operator vouches for this node's disk");

@@ -246,6 +246,12 @@ impl World {
         let era = next + (self.unix_ms() / 1000).saturating_sub((next as u32).into());
         self.present_era = era;
         self.note(format_args!("an operator trusts the disks"));
+        if !self.closures.is_empty() {
+            for id in self.node_ids() {
+                let closures = self.closures.clone();
+                self.operate(id, move |node| node.hold_closures(era, closures));
+            }
+        }
         for id in self.node_ids() {
             let gone = gone.to_vec();
             self.operate(id, move |node| node.trust_disk(&gone, era));

@@ -63,3 +63,22 @@ fn a_closed_accounts_first_send_is_refused_at_once_and_its_recovery_says_why() {
     let error = world.call(new, Command::Recover { shares, label: "new".into() }).unwrap_err();
     assert_eq!((is_prompt, error.to_string()), (true, Denial::Closed.to_string()));
 }
+
+#[test]
+fn a_trusted_disk_that_missed_a_closing_never_serves_without_it() {
+    let world = &mut World::new(4, 3);
+    let [ada, bob] = ["ada", "bob"].map(|name| world.sign_up(name).0);
+    world.say(bob, "@ada", "before");
+    let (account, keys) = world.keys(ada);
+    world.run_for(1_000);
+    world.kill_node(3);
+    world.run_for(3_000);
+    assert!(world.set_closed(account, "ada", true));
+    [1, 2].into_iter().for_each(|node| world.kill_node(node));
+    world.start_node(3);
+    world.run_for(3_000);
+    world.trust_disks(&[1, 2]);
+    assert_refused(world, bob, "@ada", Denial::PeerClosed(account));
+    world.run_for(3_000);
+    assert_eq!(world.ask(3, account, &keys, Request::Ping), Err(Denial::Closed.into()));
+}

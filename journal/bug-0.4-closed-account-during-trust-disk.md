@@ -1,0 +1,12 @@
+# A closed account got in during `trust-disk`
+
+**Found by** a model that tested the operator's commands. The trusted disk had missed a closing, and for some seconds the account wrote and read in its old group.
+
+**Cause.** The command repeated the closings only once every shard served.
+
+**Fix.** It first hands them to every node that answers. A leader logs them straight after the era's jump, and before any other command. They can't go before the jump, since a closing writes entries in groups,
+which would take `seq`s of the lost history.
+
+**Test.** `a_trusted_disk_that_missed_a_closing_never_serves_without_it`. **Cost.** One more entry for each 32 decisions, in each shard and at each node that comes to lead it.
+
+**Left open.** Nodes hold the closings in memory. One that restarts within the command, or that peers reach but the operator doesn't, can lead without them until the command's last step, which still repeats them.
