@@ -345,6 +345,7 @@ impl Operator {
         ids.iter().try_for_each(|id| self.set(&status, *id, NodeState::Removed))?;
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
+        roster.retired.extend(&ids);
         roster.removed.extend(ids);
         self.save(&roster)
     }

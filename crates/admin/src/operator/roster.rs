@@ -37,6 +37,9 @@ pub(super) struct Roster {
     /// Every node that was ever given a token.
     nodes: Vec<NodeInfo>,
     pub removed: BTreeSet<NodeId>,
+    /// The nodes that were removed since the founding, even if the cluster has since lost that.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub retired: BTreeSet<NodeId>,
     /// A restore whose nodes have not been seen to meet. It may never be carried out.
     pub restore: Option<PendingRestore>,
 }
@@ -73,6 +76,7 @@ impl Roster {
             is_met: false,
             nodes,
             removed,
+            retired: BTreeSet::new(),
             restore: None,
         };
         roster.nodes = roster.founders(sites)?;
@@ -92,6 +96,10 @@ impl Roster {
 
     pub fn current(&self) -> impl Iterator<Item = &NodeInfo> {
         self.nodes.iter().filter(|node| !self.removed.contains(&node.id))
+    }
+
+    pub fn retired(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.nodes.iter().filter(|node| self.retired.contains(&node.id))
     }
 
     pub fn others(&self, node: NodeId) -> Vec<NodeInfo> {
@@ -241,6 +249,7 @@ impl Roster {
     /// `heard` have answered, with no later map.
     pub fn follow(&mut self, map: &ClusterMap, heard: &[NodeId]) {
         if map.era != self.era {
+            self.retired.clear();
             self.removed = self.nodes.iter().map(|node| node.id).collect();
             self.removed.retain(|id| !map.nodes.contains_key(id));
         }
@@ -255,6 +264,7 @@ impl Roster {
         self.nodes.extend(map.nodes.values().map(|member| member.info.clone()));
         self.nodes.sort_by_key(|node| node.id);
         let removed = map.nodes.iter().filter(|(_, member)| member.state == NodeState::Removed);
+        self.retired.extend(removed.clone().map(|(id, _)| *id));
         self.removed.extend(removed.map(|(id, _)| *id));
         // Disks that are put back can undo a removal. Under half of the keepers may only have missed it.
         if 2 * map.keepers.iter().filter(|id| heard.contains(id)).count() >= map.keepers.len() {

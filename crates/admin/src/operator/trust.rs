@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use lanternpost_replica::Liveness;
+use lanternpost_replica::{Admin, Liveness, NodeInfo, NodeState};
 use lanternpost_server::control::Order;
 
 use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator, lock};
@@ -61,20 +61,52 @@ impl Operator {
             Some(format!("{} has yet to save the change; repeat the command", busy.info.name))
         })?;
         self.repeat_closures()?;
+        self.repeat_removals()?;
         // A node answers after a write to its log. The last may have begun too early to hold it all.
         self.status().map(drop)
     }
 
-    /// The same for one node's replicas alone. It waits only if accounts have to be closed again.
+    /// The same for one node's replicas alone. It waits only if closings or removals have to be repeated.
     pub fn trust_disk(&self, status: &ClusterStatus, name: &str) -> Result<()> {
         self.begin_era(status, [status.node(name)?])?;
-        if !self.closures()?.is_empty() {
-            let hint = "Closed accounts may be open again until this command has succeeded";
+        if !self.closures()?.is_empty() || !self.readmitted(status)?.is_empty() {
+            let hint =
+                "Closed accounts and removed nodes may be back until this command has succeeded";
             self.wait(ELECTIONS, |status| {
                 (status.unavailable > 0).then(|| format!("{}. {hint}", status.summary()))
             })?;
         }
-        self.repeat_closures()
+        self.repeat_closures()?;
+        self.repeat_removals()
+    }
+
+    /// The nodes whose removal the cluster's map lacks, each with its state there.
+    fn readmitted(&self, status: &ClusterStatus) -> Result<Vec<(NodeInfo, Option<NodeState>)>> {
+        let state = |id| status.nodes.iter().find(|node| node.info.id == id)?.state;
+        let roster = self.roster()?;
+        let retired = roster.retired().map(|node| (node.clone(), state(node.id)));
+        Ok(retired.filter(|(_, state)| *state != Some(NodeState::Removed)).collect())
+    }
+
+    fn repeat_removals(&self) -> Result<()> {
+        let status = self.status()?;
+        let remove = |node: &NodeInfo, state: Option<NodeState>| {
+            if state.is_none() {
+                self.change(&status, Admin::Reserve(node.clone()))?;
+            } else if status.gone().all(|gone| gone.info.id != node.id) {
+                bail!("it runs, and may hold replicas");
+            }
+            self.set(&status, node.id, NodeState::Removed)
+        };
+        let left = Vec::from_iter(self.readmitted(&status)?.iter().filter_map(|(node, state)| {
+            Some(format!("{} ({:#})", node.name, remove(node, *state).err()?))
+        }));
+        ensure!(
+            left.is_empty(),
+            "the disks are trusted, but had missed the removal of {}. Finish with `cluster remove`",
+            left.join(", ")
+        );
+        Ok(())
     }
 
     /// The folder spends the era first, so that no loss of disks can have it given out again.

@@ -1,8 +1,8 @@
 //! What the operator has decided holds after `trust-disk`.
 
-use crate::commands::Shell;
-use crate::founding::copy_operator;
-use crate::world::{Cluster, People};
+use crate::commands::{Shell, free_addr};
+use crate::founding::{copy_operator, site};
+use crate::world::{Cluster, PATIENCE, People};
 
 #[test]
 fn a_repeated_closing_outranks_a_reopening_that_had_not_arrived() {
@@ -23,4 +23,22 @@ fn a_repeated_closing_outranks_a_reopening_that_had_not_arrived() {
     cluster.operator().close_account(&name).unwrap();
     other.trust_disks(&other.status().unwrap()).unwrap();
     assert!(other.account(&name).unwrap().closed);
+}
+
+#[test]
+fn a_trusted_disk_that_missed_a_nodes_removal_is_given_it_again() {
+    let mut cluster = Cluster::new(1);
+    cluster.snapshot_disk(0).unwrap();
+    let id = cluster.operator().token(&site("leaked", &free_addr())).unwrap().node.id;
+    cluster.operator().remove(&["leaked".into()], PATIENCE, &mut |_| ()).unwrap();
+    cluster.roll_back_disk(0).unwrap();
+    cluster.reboot(0).unwrap();
+    cluster.revive(0);
+    let state = || {
+        let map = cluster.operator().report(&cluster.nodes()[0].addr).unwrap().map.unwrap();
+        map.nodes.get(&id).map(|member| member.state)
+    };
+    assert_eq!(state(), None);
+    cluster.operator().trust_disks(&cluster.status().unwrap()).unwrap();
+    assert_eq!(state(), Some(lanternpost_replica::NodeState::Removed));
 }
