@@ -91,7 +91,7 @@ pub(super) enum AccountCommand {
 
 #[derive(Args, Debug)]
 pub(super) struct Named {
-    /// The account's name
+    /// The account's name or id
     name: String,
 }
 
@@ -207,8 +207,11 @@ impl AccountCommand {
         let info = match self {
             Self::List { top, all } => {
                 let (accounts, count) = operator.accounts(if *all { usize::MAX } else { *top })?;
+                let mut names = std::collections::BTreeMap::<_, usize>::new();
+                accounts.iter().for_each(|info| *names.entry(&info.name).or_default() += 1);
                 for info in &accounts {
-                    say(json, to_value(info)?, usage(info))?;
+                    let id = (names[&info.name] > 1).then(|| format!(", id {}", info.account));
+                    say(json, to_value(info)?, usage(info) + &id.unwrap_or_default())?;
                 }
                 if accounts.len() < count {
                     let shown = accounts.len();

@@ -117,7 +117,11 @@ impl Desk {
 
     pub fn named(&mut self, name: &str) -> Result<AccountInfo> {
         let name = bare(name);
-        let owners = self.owners([Claim::Name(name.clone())].into_iter())?;
+        // After a restore, an account may have had to give its name back.
+        let owners = match name.parse() {
+            Ok(id) => vec![Some(id)],
+            Err(_) => self.owners([Claim::Name(name.clone())].into_iter())?,
+        };
         let found = self.describe(owners.into_iter().flatten().collect())?.pop();
         found.with_context(|| format!("no account is named {name}"))
     }

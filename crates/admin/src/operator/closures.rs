@@ -91,13 +91,12 @@ impl Operator {
             || Authority::load(&self.dir)?.sign(&Closing::digest(&account, at_ms, &last_facts));
         let signature = closes.then(sign).transpose()?.map(Into::into);
         let repeated_ms = Some(decided_ms).filter(|it| *it > at_ms && desk.active_version >= 5);
-        let closure =
-            Closure { account, name: name.clone(), at_ms, signature, last_facts, repeated_ms };
+        let closure = Closure { account, name, at_ms, signature, last_facts, repeated_ms };
         all.push(closure.clone());
         files::write_json(&self.dir.join(CLOSURES), &all)?;
         drop(lock);
         let backed_up = tell(desk, vec![closure])?;
-        Ok((desk.named(&name)?, backed_up))
+        Ok((desk.named(&account.to_string())?, backed_up))
     }
 }
 

@@ -42,3 +42,12 @@ fn a_trusted_disk_that_missed_a_nodes_removal_is_given_it_again() {
     cluster.operator().trust_disks(&cluster.status().unwrap()).unwrap();
     assert_eq!(state(), Some(lanternpost_replica::NodeState::Removed));
 }
+
+#[test]
+fn an_account_can_be_closed_by_its_id() {
+    let cluster = Cluster::new(1);
+    let _people = People::sign_up(&cluster.cluster_file(), 2);
+    let info = cluster.operator().accounts(1).unwrap().0.remove(0);
+    cluster.operator().close_account(&info.account.to_string()).unwrap();
+    assert!(cluster.operator().account(&info.name).unwrap().closed);
+}
