@@ -658,3 +658,31 @@ fn a_barred_device_is_told_why_it_cannot_change_a_group() {
         assert!(world.now_ms() - began_ms < world.timeout_ms, "it waits out its timeout");
     }
 }
+
+fn outvote(world: &mut World, stolen: Who, hers: [Who; 2]) {
+    pending(world, stolen, &hers);
+    let remove = removal(world, stolen);
+    hers.into_iter().for_each(|who| _ = world.call(who, remove.clone()));
+    world.run_for(3_000);
+    assert!(world.status(stolen).removed, "two votes leave the thief in");
+}
+
+#[test]
+#[should_panic = "two votes leave the thief in"]
+fn known_issue_a_third_device_that_is_linked_soon_after_a_restore_has_no_vote() {
+    let (mut world, [a, stolen], _) = ada_with(51);
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(30_000);
+    let b = world.link(&[a]);
+    outvote(&mut world, stolen, [a, b]);
+}
+
+#[test]
+#[should_panic = "two votes leave the thief in"]
+fn known_issue_an_erased_device_whose_link_a_thief_completes_ties_the_vote() {
+    let (mut world, [a, b, stolen], _) = ada_with(52);
+    let erased = world.link(&[a, stolen]);
+    world.crash(erased);
+    outvote(&mut world, stolen, [a, b]);
+}

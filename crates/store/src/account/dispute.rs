@@ -272,6 +272,12 @@ impl Dispute {
         if scene.rules >= Rules::V5 && devices.iter().any(is_answered) {
             self.open(scene.holders, scene.now_ms + REMOVAL_WAIT_MS);
         }
+        // Otherwise lifting a late bar would end the vote of a device that is out, and the wait with it.
+        if scene.rules >= Rules::V5 && self.voters_out(scene.holders) > 0 {
+            let bars = devices.iter().filter_map(|it| self.removal(*it)?.bar);
+            self.until_ms =
+                bars.map(|it| it.since_ms + REMOVAL_WAIT_MS).fold(self.until_ms, u64::max);
+        }
         self.doubts.retain(|it| it.voter != signer || !devices.contains(&it.target));
         for removal in self.removals.iter_mut().filter(|removal| !removal.is_carried) {
             removal.signers.retain(|other| *other != signer || !devices.contains(&removal.device));

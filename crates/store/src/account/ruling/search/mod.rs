@@ -106,3 +106,21 @@ fn the_search_finds_each_way_round_the_rules_of_version_4_and_version_5_closes_i
     find(3, DEFAULT, changes(1), Flaw::BarredDeviceDeclines);
     find(3, STRICT, changes(3), Flaw::RemovalOversteps);
 }
+
+#[test]
+fn a_bar_late_in_a_dispute_gets_its_whole_wait_even_if_it_is_lifted_and_set_again() {
+    const HOUR_MS: u64 = 3_600_000;
+    for spared in [0, 0b100] {
+        let members = [Rules::V4, Rules::V5].map(|rules| {
+            let mut account = Account::new(3, DEFAULT, rules);
+            account.ask(0, Wish::Remove(0b010));
+            account.serve(68 * HOUR_MS);
+            account.ask(0, Wish::Remove(0b100));
+            account.serve(6 * HOUR_MS);
+            account.spare(0, spared);
+            account.ask(0, Wish::Remove(0b100));
+            account.members
+        });
+        assert_eq!(members, [0b001, 0b101]);
+    }
+}
