@@ -16,7 +16,7 @@ use lanternpost_client::{
 use lanternpost_platform::{Instant, sleep, sleep_until};
 use tokio::sync::watch;
 
-use self::aside::{Aside, List, Muted, set_aside};
+use self::aside::{Aside, List, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
 use crate::held::ToldHeld;
 use crate::index::Index;
@@ -563,7 +563,7 @@ impl<'a> Reader<'a> {
             }
         }
         let (mut index, list) = (self.index().await?, self.aside().await?);
-        let (mut aside, mut muted, mut undecided) = (list.all.clone(), Muted::new(), Vec::new());
+        let (mut aside, mut undecided) = (list.all.clone(), Vec::new());
         self.is_preceded = aside.keys().any(|account| !index.blocks(account));
         if self.is_preceded {
             return Ok(Batch::default());
@@ -578,11 +578,7 @@ impl<'a> Reader<'a> {
                 && (is_unconfirmed
                     || self.told.as_ref().is_some_and(|it| it.doubted.contains(&message.account)));
             undecided.extend(may_be_lifted.then_some(message));
-            // A list that begins earlier covers this message too.
-            if index.blocks(&message.account)
-                && aside.get(&message.account).is_none_or(|from| *from > message.position)
-                && (may_be_lifted || self.is_muted(&index, message, &mut muted).await?)
-            {
+            if index.blocks(&message.account) {
                 set_aside(&mut aside, message.account, message.position);
             }
             lines

@@ -17,7 +17,12 @@ impl Version {
 
     /// The setting was made no later than this, in Unix milliseconds.
     pub(super) fn latest_date_ms(self) -> u64 {
-        self.0.checked_sub(FIRST_DATED).unwrap_or(u64::MAX)
+        self.date_ms().unwrap_or(u64::MAX)
+    }
+
+    /// The same, or `None` for a setting that is older than dated versions.
+    pub(crate) fn date_ms(self) -> Option<u64> {
+        self.0.checked_sub(FIRST_DATED)
     }
 
     /// As other devices are to know it. Each counts rollbacks in a place for itself.

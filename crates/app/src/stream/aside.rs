@@ -1,10 +1,11 @@
-//! Messages of muted conversations that a reader has passed over, and prints once the block has ended.
+//! Messages that a reader has passed over for a block, and may have to print once that has ended.
 //!
-//! The cluster keeps most of those back. But a device fetches the ones that precede a message in a
-//! shared group, and those of a group that a command names. Others cross the block. The home's readers
-//! share one list of them. A caller with a place of its own carries its list in its position.
+//! Those of muted conversations are printed. The cluster keeps most of them back, but a device fetches
+//! the ones that precede a message in a shared group, and those of a group that a command names. So
+//! are those that were saved after the block's end, of which a device can hear late, as after a restore,
+//! and those that were passed over while the block may have ended unseen.
 //!
-//! While a block may have ended unseen, its account's messages are set aside in every conversation.
+//! The home's readers share one list. A caller with a place of its own carries its list in its position.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -22,11 +23,8 @@ const UNDECIDED: &[u8] = b"undecided1";
 /// For each account, the first and last positions that were passed over while its block was in doubt.
 type Undecided = BTreeMap<AccountId, (u64, u64)>;
 
-/// For each account, the position from which such messages have been passed over.
+/// For each account, the position from which its messages have been passed over.
 pub(super) type Aside = BTreeMap<AccountId, u64>;
-
-/// Whether a block of an account mutes a group, as far as that has been looked up.
-pub(super) type Muted = BTreeMap<(AccountId, ChatId), bool>;
 
 pub(super) fn set_aside(all: &mut Aside, account: AccountId, position: u64) {
     all.entry(account).and_modify(|from| *from = position.min(*from)).or_insert(position);
@@ -42,45 +40,31 @@ pub(super) struct List {
 }
 
 impl Reader<'_> {
-    /// Whether a block of the message's sender mutes its conversation.
-    pub(super) async fn is_muted(
+    /// The place up to which only `account` had written, in a conversation that its block can mute.
+    /// That is the one with it, or a group that it made and added the user to.
+    async fn muted_to(
         &self,
         index: &Index,
-        &Message { account, chat, .. }: &Message,
-        known: &mut Muted,
-    ) -> Result<bool, Error> {
-        if chat == ChatId::direct(&self.app.me().await?.account, &account) {
-            return Ok(true);
-        }
-        Ok(match known.entry((account, chat)) {
-            Entry::Occupied(it) => *it.get(),
-            Entry::Vacant(it) => *it.insert(self.is_unanswered(index, account, chat).await?),
-        })
-    }
-
-    /// Whether `founder` made the group and added the user, who has not accepted it, and no one
-    /// else has written there.
-    async fn is_unanswered(
-        &self,
-        index: &Index,
-        founder: AccountId,
+        account: AccountId,
         chat: ChatId,
-    ) -> Result<bool, Error> {
+    ) -> Result<u64, Error> {
+        if chat == ChatId::direct(&self.app.me().await?.account, &account) {
+            return Ok(u64::MAX);
+        }
         let info = match self.app.chat_info(&chat.to_string()).await {
-            Err(Error::NotFound(_)) => return Ok(false),
+            Err(Error::NotFound(_)) => return Ok(0),
             info => info?,
         };
-        let is_taken_up = info.answered || index.settings().accepted.contains_key(&chat);
-        if is_taken_up || [info.creator, info.added_by] != [Some(founder); 2] {
-            return Ok(false);
+        if [info.creator, info.added_by] != [Some(account); 2] {
+            return Ok(0);
         }
         let mut walk = Walk::new(chat, 0..u64::MAX, false);
         while let Some(page) = walk.next(index).await? {
-            if page.posts().any(|post| post.author().account != founder) {
-                return Ok(false);
+            if let Some(answer) = page.posts().find(|post| post.author().account != account) {
+                return Ok(answer.at().seq);
             }
         }
-        Ok(true)
+        Ok(u64::MAX)
     }
 
     pub(super) async fn note_undecided(&self, messages: &[&Message]) -> Result<(), Error> {
@@ -207,7 +191,8 @@ impl Reader<'_> {
         }
     }
 
-    /// The positions of the account's messages that are set aside, from `from` up to `place`.
+    /// The positions of the account's messages that are still to be printed, from `from` up to `place`.
+    /// Each is judged by how things stood when it was saved, so that no later answer hides it.
     async fn passed_over(
         &self,
         index: &Index,
@@ -215,7 +200,18 @@ impl Reader<'_> {
         mut from: u64,
         place: u64,
     ) -> Result<Vec<u64>, Error> {
-        let (mut muted, mut found) = (Muted::new(), Vec::new());
+        let (settings, direct) =
+            (index.settings(), ChatId::direct(&self.app.me().await?.account, &account));
+        let ended_ms = match settings.people.get(&account).filter(|_| !settings.blocks(&account)) {
+            Some(person) => person.version.date_ms().unwrap_or(u64::MAX),
+            // Only the account's shard has told of the block's end, and it gives no date.
+            None => 0,
+        };
+        let was_accepted = |it: &Message| {
+            let accepted = settings.accepted.get(&it.chat).filter(|_| it.chat != direct);
+            accepted.is_some_and(|version| version.date_ms() < Some(it.at_ms))
+        };
+        let (mut muted, mut found) = (BTreeMap::new(), Vec::new());
         let (_, undecided) = Row::read::<Undecided>(&self.app.device, UNDECIDED).await?;
         let undecided = undecided.get(&account).map_or(0..=0, |&(first, last)| first..=last);
         while from <= place {
@@ -223,8 +219,15 @@ impl Reader<'_> {
             let Some(last) = page.last() else { break };
             from = last.position + 1;
             for message in page.iter().filter(|it| it.account == account && it.position <= place) {
+                let muted_to = match muted.entry(message.chat) {
+                    Entry::Occupied(it) => *it.get(),
+                    Entry::Vacant(it) => {
+                        *it.insert(self.muted_to(index, account, message.chat).await?)
+                    }
+                };
                 if undecided.contains(&message.position)
-                    || self.is_muted(index, message, &mut muted).await?
+                    || message.at_ms >= ended_ms
+                    || message.seq < muted_to && !was_accepted(message)
                 {
                     found.push(message.position);
                 }

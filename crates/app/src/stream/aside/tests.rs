@@ -233,3 +233,41 @@ async fn a_block_that_is_in_doubt_holds_back_no_one_else_and_loses_nothing() {
     assert_eq!(hellos_after(&[&early]).await, [1; 2]);
     assert_eq!(hellos_after(&[&early, &[setting(5, ContactStatus::Stranger)], &[]]).await, [2; 2]);
 }
+
+/// A setting as this version makes it, which has a date.
+fn set_at(position: u64, at_ms: u64, setting: Setting) -> Message {
+    let note = Note::Set { replaces: Default::default(), setting };
+    Message { at_ms, ..message(ME, position, note.into()) }
+}
+
+fn unblock_at(position: u64, at_ms: u64) -> Message {
+    let standing = ContactStatus::Stranger;
+    set_at(position, at_ms, Setting::Person { account: BOB, name: "bob".into(), standing })
+}
+
+#[tokio::test]
+async fn a_muted_groups_message_is_printed_although_the_group_has_been_answered_since() {
+    let accept = |position, at_ms| set_at(position, at_ms, Setting::Accept(BOBS_GROUP));
+    for (at_ms, late) in [
+        (10, [unblock_at(4, 20), accept(5, 30)]),
+        // The group's shard has a clock that is ahead.
+        (99, [unblock_at(4, 20), accept(5, 30)]),
+        (10, [accept(4, 20), unblock_at(5, 30)]),
+        (10, [unblock_at(4, 20), in_group(BOBS_GROUP, CYD, 5, "other")]),
+        (10, [unblock_at(4, 20), in_group(BOBS_GROUP, ME, 5, "mine")]),
+    ] {
+        let hello = Message { at_ms, ..in_group(BOBS_GROUP, BOB, 2, "hello") };
+        let early = [hello, message(CYD, 3, "other".into())];
+        assert_eq!(hellos_after(&[&early, &late, &[]]).await, [1; 2]);
+    }
+}
+
+/// A restore can lose an unblock, which its device gives back later.
+#[tokio::test]
+async fn a_message_that_was_saved_after_an_unblock_is_printed_although_it_came_first() {
+    for (at_ms, expected) in [(10, 0), (30, 1)] {
+        let hello = Message { at_ms, ..in_group(CYDS_GROUP, BOB, 2, "hello") };
+        let early = [hello, message(CYD, 3, "other".into())];
+        assert_eq!(hellos_after(&[&early, &[unblock_at(4, 20)], &[]]).await, [expected; 2]);
+    }
+}
