@@ -185,7 +185,10 @@ impl FileService {
         if let Ok(Some(_)) = self.on_own_disk(name).await {
             return Ok(());
         }
-        let (bytes, _) = self.find(name).await?;
+        let (bytes, _) = match self.find(name).await {
+            Err(miss) if miss.is_lost => return Err(Denial::FileLost.into()),
+            found => found?,
+        };
         let size = bytes.len();
         let reply = self.answer(Call::Put(name, bytes)).await;
         self.pace_copy(size).await;

@@ -20,6 +20,10 @@ const HEDGE_MS: u64 = 250;
 /// How many questions about one file are with the bucket at once.
 const BUCKET_QUESTIONS: usize = 16;
 
+/// How often a listed object must fail to be read before it counts as damaged, and within what time.
+const FAILED_READS: usize = 3;
+const FAILED_READS_MS: u64 = 5_000;
+
 /// What a gateway asks for.
 #[derive(Clone, Debug)]
 pub enum Task {
@@ -39,6 +43,8 @@ pub(crate) struct Miss {
     failure: Failure,
     /// The nodes that said that they have none.
     lacking: Vec<NodeId>,
+    /// Whether homes and backups count it as lost.
+    pub is_lost: bool,
 }
 
 impl From<Miss> for Failure {
@@ -85,7 +91,7 @@ impl FileService {
                 self.get(name).await.map(Answer::Piece).map_err(|miss| {
                     let homes = self.homes(name.shard);
                     let lacking = homes.iter().filter(|home| miss.lacking.contains(home)).count();
-                    let is_lost = bucket.is_none() && lacking * 2 > homes.len();
+                    let is_lost = miss.is_lost || bucket.is_none() && lacking * 2 > homes.len();
                     if is_lost { Denial::FileLost.into() } else { miss.failure }
                 })
             }
@@ -178,7 +184,7 @@ impl FileService {
 
     async fn get(&self, name: PieceName) -> Result<Bytes, Miss> {
         let (found, homes) = (self.find(name).await, self.homes(name.shard));
-        if matches!(found, Err(Miss { failure: Failure::Denied(Denial::FileLost), .. })) {
+        if matches!(found, Err(Miss { is_lost: true, .. })) {
             let told = join_all(homes.iter().map(|node| self.ask(*node, Call::Seek(name))));
             self.within(HEDGE_MS, told).await;
         }
@@ -187,6 +193,21 @@ impl FileService {
             self.within(HEDGE_MS, self.ask(node, Call::Put(name, bytes.clone()))).await;
         }
         Ok(bytes)
+    }
+
+    /// Whether operators are to be told of a loss, after a search has failed so. A store that finds damage
+    /// for itself goes on listing the object, and fails each read. An outage of a part of the store may look the
+    /// same, so readers are not told that it is lost.
+    async fn counts_as_lost(&self, name: PieceName, failure: &Failure) -> bool {
+        let is_unreadable = async {
+            let bucket = self.config.bucket.as_ref()?;
+            for _ in 0..FAILED_READS {
+                (bucket.has(name).await.ok()? && bucket.get(name).await.is_err()).then_some(())?;
+            }
+            Some(())
+        };
+        *failure == Denial::FileLost.into()
+            || self.within(FAILED_READS_MS, is_unreadable).await.flatten().is_some()
     }
 
     /// A sound copy from any node, and the nodes that were found to lack one. A former home has
@@ -210,7 +231,7 @@ impl FileService {
             (false, Some(_)) => unavailable(Outage::Bucket),
             (false, None) => unavailable(Outage::NoMajority),
         };
-        Err(Miss { failure, lacking })
+        Err(Miss { is_lost: self.counts_as_lost(name, &failure).await, failure, lacking })
     }
 
     /// The homes, the other nodes, and the homes again, since a piece may be on its way to them.

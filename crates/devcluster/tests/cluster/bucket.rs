@@ -164,6 +164,11 @@ fn sending_a_file_again_mends_an_object_that_garage_has_damaged() {
     let blocks = walkdir::WalkDir::new(garage.dir.path().join("data")).min_depth(3);
     blocks.into_iter().for_each(|block| drop(flip_a_bit(block.unwrap().path())));
     uploader.check(&cluster, 0).unwrap_err();
+    wait_until("the loss is counted", || {
+        uploader.check(&cluster, 0).is_err()
+            && cluster.operator().status().is_ok_and(|it| it.has_lost_files())
+    });
+    cluster.follow(PATIENCE).unwrap();
     uploader.store(&cluster, 0, &uploader.saved[0].1).unwrap();
     uploader.check(&cluster, 0).unwrap();
 }

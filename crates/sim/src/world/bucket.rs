@@ -22,6 +22,8 @@ pub struct BucketState {
     pub refused: BTreeSet<NodeId>,
     /// Whether it refuses every second request.
     pub is_throttled: bool,
+    /// The objects that it lists, but fails to read.
+    pub damaged: BTreeSet<PieceName>,
     requests: u64,
 }
 
@@ -58,6 +60,9 @@ impl Bucket for Path {
     }
 
     fn get(&self, name: PieceName) -> BoxFuture<'_, io::Result<Option<Bytes>>> {
+        if self.0.state().damaged.contains(&name) {
+            return ready(Err(io::ErrorKind::UnexpectedEof.into())).boxed();
+        }
         self.serve(|objects| objects.get(&name).cloned())
     }
 

@@ -479,3 +479,21 @@ fn a_file_is_saved_halfway_through_the_switch_to_a_bucket() {
     assert_eq!(sound(&mut world), [3, 0, 0]);
     assert_eq!(upload.ask(&mut world, 1, upload.store()), Ok(Answer::MissingPieces(Vec::new())));
 }
+
+#[test]
+fn an_object_that_the_bucket_lists_but_cannot_read_is_counted_as_lost_until_it_can() {
+    let (mut world, upload, bucket) = scene_with_a_bucket();
+    let lost = |world: &mut World| world.file_status(2).map(|it| it.lost);
+    save(&mut world, &upload);
+    world.run_for(3_000);
+    let names = bucket.state().objects.keys().copied().collect();
+    bucket.state().damaged = names;
+    for (refused, count) in [(vec![1, 2, 3], 0), (vec![], 1)] {
+        bucket.state().refused = refused.into_iter().collect();
+        assert_eq!(outage(upload.ask(&mut world, 1, upload.get(0))), Some(Outage::Bucket));
+        world.run_for(1_000);
+        assert_eq!(lost(&mut world), Some(count));
+    }
+    bucket.state().damaged.clear();
+    assert!(world.run_until(70_000, |world| lost(world) == Some(0)));
+}
