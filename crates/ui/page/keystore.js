@@ -42,3 +42,7 @@ export function readRecord() {
 export async function writeRecord(record) {
   await transact("readwrite", (store) => store.put(record, NAME));
 }
+
+export async function deleteRecord() {
+  await transact("readwrite", (store) => store.delete(NAME));
+}

@@ -111,6 +111,18 @@ test("a browser that is killed while it sends loses nothing that it took, and re
   assert.deepEqual(saved(), [...taken, "the end"]);
 });
 
+/** @param {string} name */
+function storedFiles(name) {
+  return readdirSync(site.profile(name), { recursive: true, withFileTypes: true })
+    .filter((file) => file.isFile() && /File System|IndexedDB|Storage/.test(file.parentPath))
+    .map((file) => readFileSync(join(file.parentPath, file.name)));
+}
+
+/** @param {Buffer} file It begins with its name. */
+function isVault(file) {
+  return /^[^\0]*vault\.db\0/.test(file.toString("latin1", 0, 99));
+}
+
 test("a passphrase locks the device, one tab unlocks all, and the disk has no text", async () => {
   const { page: first } = await pair("max", "noa");
   await say(first, "a secret rendezvous");
@@ -119,14 +131,8 @@ test("a passphrase locks the device, one tab unlocks all, and the disk has no te
   await entry(first, "@noa").click();
   await say(first, "under the new key");
   await first.context().close();
-  const files = readdirSync(site.profile("max"), { recursive: true, withFileTypes: true })
-    .filter((file) => file.isFile() && /File System|IndexedDB|Storage/.test(file.parentPath))
-    .map((file) => readFileSync(join(file.parentPath, file.name)));
-  // Each file begins with its name, and nothing under the former key is left.
-  const vaults = files.filter((bytes) =>
-    /^[^\0]*vault\.db\0/.test(bytes.toString("latin1", 0, 99)),
-  );
-  assert.equal(vaults.length, 1);
+  const files = storedFiles("max");
+  assert.equal(files.filter(isVault).length, 1);
   assert(!files.some((bytes) => bytes.includes("rendezvous")));
 
   const page = await site.browse("max");
@@ -155,6 +161,36 @@ test("erasing the device takes every tab back to the start", async () => {
   await press(second, "Erase this device");
   await press(second, "Erase");
   for (const tab of [page, second]) await tab.getByText("Create an account").waitFor();
+});
+
+test("a new passphrase leaves no open copy, even if the device does not start again", async () => {
+  const { page } = await pair("pocketed", "pal");
+  await page.getByRole("link", { name: "Devices" }).click();
+  const hasEnded = page.workers()[0]?.evaluate(async () => {
+    await new Promise((postMessage) => Object.assign(self, { postMessage }));
+  });
+  await press(page, "Passphrase");
+  for (const label of ["New passphrase", "Once more"]) await page.getByLabel(label).fill("shut");
+  await press(page.getByRole("dialog"), "Save");
+  await hasEnded;
+  await page.context().close();
+  assert.equal(storedFiles("pocketed").filter(isVault).length, 1);
+});
+
+test("a device can be erased while the browser's quota is full", async () => {
+  const { page } = await pair("crammed", "roomy");
+  await page.getByRole("link", { name: "Devices" }).click();
+  // IndexedDB would notice a real quota only after 30 s.
+  await page.workers()[0]?.evaluate(() => {
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = () => {
+      IDBObjectStore.prototype.put = put;
+      throw new DOMException("", "QuotaExceededError");
+    };
+  });
+  await press(page, "Erase this device");
+  await press(page, "Erase");
+  await page.getByText("Create an account").waitFor();
 });
 
 test("a device whose key the browser has lost is named, and stays until it is erased", async () => {

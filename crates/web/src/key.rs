@@ -32,6 +32,8 @@ extern "C" {
     async fn read_record() -> Result<JsValue, JsValue>;
     #[wasm_bindgen(catch, js_name = writeRecord)]
     async fn write_record(record: &Record) -> Result<(), JsValue>;
+    #[wasm_bindgen(catch, js_name = deleteRecord)]
+    async fn delete_record() -> Result<(), JsValue>;
 
     #[wasm_bindgen(method, getter)]
     fn version(this: &Record) -> u32;
@@ -60,6 +62,10 @@ impl Record {
             Some(record) if record.version() != VERSION => Err(Error::Upgrade.into()),
             record => Ok(record),
         }
+    }
+
+    pub(crate) async fn delete() -> Result<(), JsError> {
+        delete_record().await.map_err(thrown("delete the device's key"))
     }
 
     /// Makes `key` the device's, durably.

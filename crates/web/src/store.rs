@@ -40,20 +40,15 @@ impl Store {
                 installed => break installed?,
             }
         };
-        let names = files.names()?;
         let record = match Record::read().await? {
             Some(record) => record,
-            None if names.is_empty() => {
+            None if files.names()?.is_empty() => {
                 Record::write(&Secret::generate(&mut rand::rng()), None).await?
             }
             // A record is written before any file, and only the user may give a device up.
             None => return Ok(Self { files, record: None }),
         };
-        // Any other files were erased, or are on the losing side of a change of key.
-        let folder = record.folder();
-        for name in names.iter().filter(|name| !name.contains(&folder)) {
-            files.remove(name)?;
-        }
+        remove_other_files(&files, &record)?;
         Ok(Self { files, record: Some(record) })
     }
 
@@ -86,14 +81,17 @@ impl Store {
         let new = Secret::generate(&mut rand::rng());
         let open = |key| HomeStorage::open(folder_of(key).as_ref(), key);
         open(&old)?.copy_into(open(&new)?)?;
-        Record::write(&new, passphrase.as_deref()).await?;
+        remove_other_files(&self.files, &Record::write(&new, passphrase.as_deref()).await?)?;
         Ok(passphrase.map(|_| new.as_bytes().to_vec()))
     }
 
     /// Forgets a stopped device for good. The worker must then end.
     pub async fn erase(&self) -> Result<(), JsError> {
-        Record::write(&Secret::generate(&mut rand::rng()), None).await?;
-        Ok(self.files.clear()?)
+        // A new key ends the device in one step, but a full quota has no room for one.
+        let key = Secret::generate(&mut rand::rng());
+        let has_new_key = Record::write(&key, None).await.is_ok();
+        self.files.clear()?;
+        if has_new_key { Ok(()) } else { Record::delete().await }
     }
 
     fn record(&self) -> Result<&Record, JsError> {
@@ -106,4 +104,13 @@ impl Store {
         let unlocked = unlocked.filter(|key| folder_of(key) == record.folder());
         Ok(record.open().await?.or(unlocked))
     }
+}
+
+/// Files under any other key were erased, or are on the losing side of a change of key.
+fn remove_other_files(files: &OpfsSAHPoolUtil, record: &Record) -> Result<(), JsError> {
+    let folder = record.folder();
+    for name in files.names()?.iter().filter(|name| !name.contains(&folder)) {
+        files.remove(name)?;
+    }
+    Ok(())
 }

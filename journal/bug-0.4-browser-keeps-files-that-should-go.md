@@ -1,0 +1,10 @@
+# A browser kept files that should have gone
+
+**Found by** a model that tested the browser and the connectors.
+
+| How it showed | Cause | Fix | Test in `ui/tests/tabs.test.js` |
+|---|---|---|---|
+| A phone was put away while its passphrase was being set. A copy of its profile then opened without it. | The files under the old key were left for the next start, which a resting tab never makes. | `Store::protect` removes them as soon as the new key is stored. | "a new passphrase leaves no open copy" |
+| With a full quota, Erase failed and all chats stayed. | It stored a new key before it freed anything. | If that fails, it removes the files and then the old key. Storing a new key after the files were gone failed too. | "a device can be erased while the browser's quota is full" |
+
+A browser that is killed between storing the new key and removing the old files still keeps them until its next start.
