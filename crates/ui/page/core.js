@@ -1,5 +1,5 @@
 /* @ts-self-types="./core.d.ts" */
-import { newRecord, readRecord, writeRecord } from './keystore.js';
+import { deleteRecord, newRecord, readRecord, writeRecord } from './keystore.js';
 import { readPiece, removePieces, writePiece } from './spool.js';
 
 
@@ -353,6 +353,10 @@ function __wbg_get_imports() {
         },
         __wbg_decrypt_c32b7934b940a81b: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = arg0.decrypt(arg1, arg2, arg3);
+            return ret;
+        }, arguments); },
+        __wbg_deleteRecord_371bd3a9f7ac1283: function() { return handleError(function () {
+            const ret = deleteRecord();
             return ret;
         }, arguments); },
         __wbg_done_21a969b4bf5772fb: function(arg0) {
