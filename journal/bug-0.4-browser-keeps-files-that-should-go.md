@@ -8,3 +8,4 @@
 | With a full quota, Erase failed and all chats stayed. | It stored a new key before it freed anything. | If that fails, it removes the files and then the old key. Storing a new key after the files were gone failed too. | "a device can be erased while the browser's quota is full" |
 
 A browser that is killed between storing the new key and removing the old files still keeps them until its next start.
+After such an erasure, the app can still fail to start a new device while the browser counts its quota as full, so the finder's case does not pass yet.

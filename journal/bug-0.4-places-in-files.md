@@ -21,6 +21,9 @@ A WebP's orientation is read with a limit.
 | Blank all that follows a JPEG's end, or refuse it | Many phones put their maker's data there. The first loses data, and the second teaches people to keep locations. So such bytes go only if they show a sign of a place. They are never pixels of the image. |
 | Hold a video in memory, as an image is | It is simpler, but takes several times 100 MiB in a phone's browser. `VideoSpan` leaves the media where it is. |
 
+**What went wrong.** The first version of the fix lost two things that the search for patterns had caught: Apple's timed track of positions, and XMP's `shotLocation`.
+A model that tested the fix found both. The first is now refused, and the second is removed. It also found places that no release has removed, and that stay: in a drone's subtitles, and in the frames of a Motion JPEG video.
+
 **Tests.** `client/tests/location.rs`, the tests of `on_disk.rs`, and `a_webp_whose_chunk_claims_gigabytes_is_sent_in_little_memory`.
 
 **Cost.** A file that was written just now waits up to 100 ms. Videos of action cameras and drones need `--keep-location`, or to be converted.

@@ -99,7 +99,11 @@ fn a_place_goes_from_the_rarer_records_too() {
     let text = b"\x89PNG\r\n\x1a\n\0\0\0\x1atEXtphotoshop:City\0Hiddenville\0\0\0\0".to_vec();
     let photoshop = tiff(&[(34377, b"8BIM\x04\x04Hiddenville")]);
     let second_page = tiff(&[(271, b"Pinhole"), (33723, b"Hiddenville")]);
-    for (index, file) in [segment, trailer, text, photoshop, second_page].into_iter().enumerate() {
+    let shot = tiff(&[(700, b"<rdf:RDF xmpDM:shotLocation='Hiddenville'/>")]);
+    let gif = b"GIF89a\0\0\0\0\0\0\0!\xff\x0bMGK8BIM0000\x0bHiddenville\0;".to_vec();
+    for (index, file) in
+        [shot, gif, segment, trailer, text, photoshop, second_page].into_iter().enumerate()
+    {
         let narrow: Vec<u8> = cleaned(file).into_iter().filter(|it| *it != 0).collect();
         assert!(!tells_place(&narrow), "{index}");
     }
@@ -115,13 +119,20 @@ fn pixels_that_spell_a_record_stay_as_they_are() {
 
 #[test]
 fn a_file_that_cannot_be_cleaned_is_refused() {
-    let mut track =
-        boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &boxed(b"gpmd", &[0; 8])[..]].concat());
-    for kind in [b"stbl", b"minf", b"mdia", b"trak"] {
-        track = boxed(kind, &track);
-    }
+    let track = |description: Vec<u8>| {
+        let table = boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &description[..]].concat());
+        let parents = [b"stbl", b"minf", b"mdia", b"trak"];
+        video(b"", &parents.iter().fold(table, |inside, kind| boxed(kind, &inside)))
+    };
+    let apple = |key: &str| track(boxed(b"mebx", format!("com.apple.quicktime.{key}").as_bytes()));
+    assert!(cleaned(apple("video-orientation")) == apple("video-orientation"));
     let nested = (0..99).fold(Vec::new(), |inside, _| boxed(b"udta", &inside));
-    for mut file in [video(b"", &track), video(b"", &nested), image("heic")[..99].to_vec()] {
+    for mut file in [
+        track(boxed(b"gpmd", &[0; 8])),
+        apple("location.ISO6709"),
+        video(b"", &nested),
+        image("heic")[..99].to_vec(),
+    ] {
         assert!(
             remove_location(&mut file).is_err_and(|it| it.to_string().contains("--keep-location"))
         );

@@ -103,7 +103,7 @@ fn clean_box(
     match (parent, kind) {
         (_, b"\xa9xyz" | b"loci" | b"CMT4") => return Ok(true),
         (b"moov", b"gps ") => return Err(has_track()),
-        (_, b"stsd") if children(body, 8).any(|it| TRACKS_OF_POSITIONS.contains(&&it.kind)) => {
+        (_, b"stsd") if children(body, 8).any(|it| records_positions(&it.kind, &body[it.body])) => {
             return Err(has_track());
         }
         (_, b"moov" | b"trak" | b"mdia" | b"minf" | b"stbl" | b"udta" | b"ilst" | b"mpvd") => {
@@ -125,6 +125,11 @@ fn clean_box(
         _ => {}
     }
     Ok(false)
+}
+
+/// Judges a track by its description. Apple's tracks of metadata list their keys there.
+fn records_positions(kind: &[u8; 4], description: &[u8]) -> bool {
+    TRACKS_OF_POSITIONS.contains(&kind) || kind == b"mebx" && opaque::has_place(description)
 }
 
 /// Empties the items of a `meta` box whose keys are about a place. An item's kind is its key's number.

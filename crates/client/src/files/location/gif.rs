@@ -3,6 +3,8 @@
 use super::opaque;
 
 const XMP: &[u8] = b"\x21\xff\x0bXMP DataXMP";
+/// As ImageMagick writes it.
+const IPTC: [&[u8]; 2] = [b"\x21\xff\x0bMGK8BIM", b"\x21\xff\x0bMGKIPTC"];
 /// XMP is not cut into blocks. It ends with a ramp that leads any chain to its end.
 const RAMP_BYTES: usize = 258;
 
@@ -10,13 +12,16 @@ const RAMP_BYTES: usize = 258;
 pub(super) fn clean(file: &mut [u8]) -> Option<usize> {
     let mut at = 13 + palette_bytes(*file.get(10)?);
     loop {
-        let start = at;
+        let (start, is_iptc) = (at, IPTC.iter().any(|it| file.get(at..at + it.len()) == Some(it)));
         at += match file.get(at)? {
             b'!' => 2,
             b',' => 11 + palette_bytes(*file.get(at + 9)?),
             _ => return Some(at),
         };
         while let length @ 1.. = *file.get(at)? {
+            if is_iptc && at > start + 2 {
+                file[at + 1..].iter_mut().take(length.into()).for_each(|it| *it = 0);
+            }
             at += 1 + usize::from(length);
         }
         at += 1;

@@ -35,7 +35,7 @@ pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Result<usize, Error> {
             _ => {}
         }
     };
-    if opaque::has_place(&split_xmp) {
+    if opaque::xmp_has_place(&split_xmp) {
         parts.into_iter().for_each(|part| bytes[part].fill(0));
     }
     Ok(end)

@@ -28,7 +28,7 @@ pub fn image_type(start: &[u8]) -> Option<&'static str> {
         (b"II*\0" | b"MM\0*" | b"II+\0" | b"MM\0+", ..) => "image/tiff",
         (b"RIFF", _, b"WEBP") => "image/webp",
         (_, b"ftyp", b"avif" | b"avis") => "image/avif",
-        (_, b"ftyp", b"heic" | b"heix" | b"hevc" | b"mif1" | b"msf1") => "image/heic",
+        (_, b"ftyp", [b'h', b'e', b'i' | b'v', _] | b"mif1" | b"mif2" | b"msf1") => "image/heic",
         _ => return None,
     })
 }

@@ -34,15 +34,26 @@ const SIGNS_OF_A_PLACE: [&[u8]; 21] = [
     b"cbipcbbl",
 ];
 
+/// A text needs no such care.
+const WORDS_FOR_A_PLACE: [&[u8]; 3] = [b"GPS", b"ocation", b":coverage"];
+
 /// Whether a record may hold a place, in UTF-8 or a wider encoding.
 pub(super) fn has_place(record: &[u8]) -> bool {
-    let shows = |bytes: &[u8]| SIGNS_OF_A_PLACE.iter().any(|it| memmem::find(bytes, it).is_some());
+    shows(record, &SIGNS_OF_A_PLACE)
+}
+
+pub(super) fn xmp_has_place(record: &[u8]) -> bool {
+    has_place(record) || shows(record, &WORDS_FOR_A_PLACE)
+}
+
+fn shows(record: &[u8], signs: &[&[u8]]) -> bool {
+    let shows = |bytes: &[u8]| signs.iter().any(|it| memmem::find(bytes, it).is_some());
     shows(record) || shows(&record.iter().copied().filter(|it| *it != 0).collect::<Vec<_>>())
 }
 
 /// Leaves only spaces of an XMP record that names a place.
 pub(super) fn clean_xmp(record: &mut [u8]) {
-    if has_place(record) {
+    if xmp_has_place(record) {
         record.fill(b' ');
     }
 }
@@ -54,7 +65,7 @@ pub(super) fn clean(mut bytes: &mut [u8], depth: u8) -> Result<bool, Error> {
     while !bytes.is_empty() {
         let start = (0..bytes.len()).find(|at| is_photo(&bytes[*at..]) || is_clip(&bytes[*at..]));
         let (between, rest) = bytes.split_at_mut(start.unwrap_or(bytes.len()));
-        if has_place(between) {
+        if has_place(between) || shows(between, &[b"<rdf:RDF"]) && xmp_has_place(between) {
             between.fill(0);
             has_blanked = true;
         }
