@@ -17,7 +17,7 @@ fn back_up(cluster: &Cluster) -> anyhow::Result<lanternpost_admin::BackupSummary
 #[test]
 fn a_backup_takes_the_files_of_a_history_that_reused_its_positions() {
     let mut cluster = Cluster::new(1);
-    let uploader = Uploader::sign_up(&cluster);
+    let mut uploader = Uploader::sign_up(&cluster);
     cluster.stop(0).unwrap();
     cluster.snapshot_disk(0).unwrap();
     cluster.revive(0);
@@ -27,7 +27,7 @@ fn a_backup_takes_the_files_of_a_history_that_reused_its_positions() {
     cluster.roll_back_disk(0).unwrap();
     cluster.reboot(0).unwrap();
     cluster.revive(0);
-    uploader.upload(&cluster, 0).unwrap();
+    uploader.send(&cluster, 0).unwrap();
     back_up(&cluster).unwrap_err();
     cluster.operator().trust_disks(&cluster.status().unwrap()).unwrap();
     back_up(&cluster).unwrap();
