@@ -88,6 +88,7 @@ pub(crate) enum Work {
     },
     Scrub(Pinned, Cursor),
     Load(ShardId, Load),
+    Retry(crate::read_watch::Retry),
     /// Reads entries for a follower that is behind.
     OldLog(ShardId, OldEntries),
 }
@@ -125,6 +126,7 @@ pub(crate) enum Outcome {
     /// Where the scrub goes on in this replica, if anywhere.
     Scrub(Result<Option<Cursor>, DiskError>),
     Load(ShardId, Loaded),
+    Retry,
     OldLog(ShardId, OldEntries),
 }
 
@@ -133,7 +135,7 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self.work {
             Work::Log(..) => Lane::Log,
-            Work::Load(..) | Work::OldLog(..) => Lane::Load,
+            Work::Load(..) | Work::Retry(_) | Work::OldLog(..) => Lane::Load,
             Work::Answer { .. }
             | Work::Receive { .. }
             | Work::Supply { .. }
@@ -162,6 +164,10 @@ impl Job {
             Work::Flush(writes) => {
                 let result = state.write(&writes);
                 Outcome::Flush(writes, result)
+            }
+            Work::Retry(retry) => {
+                retry.run();
+                Outcome::Retry
             }
             Work::Load(shard, load) => Outcome::Load(shard, load.run()),
             Work::OldLog(shard, wanted) => Outcome::OldLog(shard, wanted.read(&*log)),

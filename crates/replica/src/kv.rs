@@ -274,7 +274,7 @@ impl Kv {
     /// The work of adding `reads` to `loaded`.
     pub(crate) fn load(&self, reads: Vec<Read>, mut loaded: Loaded) -> Load {
         loaded.align(&self.version);
-        Load { store: self.history.0.store.clone(), slot: self.slot(), reads, loaded }
+        Load { store: self.history.0.store.clone(), slot: self.slot(), reads, loaded, watch: None }
     }
 
     /// Takes note of the reads that could not be loaded, and returns them.

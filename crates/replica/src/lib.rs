@@ -9,7 +9,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `ids`, `era`, `patience`, `room` | Numbers |
-//! | `error`, `placement`, `speed`, `migrate::v1_extents`, `migrate::v2_map` | What needs only those |
+//! | `error`, `placement`, `read_watch`, `speed`, `migrate::v1_extents`, `migrate::v2_map` | What needs only those |
 //! | `map` | The nodes, and where each shard lives |
 //! | `stored` | The records that are kept |
 //! | `disk`, `incarnation` | The log and the state, and which life of a node they are from |
@@ -50,6 +50,7 @@ mod patience;
 mod placement;
 mod preload;
 mod rafts;
+mod read_watch;
 mod room;
 mod shared;
 mod speed;

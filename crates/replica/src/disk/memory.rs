@@ -99,6 +99,7 @@ impl MemoryDisk {
             log: Arc::new(self.clone()),
             state: Arc::new(self.clone()),
             was_damaged: self.holds_damaged(),
+            reads: Default::default(),
         }
     }
 

@@ -71,6 +71,7 @@ pub struct Disk {
     pub(crate) state: Arc<dyn StateStore>,
     /// It has set damaged data aside, so it is empty without being new.
     pub(crate) was_damaged: bool,
+    pub(crate) reads: crate::read_watch::ReadWatch,
 }
 
 impl Disk {
@@ -130,7 +131,12 @@ impl Disk {
         }?;
         halves::pair(dir)?;
         sync_path(dir)?;
-        Ok(Self { log, state, was_damaged: dir.join("damaged").exists() })
+        Ok(Self {
+            log,
+            state,
+            was_damaged: dir.join("damaged").exists(),
+            reads: Default::default(),
+        })
     }
 }
 

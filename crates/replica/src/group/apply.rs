@@ -274,7 +274,8 @@ impl<M: Machine> Group<M> {
         reads.retain(|read| self.backlog.loading.insert(read.clone()));
         cx.shared.reads.misses += reads.len() as u64;
         for reads in reads.chunks(JOB_READS) {
-            let work = Work::Load(self.shard(), self.kv.load(reads.into(), Loaded::default()));
+            let load = self.kv.load(reads.into(), Loaded::default());
+            let work = Work::Load(self.shard(), load.watched_by(&cx.shared.disk.reads));
             cx.shared.events.push_back(Event::Job(Job { disk: cx.shared.disk.clone(), work }));
         }
     }

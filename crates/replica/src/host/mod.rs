@@ -24,8 +24,8 @@ use crate::context::Context;
 use crate::control;
 use crate::control::{NoReplicas, NodeControl};
 use crate::frame::{self, Item};
-use crate::job::Work;
-use crate::log_writer::LogWriter;
+use crate::job::{Job, Work};
+use crate::log_writer::{LogWriter, STALL_MS};
 use crate::rafts::RaftHost;
 use crate::shared::Shared;
 use crate::stored::{self, MARK_KEY, Mark, NODE_SLOT};
@@ -188,8 +188,9 @@ impl<M: Machine> Host<M> {
         // Under overload the log's thread is late too, and no other node would do better.
         let grace_ms = self.control.silence_ms() - self.control.config.tuning.silence_ms;
         let then_ms = self.control.now_ms.saturating_sub(grace_ms);
-        let is_stalled =
-            self.shared.log.is_stalled(then_ms) || self.rafts.get_mut().is_hung(then_ms);
+        let is_stalled = self.watch_reads(then_ms)
+            || self.shared.log.is_stalled(then_ms)
+            || self.rafts.get_mut().is_hung(then_ms);
         if std::mem::replace(&mut self.control.disk_hung, is_stalled) != is_stalled {
             tracing::warn!(is_hung = is_stalled, "the disk's state has changed");
             self.shared.news = true;
@@ -210,6 +211,16 @@ impl<M: Machine> Host<M> {
         self.rafts(RaftHost::tick_copies);
         self.rafts(RaftHost::tick_partials);
         self.rafts(RaftHost::tick_repairs);
+    }
+
+    /// Has a failed read tried again, and says whether one had hung or kept failing by `then_ms`.
+    fn watch_reads(&mut self, then_ms: u64) -> bool {
+        let (disk, now_ms) = (&self.shared.disk, self.control.now_ms);
+        let job = |retry| Event::Job(Job { disk: disk.clone(), work: Work::Retry(retry) });
+        self.shared.events.extend(disk.reads.take_retry().map(job));
+        let has_lasted = |since_ms: Option<u64>, ms| since_ms.is_some_and(|it| then_ms >= it + ms);
+        has_lasted(disk.reads.running_since_ms(now_ms), 5 * STALL_MS)
+            || has_lasted(disk.reads.failing_since_ms(now_ms), STALL_MS)
     }
 
     fn weigh_reserve(&mut self) {

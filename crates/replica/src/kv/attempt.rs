@@ -15,6 +15,7 @@ use bytes::Bytes;
 use super::Page;
 use crate::DiskError;
 use crate::disk::{Miss, Slot, StateStore, read_twice};
+use crate::read_watch::ReadWatch;
 
 /// A scan that has missed loads this much, which seldom leaves its next page to miss too.
 pub(super) const SCAN_BYTES: usize = 128 << 10;
@@ -66,6 +67,7 @@ pub struct Load {
     pub(super) slot: Slot,
     pub(super) reads: Vec<Read>,
     pub(super) loaded: Loaded,
+    pub(super) watch: Option<ReadWatch>,
 }
 
 /// Runs `attempt`, and returns the reads that it missed. Its result is good only if there are none.
@@ -277,13 +279,26 @@ impl Load {
         self.reads.len()
     }
 
+    pub(crate) fn watched_by(self, watch: &ReadWatch) -> Self {
+        Self { watch: Some(watch.clone()), ..self }
+    }
+
     /// Waits for the disk.
     pub fn run(self) -> Loaded {
-        let Self { store, slot, reads, mut loaded } = self;
+        let Self { store, slot, reads, mut loaded, watch } = self;
+        let watch = watch.unwrap_or_default();
         for read in reads {
-            match read_twice(|| read.run(&*store, slot)) {
+            match watch.time(|| read_twice(|| read.run(&*store, slot))) {
                 Ok(found) => loaded.insert(read, found),
-                Err(error) => loaded.failed.push((read, error)),
+                Err(error) => {
+                    if matches!(error, DiskError::Failed(_)) {
+                        let (store, read) = (store.clone(), read.clone());
+                        watch.note_failure(move || {
+                            matches!(read.run(&*store, slot), Err(DiskError::Failed(_)))
+                        });
+                    }
+                    loaded.failed.push((read, error));
+                }
             }
         }
         loaded

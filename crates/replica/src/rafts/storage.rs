@@ -538,7 +538,7 @@ impl<M: Machine> RaftHost<M> {
 
     pub fn take_outcome(&mut self, cx: &mut Context<M>, done: Done) {
         match done.0 {
-            Outcome::Log(_) | Outcome::Load(..) => {}
+            Outcome::Log(_) | Outcome::Load(..) | Outcome::Retry => {}
             Outcome::OldLog(shard, _) => self.storage.reading_old_log.retain(|it| *it != shard),
             Outcome::Answer(..)
             | Outcome::Receive(..)
@@ -612,6 +612,7 @@ impl<M: Machine> RaftHost<M> {
                 self.with_group(cx, shard, |group, cx| group.take_loaded(cx, loaded));
                 Ok(())
             }
+            Outcome::Retry => Ok(()),
             Outcome::Scrub(result) => {
                 self.scrubbed(cx, result);
                 Ok(())

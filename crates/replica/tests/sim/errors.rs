@@ -122,3 +122,20 @@ fn random_errors_cost_no_replica_and_leave_all_states_equal() {
         world.compare_states();
     }
 }
+
+#[test]
+fn a_leader_hands_over_for_as_long_as_a_querys_read_would_fail() {
+    let mut world = cold(4);
+    world.load = 0.0;
+    world.run(2_000);
+    let leader = world.host(1).leader(0).unwrap();
+    fail_reads(&mut world, leader, 1.0);
+    let missed = world.host(leader).try_read(0, Loaded::default(), |_, kv| kv.get(b"chain"));
+    missed.unwrap().unwrap_err().run();
+    for _ in 0..3 {
+        run_keeping_replicas(&mut world, 2_000);
+        assert!(world.host(leader).status().disk_hung && world.host(leader).leading() == 0);
+    }
+    fail_reads(&mut world, leader, 0.0);
+    world.run_until(1_000, |world| !world.host(leader).status().disk_hung);
+}
