@@ -331,7 +331,7 @@ fn pick(
     let best = groups.iter().map(rank).max();
     let is_rival = |(welcome, info): &(Welcome, ChatInfo)| {
         let best_is_open = best.is_some_and(|(.., open)| open);
-        purpose != Purpose::Accept && best_is_open && !info.left && *welcome >= Welcome::Known
+        best_is_open && !info.left && (purpose == Purpose::Accept || *welcome >= Welcome::Known)
     };
     groups.retain(|group| Some(rank(group)) == best || is_rival(group));
     let ids = || groups.iter().map(|(_, it)| it.chat.to_string()).collect::<Vec<_>>().join(", ");

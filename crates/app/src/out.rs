@@ -160,6 +160,11 @@ impl Lines {
         self.claim.is_none_or(|claim| claim.give_back())
     }
 
+    /// The last line was a warning that could not be shown. The reading goes on.
+    pub fn disown_warning(&mut self) {
+        self.owed = None;
+    }
+
     fn confirm(&mut self) {
         self.claim.take().inspect(Claim::finish);
         if let Some(receipt) = self.owed.take() {

@@ -152,6 +152,9 @@ impl App {
             return self.set_standing(&info.title, ContactStatus::Contact, out).await;
         }
         self.store(Setting::Accept(info.chat)).await?;
+        if let Ok(all) = self.chat_infos().await {
+            self.tell_namesakes(&all).await.ok();
+        }
         self.tell_stances().await.map_err(after_acting)?;
         out.finish([Line::Change { status: Progress::Done, proposal: None }]).await
     }

@@ -186,6 +186,7 @@ mod tests {
         assert!(read(&app).await.1.is_empty(), "its reader may yet finish it");
 
         drop((shown, out, lines));
+        assert_eq!(app.home.printed(), Ok(1));
         let unheard = |_| std::future::ready(Err(Error::Closed)).boxed();
         assert!(Shown::read(&*app.home, &app.device, unheard).await.is_err());
         let (next, named) = read(&app).await;

@@ -119,17 +119,24 @@ impl App {
     }
 
     /// Does `work`, and meanwhile tells of each setting that arrives. Whoever saved it may have been
-    /// cut short before it told the cluster. It also saves the read marks that wait, and sends the profile.
+    /// cut short before it told the cluster. It also saves the read marks that wait, tells of namesakes, and sends the profile.
     pub(crate) async fn telling_stances<T>(&self, work: impl Future<Output = T>) -> T {
         let (mut pulse, mut gap) = (self.device.pulse(), TELLING_GAP);
         let telling = async {
+            let mut compared = None;
             loop {
                 sleep(gap).await;
                 let news = |now: &Pulse| (now.chats, now.vault, now.caught_up);
                 let seen = news(&pulse.borrow_and_update());
+                let seen_titles = pulse.borrow().titles;
                 let told = self.tell_stances().await.and(self.tell_wakeups().await);
                 let told = told.and(self.offer_marks().await);
-                let is_caught_up = pulse.borrow().caught_up;
+                let (is_caught_up, titles) = (pulse.borrow().caught_up, Some(seen_titles));
+                let told = told.and(match compared == titles {
+                    true => Ok(()),
+                    false => async { self.tell_namesakes(&self.chat_infos().await?).await }.await,
+                });
+                compared = titles.filter(|_| told.is_ok());
                 if told.is_err() || is_caught_up && self.send_profile().await.is_err() {
                     gap = MAX_TELLING_GAP.min(2 * gap);
                     continue;

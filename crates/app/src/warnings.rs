@@ -74,15 +74,19 @@ impl App {
     }
 
     async fn deliver_warnings(&self, all: Vec<String>, out: &Out) -> Result<(), Error> {
-        let mut last = None;
-        for message in &all {
-            last = Some(out.emit_with_receipt(line(message.clone())).await?);
+        let (mut receipts, mut shown) = (Vec::new(), Vec::new());
+        for message in all {
+            receipts.push((out.emit_with_receipt(line(message.clone())).await?, message));
         }
+        let collecting = async {
+            for (receipt, message) in receipts {
+                shown.extend(receipt.await.map(|()| message));
+            }
+        };
         // A caller may read a command's lines only once it has ended.
-        if let Some(shown) = last
-            && matches!(timeout(RECEIPT_PATIENCE, shown).await, Ok(Ok(())))
-        {
-            self.device.with_timeout(RECEIPT_PATIENCE).call(Ask::WarningsShown(all)).await.ok();
+        timeout(RECEIPT_PATIENCE, collecting).await.ok();
+        if !shown.is_empty() {
+            self.device.with_timeout(RECEIPT_PATIENCE).call(Ask::WarningsShown(shown)).await.ok();
         }
         Ok(())
     }

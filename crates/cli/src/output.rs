@@ -63,7 +63,10 @@ fn print_to(
                 }
             }
             Some(Line::Event(Event::Warning { message })) => {
-                note(format!("warning: {}", Safe(&message)))
+                let warning = format!("warning: {}\n", Safe(&message));
+                if io::stderr().write_all(warning.as_bytes()).is_err() {
+                    lines.disown_warning();
+                }
             }
             Some(line) if json => writeln!(stdout.unwritten, "{}", line.to_json())?,
             Some(ref line @ Line::Linking { ref code, .. }) if io::stdout().is_terminal() => {

@@ -134,6 +134,8 @@ pub enum Command {
 #[allow(missing_docs)]
 pub enum Reply {
     Done,
+    /// The texts of those that have yet to be shown.
+    Warnings(Vec<String>),
     SignedUp(SignedUp),
     Linking(Linking),
     Joined(Membership),

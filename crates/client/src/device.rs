@@ -263,8 +263,8 @@ impl Device {
                 cx.reply(id, Ok(Reply::AppWritten(written)));
             }
             Command::WarningsShown(shown) => {
-                cx.forget_warnings(&shown);
-                cx.reply(id, Ok(Reply::Done));
+                let left = cx.forget_warnings(&shown);
+                cx.reply(id, Ok(Reply::Warnings(left)));
             }
             command => self.account.on_command(cx, id, deadline_ms, command),
         }

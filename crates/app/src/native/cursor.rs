@@ -65,7 +65,9 @@ impl CursorFile {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Vec::new(),
             read => read.map_err(disk_error(home))?,
         };
-        Ok(postcard::take_from_bytes::<Note>(&bytes).map_or(0, |((_, at, _), _)| at))
+        let taken = postcard::take_from_bytes::<Note>(&bytes).map_or(0, |((_, at, _), _)| at);
+        let unfinished = Slot::abandoned(home).map_err(disk_error(home))?;
+        Ok(unfinished.iter().map(|(position, _)| position - 1).fold(taken, u64::min))
     }
 }
 

@@ -1,6 +1,6 @@
 //! A process that reaches the device through its owner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use lanternpost_client::Error;
@@ -42,7 +42,7 @@ impl Follower {
                 && writer.write(request).await.is_ok()
             {}
         });
-        let mut waiting = BTreeMap::<u64, Call>::new();
+        let (mut waiting, mut untouched) = (BTreeMap::<u64, Call>::new(), BTreeSet::new());
         let (mut id, mut check) = (0, overdue_check());
         // The last request that the owner has read, if it has left in good order.
         let farewell = loop {
@@ -62,6 +62,7 @@ impl Follower {
                                    }
                                }
                                Some(Response::Pulse(pulse)) => drop(link.pulse.send_replace(pulse)),
+                               Some(Response::Untouched(id)) => drop(untouched.insert(id)),
                                Some(Response::Bye(last)) => break Some(last),
                                None => break None,
                            },
@@ -75,7 +76,7 @@ impl Follower {
         writing.abort();
         for (id, call) in waiting.into_iter().rev().filter(|(_, call)| !call.caller.has_gone()) {
             match farewell {
-                Some(last) if id > last => link.orphans.push_front(call),
+                Some(last) if id > last || untouched.contains(&id) => link.orphans.push_front(call),
                 None if Repeat::of(&call.command) == Repeat::Never => {
                     call.caller.answer(Err(Error::Unconfirmed));
                 }

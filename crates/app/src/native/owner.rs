@@ -1,14 +1,17 @@
 //! The process that runs the device, for itself and for the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::future::{OptionFuture, join};
 use futures_util::stream::FuturesUnordered;
-use lanternpost_client::{ChatCommand, Client, Command, Error, Options, Reply};
+use lanternpost_client::{
+    ChatCommand, ChatReply, Client, Command, Error, MessageId, Options, Reply,
+};
 use lanternpost_crypto::Secret;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, watch};
@@ -61,6 +64,8 @@ struct Exit {
     leaving: CancellationToken,
     /// Those that can be repeated are left to the next owner.
     handing_on: CancellationToken,
+    /// The sends that are still new then.
+    unsent: Arc<OnceLock<BTreeSet<MessageId>>>,
 }
 
 impl Owner {
@@ -131,7 +136,10 @@ impl Owner {
         let hand_on = async {
             sleep(GRACE).await;
             let hold = Command::Chat(ChatCommand::HoldSends);
-            self.client.with_timeout(LAST_ANSWERS).call(hold).await.ok();
+            let held = self.client.with_timeout(LAST_ANSWERS).call(hold).await;
+            if let Ok(Reply::Chat(ChatReply::Unsent(ids))) = held {
+                exit.unsent.get_or_init(|| ids.into_iter().collect());
+            }
             exit.handing_on.cancel();
             std::future::pending().await
         };
@@ -224,7 +232,13 @@ async fn serve(
     writer.write(Hello { version: VERSION.into(), key }).await?;
     turn.cancelled().await;
     pulse.mark_changed();
-    let old_warnings = pulse.borrow().warnings.clone();
+    let mut old_warnings = pulse.borrow().warnings.clone();
+    if !old_warnings.is_empty()
+        && let Ok(Reply::Warnings(unshown)) =
+            viewers.client.call(Command::WarningsShown(Vec::new())).await
+    {
+        old_warnings.retain(|(_, text)| !unshown.contains(text));
+    }
     let (mut replies, mut last, mut viewer) = (FuturesUnordered::new(), 0, None);
     while !(leaving.is_cancelled() && replies.is_empty()) {
         let open = !leaving.is_cancelled();
@@ -282,11 +296,17 @@ fn answer(
         (_, Repeat::Never) => (exit.leaving, true),
         _ => (exit.handing_on, false),
     };
+    let new_send = match request.command {
+        Command::Chat(ChatCommand::SendNew { id, .. }) => Some(id),
+        _ => None,
+    };
     let reply = submit(client, request.command, request.deadline.into());
     let given_up = async move {
         given_up.cancelled().await;
         if !is_final {
-            return None;
+            let is_unsent =
+                exit.unsent.get().zip(new_send).is_some_and(|(all, id)| all.contains(&id));
+            return is_unsent.then_some(Response::Untouched(request.id));
         }
         sleep(FAREWELL).await;
         Some(Response::Reply(request.id, Box::new(Err(Error::Unconfirmed))))
@@ -305,7 +325,7 @@ mod tests {
     use std::sync::Mutex;
 
     use bytes::Bytes;
-    use lanternpost_client::{Abandoned, ChatRef, Event, MessageId};
+    use lanternpost_client::{Abandoned, ChatRef, Event};
 
     use super::super::overdue::Overdue;
     use super::super::rendezvous;

@@ -61,6 +61,8 @@ fn since_boot() -> Duration {
 pub(super) enum Response {
     Reply(u64, Box<Result<Reply, Error>>),
     Pulse(Pulse),
+    /// The owner is leaving, and this request has had no effect.
+    Untouched(u64),
     /// The owner is leaving, and has read the requests up to this one. What it has not answered of
     /// those is safe to repeat.
     Bye(u64),

@@ -210,3 +210,14 @@ fn a_strangers_group_is_not_accepted_by_the_name_of_someone_who_has_written() ->
     assert_eq!(alice.run(&["send", "bob", "secret"])?.code, 1);
     alice.run(&["accept", &group])?.done().map(drop)
 }
+
+#[test]
+fn accept_takes_no_name_that_two_open_groups_share() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    alice.run(&["contact", "add", "bob"])?.done()?;
+    create(&bob, "party")?;
+    let request = create(&stage.sign_up("pest", "pest")?.0, "party")?;
+    let unclear = alice.run(&["accept", "party"])?;
+    assert!(unclear.code == 1 && unclear.stderr.contains(&request), "{unclear:?}");
+    Ok(())
+}

@@ -229,3 +229,17 @@ fn a_closing_outlasts_a_restore_and_undoing_it_returns_no_seat() -> Result<()> {
     assert_eq!(alice.texts(&["history", "@bob"])?, ["hello", "back"]);
     Ok(())
 }
+
+#[test]
+fn the_warning_of_a_restore_outlasts_a_failed_write_and_a_silent_owner() -> Result<()> {
+    let World { mut stage, alice, .. } = world()?;
+    alice.send("@bob", "kept")?;
+    let _nodes = restore_after(&mut stage, || alice.send("@bob", "lost").map(drop))?;
+    let mut owner = alice.spawn(&["send", "@bob", "--lines", "--keep-trying"])?;
+    owner.write("after\n")?;
+    owner.until(|line| line["status"] == "saved")?;
+    let full = std::fs::File::options().write(true).open("/dev/full")?;
+    alice.command().arg("sync").stderr(full).status()?;
+    assert!(alice.run(&["sync"])?.stderr.contains("has lost recent data"));
+    Ok(())
+}

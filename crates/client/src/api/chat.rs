@@ -103,7 +103,7 @@ pub enum ChatCommand {
     /// A number that is 0 until this device sees the cluster lose data, and changes each time.
     Era,
     /// Prepares to hand the device to another process. No message leaves any more, and the answer
-    /// comes once none is on its way, so that the next process inherits no doubt.
+    /// comes once none is on its way, so that the next process inherits no doubt. Answered `Unsent`.
     HoldSends,
     /// Repeats a `SendNew` that was left unanswered or unconfirmed. It is not refused if that
     /// one may have saved it, and not sent if `TakeSettled` has already called it refused. Nor is it
@@ -220,6 +220,8 @@ pub enum ChatReply {
     Messages(Vec<Message>),
     Recorded(Vec<(u64, Message)>),
     Unsettled(Vec<Sent>),
+    /// The new sends of which no copy can be saved.
+    Unsent(Vec<MessageId>),
     Era(u64),
     Held(Vec<Held>),
     MemberChanges(Vec<MemberChange>),

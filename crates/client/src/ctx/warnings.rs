@@ -45,13 +45,14 @@ impl Ctx {
         self.kept_warnings().into_iter().for_each(|warning| self.report(warning));
     }
 
-    /// Forgets the warnings that have these texts.
-    pub(crate) fn forget_warnings(&mut self, shown: &[String]) {
+    /// Forgets the warnings that have these texts, and gives those of the rest.
+    pub(crate) fn forget_warnings(&mut self, shown: &[String]) -> Vec<String> {
         let is_shown = |it: &Kept| shown.contains(&Warning::from(it.clone()).to_string());
         let (gone, left): (Vec<_>, Vec<_>) = self.kept_warnings().into_iter().partition(is_shown);
         if !gone.is_empty() {
             self.db.put(Table::Warnings.key(), &left);
         }
+        left.into_iter().map(|it| Warning::from(it).to_string()).collect()
     }
 
     /// For when every event has been handed out. Returns whether there is anything to commit.

@@ -277,7 +277,9 @@ fn a_send_that_was_turned_down_is_still_refused_after_a_hand_over() {
         let (first, repeat) = if is_kept { (kept.clone(), kept) } else { (new, again) };
         world.start(ada, Command::Chat(first));
         world.run_for(after_ms);
-        world.chat(ada, ChatCommand::HoldSends);
+        let held = world.chat(ada, ChatCommand::HoldSends);
+        let still_new = Vec::from_iter((!is_kept).then_some(id));
+        assert!(matches!(held, lanternpost_client::ChatReply::Unsent(ids) if ids == still_new));
         world.run_for(after_ms % 400);
         world.crash(ada);
         world.restart(ada);

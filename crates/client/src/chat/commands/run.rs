@@ -253,7 +253,11 @@ impl Runner<'_> {
             return Err(Halt::Lookup);
         }
         scheduler.update_active(cx, |cx, it, around| it.sender(around).drop_needless_notes(cx));
-        Ok(ChatReply::Done)
+        let jobs = scheduler.active().flat_map(|(it, _)| &it.outbox).flat_map(|it| &it.jobs);
+        let new = jobs.filter(|job| matches!(job.task, Task::Message { keyed: false, .. }));
+        let unsent =
+            new.filter(|job| !job.is_in_doubt() && job.noted.is_none() && job.landed.is_none());
+        Ok(ChatReply::Unsent(unsent.map(|job| job.id).collect()))
     }
 
     fn send(
