@@ -6,7 +6,7 @@
 
 **Cause.** The search for groups waited only for those that were new to the device. Known ones kept their old titles.
 
-**Fix.** The search also waits until each moved group's key records are read, and fetches those ahead of a long backlog. If its time runs out first, it fails. The group that is picked must then be vouched for by its own shard, since a shard that missed the search could return in time for the send. Other shards that are down delay nothing more. `reply`, `react`, `edit` and `delete` went by an old view if their sync failed, and now resolve a title as `send` does.
+**Fix.** The search also waits until each moved group's key records are read, and fetches those ahead of a long backlog. If its time runs out first, it fails. The group that is picked must then be vouched for by its own shard, since a shard that missed the search could return in time for the send. Our first try also waited for a key record, which a group that a restore has lost gets only from a send. Other shards that are down delay nothing more. `reply`, `react`, `edit` and `delete` went by an old view if their sync failed, and now resolve a title as `send` does.
 
 **Test.** The first three tests in `crates/sim/tests/chats/titles.rs`.
 

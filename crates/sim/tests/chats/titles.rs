@@ -113,3 +113,15 @@ fn a_send_by_id_does_not_overtake_a_removal_by_title() {
     world.finish(removal).expect("he is removed");
     assert!(world.texts(bob, "club").is_empty());
 }
+
+#[test]
+fn a_title_still_leads_to_a_group_that_a_restore_has_left_without_a_key() {
+    let (mut world, [ada, bob]) = people(4);
+    let backup = world.back_up();
+    world.create_group(ada, "club", &["bob"]);
+    world.say(bob, "club", "lost");
+    world.stop(ada);
+    world.restore(&backup);
+    world.run_for(20_000);
+    world.say(bob, "Club", "here again");
+}

@@ -60,9 +60,11 @@ pub fn confirm(cx: &mut Ctx, scheduler: &mut Scheduler, chat: ChatId) -> bool {
     let knows_heads = scheduler.shared.knows_heads;
     let group = scheduler.get(&cx.db, chat);
     let is_listed = knows_heads && group.log.has_control(group.log.muted_head);
-    // The store has lost such a group, and a send makes it again.
-    let is_lost = group.log.head == 0;
-    let is_settled = is_lost || !group.may_be_retitled() && !group.members.lacks_title();
+    let is_settled = match group.members.roster.generation {
+        // The store has lost its key records, and a send writes the next.
+        0 => group.log.is_caught_up() && !group.is_verifying(),
+        _ => !group.may_be_retitled() && !group.members.lacks_title(),
+    };
     if is_listed {
         return is_settled;
     }
