@@ -21,7 +21,7 @@ Its restores lose nothing, and the thief proposes no link or policy of its own. 
 - Two finds were the model's. A signature that waits under `revoke` 2 is no vote, so the owner must repeat it if the policy changes. And a device that she has replaced by a link no longer counts as hers.
 
 ## What is left
-A model that checked these rules found two more ways, which lie outside the search's promise. Each has a `known_issue_` test. We reasoned about these options, and built none.
+A model that checked these rules found two more ways, which lie outside the search's promise.
 
-- **A third device that is linked within three days of a restore has no vote.** To the store, this looks just like a thief whose removal was lost, and who links a second voter of its own. Giving the vote would end the promise that such a thief can remove no one for three days.
-- **A thief completes a link that the owner abandoned, and the dead member ties the vote.** Denying a vote to devices that are added during a dispute would not do, since the thief can sign first. Letting half the voters win would let two barred thieves of four put the owner out. A link should need a fresh signature of the new device, or a device should count only once the log shows that it has signed in.
+- **A third device that is linked within three days of a restore has no vote.** To the store, this looks just like a thief whose removal was lost, and who links a second voter of its own. Giving the vote would end the promise that such a thief can remove no one for three days. We built no fix, and a `known_issue_` test shows it.
+- **A thief completes links that the owner abandoned.** [One such member](bug-0.4-abandoned-link.md) no longer ties the vote, but two still block it. A link should need a fresh signature of the new device.

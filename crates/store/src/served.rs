@@ -27,9 +27,17 @@ pub struct Watch {
     /// How far the shard's time is behind the cluster's, on the count of `seen`. It has its own row.
     #[serde(skip)]
     behind_ms: u64,
+    /// Whether that row exists. Before version 5, the time was not watched for bars.
+    #[serde(skip)]
+    covers_bars: bool,
 }
 
 impl Watch {
+    /// Whether a tick under version 5 is needed for bars that an earlier version may have set.
+    pub fn may_miss_bars(self) -> bool {
+        !self.covers_bars && self.seen != Times::default()
+    }
+
     /// Whether a [`Command::Tick`](crate::Command::Tick) is due at the `cluster`'s time.
     pub fn is_due(self, cluster: Times) -> bool {
         let own = self.on_count_of(cluster);
@@ -59,6 +67,10 @@ impl Watch {
             let latest_ms = own.seen.now_ms + MAX_GAP_MS;
             own.behind_ms = own.behind_ms.max(cluster.now_ms.saturating_sub(latest_ms));
         }
+        if rules >= Rules::V5 && self.may_miss_bars() {
+            own.until_ms = own.until_ms.max(own.seen.now_ms + REMOVAL_WAIT_MS);
+        }
+        own.covers_bars |= rules >= Rules::V5;
         own.seen.now_ms = cluster.now_ms.saturating_sub(own.behind_ms);
         own.until_ms = own.until_ms.max(until_ms);
         own
@@ -71,7 +83,7 @@ impl Watch {
         }
         let was_open = self.seen.now_ms < self.until_ms;
         let until_ms = if was_open { restored_ms + REMOVAL_WAIT_MS } else { 0 };
-        Self { seen: Times { now_ms: restored_ms, restored_ms }, until_ms, behind_ms: 0 }
+        Self { seen: Times { now_ms: restored_ms, restored_ms }, until_ms, behind_ms: 0, ..self }
     }
 
     /// A restore opens a dispute in every account, whether or not anyone looks at it.
@@ -97,7 +109,9 @@ pub(crate) struct Served {
 impl Served {
     pub fn load(kv: &Kv) -> Self {
         let mut served: Self = Space::Served.key().get(kv).unwrap_or_default();
-        served.watch.behind_ms = Space::Unserved.key().get(kv).unwrap_or_default();
+        if let Some(behind_ms) = Space::Unserved.key().get(kv) {
+            (served.watch.behind_ms, served.watch.covers_bars) = (behind_ms, true);
+        }
         served
     }
 
@@ -109,7 +123,7 @@ impl Served {
         }
         let watch = old.advanced(cluster, until_ms, rules);
         Space::Served.key().put(kv, &Self { watch, earlier });
-        if watch.behind_ms != old.behind_ms {
+        if (watch.behind_ms, watch.covers_bars) != (old.behind_ms, old.covers_bars) {
             Space::Unserved.key().put(kv, &watch.behind_ms);
         }
         watch
@@ -124,5 +138,19 @@ impl Served {
             let is_first = seen.restored_ms == restored_ms;
             seen.now_ms >= if is_first { until_ms } else { seen.restored_ms + REMOVAL_WAIT_MS }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_does_not_use_up_the_wait_of_a_bar_from_version_4() {
+        let at = |now_ms| Times { now_ms, restored_ms: 0 };
+        let barred = Watch::default().advanced(at(1_000), 0, Rules::V4);
+        let upgraded = barred.advanced(at(2_000), 0, Rules::V5);
+        assert!(barred.may_miss_bars() && !upgraded.may_miss_bars());
+        assert_eq!(upgraded.date(at(REMOVAL_WAIT_MS), Rules::V5), at(2_000 + MAX_GAP_MS));
     }
 }

@@ -679,8 +679,7 @@ fn known_issue_a_third_device_that_is_linked_soon_after_a_restore_has_no_vote() 
 }
 
 #[test]
-#[should_panic = "two votes leave the thief in"]
-fn known_issue_an_erased_device_whose_link_a_thief_completes_ties_the_vote() {
+fn an_erased_device_whose_link_a_thief_completes_does_not_tie_the_vote() {
     let (mut world, [a, b, stolen], _) = ada_with(52);
     let erased = world.link(&[a, stolen]);
     world.crash(erased);

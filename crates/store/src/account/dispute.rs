@@ -70,6 +70,9 @@ pub(super) struct Dispute {
     /// The votes that may have been taken back in what was lost (S9). They have a row of their own.
     #[serde(skip)]
     doubts: BTreeSet<Vote>,
+    /// The members that have never begun a sender session, and so may never have been used.
+    #[serde(skip)]
+    unused: Vec<DeviceId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -163,19 +166,22 @@ impl Dispute {
     }
 
     /// Whether `signers` speak for the account: two voters that are neither out nor barred, or most
-    /// of the voters. One that is out counts only once it votes, since its owner may have retired it.
+    /// of the voters. One that is out counts only once it votes, since it may have been erased. So does
+    /// one member that is unused.
     pub fn is_agreed(&self, signers: &[DeviceId], Scene { holders, rules, .. }: Scene<'_>) -> bool {
-        let counts = |voter: &&DeviceId| {
-            holders.members.contains(voter)
-                || signers.contains(voter)
-                || self.has_voted(**voter)
-                || rules < Rules::V5
-        };
+        let is_silent =
+            |it: &&DeviceId| rules >= Rules::V5 && !signers.contains(it) && !self.has_voted(**it);
+        let silent = || self.voters.iter().filter(is_silent);
+        let counted = self.voters.len()
+            - silent().filter(|it| !holders.members.contains(it)).count()
+            - usize::from(
+                silent().any(|it| holders.members.contains(it) && self.unused.contains(it)),
+            );
         // Putting the others out never makes one device a majority.
         let fewest = self.voters.len().min(2);
         let voters = || signers.iter().filter(|signer| self.has_voter(**signer));
         voters().filter(|voter| self.is_free(**voter, holders)).count() >= 2
-            || voters().count() * 2 > self.voters.iter().filter(counts).count().max(fewest)
+            || voters().count() * 2 > counted.max(fewest)
     }
 
     fn has_voted(&self, device: DeviceId) -> bool {

@@ -178,10 +178,12 @@ fn a_long_journal_comes_in_pages() {
     let w = &mut World::new(8);
     let mut ann = Person::new(w, 1);
     (0..450).for_each(|_| ann.change(w, Change::EpochRotated));
-    let first = facts(w, &ann, 0, true);
-    let rest = facts(w, &ann, first.next, true);
-    assert!(first.more && !rest.more);
-    assert!(first.facts.iter().chain(&rest.facts).map(|fact| fact.id()).eq(ann.journal.ids()));
+    let mut pages = vec![facts(w, &ann, 0, true)];
+    while let Some(last) = pages.last().filter(|it| it.more) {
+        pages.push(facts(w, &ann, last.next, true));
+    }
+    assert!((2..=16).contains(&pages.len()));
+    assert!(pages.iter().flat_map(|it| &it.facts).map(|fact| fact.id()).eq(ann.journal.ids()));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::{Bar, Dispute};
 use crate::account::{Bars, Terms, given_up};
 use crate::keys::Space;
 use crate::served::Served;
-use crate::{IndexJump, Times};
+use crate::{Caller, IndexJump, Times, sender_sessions};
 
 impl Dispute {
     /// As stored. Who is barred does not depend on the time.
@@ -38,12 +38,17 @@ impl Dispute {
             dispute.note_restore(times.restored_ms, &journal.holders_today());
         }
         dispute.advance(times.now_ms);
+        let account = journal.account();
+        dispute.unused = journal.holders_today().members;
+        dispute
+            .unused
+            .retain(|&device| sender_sessions::latest(&Caller { account, device }, kv).number == 0);
         dispute
     }
 
     /// Returns how the bars differ from those that were stored.
     pub fn save(&self, account: &AccountId, kv: &mut Kv) -> Bars {
-        let old = Self::load(account, kv);
+        let old = Self { unused: self.unused.clone(), ..Self::load(account, kv) };
         if *self != old {
             Space::Dispute.of(account).put(kv, self);
         }
