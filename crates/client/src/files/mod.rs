@@ -16,3 +16,9 @@ mod transfers;
 pub use location::{VideoSpan, image_type, is_video, remove_location, remove_video_location};
 pub use new_file::{Location, NewFile};
 pub use transfers::{Transfers, Upload};
+
+use crate::Error;
+
+fn changed() -> Error {
+    Error::invalid("the file changed while it was being sent; send it again, or send a copy")
+}

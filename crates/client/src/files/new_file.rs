@@ -58,7 +58,7 @@ impl NewFile {
         use super::on_disk::{self, Contents};
 
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        match on_disk::open(path, location)? {
+        match on_disk::open(path, location == Location::Remove)? {
             Contents::Whole(contents) => Self::new(&name, contents, location),
             Contents::Large(file) => Ok(Self {
                 bytes: file.bytes(),
@@ -78,8 +78,4 @@ impl NewFile {
         let Self { info, caption, thumbnail, .. } = self.clone();
         Attachment { file: stored.clone(), info, caption, reply_to: None, thumbnail }.into()
     }
-}
-
-pub(super) fn changed() -> Error {
-    Error::invalid("the file changed while it was being sent; send it again, or send a copy")
 }

@@ -10,8 +10,7 @@ use std::time::{Duration, SystemTime};
 use lanternpost_crypto::FileKey;
 use lanternpost_wire::limits::MAX_FILE_BYTES;
 
-use super::new_file::changed;
-use super::{Location, VideoSpan, image_type, is_video, remove_video_location};
+use super::{VideoSpan, changed, image_type, is_video, remove_video_location};
 use crate::{Attachment, Error, StoredFile};
 
 /// How long a file must have been left alone. Its time of change is coarse, and is set when a
@@ -33,7 +32,7 @@ pub(super) struct OnDisk {
     patches: Vec<(usize, Vec<u8>)>,
 }
 
-pub(super) fn open(path: &Path, location: Location) -> Result<Contents, Error> {
+pub(super) fn open(path: &Path, cleans_video: bool) -> Result<Contents, Error> {
     let file = File::open(path).map_err(unreadable(path))?;
     let version = version(&file).map_err(unreadable(path))?;
     let mut disk = OnDisk { file, path: path.into(), version, patches: Vec::new() };
@@ -51,7 +50,7 @@ pub(super) fn open(path: &Path, location: Location) -> Result<Contents, Error> {
         start.extend(disk.read_on(MAX_FILE_BYTES)?);
         return disk.check_holds(&start).map(|()| Contents::Whole(start));
     }
-    if location == Location::Remove && is_video(&start) {
+    if cleans_video && is_video(&start) {
         disk.patches = disk.cleaned_records()?;
     }
     Ok(Contents::Large(disk))
@@ -133,7 +132,7 @@ mod tests {
     fn large() -> (tempfile::NamedTempFile, OnDisk) {
         let original = tempfile::NamedTempFile::new().unwrap();
         original.as_file().set_len(2 << 20).unwrap();
-        let Ok(Contents::Large(file)) = open(original.path(), Location::Remove) else { panic!() };
+        let Ok(Contents::Large(file)) = open(original.path(), true) else { panic!() };
         assert_eq!(file.read(0..9), Ok(vec![0; 9]));
         (original, file)
     }

@@ -12,7 +12,7 @@ use lanternpost_platform::unblock;
 use lanternpost_wire::{ChatId, FileId, Piece};
 
 use super::NewFile;
-use super::new_file::changed;
+use super::changed;
 use crate::{Attachment, FileCall, StoredFile};
 use crate::{ChatCommand, ChatRef, ChatReply, Client, Command, Error, Reply, Sent};
 

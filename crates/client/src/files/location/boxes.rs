@@ -5,7 +5,7 @@ use std::ops::Range;
 use memchr::memmem;
 use serde::Serialize;
 
-use super::{cannot_clean, deeper, number, opaque};
+use super::{cannot_clean, deeper, jpeg, number, signs};
 use crate::Error;
 
 /// The box that holds the coded pictures and sound.
@@ -71,14 +71,9 @@ pub(super) fn children(bytes: &[u8], at: usize) -> impl Iterator<Item = Child> {
     std::iter::successors(read(at), move |it| read(it.body.end))
 }
 
-/// Cleans the video that `bytes` start with, and gives its length.
-pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Result<usize, Error> {
-    clean_children(bytes, b"file", depth)
-}
-
 fn clean_inside(body: &mut [u8], kind: &[u8; 4], depth: u8) -> Result<(), Error> {
     let end = clean_children(body, kind, depth)?;
-    opaque::clean(&mut body[end..], depth).map(drop)
+    clean_unknown(&mut body[end..], depth).map(drop)
 }
 
 fn clean_children(bytes: &mut [u8], parent: &[u8; 4], depth: u8) -> Result<usize, Error> {
@@ -118,9 +113,9 @@ fn clean_box(
         (_, b"uuid") if body.starts_with(CANON) => {
             clean_inside(body.get_mut(16..).unwrap_or_default(), kind, depth)?;
         }
-        (_, b"sefd") => drop(opaque::clean(body, depth)?),
+        (_, b"sefd") => drop(clean_unknown(body, depth)?),
         (b"udta" | b"ilst", _) | (_, b"uuid" | b"xml " | b"free" | b"skip") => {
-            return opaque::clean(body, depth);
+            return clean_unknown(body, depth);
         }
         _ => {}
     }
@@ -129,7 +124,7 @@ fn clean_box(
 
 /// Judges a track by its description. Apple's tracks of metadata list their keys there.
 fn records_positions(kind: &[u8; 4], description: &[u8]) -> bool {
-    TRACKS_OF_POSITIONS.contains(&kind) || kind == b"mebx" && opaque::has_place(description)
+    TRACKS_OF_POSITIONS.contains(&kind) || kind == b"mebx" && signs::has_place(description)
 }
 
 /// Empties the items of a `meta` box whose keys are about a place. An item's kind is its key's number.
@@ -150,4 +145,33 @@ fn blank_keyed_places(meta: &mut [u8]) -> Option<()> {
         meta[value.body].iter_mut().skip(8).for_each(|it| *it = 0);
     }
     Some(())
+}
+
+/// Cleans the photos and videos among `bytes`, and judges what lies between them. Says whether
+/// any of that was blanked.
+pub(super) fn clean_unknown(mut bytes: &mut [u8], depth: u8) -> Result<bool, Error> {
+    let mut has_blanked = false;
+    while !bytes.is_empty() {
+        let start = (0..bytes.len()).find(|at| is_photo(&bytes[*at..]) || is_clip(&bytes[*at..]));
+        let (between, rest) = bytes.split_at_mut(start.unwrap_or(bytes.len()));
+        if signs::has_place(between) {
+            between.fill(0);
+            has_blanked = true;
+        }
+        let end = if is_photo(rest) {
+            jpeg::clean(rest, depth)
+        } else {
+            clean_children(rest, b"file", depth)
+        }?;
+        bytes = &mut rest[end..];
+    }
+    Ok(has_blanked)
+}
+
+fn is_photo(bytes: &[u8]) -> bool {
+    matches!(bytes, [0xff, 0xd8, 0xff, 0xc0 | 0xc4 | 0xdb | 0xe0..=0xef | 0xfe, ..])
+}
+
+fn is_clip(bytes: &[u8]) -> bool {
+    matches!(bytes, [0, 0, 0, length @ 8..=255, b'f', b't', b'y', b'p', ..] if usize::from(*length) <= bytes.len())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::boxes::children;
-use super::{number, opaque, tiff};
+use super::{jpeg, number, signs};
 
 /// Cleans an image's Exif and XMP. `None` if its tables can't be read.
 pub(super) fn clean(file: &mut [u8]) -> Option<()> {
@@ -59,7 +59,7 @@ fn cleaners(names: &[u8]) -> Option<BTreeMap<usize, Cleaner>> {
         let cleaner: Cleaner = match entry.get(6 + id_width..10 + id_width)? {
             b"Exif" => clean_exif,
             b"mime" if entry.ends_with(b"deflate\0") => |packed| packed.fill(0),
-            b"mime" => opaque::clean_xmp,
+            b"mime" => signs::clean_xmp,
             _ => continue,
         };
         cleaners.insert(number(entry, 4, id_width)?, cleaner);
@@ -70,7 +70,7 @@ fn cleaners(names: &[u8]) -> Option<BTreeMap<usize, Cleaner>> {
 /// The item starts with the number of bytes to pass over, though some programs leave that out.
 fn clean_exif(item: &mut [u8]) {
     let start = number(item, 0, 4).map(|it| it.saturating_add(4)).filter(|it| *it < item.len());
-    tiff::clean_exif(&mut item[start.unwrap_or(0)..], 0);
+    jpeg::clean_exif(&mut item[start.unwrap_or(0)..], 0);
 }
 
 fn clean_item(file: &mut [u8], extents: Vec<Range<usize>>, cleaner: Cleaner) -> Option<()> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{deeper, number, opaque, tiff};
+use super::{deeper, number, signs, tiff};
 use crate::Error;
 
 const END: u8 = 0xd9;
@@ -21,8 +21,8 @@ pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Result<usize, Error> {
         let body = &mut bytes[span.clone()];
         match marker {
             END => break at,
-            0xe0..=0xef if body.starts_with(b"Exif\0") => tiff::clean_exif(body, depth),
-            0xe1 if body.starts_with(XMP) => opaque::clean_xmp(&mut body[XMP.len()..]),
+            0xe0..=0xef if body.starts_with(b"Exif\0") => clean_exif(body, depth),
+            0xe1 if body.starts_with(XMP) => signs::clean_xmp(&mut body[XMP.len()..]),
             0xe1 if body.starts_with(SPLIT_XMP) => {
                 split_xmp.extend(body.iter().skip(SPLIT_XMP_HEAD_BYTES));
                 parts.push(span);
@@ -31,14 +31,27 @@ pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Result<usize, Error> {
             0xe2 if body.starts_with(b"ICC_PROFILE\0") || body.starts_with(b"MPF\0") => {}
             // Photoshop's resources, with IPTC among them, can be split at any byte.
             0xed => body.fill(0),
-            0xe0..=0xef | 0xfe if opaque::has_place(body) => body.fill(0),
+            0xe0..=0xef | 0xfe if signs::has_place(body) => body.fill(0),
             _ => {}
         }
     };
-    if opaque::xmp_has_place(&split_xmp) {
+    if signs::xmp_has_place(&split_xmp) {
         parts.into_iter().for_each(|part| bytes[part].fill(0));
     }
     Ok(end)
+}
+
+/// Cleans an Exif record, or blanks it whole if it can't be read.
+pub(super) fn clean_exif(record: &mut [u8], depth: u8) {
+    let start = if record.starts_with(b"Exif\0") { 6 } else { 0 };
+    if record.get_mut(start..).and_then(|it| clean_tiff(it, depth)).is_none() {
+        record.fill(0);
+    }
+}
+
+/// Cleans a TIFF structure with the JPEG previews in it.
+pub(super) fn clean_tiff(bytes: &mut [u8], depth: u8) -> Option<()> {
+    tiff::clean(bytes)?.into_iter().try_for_each(|it| clean(&mut bytes[it], depth).map(drop).ok())
 }
 
 /// The next marker and its body. Like a decoder, it passes over anything else.

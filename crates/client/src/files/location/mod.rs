@@ -7,8 +7,8 @@ mod boxes;
 mod gif;
 mod heif;
 mod jpeg;
-mod opaque;
 mod png;
+mod signs;
 mod tiff;
 mod webp;
 
@@ -51,7 +51,7 @@ pub fn remove_location(file: &mut [u8]) -> Result<(), Error> {
         Some("image/png") => png::clean(file),
         Some("image/gif") => gif::clean(file).unwrap_or(file.len()),
         Some("image/webp") => webp::clean(file),
-        Some("image/tiff") => return tiff::clean(file, 0).ok_or_else(unreadable),
+        Some("image/tiff") => return jpeg::clean_tiff(file, 0).ok_or_else(unreadable),
         Some(_) => {
             heif::clean(file).ok_or_else(unreadable)?;
             return remove_video_location(file);
@@ -59,7 +59,7 @@ pub fn remove_location(file: &mut [u8]) -> Result<(), Error> {
         None if is_video(file) => return remove_video_location(file),
         None => return Ok(()),
     };
-    opaque::clean(&mut file[end..], 0).map(drop)
+    boxes::clean_unknown(&mut file[end..], 0).map(drop)
 }
 
 fn deeper(depth: u8) -> Result<u8, Error> {

@@ -1,6 +1,6 @@
 //! PNG: chunks with checksums. A text may be compressed, so its keyword decides its fate.
 
-use super::{number, opaque, tiff};
+use super::{jpeg, number, signs};
 
 /// Cleans the image that `file` starts with, and gives its length.
 pub(super) fn clean(file: &mut [u8]) -> usize {
@@ -13,7 +13,7 @@ pub(super) fn clean(file: &mut [u8]) -> usize {
         at += length + 12;
         match &*kind {
             b"IEND" => break,
-            b"eXIf" | b"exIf" => tiff::clean_exif(body, 0),
+            b"eXIf" | b"exIf" => jpeg::clean_exif(body, 0),
             _ if may_hold_place(kind, body) => {
                 // Readers skip a private kind.
                 kind.copy_from_slice(b"blNk");
@@ -33,7 +33,7 @@ fn may_hold_place(kind: &[u8], body: &[u8]) -> bool {
             is_about_place(&String::from_utf8_lossy(keyword).to_ascii_lowercase())
         }
         b"zxIf" | b"zXIf" => true,
-        b"caBX" | b"tXMP" => opaque::has_place(body),
+        b"caBX" | b"tXMP" => signs::has_place(body),
         _ => false,
     }
 }

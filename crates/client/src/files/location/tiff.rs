@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::{append_digit, jpeg, opaque};
+use super::{append_digit, signs};
 
 const STRIP: [usize; 2] = [273, 279];
 const SUBDIRECTORIES: usize = 330;
@@ -14,16 +14,8 @@ const PHOTOSHOP: usize = 34377;
 const EXIF: usize = 34665;
 const GPS: usize = 34853;
 
-/// Cleans an Exif record, or blanks it whole if it can't be read.
-pub(super) fn clean_exif(record: &mut [u8], depth: u8) {
-    let start = if record.starts_with(b"Exif\0") { 6 } else { 0 };
-    if record.get_mut(start..).and_then(|it| clean(it, depth)).is_none() {
-        record.fill(0);
-    }
-}
-
-/// Cleans every directory. `None` if the structure can't be read.
-pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Option<()> {
+/// Cleans every directory, and gives where its JPEG previews lie. `None` if the structure can't be read.
+pub(super) fn clean(bytes: &mut [u8]) -> Option<Vec<Range<usize>>> {
     let (is_big_endian, word) = match bytes.get(..4)? {
         b"II*\0" => (false, 4),
         b"MM\0*" => (true, 4),
@@ -31,7 +23,8 @@ pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Option<()> {
         b"MM\0+" => (true, 8),
         _ => return None,
     };
-    let mut tiff = Tiff { budget: 4 * bytes.len(), bytes, is_big_endian, word };
+    let mut tiff =
+        Tiff { budget: 4 * bytes.len(), bytes, is_big_endian, word, previews: Vec::new() };
     let first = tiff.number(word, word)?;
     tiff.entries(first)?;
     let (mut left, mut seen) = (vec![first], BTreeSet::new());
@@ -39,10 +32,10 @@ pub(super) fn clean(bytes: &mut [u8], depth: u8) -> Option<()> {
         // Editors often leave a link that leads nowhere.
         if let Some(entries) = tiff.entries(directory).filter(|_| seen.insert(directory)) {
             left.extend(tiff.number(entries.end, word));
-            tiff.clean_directory(entries, &mut left, depth)?;
+            tiff.clean_directory(entries, &mut left)?;
         }
     }
-    Some(())
+    Some(tiff.previews)
 }
 
 struct Tiff<'a> {
@@ -52,6 +45,7 @@ struct Tiff<'a> {
     word: usize,
     /// How many more bytes may be visited. Records that overlap could otherwise take any time.
     budget: usize,
+    previews: Vec<Range<usize>>,
 }
 
 struct Entry {
@@ -62,17 +56,12 @@ struct Entry {
 }
 
 impl Tiff<'_> {
-    fn clean_directory(
-        &mut self,
-        at: Range<usize>,
-        left: &mut Vec<usize>,
-        depth: u8,
-    ) -> Option<()> {
+    fn clean_directory(&mut self, at: Range<usize>, left: &mut Vec<usize>) -> Option<()> {
         let entries = self.read(at)?;
         for Entry { tag, width, values } in &entries {
             match *tag {
                 IPTC | PHOTOSHOP => self.visit(values.clone())?.fill(0),
-                XMP => opaque::clean_xmp(self.visit(values.clone())?),
+                XMP => signs::clean_xmp(self.visit(values.clone())?),
                 GPS if *width >= 4 => self.empty_directory(self.number(values.start, *width)?)?,
                 EXIF | SUBDIRECTORIES if *width >= 4 => {
                     self.visit(values.clone())?;
@@ -85,7 +74,8 @@ impl Tiff<'_> {
         // A camera's preview can have records of its own.
         for tags in [STRIP, PREVIEW] {
             if let Some(image) = self.jpeg(&entries, tags) {
-                jpeg::clean(self.visit(image)?, depth).ok()?;
+                self.visit(image.clone())?;
+                self.previews.push(image);
             }
         }
         Some(())

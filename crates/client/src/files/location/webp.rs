@@ -1,6 +1,6 @@
 //! WebP: the chunks of a RIFF file.
 
-use super::{opaque, tiff};
+use super::{jpeg, signs};
 
 /// Cleans the image that `file` starts with, and gives its length.
 pub(super) fn clean(file: &mut [u8]) -> usize {
@@ -9,8 +9,8 @@ pub(super) fn clean(file: &mut [u8]) -> usize {
         let (head, body) = file[at..next].split_at_mut(8);
         match &head[..4] {
             b"VP8 " | b"VP8L" | b"VP8X" | b"ALPH" | b"ANMF" | b"ICCP" => {}
-            b"EXIF" => tiff::clean_exif(body, 0),
-            _ => opaque::clean_xmp(body),
+            b"EXIF" => jpeg::clean_exif(body, 0),
+            _ => signs::clean_xmp(body),
         }
         at = next.next_multiple_of(2).min(file.len());
     }

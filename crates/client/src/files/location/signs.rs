@@ -1,10 +1,7 @@
-//! Records whose insides are not walked: XMP, makers' own boxes, and what follows an image's end.
-//! Each is kept whole, or is blanked whole if it shows a sign of a place.
+//! Judges records whose insides are not walked: XMP, makers' own boxes, and what follows an image's
+//! end. Each is kept whole, or is blanked whole if it shows a sign of a place.
 
 use memchr::memmem;
-
-use super::{boxes, jpeg};
-use crate::Error;
 
 /// Each is long enough that compressed data does not spell it by chance.
 const SIGNS_OF_A_PLACE: [&[u8]; 21] = [
@@ -40,6 +37,7 @@ const WORDS_FOR_A_PLACE: [&[u8]; 3] = [b"GPS", b"ocation", b":coverage"];
 /// Whether a record may hold a place, in UTF-8 or a wider encoding.
 pub(super) fn has_place(record: &[u8]) -> bool {
     shows(record, &SIGNS_OF_A_PLACE)
+        || shows(record, &[b"<rdf:RDF"]) && shows(record, &WORDS_FOR_A_PLACE)
 }
 
 pub(super) fn xmp_has_place(record: &[u8]) -> bool {
@@ -56,30 +54,4 @@ pub(super) fn clean_xmp(record: &mut [u8]) {
     if xmp_has_place(record) {
         record.fill(b' ');
     }
-}
-
-/// Cleans the photos and videos among `bytes`, and judges what lies between them. Says whether
-/// any of that was blanked.
-pub(super) fn clean(mut bytes: &mut [u8], depth: u8) -> Result<bool, Error> {
-    let mut has_blanked = false;
-    while !bytes.is_empty() {
-        let start = (0..bytes.len()).find(|at| is_photo(&bytes[*at..]) || is_clip(&bytes[*at..]));
-        let (between, rest) = bytes.split_at_mut(start.unwrap_or(bytes.len()));
-        if has_place(between) || shows(between, &[b"<rdf:RDF"]) && xmp_has_place(between) {
-            between.fill(0);
-            has_blanked = true;
-        }
-        let end =
-            if is_photo(rest) { jpeg::clean(rest, depth) } else { boxes::clean(rest, depth) }?;
-        bytes = &mut rest[end..];
-    }
-    Ok(has_blanked)
-}
-
-fn is_photo(bytes: &[u8]) -> bool {
-    matches!(bytes, [0xff, 0xd8, 0xff, 0xc0 | 0xc4 | 0xdb | 0xe0..=0xef | 0xfe, ..])
-}
-
-fn is_clip(bytes: &[u8]) -> bool {
-    matches!(bytes, [0, 0, 0, length @ 8..=255, b'f', b't', b'y', b'p', ..] if usize::from(*length) <= bytes.len())
 }
