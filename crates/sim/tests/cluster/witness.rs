@@ -213,3 +213,12 @@ fn old_disks_wait_for_the_current_follower_however_late_and_whoever_else_speaks(
     assert!(!world.run_until(STOPPED_MS, |world| world.leader(0).is_some()));
     assert!(!forked(&world).is_empty());
 }
+
+#[test]
+#[should_panic(expected = "old disks serve")]
+fn known_issue_disks_from_before_the_first_follower_wait_for_it_when_it_is_late() {
+    let Story { mut world, disks, .. } = story(7, Setup::default(), false);
+    world.stop_following();
+    cut_all_power(&mut world, disks);
+    assert!(!world.run_until(STOPPED_MS, |world| world.is_serving()), "old disks serve");
+}
