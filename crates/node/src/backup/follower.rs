@@ -454,12 +454,15 @@ impl Follower {
 
     /// Whom to ask for a copy's log. It gives the copy up if none has that.
     fn plan(&mut self, shard: ShardId, head: &Head, replicas: &Replicas) -> Option<(NodeId, Want)> {
+        let term = leader(replicas).map_or(head.last.term, |(_, it)| it.term.min(head.last.term));
         let leader = leader(replicas).map(|(_, commit)| commit.index);
-        let until = leader.or(replicas.iter().map(|(_, commit)| commit.index).max())?;
+        // A replica of an earlier term may have a log that an operator has given up.
+        let replicas = replicas.iter().filter(|(_, commit)| commit.term >= term);
+        let until = leader.or(replicas.clone().map(|(_, commit)| commit.index).max())?;
         if self.round.pinned.contains(&head.copy) || until <= head.last.index {
             return None;
         }
-        let sources = replicas.iter().filter(|(node, commit)| {
+        let sources = replicas.filter(|(node, commit)| {
             commit.index > head.last.index && !self.lacking.contains(&(head.copy, *node))
         });
         let Some((node, commit)) = sources.max_by_key(|(_, it)| (it.leads.is_some(), it.index))

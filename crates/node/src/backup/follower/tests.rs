@@ -235,3 +235,13 @@ fn shards_whose_log_has_grown_long_are_copied_one_at_a_time_and_one_that_fails_b
         follower.copy_ended(node, None);
     }
 }
+
+#[test]
+fn no_log_is_fetched_from_a_replica_of_an_earlier_term() {
+    let mut follower = Follower::new(1, Goal::Follow, catalog(&[1]), BTreeMap::new());
+    let head = follower.catalog.heads[0][0];
+    for (term, is_asked) in [(AT.term - 1, false), (AT.term, true)] {
+        let longer = Commit { index: 60, ..commit(term, false) };
+        assert_eq!(follower.plan(0, &head, &vec![(1, &longer)]).is_some(), is_asked);
+    }
+}
