@@ -347,6 +347,17 @@ impl<M: Machine> Group<M> {
         self.changed_at = entry.index;
         let at = Position { term: entry.term, index: entry.index };
         self.apply_change(&change, self.applied.members.next_date(at));
+        if self.is_own_removal(entry) {
+            self.removal = Some(at);
+        }
+    }
+
+    fn is_own_removal(&self, entry: &Entry) -> bool {
+        let removes_it = |it: ConfChange| {
+            (it.change_type, it.node_id) == (ConfChangeType::RemoveNode, self.record.id)
+        };
+        entry.entry_type != EntryType::EntryNormal
+            && ConfChange::parse_from_bytes(&entry.data).is_ok_and(removes_it)
     }
 
     pub(super) fn apply_change(&mut self, change: &ConfChange, date: u64) {

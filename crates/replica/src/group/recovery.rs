@@ -138,7 +138,15 @@ impl<M: Machine> Group<M> {
 
     pub(crate) fn take_answer(&mut self, from: NodeId, answer: Answer) {
         match answer.replica_status() {
-            Some(replica_status) => self.hear_members(&replica_status.members),
+            Some(replica_status) => {
+                self.hear_members(&replica_status.members);
+                // Until a term bump, a date is the index of an applied change. Any entry there that
+                // has the term of the peer's last one is that change.
+                let (index, last) = (replica_status.members.date, replica_status.last);
+                if self.removed && index <= last.index && index < super::term_bump::EARLIEST {
+                    self.removal.get_or_insert(Position { index, ..last });
+                }
+            }
             None => self
                 .missing
                 .extend(self.applied.members.voters.iter().filter(|id| node_of(**id) == from)),

@@ -17,7 +17,7 @@ use crate::stored::{Members, Position};
 /// The low bits of a term count elections, and the others are the date of the last term bump.
 const ELECTION_BITS: u32 = 16;
 /// The dates of jumps are past every index. Version 0.3.0 took them from a clock, from here on.
-const EARLIEST: u64 = 1 << 40;
+pub(super) const EARLIEST: u64 = 1 << 40;
 
 /// The date of the term bump that a term follows, or 0.
 pub(super) fn term_bump_of(term: u64) -> u64 {

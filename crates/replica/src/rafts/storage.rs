@@ -93,7 +93,9 @@ pub(super) struct Retired {
     is_salvaged: bool,
     /// It is no longer a member, so no one needs its vote.
     is_removed: bool,
-    /// Since when its shard counts as not having served.
+    /// The committed entry that removed it, and the other nodes that were members.
+    removal: Option<(stored::Position, Vec<crate::NodeId>)>,
+    /// Since when its shard counts as not having served, or as whole if it is removed.
     led_ms: u64,
 }
 
@@ -282,7 +284,10 @@ impl<M: Machine> RaftHost<M> {
                 let is_salvaged = checkpoint.is_some_and(|it| it == stored::NO_CHECKPOINT)
                     || cx.shared.disk.state.has_gap(slot);
                 let (is_removed, led_ms) = (false, cx.now_ms);
-                self.retired.insert(shard, Retired { id, slot, is_salvaged, is_removed, led_ms });
+                self.retired.insert(
+                    shard,
+                    Retired { id, slot, is_salvaged, is_removed, removal: None, led_ms },
+                );
             }
         }
         cx.shared.news = true;
@@ -300,7 +305,9 @@ impl<M: Machine> RaftHost<M> {
             return cx.shared.fail(error);
         }
         self.share_memory(cx);
+        let others = group.applied.members.all().filter(|id| *id != group.record.id);
         let retired = Retired {
+            removal: group.removal.map(|at| (at, others.map(stored::node_of).collect())),
             id: group.record.id,
             slot: group.kv.slot(),
             is_salvaged: group.removed && !group.voting_damaged && !group.kv.is_lost()
@@ -372,8 +379,20 @@ impl<M: Machine> RaftHost<M> {
                 // question, which the leader takes as a sign of a replica.
                 cx.send(leader, &Item::Missing(shard, retired.id));
             }
+            if let Some((at, others)) = &retired.removal
+                && cx.control.leader(shard).is_none()
+            {
+                // They may have crashed before they stored that commit, and would wait for this voter.
+                for node in others {
+                    cx.send(*node, &Item::Ask(shard, cx.control.round, *at));
+                    cx.send(*node, &Item::Missing(shard, retired.id));
+                }
+            }
             if retired.is_removed {
-                if cx.control.is_whole(shard) {
+                // A shard counts as whole a write before its members have stored that.
+                if !cx.control.is_whole(shard) {
+                    retired.led_ms = cx.now_ms;
+                } else if retired.removal.is_none() || cx.now_ms >= retired.led_ms + 2 * STALL_MS {
                     match retired.is_salvaged && !cx.shared.disk.state.has_gap(retired.slot) {
                         true => self.keep_as_partial(cx, shard, retired.slot),
                         false => self.discard(cx, retired.slot),

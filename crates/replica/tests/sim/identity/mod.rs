@@ -2,6 +2,7 @@
 
 mod disks;
 mod members;
+mod moves;
 mod operator;
 mod term_bumps;
 mod twins;
