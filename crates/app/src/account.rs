@@ -17,6 +17,7 @@ const DECLINING: &[u8] = b"declining";
 
 /// How long `link` waits. Its code stays good after that.
 const APPROVAL_WAIT: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
+const MUTES_WAIT: std::time::Duration = std::time::Duration::from_secs(10);
 const LABELS_WAIT: std::time::Duration = std::time::Duration::from_secs(1);
 
 impl App {
@@ -181,6 +182,8 @@ impl App {
     }
 
     pub(crate) async fn change(&self, change: Ask, out: &Out) -> Result<Outcome, Error> {
+        let may_remove =
+            !matches!(change, Ask::Approve { .. } | Ask::Rotate | Ask::SetPolicy { .. });
         let reply = self.device.change(change).await?;
         let Reply::Change(status) = reply.value else { unreachable!("it is a change") };
         // A removal's status speaks of the backup itself.
@@ -195,6 +198,14 @@ impl App {
             }
         }
         out.emit(line.backed_up(reply.backed_up || !is_unsaid)).await?;
+        if may_remove && outcome == Outcome::Done {
+            // The cluster forgets the mutes that a removed device told it. If this fails, the next sync tells them.
+            let tell = async {
+                self.read_settings().await?;
+                self.tell_mutes().await
+            };
+            timeout(MUTES_WAIT, Box::pin(tell)).await.ok();
+        }
         Ok(outcome)
     }
 

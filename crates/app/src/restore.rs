@@ -19,6 +19,8 @@ impl App {
         if corrected == Ok(true) || told == Ok(true) {
             return Ok(true);
         }
+        // The subscription most likely stands, so a failure is worth no warning.
+        Box::pin(self.renew_subscription()).await.ok();
         let marked = self.offer_marks().await.and(self.tell_wakeups().await);
         let Err(error) = kept.and(corrected).and(told).and(marked) else { return Ok(false) };
         let message = format!("blocks, contacts and read marks are not yet saved again: {error}");

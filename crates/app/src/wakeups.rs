@@ -15,6 +15,9 @@ use crate::note::Flag;
 use crate::{App, Line, Out, Outcome, Progress, PushKeys, WakeupsCommand, invalid};
 
 const KEPT: &[u8] = b"subscription";
+/// Once wake-ups have been turned off: the era in which the cluster was told, or [`UNTOLD`].
+const ENDED: &[u8] = b"unsubscribed";
+const UNTOLD: u64 = u64::MAX;
 /// Only the most recent conversations have previews.
 const MAX_PREVIEWED_CHATS: usize = 200;
 
@@ -70,10 +73,15 @@ impl App {
                 let key = ask!(self.device, Command::PushKey, Reply::Bytes(key) => key).await?;
                 return out.finish([Line::PushKey { key: BASE64.encode(key) }]).await;
             }
-            WakeupsCommand::Off => self.subscribe(None, None).await?,
+            WakeupsCommand::Off => {
+                // In this order, no other process of the home renews what has ended.
+                self.keep_end(UNTOLD).await?;
+                self.keep_subscription(None).await?;
+                self.tell_subscription(true).await?;
+            }
             WakeupsCommand::On { endpoint, keys: Some(keys) } => {
                 let new = keys.subscription(endpoint).ok_or(invalid("its keys are malformed"))?;
-                self.subscribe(Some(new), None).await?;
+                self.subscribe(new, None).await?;
             }
             #[cfg(not(target_family = "wasm"))]
             WakeupsCommand::On { endpoint, keys: None } => {
@@ -81,7 +89,7 @@ impl App {
                 let secret = self.kept_subscription().await?.and_then(|it| it.secret);
                 let secret = secret.unwrap_or_else(|| Secret::generate(&mut rand::rng()));
                 let new = push_keys::subscription(endpoint.trim(), &secret);
-                self.subscribe(Some(new), Some(secret)).await?;
+                self.subscribe(new, Some(secret)).await?;
             }
             #[cfg(not(target_family = "wasm"))]
             WakeupsCommand::Open { file } => {
@@ -100,12 +108,38 @@ impl App {
 
     /// Tells the cluster of new mutes, and of a subscription that a restore may have lost.
     pub(crate) async fn tell_wakeups(&self) -> Result<(), Error> {
-        if let Some(Kept { subscription, secret, era }) = self.kept_subscription().await?
-            && era != ask_chat!(self.device, ChatCommand::Era => Era).await?
-        {
-            self.subscribe(Some(subscription), secret).await?;
-        }
+        self.tell_subscription(false).await?;
         self.tell_mutes().await
+    }
+
+    /// The cluster drops a subscription that a push service disowns, which may be only for a while.
+    pub(crate) async fn renew_subscription(&self) -> Result<(), Error> {
+        self.tell_subscription(self.is_subscribed().await?).await
+    }
+
+    /// Tells the cluster of the subscription or its end, if that `is_due` or it was told in another era.
+    async fn tell_subscription(&self, mut is_due: bool) -> Result<(), Error> {
+        loop {
+            let kept = self.kept_subscription().await?;
+            let told = match &kept {
+                Some(kept) => Some(kept.era),
+                None => Row::read(&self.device, ENDED).await?.1,
+            };
+            let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
+            if !is_due && told.is_none_or(|it| it == era) {
+                return Ok(());
+            }
+            let subscription = kept.map(|it| it.subscription);
+            self.device.call(Command::Subscribe(subscription.clone())).await?;
+            if subscription.is_none() {
+                self.keep_end(era).await?;
+            }
+            let has_changed = |now: &mut Option<Kept>| {
+                now.iter_mut().for_each(|it| it.era = era);
+                Ok(now.as_ref().map(|it| &it.subscription) != subscription.as_ref())
+            };
+            is_due = Row::update(&self.device, KEPT, has_changed).await?;
+        }
     }
 
     pub(crate) async fn is_subscribed(&self) -> Result<bool, Error> {
@@ -114,12 +148,21 @@ impl App {
 
     async fn subscribe(
         &self,
-        new: Option<Subscription>,
+        subscription: Subscription,
         secret: Option<Secret>,
     ) -> Result<(), Error> {
         let era = ask_chat!(self.device, ChatCommand::Era => Era).await?;
-        self.device.call(Command::Subscribe(new.clone())).await?;
-        let new = new.map(|subscription| Kept { subscription, secret, era });
+        self.device.call(Command::Subscribe(Some(subscription.clone()))).await?;
+        self.keep_subscription(Some(Kept { subscription, secret, era })).await?;
+        // Another process of the home may just have renewed the earlier one.
+        self.tell_subscription(true).await
+    }
+
+    async fn keep_end(&self, era: u64) -> Result<(), Error> {
+        Row::update(&self.device, ENDED, |it: &mut Option<u64>| Ok(it.replace(era))).await.map(drop)
+    }
+
+    async fn keep_subscription(&self, new: Option<Kept>) -> Result<(), Error> {
         let keep = |kept: &mut Option<Kept>| Ok(std::mem::replace(kept, new.clone()));
         Row::update(&self.device, KEPT, keep).await.map(drop)
     }

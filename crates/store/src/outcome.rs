@@ -124,6 +124,9 @@ pub enum Outcome {
     /// Whom to wake.
     #[n(120)]
     Wakeups(#[n(0)] Vec<crate::WakeupList>),
+    /// Who added an account to a group that it has not answered.
+    #[n(121)]
+    AddedBy(#[n(0)] Option<lanternpost_identity::AccountId>),
     /// Facts of a group.
     #[n(80)]
     GroupFactIds(#[n(0)] Vec<lanternpost_wire::GroupFactId>),

@@ -275,6 +275,14 @@ pub enum Query {
     /// Answered [`Outcome::Wakeups`](crate::Outcome::Wakeups).
     #[n(120)]
     Wakeups(#[n(0)] crate::WakeupQuery),
+    /// Answered [`Outcome::AddedBy`](crate::Outcome::AddedBy). Since version 5.
+    #[n(121)]
+    AddedBy {
+        #[n(0)]
+        chat: ChatId,
+        #[n(1)]
+        account: AccountId,
+    },
     /// Which of these facts a group lacks. Answered [`Outcome::GroupFactIds`](crate::Outcome::GroupFactIds).
     #[n(81)]
     LacksFacts {
@@ -382,6 +390,7 @@ impl Placed for Query {
             Self::Profile { account } => account.shard(shards),
             Self::GroupRequest(request) => request.account.shard(shards),
             Self::IsAnswered { chat, .. }
+            | Self::AddedBy { chat, .. }
             | Self::GroupFacts { chat, .. }
             | Self::LacksFacts { chat, .. } => chat.shard(shards),
             Self::OwnFile { chat, .. } | Self::SentFile { chat, .. } => chat.shard(shards),

@@ -524,6 +524,7 @@ impl Shard {
             }
             Query::Profile { account } => accounts.profile(account, kv)?,
             Query::GroupRequest(request) => accounts.judge(request, kv)?,
+            Query::AddedBy { chat, account } => Outcome::AddedBy(chats.added_by(chat, account, kv)),
             Query::IsAnswered { chat, account } => {
                 Outcome::IsAnswered(chats.is_answered(chat, account, kv))
             }

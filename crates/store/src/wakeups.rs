@@ -48,7 +48,8 @@ pub struct Cause {
     /// Its author.
     #[n(1)]
     pub author: AccountId,
-    /// Whether the author founded the conversation, and no one has answered.
+    /// Whether the author founded the conversation, and no one has answered. In a question of whom to
+    /// wake, whether its reader has answered neither it nor whoever brought the reader in.
     #[n(2)]
     pub is_unanswered: bool,
     /// Its `seq`, if its author says that it mentions someone.

@@ -4,7 +4,7 @@ import { browser, inBrowser } from "./api.js";
 import { ask, button, coalesce, describe, h, toast } from "./dom.js";
 import { linkTo, model, nameOf } from "./model.js";
 import { serviceWorker } from "./offline.js";
-import { setWakeups } from "./wakeups.js";
+import { pushEndpoint, setWakeups } from "./wakeups.js";
 
 /** @typedef {import("./types").Chat} Chat */
 
@@ -21,6 +21,8 @@ const shown = new Map();
 
 /** Whether the cluster has been told how the switch stands, since the page was loaded. */
 let hasTold = false;
+/** @type {string | undefined} The address of the subscription that it was told of. */
+let toldEndpoint;
 
 /** Says what came of that. */
 export const wakeupsState = h("p", "muted", OFF);
@@ -31,7 +33,9 @@ async function tellOfSwitch(isPressed) {
   await keepPreviewKeys().catch(console.warn);
   let state = "You are notified even while the app is closed.";
   await navigator.locks
-    .request("wakeups", () => setWakeups(isOn()))
+    .request("wakeups", async () => {
+      toldEndpoint = await setWakeups(isOn());
+    })
     .catch((error) => {
       hasTold = false;
       state = `You are notified only while the app is open. ${describe(error)}`;
@@ -41,9 +45,10 @@ async function tellOfSwitch(isPressed) {
 }
 
 /** To be called whenever a browser's device has caught up. Its subscription may have changed since the last visit. */
-export function renewWakeups() {
+export async function renewWakeups() {
   closeWakeups();
-  if (!hasTold && permission() === "granted") tellOfSwitch(false);
+  if (permission() !== "granted") return;
+  if (!hasTold || (await pushEndpoint().catch(() => null)) !== toldEndpoint) tellOfSwitch(false);
 }
 
 /** The switch. A browser asks for permission only after a click. */

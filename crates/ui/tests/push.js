@@ -74,8 +74,12 @@ export class PushService {
       p256dh: this.#keys.getPublicKey("base64url"),
       auth: this.#auth.toString("base64url"),
     };
-    const script = `if (globalThis.PushManager) PushManager.prototype.subscribe = async () => ({
-      toJSON: () => (${JSON.stringify({ endpoint: `http://${this.address}/${name}`, keys })}) })`;
+    const script = `if (globalThis.PushManager) PushManager.prototype.subscribe = async () => {
+      const endpoint = "http://${this.address}/" + (globalThis.pushName ?? ${JSON.stringify(name)});
+      const made = { endpoint, options: {}, unsubscribe: async () => false };
+      PushManager.prototype.getSubscription = async () => made;
+      return { ...made, toJSON: () => ({ endpoint, keys: ${JSON.stringify(keys)} }) };
+    }`;
     await profile.addInitScript(script);
   }
 

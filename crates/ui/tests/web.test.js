@@ -147,6 +147,28 @@ test("a closed app shows a message's text once asked to, but not with a passphra
   assert.equal(await site.push.deliver(profile, "ida"), "Lanternpost: New message");
 });
 
+test("a subscription that the browser has ended is replaced at the next catch-up", async (context) => {
+  const { page } = await site.join("lia", { permissions: ["notifications"] });
+  site.signUp("max");
+  await fillDialog(page, "New chat", { "Their name": "max" });
+  await page.getByRole("heading", { name: "@max" }).waitFor();
+  await say(page, "hello");
+  await subscribed(page);
+  await page.evaluate(
+    'pushName = "anew"; void (PushManager.prototype.getSubscription = async () => null)',
+  );
+  context.after(() => site.cutOff(false));
+  site.cutOff(true);
+  await page.getByText("Connecting and catching up").waitFor();
+  site.cutOff(false);
+  await until(() => page.evaluate("PushManager.prototype.getSubscription().then(Boolean)"));
+  await page.evaluate('navigator.locks.request("wakeups", () => {})');
+  await page.close();
+  site.cutOff(true);
+  site.run("max", ["send", "@lia", "are you there?"]);
+  assert.equal(await site.push.deliver(page.context(), "anew"), "Lanternpost: New message");
+});
+
 test("the committed module signs up and sends", async (context) => {
   const released = new Site();
   context.after(() => released.stop());

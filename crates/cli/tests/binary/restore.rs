@@ -30,7 +30,8 @@ pub fn restore_after(stage: &mut Stage, lost: impl FnOnce() -> Result<()>) -> Re
         shell(command(&join).arg("--no-run"))?;
         // The port for metrics may be another test's.
         let folder = dir.join(format!("new-{name}"));
-        Settings { http: None, ..Settings::load(&folder)? }.save(&folder)?;
+        let wakeups = Settings::load(&dir.join(name))?.wakeups;
+        Settings { http: None, wakeups, ..Settings::load(&folder)? }.save(&folder)?;
         running.push(Running::start(&mut command(&format!("node run --dir new-{name}")))?);
     }
     shell(&mut command("cluster wait --within 60"))?;

@@ -95,6 +95,57 @@ fn a_mute_on_one_device_spares_another_and_outlasts_a_recovery() -> Result<()> {
 }
 
 #[test]
+fn a_mute_outlasts_the_removal_of_the_device_that_made_it() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, _, bob) = service.friends(201)?;
+    let laptop = service.stage.link("alice", "laptop", &[&phone])?;
+    phone.run(&["group", "create", "hikers", "@bob"])?.done()?;
+    bob.run(&["accept", "hikers"])?.done()?;
+    laptop.run(&["mute", "hikers"])?.done()?;
+    phone.run(&["device", "remove", "laptop"])?.done()?;
+    for chat in ["hikers", "@alice", "hikers"] {
+        bob.send(chat, "lunch?")?;
+    }
+    let mut next = service.notification(&phone)?;
+    while next["alert"] == true {
+        next = service.notification(&phone)?;
+    }
+    assert_eq!(next["title"], "@bob");
+    Ok(())
+}
+
+#[test]
+fn a_sync_renews_a_subscription_that_the_cluster_has_dropped() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, _, bob) = service.friends(410)?;
+    // A sync may come before the drop, so each round has another, until enough have been posted.
+    let mut posts = 0;
+    for _ in 0..20 {
+        phone.run(&["sync"])?.done()?;
+        bob.send("@alice", "lunch?")?;
+        posts += service.posted.recv_timeout(Duration::from_secs(3)).iter().count();
+        if posts == 3 {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("only {posts} were posted")
+}
+
+#[test]
+fn wakeups_stay_off_after_a_restore_that_lost_their_end() -> Result<()> {
+    let mut service = Service::start()?;
+    let (phone, _, bob) = service.friends(201)?;
+    let laptop = service.stage.link("alice", "laptop", &[&phone])?;
+    laptop.run(&["wakeups", "on", &format!("http://{}/503", service.addr)])?.done()?;
+    let off = || phone.run(&["wakeups", "off"])?.done().map(drop);
+    let _nodes = crate::restore::restore_after(&mut service.stage, off)?;
+    phone.run(&["sync"])?.done()?;
+    bob.send("@alice", "lunch?")?;
+    assert_eq!([service.next()?.0, service.next()?.0], ["/503"; 2]);
+    Ok(())
+}
+
+#[test]
 fn a_node_follows_no_redirect() -> Result<()> {
     let service = Service::start()?;
     service.friends(307)?.2.send("@alice", "lunch?")?;

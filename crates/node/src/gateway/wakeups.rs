@@ -1,7 +1,7 @@
 //! Tells the leaders of accounts' shards which devices are connected, so that those are not woken.
 //! Only a connection in the foreground counts, which is one whose messages are shown.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternpost_identity::DeviceId;
 use lanternpost_replica::ShardId;
@@ -11,12 +11,19 @@ use lanternpost_wire::NodeId;
 use super::{Context, Gateway};
 use crate::{ConnId, message::PeerMessage, wakeup::WakeupMessage};
 
+/// The calls that end a sync may have left before a later message could come.
+const SYNC_END_MS: u64 = 5_000;
+/// A new leader is told of the last messages again, so it must hear who has had them and left.
+const LEFT_KEPT_MS: u64 = 10_000;
+
 /// The nodes that have asked, and for which shards.
 #[derive(Default)]
 pub(crate) struct Watchers {
     all: BTreeSet<(ShardId, NodeId)>,
     /// Those that have yet to be told who was connected before.
     new: BTreeSet<(ShardId, NodeId)>,
+    /// Who has left lately, with when that was, and up to when it had had its messages.
+    left: VecDeque<(Caller, u64, u64)>,
 }
 
 impl Watchers {
@@ -47,15 +54,20 @@ impl Gateway {
         };
         user.is_foreground = is_on;
         let (who, key) = (Caller { account: user.account, device: DeviceId(user.key.0) }, user.key);
-        let silent_ms = cx.now_ms.saturating_sub(session.last_call_ms);
+        let has_stayed = session.last_call_ms >= session.last_sync_ms + SYNC_END_MS;
+        let alive_ms = if has_stayed { session.last_call_ms } else { session.last_sync_ms };
+        let silent_ms = cx.now_ms.saturating_sub(alive_ms);
         if is_on {
             self.watchers.tell(cx, who, |shard| WakeupMessage::Connected(shard, vec![who.device]));
         } else if !self.sessions.of(&who.account).any(|(_, it)| it.key == key && it.is_foreground) {
             self.watchers.tell(cx, who, |_| WakeupMessage::Left(who, silent_ms));
+            self.watchers.left.push_back((who, cx.now_ms, alive_ms));
         }
     }
 
     pub(crate) fn tell_new_watchers(&mut self, cx: &mut Context) {
+        let left = &mut self.watchers.left;
+        left.drain(..left.partition_point(|(_, at_ms, _)| at_ms + LEFT_KEPT_MS < cx.now_ms));
         let (Ok(shards), false) = (cx.cluster.shards(), self.watchers.new.is_empty()) else {
             return;
         };
@@ -68,6 +80,14 @@ impl Gateway {
             }
         }
         devices.values_mut().for_each(|list| list.sort_unstable());
+        // These go first, since some have connected again.
+        for &(who, _, alive_ms) in &self.watchers.left {
+            let (shard, silent_ms) =
+                (who.account.shard(shards), cx.now_ms.saturating_sub(alive_ms));
+            for (_, node) in new.range((shard, 0)..=(shard, NodeId::MAX)) {
+                cx.links.send(*node, PeerMessage::Wakeup(WakeupMessage::Left(who, silent_ms)));
+            }
+        }
         for (shard, node) in new {
             cx.links.send(
                 node,

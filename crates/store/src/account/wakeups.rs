@@ -1,5 +1,7 @@
 //! An account's subscriptions to wake-ups, and what deserves one.
 
+use std::collections::BTreeMap;
+
 use lanternpost_identity::{AccountId, DeviceId, MAX_MEMBERS};
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::{ChatId, Denial, Stance};
@@ -24,6 +26,20 @@ pub struct WakeupQuery {
     /// Whether to add every account that is owed an alert.
     #[n(2)]
     pub with_alerts: bool,
+    /// Who added an account to a group that it has not answered. Without that, an author stands in.
+    #[n(3)]
+    pub added_by: Option<BTreeMap<(AccountId, ChatId), AccountId>>,
+}
+
+impl WakeupQuery {
+    /// The account whose standing decides whether `cause` is in a request to `reader`.
+    pub fn host(&self, reader: AccountId, cause: &Cause) -> AccountId {
+        *self
+            .added_by
+            .as_ref()
+            .and_then(|it| it.get(&(reader, cause.chat)))
+            .unwrap_or(&cause.author)
+    }
 }
 
 /// The conversations that wake none of an account's devices.
@@ -128,15 +144,16 @@ pub(crate) fn follow(change: &AccountChange, index: u64, kv: &mut Kv) {
 
 /// Those that are only owed an alert come last.
 pub(crate) fn answer(query: &WakeupQuery, kv: &Kv) -> Vec<WakeupList> {
-    let mut lists = Vec::from_iter(query.accounts.iter().map(|(id, all)| list(*id, all, kv)));
+    let mut lists =
+        Vec::from_iter(query.accounts.iter().map(|(id, all)| list(query, *id, all, kv)));
     if query.with_alerts {
         let owed = Space::Alerts.key().all(kv);
-        lists.extend(owed.map(|(mut rest, _)| list(AccountId(rest.take()), &[], kv)));
+        lists.extend(owed.map(|(mut rest, _)| list(query, AccountId(rest.take()), &[], kv)));
     }
     lists
 }
 
-fn list(account: AccountId, causes: &[Cause], kv: &Kv) -> WakeupList {
+fn list(query: &WakeupQuery, account: AccountId, causes: &[Cause], kv: &Kv) -> WakeupList {
     let subscribers = load(&account, kv);
     if subscribers.is_empty() || closure::check_open(&account, &[account], kv).is_err() {
         return WakeupList { account, ..WakeupList::default() };
@@ -144,7 +161,9 @@ fn list(account: AccountId, causes: &[Cause], kv: &Kv) -> WakeupList {
     let dispute = Dispute::load(&account, kv);
     let counts = |it: &Mutes| it.by.is_none_or(|by| dispute.barred_by(by).is_none());
     let muted = Space::Muted.of(account).get(kv).filter(counts).unwrap_or_default().chats;
-    let deserves = |cause: &Cause| match strangers::stance(&account, &cause.author, kv) {
+    let stance = |on| strangers::stance(&account, &on, kv);
+    let deserves = |cause: &Cause| match stance(query.host(account, cause)) {
+        _ if stance(cause.author) == Stance::Blocked => false,
         Stance::Known => true,
         Stance::Stranger => !cause.is_unanswered,
         Stance::Blocked => false,

@@ -3,6 +3,7 @@
 //! Saving a message reads three cached values, changes two of them in memory, and adds one history
 //! record. Nothing is written for each member.
 
+mod added_by;
 mod admit;
 mod append;
 mod authors;

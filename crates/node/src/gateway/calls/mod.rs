@@ -129,6 +129,9 @@ impl Gateway {
         self.stats.calls += 1;
         session.open_calls += 1;
         session.last_call_ms = cx.now_ms;
+        if let Ok(Request::ChangesSince { .. }) = call.request {
+            session.last_sync_ms = cx.now_ms;
+        }
         if let Err(why) = self.within_limits(cx, conn, &call) {
             let failure = match why {
                 Outage::Overloaded => Failure::Unavailable {

@@ -1,5 +1,8 @@
 //! Subscribing to wake-ups, and asking a shard whom to wake.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternpost_identity::AccountId;
 use lanternpost_store::{Caller, Cause, Command, Outcome, Query, WakeupChange, WakeupQuery};
 use lanternpost_wire::{ChatId, Denial, Subscription};
 
@@ -25,22 +28,51 @@ pub(crate) fn subscribe(
     Step::Do(Command::Wakeups(who, WakeupChange::Subscribe(new))).last()
 }
 
-/// A new group is no request if its reader has written to its founder, which only their own
-/// conversation knows.
-fn new_groups(query: &mut WakeupQuery) -> impl Iterator<Item = (Query, &mut Cause)> {
-    query.accounts.iter_mut().flat_map(|(account, causes)| {
-        causes.iter_mut().filter(|it| it.is_unanswered).filter_map(|cause| {
-            let chat = ChatId::direct(account, &cause.author);
-            (chat != cause.chat).then_some((Query::IsAnswered { chat, account: *account }, cause))
-        })
+/// Every message in the question, with its reader.
+fn causes(query: &WakeupQuery) -> impl Iterator<Item = (AccountId, &Cause)> {
+    query.accounts.iter().flat_map(|(reader, causes)| causes.iter().map(|it| (*reader, it)))
+}
+
+/// Fills in who added the readers to their groups, if the question has room for that. Where a group's
+/// shard does not answer, its messages are judged by their authors.
+pub(super) fn whom_to_wake(mut query: WakeupQuery, number: u64) -> Planned {
+    let in_groups = causes(&query).filter(|(reader, it)| {
+        query.added_by.is_some() && it.chat != ChatId::direct(reader, &it.author)
+    });
+    let seats = BTreeSet::from_iter(in_groups.map(|(reader, it)| (reader, it.chat)));
+    let ask = |&(account, chat)| Step::Ask(Query::AddedBy { chat, account }, Freshness::Any);
+    each(seats.iter().map(ask).collect(), move |answers| {
+        let found = BTreeMap::from_iter(seats.into_iter().zip(answers).filter_map(|it| match it {
+            (seat, Ok(Outcome::AddedBy(by))) => Some((seat, by)),
+            _ => None,
+        }));
+        for (reader, causes) in &mut query.accounts {
+            for cause in causes {
+                let by = found.get(&(*reader, cause.chat));
+                cause.is_unanswered = by.map_or(cause.is_unanswered, Option::is_some);
+            }
+        }
+        if let Some(added_by) = &mut query.added_by {
+            added_by.extend(found.into_iter().filter_map(|(seat, by)| Some((seat, by?))));
+        }
+        ask_of_hosts(query, number)
     })
 }
 
-pub(super) fn whom_to_wake(mut query: WakeupQuery, number: u64) -> Planned {
-    let asks = new_groups(&mut query).map(|it| Step::Ask(it.0, Freshness::Any)).collect();
+/// A group is no request if its reader has written to whoever added it, which only their own
+/// conversation knows.
+fn ask_of_hosts(mut query: WakeupQuery, number: u64) -> Planned {
+    let unanswered = causes(&query).enumerate().filter(|(_, (_, it))| it.is_unanswered);
+    let asks = unanswered.filter_map(|(place, (account, cause))| {
+        let chat = ChatId::direct(&account, &query.host(account, cause));
+        let step = Step::Ask(Query::IsAnswered { chat, account }, Freshness::Any);
+        (chat != cause.chat).then_some((place, step))
+    });
+    let (places, asks): (Vec<_>, _) = asks.unzip();
     each(asks, move |answers| {
-        for ((_, cause), answer) in new_groups(&mut query).zip(answers) {
-            cause.is_unanswered = answer != Ok(Outcome::IsAnswered(true));
+        let mut causes = Vec::from_iter(query.accounts.iter_mut().flat_map(|it| &mut it.1));
+        for (place, answer) in places.into_iter().zip(answers) {
+            causes[place].is_unanswered = answer != Ok(Outcome::IsAnswered(true));
         }
         let shard = query.shard;
         // A deposed leader must not wake a device that has been removed since.

@@ -1,6 +1,7 @@
 //! Decides which devices to wake: the shards' side of [`crate::wakeup`].
 //!
 //! All of it is in memory, so a leader that dies loses the wake-ups for messages that it was holding.
+//! One that only loses the lead hands them over.
 //! Alerts are in the shard until a push service has them. A shard with no subscriber costs nothing.
 
 mod recipient;
@@ -22,11 +23,16 @@ use crate::{
     wakeup::{Addressee, WakeupFate, WakeupMessage},
 };
 
+/// Longer than a request to a push service can take.
+const RETIRED_MS: u64 = 15_000;
+
 #[derive(Default)]
 pub(crate) struct Wakeups {
     relay: Relay,
     /// For each shard that is led here and has subscribers.
     wakers: BTreeMap<ShardId, Waker>,
+    /// Those whose lead ended at that time, and whose last requests may yet fail.
+    retired: BTreeMap<ShardId, (u64, Waker)>,
     pub errands: Vec<Errand>,
 }
 
@@ -84,17 +90,18 @@ impl Wakeups {
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
+        let now_ms = cx.now_ms;
+        self.retired.retain(|_, (at_ms, _)| now_ms < *at_ms + RETIRED_MS);
+        for (shard, mut waker) in Vec::from_iter(self.wakers.extract_if(.., |it, _| !cx.leads(*it)))
+        {
+            cx.links.broadcast(PeerMessage::Wakeup(WakeupMessage::Watch(shard, false)));
+            self.relay.hand_over(waker.take_owed(None, now_ms), now_ms);
+            self.retired.insert(shard, (now_ms, waker));
+        }
         self.relay.flush(cx);
-        self.wakers.retain(|&shard, waker| {
-            let leads = cx.leads(shard);
-            match leads {
-                true => self.errands.extend(waker.sweep(cx, shard)),
-                false => {
-                    cx.links.broadcast(PeerMessage::Wakeup(WakeupMessage::Watch(shard, false)))
-                }
-            }
-            leads
-        });
+        for (&shard, waker) in &mut self.wakers {
+            self.errands.extend(waker.sweep(cx, shard));
+        }
     }
 
     /// This node leads the shard, which has subscribers.
@@ -103,7 +110,14 @@ impl Wakeups {
     }
 
     fn ended(&mut self, cx: &Context, to: &Addressee, fate: WakeupFate) {
-        let Some(waker) = self.waker_of(cx, &to.who.account) else { return };
+        let account = to.who.account;
+        if (fate, to.alert) == (WakeupFate::Failed, None)
+            && let Some((_, waker)) = self.retired.get_mut(&account.shard(cx.shards()))
+        {
+            waker.failed(to.who, cx.now_ms);
+            self.relay.hand_over(waker.take_owed(Some(account), cx.now_ms), cx.now_ms);
+        }
+        let Some(waker) = self.waker_of(cx, &account) else { return };
         let change = match (fate, to.alert) {
             (WakeupFate::Gone, _) => WakeupChange::Gone(to.subscription.clone()),
             (WakeupFate::Taken, Some(index)) => WakeupChange::Alerted(index),

@@ -30,6 +30,8 @@ const MENTION_GAP_MS: u64 = 2 * 60_000;
 
 struct Message {
     number: u64,
+    saved_ms: u64,
+    /// No earlier than that of any message before it, for which it may come to stand.
     at_ms: u64,
     cause: Cause,
     entry: Option<Bytes>,
@@ -120,19 +122,37 @@ impl Recipient {
         if cause.mention.is_some() && self.messages.iter().any(|it| it.cause == *cause) {
             return;
         }
+        let saved_ms = now_ms.saturating_sub(*age_ms);
+        let at_ms = self.messages.last().map_or(0, |it| it.at_ms).max(saved_ms);
         let unasked = self.asked.unwrap_or(0)..;
         self.messages.extract_if(unasked, |it| it.cause == *cause).for_each(drop);
         if self.messages.len() < MOST {
             self.last_number += 1;
-            let (number, at_ms) = (self.last_number, now_ms.saturating_sub(*age_ms));
             self.messages.push(Message {
-                number,
+                number: self.last_number,
+                saved_ms,
                 at_ms,
                 cause: *cause,
                 entry: entry.clone(),
                 is_muted: None,
             });
         }
+    }
+
+    /// The messages for which a device may yet have to be woken.
+    pub fn owed(&self, now_ms: u64, is_connected: impl Fn(&DeviceId) -> bool) -> Vec<Saved> {
+        let is_owed = |message: &&Message| {
+            !self.is_known
+                || self.asked.is_some()
+                || self.sleepers.iter().any(|it| it.lacks(message) && !is_connected(&it.device))
+        };
+        let saved = |it: &Message| Saved {
+            cause: it.cause,
+            age_ms: now_ms.saturating_sub(it.at_ms),
+            // An entry that has waited must not look fresh.
+            entry: it.entry.clone().filter(|_| it.at_ms < it.saved_ms + FRESH_MS),
+        };
+        self.messages.iter().filter(is_owed).map(saved).collect()
     }
 
     pub fn look_again(&mut self) {
@@ -209,7 +229,7 @@ impl Recipient {
                 && sleeper.backoff.take(now_ms)
             {
                 sleeper.covered = message.number;
-                let entry = message.entry.clone().filter(|_| now_ms < message.at_ms + FRESH_MS);
+                let entry = message.entry.clone().filter(|_| now_ms < message.saved_ms + FRESH_MS);
                 send(Wakeup::Messages { chat: message.cause.chat, entry }, None);
             }
             for message in mentions.iter().filter(|_| !connected.contains(&device)) {
@@ -217,7 +237,7 @@ impl Recipient {
                     sleeper.covered_mention = message.number;
                     sleeper.rested_ms = sleeper.rested_ms.max(now_ms) + MENTION_GAP_MS;
                     let (chat, entry) = (message.cause.chat, message.entry.clone());
-                    let is_late = now_ms >= message.at_ms + FRESH_MS;
+                    let is_late = now_ms >= message.saved_ms + FRESH_MS;
                     send(Wakeup::Mention { chat, entry, is_late }, None);
                 }
             }

@@ -22,6 +22,8 @@ const REPEATED_MS: u64 = 1_500;
 
 struct Message {
     at_ms: u64,
+    /// How old it was then.
+    age_ms: u64,
     cause: Cause,
     entry: Option<Arc<Entry>>,
     readers: Arc<[AccountId]>,
@@ -74,7 +76,15 @@ impl Relay {
             _ => false,
         };
         let (entry, readers) = (is_short.then(|| saved.entry.clone()), readers.clone());
-        self.messages.push_back(Message { at_ms: cx.now_ms, cause, entry, readers });
+        self.messages.push_back(Message { at_ms: cx.now_ms, age_ms: 0, cause, entry, readers });
+    }
+
+    /// Passes wake-ups that this node can no longer make to their shard's next leader.
+    pub fn hand_over(&mut self, owed: Vec<(AccountId, Saved)>, at_ms: u64) {
+        self.messages.extend(owed.into_iter().map(|(reader, Saved { cause, age_ms, entry })| {
+            let entry = entry.and_then(|it| minicbor::decode(&it).ok()).map(Arc::new);
+            Message { at_ms, age_ms, cause, entry, readers: [reader].into() }
+        }));
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
@@ -107,8 +117,8 @@ impl Relay {
             let entry = if is_mention { message.entry.clone() } else { message.entry.take() };
             let entry = entry.filter(|_| !by_node.is_empty()).map(|it| cbor::to_vec(&*it));
             let entry = entry.filter(|it| it.len() <= MAX_CARRIED_BYTES).map(Into::into);
-            let saved =
-                Saved { cause: message.cause, age_ms: now_ms.saturating_sub(message.at_ms), entry };
+            let age_ms = message.age_ms + now_ms.saturating_sub(message.at_ms);
+            let saved = Saved { cause: message.cause, age_ms, entry };
             for (node, readers) in by_node {
                 cx.links
                     .send(node, PeerMessage::Wakeup(WakeupMessage::Saved(saved.clone(), readers)));

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::ShardId;
 use lanternpost_store::{Caller, WakeupList, WakeupQuery};
-use lanternpost_wire::NodeId;
+use lanternpost_wire::{NodeId, Version};
 
 use super::recipient::Recipient;
 use crate::{
@@ -23,7 +23,11 @@ const QUESTION_GAP_MS: u64 = 400;
 const ACCOUNTS_IN_A_QUESTION: usize = 1024;
 /// How long a gateway may have pushed nothing before its link is given up.
 const LOST_GATEWAY_MS: u64 = 10_000;
+/// For this long a new leader may be told of messages from before a device left.
+const TAKING_OVER_MS: u64 = 5_000;
 const FORGET_EVERY_MS: u64 = 60_000;
+/// Earlier nodes can't say who added an account to a group.
+const TELLS_WHO_ADDED: Version = 5;
 
 /// The start of each connected device's id, with its gateway.
 #[derive(Default)]
@@ -54,11 +58,12 @@ pub(super) struct Waker {
     has_read_alerts: bool,
     next_question_ms: u64,
     forget_at_ms: u64,
+    began_ms: u64,
 }
 
 impl Waker {
     pub fn new(now_ms: u64) -> Self {
-        Self { next_question_ms: now_ms + QUESTION_GAP_MS, ..Self::default() }
+        Self { next_question_ms: now_ms + QUESTION_GAP_MS, began_ms: now_ms, ..Self::default() }
     }
 
     pub fn connected(&mut self, gateway: NodeId, devices: &[DeviceId]) {
@@ -67,7 +72,7 @@ impl Waker {
 
     pub fn left(&mut self, gateway: NodeId, who: Caller, silent_ms: u64, now_ms: u64) {
         self.connected.0.remove(&(prefix(&who.device), gateway));
-        if self.recipients.contains_key(&who.account) {
+        if self.recipients.contains_key(&who.account) || now_ms < self.began_ms + TAKING_OVER_MS {
             self.edit(who.account, now_ms, |it| it.left(&who.device, silent_ms, now_ms));
         }
     }
@@ -87,6 +92,22 @@ impl Waker {
 
     pub fn failed(&mut self, who: Caller, now_ms: u64) {
         self.edit(who.account, now_ms, |it| it.failed(&who.device));
+    }
+
+    /// Gives up the messages that still owe a wake-up, of one account or of all.
+    pub fn take_owed(&mut self, of: Option<AccountId>, now_ms: u64) -> Vec<(AccountId, Saved)> {
+        let mut all = Vec::new();
+        for id in
+            of.map_or_else(|| self.recipients.keys().copied().collect(), |it| BTreeSet::from([it]))
+        {
+            let Some(recipient) = self.recipients.get(&id) else { continue };
+            let owed = recipient.owed(now_ms, |it| self.connected.has(it));
+            if !owed.is_empty() {
+                self.recipients.remove(&id);
+            }
+            all.extend(owed.into_iter().map(|saved| (id, saved)));
+        }
+        all
     }
 
     pub fn watch(&mut self, cx: &mut Context, shard: ShardId) {
@@ -120,7 +141,8 @@ impl Waker {
         }
         self.asked = Some((now_ms, accounts.iter().map(|it| it.0).collect()));
         let with_alerts = !self.has_read_alerts;
-        Some(Errand::WhomToWake(WakeupQuery { shard, accounts, with_alerts }, now_ms))
+        let added_by = (cx.host.active_version() >= TELLS_WHO_ADDED).then(Default::default);
+        Some(Errand::WhomToWake(WakeupQuery { shard, accounts, with_alerts, added_by }, now_ms))
     }
 
     /// `None` if the question got no answer.

@@ -1,0 +1,18 @@
+# A message woke no one, or woke a device for nothing
+
+Models that tested connectors, outside assumptions and upgrades found these. The tests are among the `wakeups` of the simulator and of the command line, and the last is in a browser.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A request woke a phone once a second member wrote, and a friend's group woke no one. | Nodes judged a group by a message's author, and the app by who added the reader. | Under version 5, the group's shard says who added each reader that has not answered. | `a_group_wakes_each_reader` |
+| A drain dropped wake-ups that were owed. | They were only in the old leader's memory. | It tells the next leader of them as of new messages, which nodes of 0.4.0 understand too. | `a_planned_hand_over_keeps` |
+| A hand-over woke a device for what it had had. | The new leader heard of the last messages, but not of who had left since. | Gateways tell it of the last 10 s of leavers. | `a_planned_hand_over_wakes_no_device` |
+| A `sync` cancelled the wake-up for a message that it never showed. | Its last call counted as proof of all that was saved before. | For 5 s after a device asks what has changed, its calls prove no more than that question. | `the_calls_that_end_a_sync` |
+| A device was never woken again after one 410. | It told its subscription once in each era. | Each sync tells it. | `a_sync_renews_a_subscription` |
+| A restore undid `wakeups off`. | The home kept no era for that. | It keeps one. | `wakeups_stay_off_after_a_restore` |
+| Removing a device made muted chats wake a phone. | The cluster drops that device's list, and nothing told it again until a sync. | The device that ends a removal tells its own list. | `a_mute_outlasts_the_removal` |
+| The page promised wake-ups that had ended. | It looked at its subscription once for each load. | It looks at each catch-up. | `a subscription that the browser has ended` |
+
+None of the costs was timed. A question of whom to wake takes one more read for each reader and group in it. A subscribed device's sync takes one more commit. A message that comes within 5 s of a sync may wake a device that has shown it.
+
+A call on a long connection still counts as proof of a message that was saved less than a round trip before it. Only a device's own word on what it has shown would end that. A hand-over still repeats a wake-up of the last 1.5 s, which `known_issue_a_planned_hand_over_repeats` shows.
