@@ -13,6 +13,8 @@ follower was over 8 s late, or if the snapshots were from before a restore.
 - *Listing a follower by its markers.* Peers repeat those of dead runs, which would undo a retirement. Only its own fetch lists it.
 - *Knowing it by `Reader::folder`.* That changes when its machine reboots, so a power cut would never heal. The catalog's number alone lets a stale copy speak for its original, and inode numbers
   are not stable on every file system. The number and the path are used together.
+- *Retiring only by command.* A model that tested the fix emptied a follower's folder and ran it again, and the next power cut waited for the folder that was gone. A new folder's first cut now retires
+  others at its path.
 
 **Tests.** The last two of `witness.rs` in the simulator, and `a_backup_of_a_restored_cluster_stops_a_node_from_before_it`.
 

@@ -193,7 +193,12 @@ impl Source {
             cx.host.hear_backup(reader.folder, name.as_ref(), &cut);
             cx.host.expect_backup(UNLISTED_MS);
             if let Some(name) = name.filter(|_| cx.host.active_version() >= LISTS_FOLLOWERS) {
+                let replaced = cx.host.followers().replaced_by(&name);
                 self.list(cx, &name, true);
+                // With a cut from this run, it has all that they had.
+                if self.runs[&run].marker.saved.is_some() {
+                    replaced.iter().for_each(|old| self.list(cx, old, false));
+                }
                 self.spoke_ms.insert(name, cx.now_ms);
             }
         }

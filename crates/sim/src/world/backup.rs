@@ -291,8 +291,9 @@ impl World {
         // As a real folder does, it forgets the copies whose numbers were never saved, and will be used again.
         folder.newest.retain(|_, (copy, _)| *copy <= folder.catalog.copies);
         let nodes = self.node_ids().into_iter().map(|id| (id, info(id).addr)).collect();
-        let mut follower =
-            Follower::new(run, goal, folder.catalog.clone(), nodes).speaking(self.version);
+        let mut follower = Follower::new(run, goal, folder.catalog.clone(), nodes)
+            .at_path(folder.catalog.folder.to_string())
+            .speaking(self.version);
         if let Some(bytes) = self.backups.least_log_bytes {
             follower.limit_log(LogLimit { least_bytes: bytes, part_of_copies: 1 });
         }
