@@ -16,3 +16,6 @@ there can be 4,096 shards.
 `a_follower_that_has_stopped_or_is_new_holds_a_file_only_for_a_while`, in `crates/sim/tests/cluster/file_holds.rs`.
 
 **Cost.** A file waits for the slowest follower, and for up to 8 s after any of them dies.
+
+**Afterwards,** a model that tested this fix saw sends still fail beside a new follower. The gateway counted 200 ms for each
+cut that it awaited, so its 8 s lasted 13. It now reads its clock, as `slow_cuts_do_not_stretch_the_wait_for_a_follower` checks.

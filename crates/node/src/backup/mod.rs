@@ -19,7 +19,6 @@ pub use catalog::{Catalog, Head, LogLimit};
 pub(crate) use coverage::{Coverage, Wait};
 pub use coverage::{Lag, STOPPED_MS};
 pub use cut::{ConsistentCut, Point, Stretch};
-pub(crate) use follower::ROUND_MS;
 pub use follower::{Action, Follower, Goal, answer_limit_ms};
 use lanternpost_cbor as cbor;
 use lanternpost_replica::{BackupFolder, Followers, NodeId, Position, ShardId};

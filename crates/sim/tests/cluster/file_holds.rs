@@ -76,3 +76,14 @@ fn a_lost_file_is_sent_again_only_once_it_is_mended_and_backed_up() {
     catch_up(&mut world, &upload, follower);
     save(&mut world, &upload);
 }
+
+#[test]
+fn slow_cuts_do_not_stretch_the_wait_for_a_follower() {
+    let (mut world, upload, _) = scene(Setup::default());
+    follow(&mut world, &upload);
+    put_all(&mut world, &upload);
+    (1..=3).for_each(|node| world.delay_backups(node, 200));
+    let began_ms = world.now_ms();
+    assert_held(&mut world, &upload);
+    assert!(world.now_ms() - began_ms < 7_000);
+}

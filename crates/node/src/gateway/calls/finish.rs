@@ -158,7 +158,7 @@ impl Gateway {
                 return self.run_plan(cx, owner, then(BackedUp::Unfollowed));
             }
             (Ok(Plan::Followers(then)), _) => {
-                let planned = then(cx.cluster.backups.running(cx.now_ms));
+                let planned = then(cx.cluster.backups.running(cx.now_ms), cx.now_ms);
                 return self.run_plan(cx, owner, planned);
             }
             (Ok(Plan::AwaitReadIndexBatch(then)), _) => {

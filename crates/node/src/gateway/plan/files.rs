@@ -9,7 +9,7 @@ use lanternpost_store::{
 use lanternpost_wire::{Answer, BackedUp, ChatId, Denial, Failure, FileId, Outage, Piece, Request};
 
 use super::{Plan, Planned, Step, answer, unexpected};
-use crate::backup::{ROUND_MS, STOPPED_MS};
+use crate::backup::STOPPED_MS;
 use crate::gateway::router::Freshness;
 use crate::outage::unavailable;
 
@@ -97,7 +97,7 @@ impl FileCall {
                     true => change(FileCommand::Complete { chat, file, number, at_ms }),
                     false => self.own(file),
                 };
-                self.await_backup(file, 0, latest)
+                self.await_backup(file, None, latest)
             }
             _ => self.hold(file, whole, Some(Hold::Pieces), || answer(outcome)),
         })
@@ -105,8 +105,10 @@ impl FileCall {
 
     /// Lets a whole file be sent once every running follower has it, so that no cut has a message without
     /// its file. It waits for as long as the backup makes cuts, and its device has to ask again.
-    fn await_backup(self, file: FileId, waited_ms: u64, latest: Step) -> Planned {
-        let decide = move |outcome, running: Vec<u64>| {
+    fn await_backup(self, file: FileId, began_ms: Option<u64>, latest: Step) -> Planned {
+        let decide = move |outcome, running: Vec<u64>, now_ms: u64| {
+            let began_ms = began_ms.unwrap_or(now_ms);
+            let waited_ms = now_ms.saturating_sub(began_ms);
             let Outcome::File(_, stage, whole) = outcome else { return unexpected() };
             let free = move |whole| {
                 self.hold(file, whole, None, || Ok(Plan::Answer(Answer::MissingPieces(Vec::new()))))
@@ -120,13 +122,15 @@ impl FileCall {
             let hold = Some(Hold::Backup);
             let held = whole.clone().map(|it| Box::new(Clearance { hold, ..*it }));
             let after_cut = move |backed_up| match backed_up {
-                BackedUp::Yes => self.await_backup(file, waited_ms + ROUND_MS, self.own(file)),
+                BackedUp::Yes => self.await_backup(file, Some(began_ms), self.own(file)),
                 BackedUp::No | BackedUp::Unfollowed => free(held),
             };
             let wait = move || Ok(Plan::AwaitBackup(vec![self.shard], Box::new(after_cut)));
             self.hold(file, whole, hold, wait)
         };
-        latest.then(move |outcome| Ok(Plan::Followers(Box::new(move |it| decide(outcome, it)))))
+        latest.then(move |outcome| {
+            Ok(Plan::Followers(Box::new(move |runs, now_ms| decide(outcome, runs, now_ms))))
+        })
     }
 
     /// Goes on once the shard has this `hold` on a file that has been whole.

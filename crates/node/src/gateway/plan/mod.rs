@@ -59,8 +59,8 @@ pub(crate) enum Plan {
     File(lanternpost_files::Task, Then),
     /// Waits until a following backup holds all that earlier steps saw of these shards.
     AwaitBackup(Vec<ShardId>, ThenBackedUp),
-    /// Goes on with the runs of the following backups that this node counts as running.
-    Followers(Box<dyn FnOnce(Vec<u64>) -> Planned + Send>),
+    /// Goes on with the runs of the following backups that this node counts as running, and its time.
+    Followers(Box<dyn FnOnce(Vec<u64>, u64) -> Planned + Send>),
     /// Waits for a ReadIndex batch, which finds how far each shard had come by now.
     AwaitReadIndexBatch(ThenConfirmed),
     /// Looks at the summaries that this gateway follows, and counts what they save.
