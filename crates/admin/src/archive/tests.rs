@@ -290,3 +290,22 @@ fn a_value_of_any_size_is_backed_up_and_read_back() {
     cut_through(&mut writer, 1);
     assert!(restored(dir.path())[1..] == piece);
 }
+
+#[test]
+fn a_run_inherits_no_files_from_one_that_may_have_skipped_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = open(dir.path()).unwrap();
+    // Whether the next run would inherit files, without a bucket and with one.
+    let save = |writer: &mut Writer, active_version| {
+        let mut catalog = Catalog::new(1, 0, 1);
+        catalog.active_version = active_version;
+        writer.save(catalog, true).unwrap();
+        [false, true].map(|has_bucket| writer.inherits_files_until_s(has_bucket) > 0)
+    };
+    assert_eq!(save(&mut writer, Some(4)), [false, false]);
+    writer.cover(Coverage { lists: [(0, 3)].into(), behind_since_s: None });
+    assert_eq!(save(&mut writer, Some(4)), [true, false]);
+    assert_eq!(save(&mut writer, Some(5)), [true, true]);
+    writer.skip_files();
+    assert_eq!(save(&mut writer, Some(5)), [false, false]);
+}

@@ -18,6 +18,8 @@ use super::{Copy, CopyFiles, Coverage, MANIFEST, Manifest, NewCopy, VERSION};
 
 /// How often the time in the manifest is renewed while the cluster is idle.
 const IDLE_S: u64 = 5;
+/// The first version whose backups copy a bucket's pieces.
+const COPIES_BUCKETS_VERSION: lanternpost_wire::Version = 5;
 /// How the names of the files begin that a writer makes, temporary ones included.
 const PREFIXES: [&str; 3] = ["shard-", "log-", ".tmp"];
 
@@ -127,6 +129,20 @@ impl Writer {
     /// The Unix time up to which the folder has all files.
     pub fn has_files_until_s(&self) -> u64 {
         self.saved.files.behind_since_s.unwrap_or(self.saved.taken_at_s)
+    }
+
+    /// The same at the start of a run, in a cluster that has files. It is 0 if the last run may have
+    /// skipped them: such a run names no lists, and before version 5 every run skipped a bucket.
+    pub fn inherits_files_until_s(&self, has_bucket: bool) -> u64 {
+        let Manifest { files, catalog, .. } = &self.saved;
+        let may_have_skipped = files.lists.is_empty()
+            || has_bucket && catalog.active_version < Some(COPIES_BUCKETS_VERSION);
+        if may_have_skipped { files.behind_since_s.unwrap_or(0) } else { self.has_files_until_s() }
+    }
+
+    /// Has the next save vouch for no pieces, since this run copies none.
+    pub fn skip_files(&mut self) {
+        self.manifest.files = Coverage::default();
     }
 
     /// Takes what the next save is to say of the pieces.

@@ -147,20 +147,25 @@ impl Operator {
         let nodes: BTreeMap<_, _> = nodes.map(|it| (it.info.id, it.info.addr.clone())).collect();
         ensure!(!nodes.is_empty(), "the cluster has not been founded yet; see `cluster status`");
         let empty = Catalog::new(rand::random(), status.era, status.shards as u16);
-        let writer = Writer::open(dir, &self.credentials.authority, empty)?;
+        let mut writer = Writer::open(dir, &self.credentials.authority, empty)?;
         ensure!(writer.catalog().era == status.era, outdated(dir));
         let follower = follower_of(dir, writer.catalog(), goal, nodes)?;
         let ((inputs, arrivals), started) = (mpsc::channel(), Instant::now());
         let mut reports = status.nodes.iter().flat_map(|node| &node.report);
         let has_files = reports.clone().any(|it| it.files.has_files);
+        let has_bucket = reports.clone().any(|it| it.files.has_bucket);
         let copies_files = reports.any(|it| !it.backups_skip_bucket || it.files.handing_over > 0);
+        if !copies_files {
+            writer.skip_files();
+        }
         let copier = (goal == Goal::Follow).then(|| follower.copier());
         let mut driver = Driver {
             pieces: copies_files
                 .then(|| PieceCopier::start(dir, self.tls.clone(), copier))
                 .transpose()?,
             awaits_files: None,
-            inherited_s: (copies_files && has_files).then(|| writer.has_files_until_s()),
+            inherited_s: (copies_files && has_files)
+                .then(|| writer.inherits_files_until_s(has_bucket)),
             lacks_files: false,
             resumed: None,
             gap: None,
