@@ -29,10 +29,16 @@ impl Room {
         self.free_bytes >= self.reserve_bytes
     }
 
-    /// The largest log that keeps entries for others. All that is unflushed is in the log too, so within
-    /// this the next flush fits, and so does whatever a purge copies forward.
+    /// The largest log that keeps all that others need. All that is unflushed is in the log too, so
+    /// within this the next flush fits, and so does whatever a purge copies forward.
     pub fn most_log_bytes(self) -> u64 {
         self.free_bytes.saturating_sub(self.reserve_bytes)
+    }
+
+    /// How much a larger log still keeps for others. Dropping so little would call for a copy that may
+    /// not fit. It leaves room for the next flush, and for a purge to copy it forward.
+    pub fn least_kept_bytes(self) -> u64 {
+        (self.most_log_bytes().saturating_sub(self.unflushed_bytes) / 2).min(self.reserve_bytes / 4)
     }
 
     /// Whether copies may take so much more. Unless a shard waits for them, they leave room for commands.

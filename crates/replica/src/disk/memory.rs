@@ -32,6 +32,7 @@ struct Inner {
     capacity_bytes: Option<u64>,
     /// Entries that are gone take their space until the next purge.
     unpurged_bytes: u64,
+    log_overhead_bytes: u64,
     /// Damaged data has been set aside, and takes all but a little of the space.
     holds_damaged: bool,
     /// Chooses the reads that miss the cache, each with this chance.
@@ -137,6 +138,11 @@ impl MemoryDisk {
     pub fn leave_room(&self, free_bytes: u64) {
         let mut inner = self.lock();
         inner.capacity_bytes = Some(inner.used_bytes() + free_bytes);
+    }
+
+    /// Has the log report this much more than its entries, as a file that is mostly trimmed does.
+    pub fn set_log_overhead(&self, bytes: u64) {
+        self.lock().log_overhead_bytes = bytes;
     }
 
     /// From now on compaction always has another step to do, as under heavy writes.
@@ -333,7 +339,7 @@ impl LogStore for MemoryDisk {
                 _ if inner.holds_damaged => 64 << 20,
                 _ => inner.free_bytes.or(left_bytes).unwrap_or(u64::MAX),
             },
-            log_bytes: inner.contents.log_bytes(),
+            log_bytes: inner.contents.log_bytes() + inner.log_overhead_bytes,
         })
     }
 }

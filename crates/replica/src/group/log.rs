@@ -15,6 +15,8 @@ use crate::stored::{Position, ReplicaId};
 const CACHE_BYTES: usize = 256 << 10;
 /// Reading one entry back means reading the whole write that it was part of.
 const READ_ENTRIES: u64 = 256;
+/// The sizes of entries that have left the cache are added up in runs of about this size.
+const RUN_BYTES: u64 = 16 << 10;
 
 /// Recent entries are in memory, always including all that are not yet applied. Older ones are read
 /// back only for a follower that is behind, on another thread.
@@ -27,6 +29,8 @@ pub(super) struct Log {
     pub before: Position,
     pub cache: VecDeque<Entry>,
     pub cache_bytes: usize,
+    /// The last index and the size of each run of entries between `trimmed` and `before`.
+    pub runs: VecDeque<(u64, u64)>,
     /// The last entry of each term that ends between `trimmed` and `before`.
     pub term_ends: VecDeque<Position>,
     /// The first old entry that a follower waits for.
@@ -57,6 +61,8 @@ impl Log {
             entry.index <= applied && (entry.index <= shared || self.cache_bytes > CACHE_BYTES)
         }) {
             self.cache_bytes -= entry.data.len();
+            let (_, bytes) = self.runs.pop_back_if(|run| run.1 < RUN_BYTES).unwrap_or_default();
+            self.runs.push_back((entry.index, bytes + entry.data.len() as u64));
             self.term_ends.extend((entry.term != self.before.term).then_some(self.before));
             self.before = Position { term: entry.term, index: entry.index };
         }
@@ -91,6 +97,18 @@ impl Log {
         self.evict(to.index, to.index);
         self.trimmed = to;
         self.term_ends.retain(|end| end.index > to.index);
+        self.runs.retain(|(last, _)| *last > to.index);
+    }
+
+    /// At least the size of the entries after `after`, up to `until`.
+    pub(super) fn bytes_between(&self, after: u64, until: u64) -> u64 {
+        if until <= after {
+            return 0;
+        }
+        let cached = self.cache.iter().take_while(|entry| entry.index <= until);
+        let sizes =
+            self.runs.iter().copied().chain(cached.map(|it| (it.index, it.data.len() as u64)));
+        sizes.filter(|(last, _)| *last > after).map(|(_, bytes)| bytes).fold(0, u64::saturating_add)
     }
 
     /// The read that a follower waits for, if one does.

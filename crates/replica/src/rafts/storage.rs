@@ -706,10 +706,14 @@ impl<M: Machine> RaftHost<M> {
         let crowds_disk = self.log_crowds_disk(cx);
         let fills_disk = self.storage.lacks_space() && log_bytes > tuning.reserve_bytes;
         let queued = cx.shared.log.ops.len();
+        let mut spare_bytes = self.storage.room(cx).map_or(0, Room::least_kept_bytes);
+        let mut spares =
+            |bytes| spare_bytes.checked_sub(bytes).map(|it| spare_bytes = it).is_some();
         for group in self.groups.values_mut() {
             // A replica that has just been sent a copy needs all the log since that began.
             let factor = if group.feeds_laggard(cx) { 8 } else { 1 };
-            let is_over = crowds_disk || log_bytes > tuning.retain_log_bytes.saturating_mul(factor);
+            let is_over = log_bytes > tuning.retain_log_bytes.saturating_mul(factor)
+                || crowds_disk && !spares(group.kept_bytes());
             group.trim(cx, fills_disk || is_over && !self.copies.needs_log(group.shard()));
         }
         let has_trimmed = cx.shared.log.ops.len() > queued;

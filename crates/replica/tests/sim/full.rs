@@ -253,3 +253,22 @@ fn disks_that_fill_in_turn_under_a_long_backlog_take_a_new_node() {
     join(&mut world, 5);
     world.run_until(30_000, |world| !world.host(5).status().shards.is_empty());
 }
+
+#[test]
+fn a_node_that_missed_little_catches_up_on_disks_with_no_room_for_a_copy() {
+    let mut world = with_large_commands(1, 3, 1);
+    world.config.tuning.replace_after_ms = 600_000;
+    (1..=3).for_each(|id| world.start(id));
+    save(&mut world, 180);
+    world.command_bytes = 8;
+    world.run(3_000);
+    for id in 1..=3 {
+        world.node(id).disk.set_log_overhead(16 << 20);
+        world.node(id).disk.leave_room(22 << 20);
+    }
+    world.kill(3);
+    save(&mut world, 8);
+    world.run(3_000);
+    world.start(3);
+    world.settle();
+}
