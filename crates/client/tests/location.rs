@@ -170,3 +170,28 @@ fn no_cut_or_damaged_byte_makes_cleaning_panic_or_fail_without_a_reason() {
         }
     }
 }
+
+/// A video with one track, whose samples are `media` and of the kind `format`.
+fn video_with_track(format: &[u8; 4], media: &[u8]) -> Vec<u8> {
+    let table = boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &boxed(format, &[0; 8])[..]].concat());
+    let parents = [b"stbl", b"minf", b"mdia", b"trak"];
+    video(media, &parents.iter().fold(table, |inside, kind| boxed(kind, &inside)))
+}
+
+fn assert_is_cleaned_or_refused(mut file: Vec<u8>) {
+    let is_refused = remove_location(&mut file).is_err();
+    assert!(is_refused || !(tells_place(&file) || has(&file, b"8584")), "the place is sent");
+}
+
+#[test]
+#[should_panic(expected = "the place is sent")]
+fn known_issue_no_place_is_sent_in_a_videos_subtitles() {
+    let sample = b"\0\x27[latitude: 48.8584] [longitude: 2.2945]";
+    assert_is_cleaned_or_refused(video_with_track(b"tx3g", sample));
+}
+
+#[test]
+#[should_panic(expected = "the place is sent")]
+fn known_issue_no_place_is_sent_in_the_frames_of_motion_jpeg() {
+    assert_is_cleaned_or_refused(video_with_track(b"jpeg", &image("jpg").repeat(2)));
+}

@@ -973,3 +973,27 @@ fn a_contact_that_holds_an_overtaken_replacement_writes_again_once_it_has_rebuil
     world.rebuild(bob);
     world.say(bob, "@ada", "after");
 }
+
+#[test]
+#[should_panic(expected = "her devices are stuck after a rollback")]
+fn known_issue_a_link_and_a_removal_return_after_a_rollback() {
+    for loss in ["restore", "rollback"] {
+        let (mut world, [phone, laptop, old], _) = ada_with(1);
+        let (backup, disks) = (world.back_up(), world.copy_disks());
+        let remove = removal(&mut world, old);
+        world.crash(old);
+        let new = world.link(&[phone, laptop]);
+        world.crash(new);
+        assert_eq!(world.change(&[laptop], remove), ChangeStatus::Confirmed);
+        world.sync(phone);
+        [phone, laptop].into_iter().for_each(|who| world.crash(who));
+        match loss {
+            "restore" => restore(&mut world, &backup),
+            _ => world.roll_back(disks),
+        }
+        [phone, laptop].into_iter().for_each(|who| world.restart(who));
+        world.run_for(40_000);
+        let can_sync = [phone, laptop].map(|who| world.call(who, Command::Sync).is_ok());
+        assert_eq!(can_sync, [true; 2], "her devices are stuck after a {loss}");
+    }
+}

@@ -159,3 +159,56 @@ fn a_device_removes_and_sends_although_its_node_is_cut_off_from_its_accounts_sha
         world.say(laptop, "@bo", "after");
     }
 }
+
+#[test]
+#[should_panic(expected = "it says that it is current")]
+fn known_issue_a_device_that_is_cut_off_from_a_chats_shard_is_not_current() {
+    (0..8).for_each(cut_a_reader_off);
+}
+
+fn cut_a_reader_off(seed: u64) {
+    use lanternpost_client::{Command, Reply, SendStatus};
+    use lanternpost_sim::{Frame, Verdict};
+    use lanternpost_wire::{Answer, FromNode, Notice};
+    let setup = Setup { nodes: 5, shards: 24, ..Setup::default() };
+    let mut world = World::with(seed, setup);
+    world.run_for(15_000);
+    let [ada, bo] = ["ada", "bo"].map(|name| world.sign_up(name).0);
+    let map = world.node(1).and_then(|it| it.host().map()).expect("the node has a map");
+    let placement = map.placement.clone();
+    let hers = &placement[usize::from(world.keys(ada).0.shard(24))];
+    // The two nodes that lack her account's shard are to be the majority of a group's.
+    let far = Vec::from_iter((1..=5).filter(|node| !hers.contains(node)));
+    let title = (0..100).map(|nth| format!("club{nth}")).find(|title| {
+        let shard = world.create_group(bo, title, &["ada"]).shard(24);
+        far.iter().all(|node| placement[usize::from(shard)].contains(node))
+    });
+    let title = title.expect("some group is placed so");
+    let across = far.clone();
+    world.filter(move |who, frame| match frame {
+        Frame::Down(FromNode::Notice(Notice::Avoid(_) | Notice::GoAway), _) if who == bo => {
+            Verdict::Drop
+        }
+        Frame::Down(FromNode::Answer { result: Ok(Answer::Welcome(welcome)), .. }, _) => {
+            welcome.home = None;
+            if across.contains(&welcome.node) == (who == bo) {
+                Verdict::Pass
+            } else {
+                Verdict::Drop
+            }
+        }
+        _ => Verdict::Pass,
+    });
+    [ada, bo].into_iter().for_each(|who| world.restart(who));
+    world.run_for(60_000);
+    world.say(bo, &title, "before");
+    world.sync(ada);
+    world.check_current(false);
+    world.partition(&far);
+    world.run_for(3_000);
+    let is_saved = world.send(bo, &title, "during").status == SendStatus::Saved;
+    world.run_for(20_000);
+    let is_missed = is_saved && !world.shown(ada).contains(&"during".into());
+    let Ok(Reply::Status(status)) = world.call(ada, Command::LocalStatus) else { panic!() };
+    assert!(!(is_missed && status.current), "seed {seed}: it says that it is current");
+}

@@ -497,3 +497,30 @@ fn an_object_that_the_bucket_lists_but_cannot_read_is_counted_as_lost_until_it_c
     bucket.state().damaged.clear();
     assert!(world.run_until(70_000, |world| lost(world) == Some(0)));
 }
+
+#[test]
+#[should_panic(expected = "its pieces stay")]
+fn known_issue_an_upload_that_a_restore_has_ended_is_deleted() {
+    let (mut world, upload, _) = scene(Setup::default());
+    assert_eq!(upload.complete(&mut world, 1), Ok(()));
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(3_000);
+    world.skip(2 * UPLOAD_LIFE_MS);
+    assert!(world.run_until(70_000, |world| sound(world) == [0; 3]), "its pieces stay");
+}
+
+#[test]
+#[should_panic(expected = "the damage is not counted")]
+fn known_issue_a_damaged_object_is_counted_before_anyone_reads_it() {
+    let (mut world, upload, bucket) = scene_with_a_bucket();
+    save(&mut world, &upload);
+    world.run_for(3_000);
+    let names = bucket.state().objects.keys().copied().collect();
+    bucket.state().damaged = names;
+    // A month holds a scrub.
+    world.skip(31 * 24 * 3_600_000);
+    let is_counted =
+        |world: &mut World| (1..=3).any(|id| world.file_status(id).is_some_and(|it| it.lost > 0));
+    assert!(world.run_until(70_000, is_counted), "the damage is not counted");
+}

@@ -363,3 +363,24 @@ fn another_clusters_disk_is_refused() {
     let disk = world.node(1).disk.disk();
     assert_eq!(world.try_start_on(1, disk), Err(OpenError::OtherCluster));
 }
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn known_issue_a_current_disk_serves_after_a_boot_without_it() {
+    for seed in 0..20 {
+        let mut world = World::serving(seed, 3, 1, 3);
+        let disk = world.node(3).disk.clone();
+        for mounted in [MemoryDisk::default(), disk] {
+            (1..=3).for_each(|id| world.reboot(id));
+            (world.node(3).disk, world.disk_ms) = (mounted, 150);
+            for id in [3, 2, 1] {
+                world.start(id);
+                world.run(500);
+            }
+            world.disk_ms = 3;
+            world.run(1_000);
+        }
+        world.run(15_000);
+        assert!(saves(&mut world), "seed {seed}: the shard has stopped");
+    }
+}

@@ -25,3 +25,22 @@ fn a_power_cut_just_after_a_replica_has_left_stops_no_shard() {
         world.run_until(1_500, |world| world.checker.saved > before);
     }
 }
+
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn known_issue_a_shard_outlasts_the_loss_of_the_zone_in_which_it_moves() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 6, 1, 3);
+        world.set_zones(3, 0, 0);
+        (1..=6).for_each(|id| world.start(id));
+        world.settle();
+        world.run(1_500);
+        let leader = world.host(1).leader(0).unwrap();
+        let neighbour = (leader + 2) % 6 + 1;
+        world.host(leader).admin(Admin::Drain(leader));
+        world.run_until(30_000, |world| voters(world, neighbour).contains(&neighbour));
+        [leader, neighbour].into_iter().for_each(|id| world.kill(id));
+        world.run(15_000);
+        assert!(saves(&mut world), "seed {seed}: the shard has stopped");
+    }
+}

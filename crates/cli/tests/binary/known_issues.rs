@@ -1,0 +1,66 @@
+//! Open bugs of the app's own rules, which the simulator does not run. No test here has a fault or a wait.
+
+use anyhow::Result;
+
+use crate::{World, world};
+
+/// Plays a story, since a test that is to panic can return no error.
+fn play(story: impl FnOnce(World) -> Result<()>) {
+    world().and_then(story).expect("every command succeeds");
+}
+
+#[test]
+#[should_panic(expected = "the chat stays muted in silence")]
+fn known_issue_a_thiefs_mute_ends_with_its_removal_or_is_named() {
+    play(|World { stage, alice, .. }| {
+        let stolen = stage.link("alice", "stolen", &[&alice])?;
+        alice.send("@bob", "hello")?;
+        stolen.run(&["sync"])?.done()?;
+        stolen.run(&["mute", "@bob"])?.done()?;
+        let removal = alice.run(&["device", "remove", "stolen"])?.done()?;
+        let said = format!("{removal:?} {:?}", alice.run(&["sync"])?.done()?);
+        let is_muted = alice.run(&["chats"])?.done()?.last()?["muted"] == true;
+        assert!(!is_muted || said.contains("muted"), "the chat stays muted in silence");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the request has been accepted")]
+fn known_issue_an_empty_reaction_accepts_no_request() {
+    play(|World { stage, alice, .. }| {
+        let id = stage.sign_up("mal", "mal")?.0.send("@alice", "hello")?;
+        let requests = || anyhow::Ok(alice.run(&["requests"])?.done()?.column("chat").len());
+        assert_eq!(requests()?, 1);
+        alice.run(&["react", "@mal", &id])?;
+        assert_eq!(requests()?, 1, "the request has been accepted");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "no line names the deleted message")]
+fn known_issue_a_returned_members_sync_prints_a_missed_deletion() {
+    play(|World { stage: _stage, alice, bob, .. }| {
+        alice.run(&["group", "create", "orders", "@bob"])?.done()?;
+        let id = alice.send("orders", "the door code")?;
+        let is_named = || anyhow::Ok(format!("{:?}", bob.run(&["sync"])?.done()?).contains(&id));
+        assert!(is_named()?);
+        alice.run(&["group", "remove", "orders", "@bob"])?.done()?;
+        alice.run(&["delete", "orders", &id])?.done()?;
+        alice.run(&["group", "add", "orders", "@bob"])?.done()?;
+        assert!(is_named()?, "no line names the deleted message");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the text has changed")]
+fn known_issue_a_text_from_standard_input_keeps_its_line_breaks() {
+    play(|World { stage: _stage, alice, bob, .. }| {
+        alice.run_with(&["send", "@bob", "--stdin"], "one\r\ntwo")?.done()?;
+        let shown = bob.run(&["history", "@alice"])?.done()?;
+        assert_eq!(shown.field("text")?, "one\r\ntwo", "the text has changed");
+        Ok(())
+    });
+}
