@@ -299,3 +299,15 @@ fn a_pending_policy_outlasts_a_replacement_of_the_shares() {
     assert!(matches!(world.change(&[a], remove), ChangeStatus::Pending(_)));
     world.recover(&shares);
 }
+
+#[test]
+fn declining_a_policy_also_declines_the_request_that_was_made_afresh() {
+    let (mut world, [a, b, c], shares) = ada_with(33);
+    let strict = Command::SetPolicy { grant: None, revoke: Some(2) };
+    let ChangeStatus::Pending(first) = world.change(&[a], strict) else { panic!() };
+    world.replace_shares(a, &shares).unwrap();
+    let ChangeStatus::Pending(afresh) = world.change(&[b], Command::Sign(first)) else { panic!() };
+    assert_eq!(world.change(&[b], Command::Decline(first)), ChangeStatus::Done);
+    assert!(matches!(world.call(c, Command::Proposals), Ok(Reply::Proposals(it)) if it.is_empty()));
+    assert!(matches!(world.call(c, Command::Sign(afresh)), Err(Error::NotFound(_))));
+}

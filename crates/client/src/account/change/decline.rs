@@ -25,8 +25,16 @@ struct Declining {
 pub(in crate::account) fn decline(id: ProposalId) -> Flow {
     all_waiting(move |env, proposals, pending| {
         let (facts, end) = (env.journal()?.len(), |_: &mut Env<'_>| changed(ChangeStatus::Done));
-        if let Some(listed) = proposals.into_iter().find(|it| it.id() == id) {
-            return proposal(env, &pending, listed, end);
+        if let Some(listed) = proposals.iter().find(|it| it.id() == id) {
+            // A policy that was asked for afresh has several ids. This one goes last, so that a
+            // decline that is cut short can be repeated.
+            let mut others = proposals.iter().filter(|it| it.id() != id);
+            return match others
+                .find(|it| it.change.policy().is_some() && it.change == listed.change)
+            {
+                Some(twin) => proposal(env, &pending, twin.clone(), move |_| decline(id)),
+                None => proposal(env, &pending, listed.clone(), end),
+            };
         }
         let listed = pending::targets(env, &pending, id);
         listed.iter().try_for_each(|devices| pending::check_own_vote(env, &pending, devices))?;
