@@ -10,4 +10,9 @@
 
 **Test.** The first three tests in `crates/sim/tests/chats/titles.rs`.
 
-**Cost.** One more round trip behind a long backlog, or while any shard is down. It was not benchmarked.
+**Regressions.** A model that checked this fix found two.
+
+- At 240 kbit/s, 60 long unread messages in another group had a send by name refused. We had guessed that up to 256 entries come as quickly as their key records alone. Key records are now read ahead of every backlog. `a_search_for_groups_finds_a_renaming_ahead_of_the_backlog` shows it.
+- Offline, `reply`, `react`, `edit` and `delete` by name exited 4 with no line. They are now refused by the rule that `send` uses. `an_offline_reply_by_title_is_refused` shows it.
+
+**Cost.** One more read for each group with unread mail, and one more round trip while any shard is down. It was not benchmarked.

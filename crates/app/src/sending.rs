@@ -180,7 +180,12 @@ impl App {
     ) -> Result<Outcome, Error> {
         let deadline = self.deadline();
         if let Ok(ChatRef::Title(title)) = to.chat.parse() {
-            to.chat = self.reach_title(&title, Purpose::Write).await?.to_string();
+            to.chat = match self.reach_title(&title, Purpose::Write).await {
+                Err(why) if refuses_a_lookup(&why) => {
+                    return report(Sent::refused(next_id(), &why), out).await;
+                }
+                chat => chat?.to_string(),
+            };
         }
         // A shard that the send does not need can fail the sync, and a backlog can prolong it.
         let half = deadline.saturating_duration_since(Instant::now()) / 2;
@@ -325,16 +330,7 @@ impl App {
         };
         match self.await_destination(&send.chat, send.key.is_some(), send.keep_trying).await {
             // Under a key, an earlier try may have saved it.
-            Err(why @ (Error::NotCurrent | Error::Unreachable)) if send.key.is_none() => {
-                Ok(Err(why))
-            }
-            Err(
-                why @ (Error::Removed { .. }
-                | Error::Barred { .. }
-                | Error::AccountLost(_)
-                | Error::Restricted(_)
-                | Error::Unavailable(_)),
-            ) if send.key.is_none() => Ok(Err(why)),
+            Err(why) if send.key.is_none() && refuses_a_lookup(&why) => Ok(Err(why)),
             Err(Error::Unavailable(_)) => Err(Error::NotCurrent),
             to => Ok(Ok((app, to?))),
         }
@@ -401,6 +397,21 @@ fn name_to_prepare(send: &Send) -> Option<String> {
         (Ok(ChatRef::Name(name)), None) => Some(name),
         _ => None,
     }
+}
+
+/// Whether this failure to find where a send goes is that send's refusal.
+fn refuses_a_lookup(error: &Error) -> bool {
+    use Error::*;
+    matches!(
+        error,
+        NotCurrent
+            | Unreachable
+            | Removed { .. }
+            | Barred { .. }
+            | AccountLost(_)
+            | Restricted(_)
+            | Unavailable(_)
+    )
 }
 
 /// Whether it is an answer about one send, and not the end of the command.
@@ -531,6 +542,14 @@ mod tests {
         let to = MessageRef { chat: "@bob".into(), id: "abcd".into() };
         assert!(app.amend(to, Amend::Reply("hi".into()), &out).await.is_err());
         assert!(limits.try_recv().unwrap() <= App::TIMEOUT / 2);
+    }
+
+    #[tokio::test]
+    async fn an_offline_reply_by_title_is_refused() {
+        let (out, _lines) = Out::channel();
+        let app = crate::model::app(std::path::Path::new("unused"), |_| Err(Error::Unreachable));
+        let to = MessageRef { chat: "club".into(), id: "abcd".into() };
+        assert_eq!(app.amend(to, Amend::Reply("hi".into()), &out).await, Ok(Outcome::Refused));
     }
 
     #[test]

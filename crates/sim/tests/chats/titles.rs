@@ -11,13 +11,13 @@ fn rename(chat: ChatId, title: &str) -> ChatCommand {
     ChatCommand::RenameGroup { chat: chat.into(), title: title.into() }
 }
 
-/// Ada's laptop has just started, and `club` was renamed after many messages that it has not read.
-fn renamed_behind_a_backlog() -> (World, [Who; 2], ChatId) {
+/// Ada's laptop has just started, and `club` was renamed after `count` messages that it has not read.
+fn renamed_behind_a_backlog(count: usize) -> (World, [Who; 2], ChatId) {
     let (mut world, [phone, bob], chat) = club(1);
     let laptop = world.link(&[phone]);
     world.sync(laptop);
     world.stop(laptop);
-    say_all(&mut world, bob, "club", &numbered(1500));
+    say_all(&mut world, bob, "club", &numbered(count));
     world.chat(phone, rename(chat, "old club"));
     world.filter(move |who, frame| match frame {
         Frame::Down(FromNode::Answer { result: Ok(Answer::Page(page)), .. }, _)
@@ -33,17 +33,19 @@ fn renamed_behind_a_backlog() -> (World, [Who; 2], ChatId) {
 
 #[test]
 fn a_search_for_groups_finds_a_renaming_ahead_of_the_backlog() {
-    let (mut world, [laptop, _], chat) = renamed_behind_a_backlog();
-    world.chat(laptop, ChatCommand::FindGroups);
-    let ChatReply::Info(info) = world.chat(laptop, ChatCommand::Info(chat.into())) else {
-        panic!()
-    };
-    assert_eq!(info.title, "old club");
+    for count in [1500, 60] {
+        let (mut world, [laptop, _], chat) = renamed_behind_a_backlog(count);
+        world.chat(laptop, ChatCommand::FindGroups);
+        let ChatReply::Info(info) = world.chat(laptop, ChatCommand::Info(chat.into())) else {
+            panic!()
+        };
+        assert_eq!(info.title, "old club");
+    }
 }
 
 #[test]
 fn a_title_that_was_lost_behind_a_backlog_sends_nothing() {
-    let (mut world, [laptop, bob], chat) = renamed_behind_a_backlog();
+    let (mut world, [laptop, bob], chat) = renamed_behind_a_backlog(1500);
     let ticket = world.start_send(laptop, "Club", "secret");
     world.run_for(1_000);
     world.release();

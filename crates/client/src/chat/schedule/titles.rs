@@ -7,8 +7,6 @@ use crate::chat::conversation::Conversation;
 use crate::chat::schedule::Scheduler;
 use crate::chat::wait::Waiter;
 
-/// A shorter backlog comes as quickly as its key records alone.
-const LONG_BACKLOG: u64 = 256;
 /// The most groups whose key records are read ahead at one time.
 const MAX_READS: usize = 8;
 
@@ -44,12 +42,12 @@ pub fn may_lack_groups(scheduler: &Scheduler) -> bool {
 }
 
 /// Whether a renaming may lie unread in a group that is within reach. It has those read ahead of
-/// their backlogs.
+/// their backlogs, since even a few messages can take long on a slow line.
 pub fn seek_renamings(cx: &mut Ctx, scheduler: &mut Scheduler) -> bool {
     let all = scheduler.active().map(|(it, _)| it);
     let unread = Vec::from_iter(all.filter(|it| it.lacks_records() && !it.fetch.is_failing()));
-    let long = unread.iter().filter(|it| it.log.backlog() > LONG_BACKLOG).take(MAX_READS);
-    let due = Vec::from_iter(long.filter(|it| !it.fetch.is_reading_control()).map(|it| it.chat));
+    let next = unread.iter().take(MAX_READS);
+    let due = Vec::from_iter(next.filter(|it| !it.fetch.is_reading_control()).map(|it| it.chat));
     let is_any_unread = !unread.is_empty();
     due.into_iter().for_each(|chat| read_records(cx, scheduler, chat));
     is_any_unread
