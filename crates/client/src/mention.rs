@@ -16,13 +16,13 @@ pub(crate) fn mentions_anyone(text: &str) -> bool {
 
 /// Without the marks that a name may have, but that more often follow one.
 fn bare(word: &str) -> &str {
-    let end = ["..", "--"].iter().filter_map(|pause| word.find(pause)).min();
-    word[..end.unwrap_or(word.len())].trim_end_matches(['.', '-'])
+    word[..word.find("...").unwrap_or(word.len())].trim_end_matches(['.', '-'])
 }
 
 /// What follows each `@` that begins a word. Scripts without spaces may stand right beside it.
 fn words(text: &str) -> impl Iterator<Item = &str> {
-    let ends_link = |it: char| it.is_whitespace() || it >= '\u{2000}' && it != '＠';
+    let ends_link =
+        |it: char| it.is_whitespace() || ",)>".contains(it) || it >= '\u{2000}' && it != '＠';
     text.split(ends_link).filter_map(|run| run.split("://").next()).flat_map(words_of_run)
 }
 
@@ -57,12 +57,16 @@ mod tests {
         {
             assert!(!mentions(text, "jos") && !mentions_anyone(text), "{text}");
         }
-        for text in ["@jo", "@josh", "@jos.h", "@jos_"] {
+        for text in ["@jo", "@josh", "@jos.h", "@jos--bot", "@jos_"] {
             assert!(!mentions(text, "jos") && mentions_anyone(text), "{text}");
         }
         assert!(mentions("ask @jr..", "jr."));
-        for text in ["@jos...are you there?", "@jos--look", "@al/@jos", "https://a.example。@jos"]
-        {
+        for text in [
+            "@jos...are you there?",
+            "(https://a.example)@jos",
+            "@al/@jos",
+            "https://a.example。@jos",
+        ] {
             assert!(mentions(text, "jos") && mentions_anyone(text), "{text}");
         }
         assert!(!mentions_anyone("https://a.example/find?q=by:@jos"));

@@ -6,7 +6,7 @@ import { called, profileOf } from "./profiles.js";
 
 const MOST_OFFERED = 6;
 const MENTION =
-  /(?<![\w=@\u00c0-\u02ff]|(?<![@＠][\w.-]+)\/)([@＠](?:[.-]?\w)+(?![\w\u00c0-\u02ff]))/;
+  /(?<![\w=@\u00c0-\u02ff]|(?<![@＠][\w.-]+)\/)([@＠](?:\.?-*\w)+(?![\w\u00c0-\u02ff]))/;
 const BEGUN = /(?<![\w/=@\u00c0-\u02ff])[@＠]([\p{L}\p{M}\p{N}_.-]*)$/u;
 
 /**
