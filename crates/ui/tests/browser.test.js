@@ -6,7 +6,17 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { entry, fillDialog, firstRun, message, press, Stage, say, shot } from "./harness.js";
+import {
+  entry,
+  fillDialog,
+  firstRun,
+  message,
+  openDevices,
+  press,
+  Stage,
+  say,
+  shot,
+} from "./harness.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -60,7 +70,7 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await firstRun(phone, "Link to my account", { "Your name": "alice", "device's name": "phone" });
   const code = await phone.locator("code").innerText();
   await shot(phone, "link-code");
-  await alice.getByRole("link", { name: "Devices" }).click();
+  await openDevices(alice);
   await alice.getByLabel("Link code").fill(code);
   await press(alice, "Approve");
   await entry(phone, "@bob").click();
@@ -113,7 +123,7 @@ test("sign up, link, chat, make a group, remove a device, recover", async () => 
   await alice.getByLabel("Contacts and blocks").getByText("verified", { exact: true }).waitFor();
   await shot(alice, "people");
 
-  await alice.getByRole("link", { name: "Devices" }).click();
+  await openDevices(alice);
   await press(alice, "Remove phone");
   await alice.getByText("It keeps what it already holds").waitFor();
   await shot(alice, "remove");
@@ -204,7 +214,7 @@ test("a device that is behind does not call a removal confirmed", async () => {
     await route.fulfill({ body: body.replaceAll('current":true', 'current":false') });
     asked++;
   });
-  await page.getByRole("link", { name: "Devices" }).click();
+  await openDevices(page);
   await press(page, "Remove old");
   await press(page, "Remove");
   await page.getByText(/^Remove old: Remov(ing…|al confirmed)/).waitFor();
@@ -230,7 +240,7 @@ test("a removal that is confirmed after a wait says that the backup has stopped"
       : real.replace('"status":"confirmed"', '"status":"confirmed","backed_up":false');
     await route.fulfill({ body });
   });
-  await page.getByRole("link", { name: "Devices" }).click();
+  await openDevices(page);
   await press(page, "Remove hana-old");
   await press(page.getByRole("dialog"), "Remove");
   const line = page.getByText(/^Remove hana-old: Removal confirmed/);
@@ -243,7 +253,7 @@ test("a device that removes itself does not call that confirmed", async () => {
   stage.run("gus", ["device", "approve", JSON.parse(stage.run("gus-old", link)).code]);
   stage.run("gus-old", ["send", "@gus", "No other device is online to cut this chain."]);
   const page = await stage.open("gus-old");
-  await page.getByRole("link", { name: "Devices" }).click();
+  await openDevices(page);
   await press(page, "Remove old");
   await press(page, "Remove");
   await page.locator(".banner").getByText("This device was removed").waitFor();

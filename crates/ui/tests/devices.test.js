@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { entry, firstRun, message, press, Stage, say, shot } from "./harness.js";
+import { entry, firstRun, message, openDevices, press, Stage, say, shot } from "./harness.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -86,7 +86,7 @@ test("a lone survivor is told what to do, chats meanwhile, and its link complete
   const [survivor, fresh] = await Promise.all([stage.open("cyd"), stage.open("fresh")]);
   await firstRun(fresh, "Link to my account", { "Your name": "cyd", "device's name": "fresh" });
   const code = await fresh.locator("code.secret").innerText();
-  await survivor.getByRole("link", { name: "Devices" }).click();
+  await openDevices(survivor);
   await survivor.getByLabel("Link code").fill(code);
   await press(survivor, "Approve");
   await proposal(survivor, "add fresh").getByText("If you have lost them all").waitFor();

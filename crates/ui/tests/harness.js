@@ -303,3 +303,12 @@ export function setHidden(page, value) {
     document.dispatchEvent(new Event("visibilitychange"));
   }, value);
 }
+
+/**
+ * Waits for the list of devices too, since the buttons below it move when it comes.
+ * @param {Page} page
+ */
+export async function openDevices(page) {
+  await page.getByRole("link", { name: "Devices" }).click();
+  await page.getByLabel("Your devices").getByRole("listitem").first().waitFor();
+}

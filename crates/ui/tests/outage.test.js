@@ -8,6 +8,7 @@ import {
   entry,
   fillDialog,
   message,
+  openDevices,
   press,
   Stage,
   say,
@@ -207,7 +208,7 @@ test("a read that fails after a removal is repeated, and does not say that nothi
   stage.signUp("kay", "--device", "desk");
   stage.link("kay", "kay-old");
   const page = await stage.open("kay");
-  await page.getByRole("link", { name: "Devices" }).click();
+  await openDevices(page);
   await press(page, "Remove kay-old");
   // Nodes can't be stopped between a removal and the next read, so the page is told that they were.
   const error = "the cluster did not answer in time and nothing was changed";

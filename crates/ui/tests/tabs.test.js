@@ -4,7 +4,18 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
-import { box, entry, fillDialog, message, press, say, setHidden, type, until } from "./harness.js";
+import {
+  box,
+  entry,
+  fillDialog,
+  message,
+  openDevices,
+  press,
+  say,
+  setHidden,
+  type,
+  until,
+} from "./harness.js";
 import { anotherTab, killBrowser, Site } from "./site.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -126,7 +137,7 @@ function isVault(file) {
 test("a passphrase locks the device, one tab unlocks all, and the disk has no text", async () => {
   const { page: first } = await pair("max", "noa");
   await say(first, "a secret rendezvous");
-  await first.getByRole("link", { name: "Devices" }).click();
+  await openDevices(first);
   await fillDialog(first, "Passphrase", { "New passphrase": "café", "Once more": "café" });
   await entry(first, "@noa").click();
   await say(first, "under the new key");
@@ -147,7 +158,7 @@ test("a passphrase locks the device, one tab unlocks all, and the disk has no te
   await second.close();
   await say(page, "no second prompt");
 
-  await page.getByRole("link", { name: "Devices" }).click();
+  await openDevices(page);
   await fillDialog(page, "Passphrase", { "New passphrase": "" });
   await page.reload();
   await entry(page, "@noa").click();
@@ -157,7 +168,7 @@ test("a passphrase locks the device, one tab unlocks all, and the disk has no te
 test("erasing the device takes every tab back to the start", async () => {
   const { page } = await pair("oli", "pam");
   const second = await anotherTab(page);
-  await second.getByRole("link", { name: "Devices" }).click();
+  await openDevices(second);
   await press(second, "Erase this device");
   await press(second, "Erase");
   for (const tab of [page, second]) await tab.getByText("Create an account").waitFor();
@@ -165,7 +176,7 @@ test("erasing the device takes every tab back to the start", async () => {
 
 test("a new passphrase leaves no open copy, even if the device does not start again", async () => {
   const { page } = await pair("pocketed", "pal");
-  await page.getByRole("link", { name: "Devices" }).click();
+  await openDevices(page);
   const hasEnded = page.workers()[0]?.evaluate(async () => {
     await new Promise((postMessage) => Object.assign(self, { postMessage }));
   });
@@ -179,7 +190,7 @@ test("a new passphrase leaves no open copy, even if the device does not start ag
 
 test("a device can be erased while the browser's quota is full", async () => {
   const { page } = await pair("crammed", "roomy");
-  await page.getByRole("link", { name: "Devices" }).click();
+  await openDevices(page);
   // IndexedDB would notice a real quota only after 30 s.
   await page.workers()[0]?.evaluate(() => {
     const { put } = IDBObjectStore.prototype;
