@@ -4,6 +4,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 [the manual](../README.md#documentation) has the current ones.
 
 ## Accounts and keys
+- [The rules of a dispute, and a search of them](searching-disputes.md)
 - [Reducing a journal, and what a checkpoint is](journal-reduction.md)
 - [Which concurrent change wins](winner-rule.md)
 - [Linking a device, and signing at different times](linking-and-proposals.md)
@@ -41,6 +42,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A home that is a copy, and a key that is used again](copies-of-a-home.md)
 
 ## The device and the app
+- [One commit for a home's two files](one-commit-for-two-files.md)
 - [The front, the link, and the page on a phone](front.md)
 - [Nothing leaves a device before its commit](device-commits.md)
 - [Encrypting a home](encryption-at-rest.md)

@@ -294,3 +294,113 @@
 - [A story expected a removed device to replace the shares](bug-new-story-expects-a-removed-device-to-act.md)
 - [One test's sockets used up the open files of another test's node](bug-new-test-leaks-sockets.md)
 - [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md)
+
+## Found after 0.4.0
+- [A browser test's click on Approve did nothing](bug-0.4-a-tests-click-misses-approve.md)
+- [An abandoned link tied the vote](bug-0.4-abandoned-link.md)
+- [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md)
+- [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md)
+- [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md)
+- [An old copy of a barred or removed home refused a key that was saved](bug-0.4-barred-copy-refuses-a-saved-key.md)
+- [A barred device declined the owner's link](bug-0.4-barred-device-declines.md)
+- [A blocked sender's message held back everyone](bug-0.4-blocked-sender-holds-back-everyone.md)
+- [A browser kept files that should have gone](bug-0.4-browser-keeps-files-that-should-go.md)
+- [Files in a bucket had no backup](bug-0.4-bucket-has-no-backup.md)
+- [A restart forgot a loss in the bucket](bug-0.4-bucket-loss-is-forgotten.md)
+- [The chat list hid a chat, or a mention](bug-0.4-chat-list-hides-a-chat-or-a-mention.md)
+- [Checks approved the step that lost a file](bug-0.4-checks-approve-losing-a-file.md)
+- [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md)
+- [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md)
+- [One damaged record made the app erase its device](bug-0.4-damaged-key-record-wipes-the-browser.md)
+- [An object that Garage had damaged was not counted](bug-0.4-damaged-object-is-not-counted.md)
+- [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md)
+- [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md)
+- [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md)
+- [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md)
+- [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md)
+- [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md)
+- [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md)
+- [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md)
+- [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md)
+- [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md)
+- [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md)
+- [`forward` spread a deleted message](bug-0.4-forward-spreads-a-deleted-message.md)
+- [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md)
+- [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md)
+- [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md)
+- [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md)
+- [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md)
+- [An interrupted first sync hid all mail since the link](bug-0.4-interrupted-first-sync-hides-news.md)
+- [Mail after an interrupted recovery was announced on no device](bug-0.4-interrupted-recovery-hides-mail.md)
+- [One account's reads exhausted nodes' memory](bug-0.4-journal-reads-exhaust-memory.md)
+- [A keeper's device denied a share that it keeps](bug-0.4-keeper-denies-a-share.md)
+- [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md)
+- [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md)
+- [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md)
+- [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md)
+- [A late bar became final within hours](bug-0.4-late-bar.md)
+- [Signing one removal put out a new device too](bug-0.4-late-signature-voids.md)
+- [A send on the library overtook an earlier call](bug-0.4-library-send-overtakes.md)
+- [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md)
+- [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md)
+- [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md)
+- [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md)
+- [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md)
+- [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md)
+- [A lost file that was sent again did not wait for the backup](bug-0.4-mended-file-skips-the-backup.md)
+- [A message waited, unreported, for one that was already shown](bug-0.4-message-waits-for-one-already-shown.md)
+- [A name reached the older of two namesakes](bug-0.4-name-reaches-the-older-namesake.md)
+- [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md)
+- [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md)
+- [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md)
+- [Replacing the shares dropped a pending policy](bug-0.4-new-shares-drop-a-policy.md)
+- [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md)
+- [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md)
+- [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md)
+- [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md)
+- [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md)
+- [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md)
+- [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md)
+- [A proxy's 404 made a whole file lost](bug-0.4-proxys-404-is-a-lost-file.md)
+- [Push services were not treated as their documents ask](bug-0.4-push-services-rules.md)
+- [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md)
+- [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md)
+- [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md)
+- [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md)
+- [A removed device was told that a name does not exist](bug-0.4-removal-makes-a-name-look-free.md)
+- [A removed device answered no line of `send --lines`](bug-0.4-removed-device-answers-no-line.md)
+- [A repeated closing lost to an earlier reopening](bug-0.4-repeated-closing.md)
+- [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md)
+- [A repeated removal overrode a vote back](bug-0.4-repeated-removal.md)
+- [`reply`, `edit` and `delete` took twice their timeout](bug-0.4-reply-takes-twice-its-timeout.md)
+- [On nearly full disks, a short stop cost a replica](bug-0.4-restart-on-tight-disks.md)
+- [A restarted follower vouched for a file that it had never synced](bug-0.4-restarted-follower-trusts-unsynced-files.md)
+- [`restore` approved a backup that lacked its files](bug-0.4-restore-approves-a-backup-without-files.md)
+- [A restore lets a removed member back into an old group](bug-0.4-restore-readmits-to-an-old-group.md)
+- [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md)
+- [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md)
+- [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md)
+- [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md)
+- [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md)
+- [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md)
+- [The faster of two followers spoke for both](bug-0.4-second-follower-lacks-a-saved-file.md)
+- [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md)
+- [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md)
+- [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md)
+- [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md)
+- [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md)
+- [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md)
+- [Strangers use up an account's burst of changes](bug-0.4-strangers-use-up-an-accounts-burst.md)
+- [The switch to a bucket failed sends](bug-0.4-switch-to-s3-fails-sends.md)
+- [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md)
+- [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md)
+- [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md)
+- [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md)
+- [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md)
+- [An upgraded backup claimed the bucket's files before it had them](bug-0.4-upgraded-backup-claims-files.md)
+- [`verify` understated how far back files were missing](bug-0.4-verify-understates-missing-files.md)
+- [`cluster wait` called a dead cluster whole](bug-0.4-wait-calls-a-dead-cluster-whole.md)
+- [A waiting proposal handed a thief the account](bug-0.4-waiting-proposal.md)
+- [A waiting text went to someone who had been blocked meanwhile](bug-0.4-waiting-text-reaches-a-blocked-account.md)
+- [A warning or a line counted as shown too early](bug-0.4-warning-counts-as-shown.md)
+- [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md)
