@@ -126,6 +126,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [What an idle connection costs, and what presence does](idle-memory.md)
 
 ## Speed
+- [What the fixes of 0.5.0 cost](what-0.5.0-costs.md)
 - [Measuring without fooling ourselves](measuring.md)
 - [The baseline](baseline.md)
 - [The tail at peak load on separate machines](separate-machines.md)

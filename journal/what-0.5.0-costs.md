@@ -1,0 +1,19 @@
+# What the fixes of 0.5.0 cost
+
+The lab ran the quarter peak on six nodes, on an otherwise idle machine of 32 cores. The two programs ran alternately, three times each.
+No run had a refusal or a violation, and no generator lagged.
+
+| | 0.4.0 (`a1311591`) | `addfa2c4` |
+|---|---|---|
+| The nodes' cores | 3.97, 3.96, 3.84 | 4.01, 4.33, 3.90 |
+| p50, in ms | 8.7, 8.6, 8.5 | 8.7, 9.1, 8.5 |
+| p99, in ms | 20.3, 18.9, 17.9 | 19.0, 19.4, 17.9 |
+
+The nodes took 1%, 9% and 2% more CPU in the three pairs. These costs were not measured by themselves:
+
+- A long journal takes eight times the round trips, a new connection begins with three reads, and nodes and fronts pace their sockets.
+- `chats` walks every unread message, and a send by a group's name reads ahead of other groups' backlogs.
+- Choosing whom to wake takes one more read for each reader and group.
+- In a bucket, each home asks once about each new piece, and backups copy all of them.
+
+[The changelog](../CHANGELOG.md#050) lists the new waits and refusals.
