@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternpost_app::{Input, SharesWanted};
@@ -10,6 +11,9 @@ use lanternpost_crypto::{RecoverySecret, SHARE_WORDS, ShareError};
 use lanternpost_wire::limits::{MAX_TEXT_BYTES, PIPELINE_WINDOW};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, fstat, stat};
+use rustix::io::Errno;
+use rustix::process::getpgrp;
+use rustix::termios::tcgetpgrp;
 use tokio::sync::mpsc;
 
 use crate::output::note;
@@ -19,6 +23,10 @@ use crate::paste::{Terminal, without_marks};
 const MAX_SHARES_BYTES: u64 = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const WIDE_MARKS: [&[u8]; 3] = [b"\xff\xfe", b"\xfe\xff", b"\0\0\xfe\xff"];
+const WIDE: &str = "the input is UTF-16 or UTF-32; save it as UTF-8";
+const MAX_LINE_BYTES: usize = MAX_TEXT_BYTES + BYTE_ORDER_MARK.len() + "\r\n".len();
+/// No signal tells a running job that it has been brought to the foreground.
+const FOREGROUND_POLL: Duration = Duration::from_millis(100);
 
 /// Standard input's lines, read ahead on their own thread.
 pub(crate) fn lines() -> mpsc::Receiver<Input> {
@@ -39,7 +47,7 @@ pub(crate) fn lines() -> mpsc::Receiver<Input> {
 
 /// All of standard input as one text, without its last line break.
 pub(crate) fn text() -> Result<String> {
-    whole_text(BufReader::new(Patient(io::stdin())))
+    whole_text(Patient(io::stdin()))
 }
 
 /// Whether reading standard input would leave nothing to read at `path`.
@@ -49,29 +57,47 @@ pub(crate) fn would_drain(path: &Path) -> bool {
         && !FileType::from_raw_mode(named.st_mode).is_file()
 }
 
-fn whole_text(from: impl BufRead) -> Result<String> {
-    // Even with two bytes for each line break, any more is too long.
-    let mut from = from.take(3 * MAX_TEXT_BYTES as u64);
-    let (mut text, mut start) = (String::new(), Start::Unread);
-    while let Some(line) = next_line(&mut from, &mut start).context("cannot read standard input")? {
-        text += &line.map_err(anyhow::Error::msg)?;
-        ensure!(
-            text.len() <= MAX_TEXT_BYTES,
-            "the text is over {MAX_TEXT_BYTES} bytes; send it with --file"
-        );
-        text.push('\n');
-    }
-    text.pop().context("standard input is empty, so there is nothing to send")?;
-    Ok(text)
+fn whole_text(from: impl Read) -> Result<String> {
+    let mut all = Vec::new();
+    from.take(MAX_LINE_BYTES as u64 + 1)
+        .read_to_end(&mut all)
+        .context("cannot read standard input")?;
+    ensure!(!all.is_empty(), "standard input is empty, so there is nothing to send");
+    let is_unmarked_wide = all.split_inclusive(|it| *it == b'\n').any(is_wide);
+    ensure!(!has_wide_mark(&all) && !is_unmarked_wide, WIDE);
+    let text = without_line_break(&all);
+    let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
+    ensure!(
+        text.len() <= MAX_TEXT_BYTES,
+        "the text is over {MAX_TEXT_BYTES} bytes; send it with --file"
+    );
+    Ok(str::from_utf8(text).ok().context("the text is not UTF-8; convert the input")?.to_owned())
 }
 
-/// An input that is waited for, even if some program that shares it has made it non-blocking.
+fn has_wide_mark(start: &[u8]) -> bool {
+    WIDE_MARKS.iter().any(|mark| start.starts_with(mark))
+}
+
+fn without_line_break(text: &[u8]) -> &[u8] {
+    text.strip_suffix(b"\r\n").or(text.strip_suffix(b"\n")).unwrap_or(text)
+}
+
+/// An input that is waited for, even if some program that shares it has made it non-blocking, or
+/// it is the terminal of a job in the background.
 struct Patient<T>(T);
 
 impl<T: Read + AsFd> Read for Patient<T> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let is_background = |it: &T| tcgetpgrp(it).is_ok_and(|group| group != getpgrp());
         loop {
+            let was_background = is_background(&self.0);
             match self.0.read(bytes) {
+                Err(refused)
+                    if Errno::from_io_error(&refused) == Some(Errno::IO)
+                        && (was_background || is_background(&self.0)) =>
+                {
+                    std::thread::sleep(FOREGROUND_POLL);
+                }
                 Err(empty) if empty.kind() == io::ErrorKind::WouldBlock => {
                     poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None)?;
                 }
@@ -92,24 +118,20 @@ enum Start {
 
 fn next_line(from: &mut impl BufRead, start: &mut Start) -> io::Result<Option<Input>> {
     let mut line = Vec::new();
-    let most = MAX_TEXT_BYTES + BYTE_ORDER_MARK.len() + "\r\n".len();
-    if from.take(most as u64).read_until(b'\n', &mut line)? == 0 {
+    if from.take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut line)? == 0 {
         return Ok(None);
     }
-    if line.len() == most && !line.ends_with(b"\n") {
+    if line.len() == MAX_LINE_BYTES && !line.ends_with(b"\n") {
         from.skip_until(b'\n')?;
     }
     let first = *start == Start::Unread;
     if first {
-        let has_mark = WIDE_MARKS.iter().any(|mark| line.starts_with(mark));
-        *start = if has_mark { Start::Wide } else { Start::Plain };
+        *start = if has_wide_mark(&line) { Start::Wide } else { Start::Plain };
     }
-    let text = line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(&line);
+    let text = without_line_break(&line);
     let text = text.strip_prefix(BYTE_ORDER_MARK).filter(|_| first).unwrap_or(text);
     Ok(Some(match str::from_utf8(text) {
-        _ if *start == Start::Wide || is_wide(&line) => {
-            Err("the input is UTF-16 or UTF-32; save it as UTF-8".into())
-        }
+        _ if *start == Start::Wide || is_wide(&line) => Err(WIDE.into()),
         _ if text.len() > MAX_TEXT_BYTES => {
             Err(format!("the line is over {MAX_TEXT_BYTES} bytes; split it"))
         }
@@ -253,9 +275,11 @@ mod tests {
     }
 
     #[test]
-    fn a_whole_text_is_the_same_however_it_was_saved() {
-        for saved in ["a\n\nb", "a\n\nb\n", "\u{feff}a\r\n\r\nb\r\n"] {
-            assert_eq!(whole_text(saved.as_bytes()).unwrap(), "a\n\nb");
+    fn a_whole_text_loses_only_its_byte_order_mark_and_its_last_line_break() {
+        for text in ["a\n\nb", "a\r\n\r\nb"] {
+            for saved in [text.into(), format!("{text}\n"), format!("\u{feff}{text}\r\n")] {
+                assert_eq!(whole_text(saved.as_bytes()).unwrap(), text);
+            }
         }
         for (bytes, cause) in [(&b""[..], "empty"), (b"\xff\xfea\0", "UTF-16"), (b"\xe9", "UTF-8")]
         {

@@ -2,6 +2,9 @@
 //!
 //! The signal is blocked, not caught, and later has its usual effect. So the system still drops it
 //! where no shell could resume the process, and when SIGCONT has come meanwhile.
+//!
+//! The signals that stop a background job for using its terminal are blocked too. Its read then fails
+//! until it is in the foreground, and it serves the home meanwhile.
 
 use std::io;
 
@@ -11,14 +14,18 @@ use tokio::runtime::Handle;
 
 const CTRL_Z: Signal = Signal::SIGTSTP;
 
+fn stops() -> SigSet {
+    CTRL_Z | Signal::SIGTTIN | Signal::SIGTTOU
+}
+
 /// Makes it wait, in this thread and in all that this one starts.
 pub(crate) fn defer() -> io::Result<()> {
-    Ok(SigSet::from(CTRL_Z).thread_block()?)
+    Ok(stops().thread_block()?)
 }
 
 /// Lets it take effect at once during `work`.
 pub(crate) fn allow<T>(work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-    let before = SigSet::from(CTRL_Z).thread_swap_mask(SigmaskHow::SIG_UNBLOCK)?;
+    let before = stops().thread_swap_mask(SigmaskHow::SIG_UNBLOCK)?;
     let done = work();
     before.thread_set_mask()?;
     done

@@ -124,7 +124,7 @@ fn a_file_is_named_harmlessly_found_forwarded_and_deleted() -> Result<()> {
     alice.run(&["delete", "@bob", &id])?.done()?;
     assert!(download(&bob, "@alice", &id).is_err_and(|it| it.to_string().contains("deleted")));
     assert!(bob.run(&["history", "@alice"])?.done()?.lines[0]["file"].is_null());
-    assert_eq!(carol.texts(&["history", "@bob"])?, ["first", "two\nlines"]);
+    assert_eq!(carol.texts(&["history", "@bob"])?, ["first", "two\r\nlines"]);
     assert!(download(&carol, "@bob", copy.field("id")?)? == noise(2 * MIB));
     Ok(())
 }

@@ -26,19 +26,6 @@ fn known_issue_a_thiefs_mute_ends_with_its_removal_or_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "the request has been accepted")]
-fn known_issue_an_empty_reaction_accepts_no_request() {
-    play(|World { stage, alice, .. }| {
-        let id = stage.sign_up("mal", "mal")?.0.send("@alice", "hello")?;
-        let requests = || anyhow::Ok(alice.run(&["requests"])?.done()?.column("chat").len());
-        assert_eq!(requests()?, 1);
-        alice.run(&["react", "@mal", &id])?;
-        assert_eq!(requests()?, 1, "the request has been accepted");
-        Ok(())
-    });
-}
-
-#[test]
 #[should_panic(expected = "no line names the deleted message")]
 fn known_issue_a_returned_members_sync_prints_a_missed_deletion() {
     play(|World { stage: _stage, alice, bob, .. }| {
@@ -50,17 +37,6 @@ fn known_issue_a_returned_members_sync_prints_a_missed_deletion() {
         alice.run(&["delete", "orders", &id])?.done()?;
         alice.run(&["group", "add", "orders", "@bob"])?.done()?;
         assert!(is_named()?, "no line names the deleted message");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the text has changed")]
-fn known_issue_a_text_from_standard_input_keeps_its_line_breaks() {
-    play(|World { stage: _stage, alice, bob, .. }| {
-        alice.run_with(&["send", "@bob", "--stdin"], "one\r\ntwo")?.done()?;
-        let shown = bob.run(&["history", "@alice"])?.done()?;
-        assert_eq!(shown.field("text")?, "one\r\ntwo", "the text has changed");
         Ok(())
     });
 }

@@ -1,6 +1,9 @@
 //! What a person sees and types.
 
+use std::os::unix::process::CommandExt;
+
 use anyhow::Result;
+use lanternpost::stage::Running;
 use rexpect::session::spawn_command;
 
 use crate::{World, world};
@@ -119,5 +122,28 @@ fn an_export_names_its_time_zone_and_fails_if_no_one_reads_it() -> Result<()> {
         Ok(alice.command().args(args).stdout(closed).status()?.code())
     };
     assert_eq!([unread(&["export"])?, unread(&["send", "@bob", "saved"])?], [Some(1), Some(0)]);
+    Ok(())
+}
+
+#[test]
+fn a_text_from_standard_input_keeps_its_line_breaks() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.run_with(&["send", "@bob", "--stdin"], "one\r\ntwo")?.done()?;
+    assert_eq!(bob.texts(&["history", "@alice"])?, ["one\r\ntwo"]);
+    let printed = bob.command().args(["history", "@alice"]).output()?.stdout;
+    assert!(String::from_utf8(printed)?.contains("one\n"));
+    Ok(())
+}
+
+#[test]
+fn a_background_job_that_wants_its_terminal_goes_on_serving_its_home() -> Result<()> {
+    let World { stage: _stage, alice, .. } = world()?;
+    let mut job = Running::start(alice.command().args(["--json", "watch"]).process_group(0))?;
+    job.until(|line| line["event"] == "ready")?;
+    for name in ["TTIN", "TTOU"] {
+        crate::signal(&job, name)?;
+        alice.send("@bob", name)?;
+    }
+    assert!(job.child.try_wait()?.is_none());
     Ok(())
 }
