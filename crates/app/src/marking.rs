@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use lanternpost_client::{ChatCommand, ChatId, ChatInfo, DeviceId, Error, Message};
 use lanternpost_platform::timeout;
 
@@ -105,7 +106,28 @@ impl App {
         self.keep_mark(&info, newest.seq, &seen).await?;
         let in_reach = timeout(SEND_PATIENCE, self.check_settings_in_reach()).await;
         in_reach.unwrap_or(Err(Error::Unreachable))?;
-        tokio::join!(self.save_marks(), self.offer_receipts()).0
+        let stretches = hidden.iter().filter_map(|(&device, span)| {
+            let last_of =
+                |all: &[&Message]| all.iter().rfind(|it| it.device == device).map(|it| it.seq);
+            let (after, up_to) =
+                (span.last.0.max(last_of(&passed).unwrap_or(0)), last_of(&printed)?);
+            (after < up_to).then_some(Setting::SeenSince {
+                chat,
+                device,
+                after: place(after),
+                up_to: place(up_to),
+            })
+        });
+        let stretches = try_join_all(Vec::from_iter(stretches.map(|it| self.save_stretch(it))));
+        let (marks, stretches, ()) =
+            tokio::join!(self.save_marks(), stretches, self.offer_receipts());
+        marks.and(stretches.map(drop))
+    }
+
+    /// It is not kept if this fails, since the next send finds the same messages unread.
+    async fn save_stretch(&self, stretch: Setting) -> Result<(), Error> {
+        let note = self.versioned(stretch).await?.skippable();
+        self.submit(self.me().await?.account.into(), note).await?.into_result()
     }
 
     async fn first_unread(

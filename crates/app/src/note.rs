@@ -12,6 +12,8 @@ use crate::ContactStatus;
 use crate::unicode::fold;
 
 const KIND: u8 = Content::FIRST_APP_KIND;
+/// An empty [`Note::Kept`]. Up to 0.4.0, whatever followed it was ignored.
+const NOTHING: [u8; 2] = [4, 0];
 /// Room for the longest emoji sequences.
 pub(crate) const MAX_EMOJI_BYTES: usize = 64;
 
@@ -174,6 +176,13 @@ pub(crate) enum Setting {
     },
     DisplayName(String),
     Picture(Picture),
+    /// This device's messages are read `after` one place and `up_to` another, although earlier ones are not.
+    SeenSince {
+        chat: ChatId,
+        device: DeviceId,
+        after: u64,
+        up_to: u64,
+    },
 }
 
 /// Something that the user turns on or off for one conversation.
@@ -206,10 +215,17 @@ impl Setting {
 
 impl Note {
     pub(crate) fn parse(content: &Content) -> Option<Self> {
-        match content {
-            Content::App { kind: KIND, bytes } => postcard::from_bytes(bytes).ok(),
-            _ => None,
-        }
+        let Content::App { kind: KIND, bytes } = content else { return None };
+        let hidden = bytes.strip_prefix(&NOTHING).and_then(|it| postcard::from_bytes(it).ok());
+        hidden
+            .filter(|it| matches!(it, Self::Set { .. }))
+            .or_else(|| postcard::from_bytes(bytes).ok())
+    }
+
+    /// A [`Note::Set`], in a form that a version which does not know it passes over, with no placeholder.
+    pub(crate) fn skippable(&self) -> Content {
+        let bytes = [&NOTHING[..], &lanternpost_wire::to_bytes(self)].concat();
+        Content::App { kind: KIND, bytes }
     }
 }
 
@@ -252,6 +268,14 @@ mod tests {
     fn a_profile_has_the_position_by_which_the_client_keeps_it_quiet() {
         let note = ProfileNote { name: String::new(), picture: None, readers: Hash::default() };
         assert_eq!(lanternpost_wire::to_bytes(&Note::Profile(note))[0], 7);
+    }
+
+    #[test]
+    fn an_older_version_takes_a_skippable_setting_for_nothing() {
+        let note = Note::Set { replaces: Version(1), setting: Setting::Accept(ChatId([1; 16])) };
+        let content @ Content::App { bytes, .. } = &note.skippable() else { panic!("not a note") };
+        assert!(matches!(postcard::from_bytes(bytes), Ok(Note::Kept(all)) if all.is_empty()));
+        assert!(matches!(Note::parse(content), Some(Note::Set { .. })));
     }
 
     #[test]

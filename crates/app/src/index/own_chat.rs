@@ -8,7 +8,7 @@ use super::{BATCH, Row, Settings, UNSAVED_AT_REST, settings_in};
 use crate::device::{Device, ask_chat};
 
 /// A release that folds differently changes it, and so folds everything anew.
-const KEY: &[u8] = b"settings3";
+const KEY: &[u8] = b"settings4";
 
 /// The account's conversation with itself, as far as it has been folded.
 pub(super) struct OwnChat {

@@ -1,6 +1,7 @@
 //! What an account's devices have told each other. Like a page, it is the same in any order.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use lanternpost_client::{ChatId, ChatInfo};
 use lanternpost_identity::{AccountId, DeviceId};
@@ -18,6 +19,8 @@ const MAX_OF_A_KIND: usize = 100_000;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Settings {
     read: BTreeMap<ChatId, Read>,
+    /// By where each begins, with its end and its date.
+    stretches: BTreeMap<Start, (Version, (u64, u64))>,
     pub accepted: BTreeMap<ChatId, Version>,
     pub people: BTreeMap<AccountId, Person>,
     labels: BTreeMap<DeviceId, (Version, String)>,
@@ -26,6 +29,9 @@ pub(crate) struct Settings {
     pub display_name: (Version, String),
     pub picture: (Version, Picture),
 }
+
+/// The place after which a stretch of one device's messages has been read.
+type Start = (ChatId, DeviceId, u64);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Person {
@@ -44,7 +50,13 @@ struct Read {
 
 /// What has been read of one conversation: marks, each with the date of the last message that it can cover.
 #[derive(Default)]
-pub(crate) struct ReadMarks(Vec<(Seen, u64)>);
+pub(crate) struct ReadMarks(Vec<(Seen, u64)>, Vec<(Stretch, u64)>);
+
+/// What has been read of one device's messages, beyond some that have not.
+struct Stretch {
+    device: DeviceId,
+    places: RangeInclusive<u64>,
+}
 
 impl Settings {
     /// The higher version wins. `at_ms` is the date of the message that brings the setting.
@@ -61,6 +73,10 @@ impl Settings {
                 *latest = std::mem::take(latest).max((version, (seen, at_ms)));
             }
             Setting::Seen { .. } | Setting::Entrusting { .. } => {}
+            Setting::SeenSince { chat, device, after, up_to } => {
+                let latest = self.stretches.entry((chat, device, after)).or_default();
+                *latest = (version, (up_to, at_ms.min(version.latest_date_ms()))).max(*latest);
+            }
             Setting::Accept(chat) => {
                 let latest = self.accepted.entry(chat).or_default();
                 *latest = version.max(*latest);
@@ -104,6 +120,9 @@ impl Settings {
             Setting::Read { chat, .. } | Setting::Seen { chat, .. } => {
                 self.read.get(chat).map(Versioned::version)
             }
+            Setting::SeenSince { chat, device, after, .. } => {
+                self.stretches.get(&(*chat, *device, *after)).map(Versioned::version)
+            }
             Setting::Accept(chat) => self.accepted.get(chat).copied(),
             Setting::Namesake { title, chat } => self.namesakes.get(&(*title, *chat)).copied(),
             Setting::Flag { flag, chat, .. } => self.flags.get(&(*flag, *chat)).map(|it| it.0),
@@ -119,6 +138,7 @@ impl Settings {
         let Self { read, accepted, people, labels, namesakes, flags, .. } = self;
         let floods = [
             flood(read),
+            flood(&self.stretches),
             flood(accepted),
             flood(people),
             flood(labels),
@@ -131,6 +151,7 @@ impl Settings {
     /// Drops the oldest settings of any kind that has too many, so that they always fit their row.
     pub(crate) fn trim(&mut self) {
         keep_latest(&mut self.read);
+        keep_latest(&mut self.stretches);
         keep_latest(&mut self.accepted);
         keep_latest(&mut self.people);
         keep_latest(&mut self.labels);
@@ -138,7 +159,8 @@ impl Settings {
         keep_latest(&mut self.flags);
     }
 
-    /// Everything, in a form that [`Settings::apply`] takes again.
+    /// Everything, in a form that [`Settings::apply`] takes again. The stretches are left out, since
+    /// 0.4.0 could read no part of a note that had one. The next send marks them again.
     pub(crate) fn kept(&self) -> impl Iterator<Item = Kept> {
         let people = self.people.iter().map(|(&account, Person { name, standing, version })| {
             (*version, Setting::Person { account, name: name.clone(), standing: *standing })
@@ -177,10 +199,18 @@ impl Settings {
     /// chat read for good.
     pub(crate) fn read_marks(&self, chat: &ChatInfo) -> ReadMarks {
         let marks = self.read.get(&chat.chat).into_iter().flat_map(|it| [&it.joined, &it.latest.1]);
-        let dated = |(seen, at_ms): &(Seen, u64)| {
-            (seen.clone(), if seen.end() <= place(chat.last_seq) { u64::MAX } else { *at_ms })
-        };
-        ReadMarks(marks.map(dated).collect())
+        let until_ms = |end, at_ms| if end <= place(chat.last_seq) { u64::MAX } else { at_ms };
+        let marks = marks.map(|(seen, at_ms)| (seen.clone(), until_ms(seen.end(), *at_ms)));
+        let all = self.stretches.range((chat.chat, DeviceId::default(), 0)..);
+        let stretches = all.take_while(|(start, _)| start.0 == chat.chat).map(
+            |(&(_, device, after), &(_, (up_to, at_ms)))| {
+                (
+                    Stretch { device, places: after.saturating_add(1)..=up_to },
+                    until_ms(up_to, at_ms),
+                )
+            },
+        );
+        ReadMarks(marks.collect(), stretches.collect())
     }
 
     /// The groups that some device has seen share this title.
@@ -246,7 +276,9 @@ impl ReadMarks {
 
     /// Whether the message of `device` with this place and date is read.
     pub(crate) fn cover(&self, device: &DeviceId, (seq, at_ms): (u64, u64)) -> bool {
+        let has = |it: &Stretch| it.device == *device && it.places.contains(&place(seq));
         self.0.iter().any(|(seen, until_ms)| seen.covers(device, seq) && at_ms <= *until_ms)
+            || self.1.iter().any(|(stretch, until_ms)| has(stretch) && at_ms <= *until_ms)
     }
 
     /// Whether everyone's messages up to this place and date are read.

@@ -150,3 +150,23 @@ fn a_send_leaves_unread_what_a_block_has_hidden_until_that_is_printed() -> Resul
     }
     Ok(())
 }
+
+#[test]
+fn a_send_marks_what_was_printed_after_a_message_that_a_block_has_hidden() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    let made = alice.run(&["group", "create", "club", "@bob"])?.done()?;
+    let club = made.field("chat")?;
+    for hidden in 1..=2 {
+        alice.run(&["block", "bob"])?.done()?;
+        say(&bob, club)?;
+        alice.run(&["sync"])?.done()?;
+        alice.run(&["unblock", "bob"])?.done()?;
+        bob.send(club, "later")?;
+        assert_eq!(alice.texts(&["sync"])?, ["later"]);
+        alice.send(club, "answer")?;
+        assert_eq!(alice.run(&["chats"])?.done()?.last()?["unread"], hidden);
+    }
+    let laptop = stage.link("alice", "laptop", &[&alice])?;
+    assert_eq!(laptop.run(&["chats"])?.done()?.last()?["unread"], 2);
+    Ok(())
+}
