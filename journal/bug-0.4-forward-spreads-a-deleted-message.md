@@ -10,4 +10,4 @@
 
 **Test.** `what_a_blocked_account_has_deleted_is_neither_forwarded_nor_downloaded`.
 
-**Cost.** `forward` is refused while any shard is down, even one that has neither chat.
+**Cost.** `forward` needs the shards of the first chat and of the settings. At first it [needed them all](bug-0.4-forward-needs-every-shard.md).

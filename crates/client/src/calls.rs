@@ -67,8 +67,8 @@ pub enum Tag {
     Signals { command: crate::CommandId, chats: Vec<ChatId> },
     /// A conversation's receipts. The number tells the question from earlier ones.
     WatchSignals { chat: ChatId, number: u64 },
-    /// Where does the account's conversation with itself end? The fields are as below.
-    OwnHead { rewinds: u64, purpose: Purpose },
+    /// Where does a conversation end, on which a caller waits? The fields are as below.
+    Head { chat: ChatId, rewinds: u64, purpose: Purpose },
     /// A call about one conversation, made when its log had been rewound so often.
     Conversation { chat: ChatId, rewinds: u64, purpose: Purpose },
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use lanternpost_client::{Attachment, ChatCommand, ChatId, Content, Error, Transfers, Upload};
+use lanternpost_platform::Instant;
 
 pub use self::exchange::FileOrder;
 pub(crate) use self::waiting::uploaded;
@@ -60,15 +61,10 @@ impl App {
         to: String,
         out: &Out,
     ) -> Result<Outcome, Error> {
-        // An old view could spread what has been deleted or edited since.
-        if let Err(why) = despite_held(self.catch_up(out).await) {
-            return self.report_answer(Sent::refused(next_id(), &why), out).await;
-        }
-        let synced = Self { syncs: false, ..self.clone() };
-        let (chat, at, _) = synced.find_message(&message, Purpose::Read, out).await?;
-        if self.held().await?.iter().any(|held| held.chat == chat) {
-            return self.report_answer(Sent::refused(next_id(), &Error::Held), out).await;
-        }
+        let (chat, at) = match self.find_as_it_stands(&message, out).await? {
+            Ok(found) => found,
+            Err(why) => return self.report_answer(Sent::refused(next_id(), &why), out).await,
+        };
         let text = self.text_of(&chat.to_string(), at).await?.ok_or_else(deleted)?;
         let send = Send { chat: to, ..Send::default() };
         let to = match self.prepare_send(&send).await? {
@@ -85,6 +81,34 @@ impl App {
         let file = (*upload.file).clone();
         let copy = Attachment { file, caption: text, reply_to: None, ..original };
         self.send_upload((send, &to), (&upload, std::future::ready(copy.into())), out).await
+    }
+
+    /// An old view could spread what has been deleted or edited since, or what a block hides. So the
+    /// message's conversation and the settings must be current. The inner error is why they are not.
+    async fn find_as_it_stands(
+        &self,
+        message: &MessageRef,
+        out: &Out,
+    ) -> Result<Result<(ChatId, Target), Error>, Error> {
+        let hurried = self.until(Instant::now() + self.device.timeout() / 2);
+        match despite_held(hurried.catch_up(out).await) {
+            Ok(()) => {}
+            // The sync may have lacked only shards that have neither.
+            Err(Error::NotCurrent) if self.is_vouched_for(&message.chat).await == Ok(true) => {}
+            Err(why) => return Ok(Err(why)),
+        }
+        let synced = self.clone().without_sync();
+        let (chat, at, _) = synced.find_message(message, Purpose::Read, out).await?;
+        let is_held = self.held().await?.iter().any(|held| held.chat == chat);
+        Ok(if is_held { Err(Error::Held) } else { Ok((chat, at)) })
+    }
+
+    /// Whether their own shards vouch for all that the device shows of this chat and of the settings.
+    async fn is_vouched_for(&self, chat: &str) -> Result<bool, Error> {
+        let read = ChatCommand::ReadChat(self.chat_info(chat).await?.chat);
+        let (chat, settings) =
+            tokio::try_join!(ask_chat!(self.device, read => OwnChat), self.read_settings())?;
+        Ok(chat.is_current && chat.early.is_empty() && (settings.is_current || settings.is_held))
     }
 
     /// The file of a message that must have one.

@@ -37,7 +37,7 @@ use crate::device::{Device, ask_chat};
 pub(crate) use crate::note::HeldShare;
 pub(crate) use crate::note::Seen;
 pub(crate) use crate::note::Version;
-use crate::note::{Kept, Note, Origin, Target, place};
+use crate::note::{Kept, MarkKind, Note, Origin, Target, place};
 use crate::{App, Quote, Shown};
 
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
@@ -418,7 +418,11 @@ impl Index {
         fn of(head: &mut Arc<Head>) -> &mut Profiles {
             Arc::make_mut(&mut Arc::make_mut(head).profiles)
         }
-        let note = if let Some(Note::Profile(note)) = note { Some(note) } else { None };
+        let note = match note {
+            Some(Note::Profile(note)) => Some(note),
+            Some(Note::Mark { kind: MarkKind::Reaction, .. }) => return,
+            _ => None,
+        };
         if message.account == self.me {
             of(&mut self.head).note_own(message, note);
         } else if let Some(note) = note {

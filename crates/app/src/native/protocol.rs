@@ -175,6 +175,7 @@ impl Repeat {
             | Chat::SendKeys(_)
             | Chat::Abandon(_)
             | Chat::ReadOwnChat { .. }
+            | Chat::ReadChat(_)
             | Chat::Backlogs
             | Chat::FindGroups
             | Chat::Namesakes(_)

@@ -92,6 +92,7 @@ impl App {
         };
         let chats = Vec::from_iter(index.profiles().written.iter().filter(is_new));
         for part in chats.chunks(AT_ONCE) {
+            self.keep_from_blocked(&*self.settings().await?).await?;
             let sends = part.iter().map(|(chat, it)| self.send_if_untold(&index, **chat, it));
             join_all(Vec::from_iter(sends)).await.into_iter().collect::<Result<(), _>>()?;
         }
@@ -118,9 +119,8 @@ impl App {
         let (me, note) = (self.me().await?.account, note_for(&info, index.settings(), restores));
         let has_reader =
             info.members.iter().any(|it| it.account != me && !index.blocks(&it.account));
-        let is_blank =
-            note.name.is_empty() && note.picture.as_ref().is_none_or(|it| it.0.is_empty());
-        let is_news = written.profile.map_or(!is_blank, |(_, told)| told != note.digest());
+        // A blank one is news too, since a member may know the former from another conversation.
+        let is_news = written.profile.is_none_or(|(_, told)| told != note.digest());
         if is_news
             && has_reader
             && !info.left

@@ -9,6 +9,7 @@ use lanternpost_client::{ChatCommand, ChatId, ChatInfo, Command, Error};
 
 use crate::device::ask_chat;
 use crate::held::despite_held;
+use crate::index::Settings;
 use crate::names::{Circle, Purpose, Welcome};
 use crate::note::{Flag, Setting};
 use crate::{App, Line, Out, Outcome, Progress, Switch};
@@ -84,10 +85,14 @@ impl App {
         let read =
             ask_chat!(self.device, ChatCommand::ReadOwnChat { anew: false } => OwnChat).await?;
         self.settings_with(&read.early).await?;
-        let settings = self.settings().await?;
-        let blocked = settings.people.keys().copied().filter(|it| settings.blocks(it)).collect();
-        self.device.call(Command::Chat(ChatCommand::KeepSignalsFrom(blocked))).await?;
+        self.keep_from_blocked(&*self.settings().await?).await?;
         read.is_current.then_some(()).ok_or(Error::NotCurrent)
+    }
+
+    /// Tells the device who is to get no signal or picture.
+    pub(crate) async fn keep_from_blocked(&self, settings: &Settings) -> Result<(), Error> {
+        let blocked = settings.people.keys().copied().filter(|it| settings.blocks(it)).collect();
+        self.device.call(Command::Chat(ChatCommand::KeepSignalsFrom(blocked))).await.map(drop)
     }
 
     /// Every member of a group has its key, so one who is blocked silences it all.

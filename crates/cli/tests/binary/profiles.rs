@@ -122,3 +122,32 @@ async fn a_group_is_told_again_only_for_new_members_and_a_forged_profile_is_not_
     }
     Ok(())
 }
+
+#[test]
+fn a_reaction_accepts_no_request_and_sends_no_profile() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    alice.run(&["profile", "set", "--name", "Alice"])?.done()?;
+    let id = bob.send("@alice", "hello")?;
+    alice.run(&["react", "@bob", &id])?.done()?;
+    alice.run(&["react", "@bob", &id, "👎"])?.done()?;
+    alice.run(&["sync"])?.done()?;
+    assert_eq!(alice.run(&["requests"])?.done()?.column("chat").len(), 1);
+    assert_eq!(seen(&bob, "alice")?, (String::new(), false));
+    Ok(())
+}
+
+#[test]
+fn a_removed_profile_leaves_someone_who_was_away_once_they_share_any_chat() -> Result<()> {
+    let World { stage: _stage, alice, bob, .. } = world()?;
+    bob.run(&["contact", "add", "alice"])?.done()?;
+    alice.run(&["group", "create", "club", "bob"])?.done()?;
+    alice.send("club", "hello")?;
+    alice.run(&["profile", "set", "--name", "Alice", "--picture", PHOTO])?.done()?;
+    alice.run(&["group", "remove", "club", "bob"])?.done()?;
+    alice.run(&["profile", "set", "--name", "", "--no-picture"])?.done()?;
+    assert_eq!(seen(&bob, "alice")?, ("Alice".into(), true));
+    alice.send("@bob", "hello again")?;
+    alice.run(&["sync"])?.done()?;
+    assert_eq!(seen(&bob, "alice")?, (String::new(), false));
+    Ok(())
+}

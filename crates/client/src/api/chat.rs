@@ -190,8 +190,8 @@ pub enum ChatCommand {
         chat: ChatRef,
         people: Vec<Person>,
     },
-    /// From now on, no receipt or word of typing goes where one of these accounts would get it.
-    /// Answered `Done`.
+    /// From now on, no receipt, word of typing or profile picture goes where one of these accounts
+    /// would get it. Answered `Done`.
     KeepSignalsFrom(Vec<AccountId>),
     SendReceipts(Vec<(ChatId, u64)>),
     SendTyping {
@@ -206,6 +206,8 @@ pub enum ChatCommand {
     InboxChats {
         after: u64,
     },
+    /// As `ReadOwnChat` with `anew`, for any conversation.
+    ReadChat(ChatId),
 }
 
 /// The answer to a [`ChatCommand`].
@@ -489,7 +491,7 @@ pub struct ChatInfo {
     pub members: Vec<ChatMember>,
     /// Whether this account has left or been removed. Its history stays readable.
     pub left: bool,
-    /// Whether any device of this account has sent a message there.
+    /// Whether any device of this account has sent a message there, other than a reaction.
     pub answered: bool,
     /// The [`Message::seq`] of its latest message, or zero.
     pub last_seq: u64,

@@ -35,6 +35,13 @@ pub(crate) fn is_quiet(envelope: &[u8]) -> bool {
         || envelope.starts_with(&DISCLOSURE)
 }
 
+/// Whether a message is a profile with a picture.
+pub(crate) fn has_picture(envelope: &[u8]) -> bool {
+    let profile = envelope.strip_prefix(&[VERSION, Content::FIRST_APP_KIND, PROFILE]);
+    let start = profile.map(postcard::from_bytes::<(&str, Option<&[u8]>)>);
+    matches!(start, Some(Ok((_name, Some([_, ..])))))
+}
+
 /// Whether a message's text has anyone's `@name`.
 pub(crate) fn has_mention(envelope: &[u8]) -> bool {
     Content::decode(envelope).text().is_some_and(crate::mention::mentions_anyone)

@@ -48,6 +48,8 @@ mod signals;
 mod sync;
 mod wait;
 
+use std::collections::BTreeMap;
+
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::{
@@ -63,10 +65,11 @@ use self::common::watchers::Topic;
 pub use self::keys::{cipher, statement};
 use self::schedule::Scheduler;
 use self::schedule::agenda::Priority;
+use self::schedule::namesakes::own_chat;
 use self::signals::hearing::Hearing;
 use self::signals::telling::{Subject, Telling};
 use self::sync::changes::Heads;
-use self::sync::own_chat::OwnChat;
+use self::sync::one_chat::OneChat;
 use self::sync::own_sends::FindOwnSends;
 use self::sync::renewal::Renewal;
 use crate::api::chat::{ChatCommand, ChatRef, SendStatus, Sent};
@@ -88,7 +91,8 @@ const KEYS_DOUBTED_MS: u64 = 10_000;
 pub(crate) struct Chats {
     scheduler: Scheduler,
     heads: Heads,
-    own_chat: OwnChat,
+    /// Those that callers want read to their ends.
+    awaited: BTreeMap<ChatId, OneChat>,
     own_sends: FindOwnSends,
     renewal: Renewal,
     commands: Commands,
@@ -111,7 +115,7 @@ impl Chats {
         Self {
             scheduler: Scheduler::open(cx, heads.baseline()),
             heads,
-            own_chat: OwnChat::default(),
+            awaited: BTreeMap::new(),
             own_sends: FindOwnSends::default(),
             renewal: Renewal::default(),
             commands: Commands::default(),
@@ -197,7 +201,7 @@ impl Chats {
         self.hearing.on_interruption();
         self.scheduler.shared.doubts_keys_until_ms = Some(u64::MAX);
         self.heads.on_interruption();
-        self.own_chat.on_interruption();
+        self.awaited.values_mut().for_each(OneChat::on_interruption);
         self.scheduler.shared.on_interruption();
     }
 
@@ -205,7 +209,7 @@ impl Chats {
     pub(crate) fn refresh(&mut self, cx: &mut Ctx) {
         self.hearing.on_interruption();
         self.heads.on_interruption();
-        self.own_chat.on_interruption();
+        self.awaited.values_mut().for_each(OneChat::on_interruption);
         self.scheduler.shared.on_interruption();
         self.scheduler.update_active(cx, |cx, conversation, _| conversation.on_interruption(cx));
     }
@@ -227,11 +231,13 @@ impl Chats {
     ) {
         match command {
             ChatCommand::ReadOwnChat { anew } => {
-                let inbox = self.scheduler.shared.history.inbox.last();
-                return self.own_chat.wait(cx, inbox, (id, deadline_ms), anew);
+                return self.await_end(cx, own_chat(cx), (id, deadline_ms), anew);
+            }
+            ChatCommand::ReadChat(chat) => {
+                return self.await_end(cx, chat, (id, deadline_ms), true);
             }
             ChatCommand::KeepSignalsFrom(accounts) => {
-                self.telling.kept_from = accounts;
+                self.scheduler.shared.blocked = accounts.into();
                 return cx.reply(id, Ok(crate::Reply::Chat(crate::ChatReply::Done)));
             }
             ChatCommand::SendReceipts(all) => {
@@ -262,6 +268,11 @@ impl Chats {
         }
         let (names, open) = (self.names(), OpenCommand { id, deadline_ms, command });
         self.commands.attempt(cx, &mut self.scheduler, names, open);
+    }
+
+    fn await_end(&mut self, cx: &Ctx, chat: ChatId, caller: (CommandId, u64), anew: bool) {
+        let inbox = self.scheduler.shared.history.inbox.last();
+        self.awaited.entry(chat).or_insert(OneChat::new(chat)).wait(cx, inbox, caller, anew);
     }
 
     pub(crate) fn on_name(&mut self, cx: &mut Ctx, name: &str, found: Result<AccountId, Error>) {
@@ -313,7 +324,7 @@ impl Chats {
             {
                 cx.emit(Event::Warning(Warning::Failed(Error::Restricted(*limit))));
             }
-            self.own_chat.give_up();
+            self.awaited.values_mut().for_each(OneChat::give_up);
             self.scheduler.update_active(cx, |_, conversation, _| {
                 conversation
                     .outbox
@@ -331,8 +342,10 @@ impl Chats {
             Tag::Signals { command, chats } => self.telling.on_answer(cx, command, chats, &answer),
             Tag::WatchSignals { chat, number } => self.hearing.on_answer(cx, chat, number, answer),
             Tag::LatestSend { chat, losses } => self.own_sends.on_answer(cx, chat, losses, answer),
-            Tag::OwnHead { rewinds, purpose } => {
-                self.own_chat.on_answer(cx, &mut self.scheduler, (purpose, rewinds), answer)
+            Tag::Head { chat, rewinds, purpose } => {
+                if let Some(it) = self.awaited.get_mut(&chat) {
+                    it.on_answer(cx, &mut self.scheduler, (purpose, rewinds), answer);
+                }
             }
             Tag::Conversation { chat, rewinds, purpose } => {
                 if matches!(purpose, Purpose::HistoryCheckpoints(_)) {
@@ -374,7 +387,9 @@ impl Chats {
         self.telling.step(cx, &mut self.scheduler, &mut self.alarm);
         // The answer that a busy node owes will bring what the device lacks, but a caller can't wait for that.
         let is_owed = cx.session.is_in_line() || self.heads.are_asked() && cx.session.rest_ms() > 0;
-        let may_ask = !is_owed || self.own_sends.needs_backlog || self.own_chat.is_awaited();
+        let may_ask = !is_owed
+            || self.own_sends.needs_backlog
+            || self.awaited.values().any(OneChat::is_awaited);
         self.scheduler.step_due(cx, may_ask);
         let last_priority = self.last_priority(cx);
         if cx.online() {
@@ -393,7 +408,10 @@ impl Chats {
             // A title that no group has is certain only now.
             self.retry_commands(cx);
         }
-        self.own_chat.step(cx, &mut self.scheduler, &mut self.alarm);
+        self.awaited.retain(|chat, it| {
+            it.step(cx, &mut self.scheduler, &mut self.alarm);
+            !it.is_idle() || *chat == own_chat(cx)
+        });
         self.hearing.step(cx, &mut self.scheduler, &mut self.alarm);
         let wakes = [
             self.scheduler.next_wake_ms(cx.now_ms, last_priority),
@@ -441,7 +459,11 @@ impl Chats {
             && !self.own_sends.needs_backlog
             && !self.alarm.is_due(cx, self.online_ms + BACKFILL_YIELDS_MS);
         match yields {
-            true if expects_send || self.own_chat.is_awaited() => Priority::Settings,
+            true if expects_send
+                || self.awaited.get(&own_chat(cx)).is_some_and(OneChat::is_awaited) =>
+            {
+                Priority::Settings
+            }
             true => Priority::Live,
             false => Priority::History,
         }

@@ -1,6 +1,7 @@
 //! What all of a device's conversations share.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_wire::{ChatId, MessageId, Target};
@@ -64,6 +65,9 @@ pub struct Shared {
     pub is_handing_over: bool,
     /// Whether a conversation has been found to have forked, and the others have yet to be doubted.
     pub has_forked: bool,
+    /// Those who are to get no signal or picture. The members may change while one waits, so these
+    /// are looked for as it is sealed.
+    pub blocked: Arc<[AccountId]>,
     /// The latest hints that were found not to be met, each with the head from which it may be.
     void_hints: VecDeque<(DeviceId, Target, u64)>,
     last_serial: u64,
@@ -87,6 +91,7 @@ impl Shared {
             may_send: false,
             is_handing_over: false,
             has_forked: false,
+            blocked: Arc::default(),
             void_hints: VecDeque::new(),
             last_serial: 0,
             last_id: 0,

@@ -97,3 +97,23 @@ fn with_each_node_down_in_turn_a_message_needs_only_its_own_shards() {
     }
     assert!(judged > 0);
 }
+
+#[test]
+fn one_conversation_is_confirmed_by_its_own_shard_alone() {
+    let (mut world, [ada, bob], healthy) = club(3);
+    let dead = world.create_group(ada, "dead", &["bob"]);
+    world.sync(bob);
+    world.stop(bob);
+    world.say(ada, "club", "news");
+    fail(&mut world, bob, move |it| match it {
+        Request::Open(chat) => *chat == dead,
+        other => matches!(other, Request::ChangesSince { .. }),
+    });
+    world.restart(bob);
+    for chat in [healthy, dead] {
+        let read = world.chat(bob, ChatCommand::ReadChat(chat));
+        let lanternpost_client::ChatReply::OwnChat(read) = read else { panic!() };
+        assert_eq!(read.is_current, chat == healthy);
+        assert_eq!(world.shown(bob), ["news"]);
+    }
+}

@@ -342,3 +342,22 @@ fn no_signal_reaches_a_shunned_account_that_joins_while_it_waits() {
         assert_eq!(ticks(&mut world, dee, bob, chat)[0].is_empty(), is_shunned);
     }
 }
+
+#[test]
+fn no_picture_reaches_a_shunned_account_that_joins_while_it_waits() {
+    use lanternpost_client::{ChatReply, Content, SendStatus};
+    let (mut world, [ada, bob], chat) = super::club(9);
+    let dee = world.sign_up("dee").0;
+    world.stop(bob);
+    world.chat(ada, super::add(chat, "dee"));
+    let shunned = vec![world.keys(dee).0];
+    world.restart(bob);
+    world.start(bob, Command::Chat(ChatCommand::KeepSignalsFrom(shunned)));
+    for (picture, may_go) in [(Some("jpeg"), false), (Some(""), true), (None, true)] {
+        let bytes = lanternpost_wire::to_bytes(&(7u8, "Bob", picture, [0u8; 32]));
+        let content = Content::App { kind: Content::FIRST_APP_KIND, bytes };
+        let send = ChatCommand::Send { chat: chat.into(), content, key: None };
+        let ChatReply::Sent(sent) = world.chat(bob, send) else { panic!("not a send") };
+        assert_eq!(sent.status == SendStatus::Saved, may_go, "{picture:?}");
+    }
+}

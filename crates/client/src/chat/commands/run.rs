@@ -173,6 +173,7 @@ impl Runner<'_> {
                 self.names.scheduler.shared.history.inbox.chats_after(&mut cx.db, *after),
             ),
             ChatCommand::ReadOwnChat { .. }
+            | ChatCommand::ReadChat(_)
             | ChatCommand::FindGroups
             | ChatCommand::KeepSignalsFrom(_)
             | ChatCommand::SendReceipts(_)

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::ids::Ids;
 use self::own_texts::{OwnText, TextDigest};
 use crate::api::chat::{ChatEvent, Content, Message};
+use crate::api::content::Amendment;
 use crate::chat::common::facts;
 use crate::chat::common::tables::Table;
 use crate::chat::keys::cipher::{Channel, Ratchet};
@@ -310,7 +311,8 @@ impl History {
         let (at, is_history) =
             (self.place(cx, log, stored), log.is_history(stored) || is_overtaken);
         log.note_message(at.seq, stored);
-        log.answered |= entry.account == cx.me().account;
+        let is_reaction = || matches!(&text, Text::Envelope(it) if Amendment::of(it).is_some_and(|it| it.is_reaction));
+        log.answered |= entry.account == cx.me().account && !is_reaction();
         let (id, account, device, n) = (entry.id, entry.account, entry.device, entry.n);
         let (at_ms, former_seqs) = (stored.at_ms, Vec::new());
         let mut row =

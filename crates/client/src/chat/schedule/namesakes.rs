@@ -18,7 +18,7 @@ const MAX_OLDER: usize = 64;
 /// A failover takes less.
 const PATIENCE_MS: u64 = 2_000;
 
-fn own_chat(cx: &Ctx) -> ChatId {
+pub fn own_chat(cx: &Ctx) -> ChatId {
     ChatId::direct(&cx.me().account, &cx.me().account)
 }
 

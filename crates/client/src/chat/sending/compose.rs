@@ -13,7 +13,7 @@ use lanternpost_wire::{
 use super::Sender;
 use super::job::{Draft, Task};
 use super::outbox::{Namesake, RekeyTurn};
-use crate::api::content::{has_mention, is_quiet};
+use crate::api::content::{has_mention, has_picture, is_quiet};
 use crate::calls::{Lane, ProofStep, Purpose};
 use crate::chat::calls;
 use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
@@ -90,6 +90,11 @@ impl Sender<'_> {
             Task::Message { envelope, keyed, .. } => {
                 let key;
                 (generation, key) = self.message_key(cx, index, keyed)?;
+                let is_member = |it| self.members.roster.is_member(it);
+                if has_picture(&envelope) && self.shared.blocked.iter().any(is_member) {
+                    let why = "a blocked account has joined this chat".into();
+                    return Err(Stop::Denied(Error::Unavailable(why)));
+                }
                 let fits = |draft: &&Draft| {
                     draft.generation == generation && draft.append.entry.prev == after.hash
                 };

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_identity::AccountId;
 use lanternpost_wire::{
     Answer, ChatId, Failure, MAX_SIGNAL_MEMBERS, MAX_SIGNALS, Request, Signal, TYPING_GAP_MS,
 };
@@ -42,8 +41,6 @@ struct Batch {
 #[derive(Default)]
 pub struct Telling {
     batches: BTreeMap<CommandId, Batch>,
-    /// The members may change while a signal waits, so these are looked for as it is sealed.
-    pub kept_from: Vec<AccountId>,
 }
 
 impl Telling {
@@ -55,9 +52,10 @@ impl Telling {
     pub fn step(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         for (command, mut batch) in std::mem::take(&mut self.batches) {
             if cx.online() && !batch.waiting.is_empty() && batch.retry.due_ms <= cx.now_ms {
+                let blocked = scheduler.shared.blocked.clone();
                 batch.waiting.retain(|chat, _| {
                     let roster = &scheduler.get(&cx.db, *chat).members.roster;
-                    !self.kept_from.iter().any(|it| roster.is_member(it))
+                    !blocked.iter().any(|it| roster.is_member(it))
                 });
                 send(cx, scheduler, command, &mut batch);
             }

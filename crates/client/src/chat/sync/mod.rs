@@ -2,6 +2,6 @@
 
 pub mod boundary;
 pub mod changes;
-pub mod own_chat;
+pub mod one_chat;
 pub mod own_sends;
 pub mod renewal;

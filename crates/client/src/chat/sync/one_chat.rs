@@ -1,5 +1,5 @@
-//! Reading the account's conversation with itself, for a caller who keeps settings there and is
-//! about to act on them. It asks that conversation's shard alone, so no other shard holds it up.
+//! Reading one conversation to its end, for a caller who is about to act on it, as on the settings in
+//! the account's own. It asks that conversation's shard alone, so no other shard holds it up.
 
 use lanternpost_wire::{Answer, ChatId, Request};
 
@@ -17,7 +17,8 @@ const MAX_RETRY_MS: u64 = 500;
 
 /// Questions for the conversation's head are numbered from 1.
 #[derive(Default)]
-pub struct OwnChat {
+pub struct OneChat {
+    chat: ChatId,
     callers: Vec<Caller>,
     asked: u64,
     answered: u64,
@@ -39,7 +40,15 @@ struct Caller {
     backlog: Option<u64>,
 }
 
-impl OwnChat {
+impl OneChat {
+    pub fn new(chat: ChatId) -> Self {
+        Self { chat, ..Self::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_awaited() && !self.is_asking
+    }
+
     pub fn on_interruption(&mut self) {
         (self.outdated, self.retry) = (self.asked, Retry::default());
     }
@@ -71,7 +80,7 @@ impl OwnChat {
         if self.callers.is_empty() {
             return;
         }
-        let (chat, knows_heads) = (own_chat(cx), scheduler.shared.knows_heads);
+        let (chat, knows_heads) = (self.chat, scheduler.shared.knows_heads);
         let own = scheduler.get(&cx.db, chat);
         let others_reported = own.holds.unhinted().reduce(|all, it| all && it);
         let is_read = own.log.is_caught_up()
@@ -112,7 +121,7 @@ impl OwnChat {
         if lacks_head && cx.online() && !self.is_asking && alarm.is_due(cx, self.retry.due_ms) {
             (self.is_asking, self.asked) = (true, self.asked + 1);
             let purpose = Purpose::Open { head, tip_n, for_outbox: false };
-            cx.request(Tag::OwnHead { rewinds, purpose }, Request::Open(chat));
+            cx.request(Tag::Head { chat, rewinds, purpose }, Request::Open(chat));
         }
     }
 
@@ -129,7 +138,7 @@ impl OwnChat {
             _ => calls::is_absent(&answer).then_some(0),
         };
         let is_taken = head.is_some_and(|head| {
-            scheduler.update(cx, own_chat(cx), |cx, conversation, around| {
+            scheduler.update(cx, self.chat, |cx, conversation, around| {
                 conversation.on_answer(cx, around, asked, answer);
                 conversation.log.head >= head
             })
@@ -139,8 +148,4 @@ impl OwnChat {
             false => self.retry.back_off(cx, 1, MAX_RETRY_MS),
         }
     }
-}
-
-fn own_chat(cx: &Ctx) -> ChatId {
-    ChatId::direct(&cx.me().account, &cx.me().account)
 }
