@@ -9,8 +9,17 @@ The owner had approved a link, left it waiting, and erased that home. A thief si
 A member that had never been used counted towards the majority.
 
 ## The fix
-One member that has never begun a sender session counts only once it votes. Leaving out all such members let two votes of six decide among devices that had only read, which a test refused. So two abandoned links still leave the owner with only her shares.
+In a vote against a device, the members that it let in, and that have never begun a sender session, count only once they vote. So completing a link gains a thief nothing, however many wait.
 
-`an_erased_device_whose_link_a_thief_completes_does_not_tie_the_vote` failed before.
+| Option | Verdict |
+|---|---|
+| Leave out every unused member. | Two votes of six decided among devices that had only read, which a test refused. |
+| Leave out one. | It was our first fix, and two abandoned links still blocked the vote. |
+| Demand a fresh signature of the new device. | Not built. It would end `link --no-wait`, and devices of 0.4.0 give none. |
+| **Leave out those that the vote's target let in.** | Chosen. It needs no new call or row. |
 
-**Cost.** Half the voters can win if one of the others has never sent anything and does not vote.
+`two_abandoned_links_do_not_tie_the_vote` failed before, and [the search](searching-disputes.md) now has a link that was abandoned.
+
+An erased home can still be added, since nothing tells it from one that is switched off after `link --no-wait`.
+
+**Cost.** Two barred devices can outvote one that let in all the others, if those have never sent anything and do not vote.

@@ -24,4 +24,4 @@ Its restores lose nothing, and the thief proposes no link or policy of its own. 
 A model that checked these rules found two more ways, which lie outside the search's promise.
 
 - **A third device that is linked within three days of a restore has no vote.** To the store, this looks just like a thief whose removal was lost, and who links a second voter of its own. Giving the vote would end the promise that such a thief can remove no one for three days. We built no fix, and a `known_issue_` test shows it.
-- **A thief completes links that the owner abandoned.** [One such member](bug-0.4-abandoned-link.md) no longer ties the vote, but two still block it. A link should need a fresh signature of the new device.
+- **A thief completes links that the owner abandoned.** That [is fixed](bug-0.4-abandoned-link.md), and the search now has one such link.

@@ -201,6 +201,12 @@ impl Journal {
         self.describe(|key| key == id).pop()
     }
 
+    /// The signers of the fact that added a member.
+    pub fn approvers(&self, member: DeviceId) -> Option<Vec<DeviceId>> {
+        let grant = self.seat_in(&self.summary.today, member)?.grant;
+        Some(self.effect(grant).signers.iter().map(|seat| self.key(*seat)).collect())
+    }
+
     /// The story of every device that ever joined, oldest first.
     pub fn devices(&self) -> Vec<DeviceInfo> {
         self.describe(|_| true)

@@ -687,8 +687,7 @@ fn an_erased_device_whose_link_a_thief_completes_does_not_tie_the_vote() {
 }
 
 #[test]
-#[should_panic(expected = "two votes leave the thief in")]
-fn known_issue_two_abandoned_links_do_not_tie_the_vote() {
+fn two_abandoned_links_do_not_tie_the_vote() {
     let (mut world, [a, b, stolen], _) = ada_with(52);
     for _ in 0..2 {
         let erased = world.link(&[a, stolen]);

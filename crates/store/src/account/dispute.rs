@@ -70,9 +70,10 @@ pub(super) struct Dispute {
     /// The votes that may have been taken back in what was lost (S9). They have a row of their own.
     #[serde(skip)]
     doubts: BTreeSet<Vote>,
-    /// The members that have never begun a sender session, and so may never have been used.
+    /// The members that have never begun a sender session, and so may never have been used, each with
+    /// the devices that let it in.
     #[serde(skip)]
-    unused: Vec<DeviceId>,
+    pub unused: Vec<(DeviceId, Vec<DeviceId>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,16 +168,18 @@ impl Dispute {
 
     /// Whether `signers` speak for the account: two voters that are neither out nor barred, or most
     /// of the voters. One that is out counts only once it votes, since it may have been erased. So does
-    /// one member that is unused.
-    pub fn is_agreed(&self, signers: &[DeviceId], Scene { holders, rules, .. }: Scene<'_>) -> bool {
+    /// an unused member that one of the vote's `targets` let in, since its link may have been abandoned.
+    pub fn is_agreed(&self, signers: &[DeviceId], targets: &[DeviceId], scene: Scene<'_>) -> bool {
+        let Scene { holders, rules, .. } = scene;
         let is_silent =
             |it: &&DeviceId| rules >= Rules::V5 && !signers.contains(it) && !self.has_voted(**it);
-        let silent = || self.voters.iter().filter(is_silent);
-        let counted = self.voters.len()
-            - silent().filter(|it| !holders.members.contains(it)).count()
-            - usize::from(
-                silent().any(|it| holders.members.contains(it) && self.unused.contains(it)),
-            );
+        let is_padding = |voter: &DeviceId| {
+            let mut unused = self.unused.iter().filter(|(device, _)| device == voter);
+            unused.any(|(_, approvers)| approvers.iter().any(|it| targets.contains(it)))
+        };
+        let may_not_exist = |it: &&DeviceId| !holders.members.contains(it) || is_padding(it);
+        let counted =
+            self.voters.len() - self.voters.iter().filter(is_silent).filter(may_not_exist).count();
         // Putting the others out never makes one device a majority.
         let fewest = self.voters.len().min(2);
         let voters = || signers.iter().filter(|signer| self.has_voter(**signer));
@@ -254,7 +257,7 @@ impl Dispute {
         let mut removal = self.removals.remove(at);
         let mut counted = removal.signers.clone();
         counted.retain(|signer| !self.is_carried(*signer) && !self.is_in_doubt(*signer, device));
-        removal.is_carried |= self.is_agreed(&counted, scene);
+        removal.is_carried |= self.is_agreed(&counted, &[device], scene);
         let by = free.or(latest.first().copied().filter(|_| removal.is_carried));
         removal.bar =
             removal.bar.or(by.map(|by| Bar { by, since_ms: scene.now_ms, is_told: false }));

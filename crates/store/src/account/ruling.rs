@@ -331,7 +331,7 @@ impl Ruling {
         if rests_on_barred && self.rules >= Rules::V5 {
             return Err(Refusal::Pending);
         }
-        if self.dispute.is_agreed(&signers, self.scene(effect)) {
+        if self.dispute.is_agreed(&signers, &[], self.scene(effect)) {
             self.dispute.add_voters(effect.joined());
             self.heed_agreement(effect);
         } else if self.dispute.guards_grants() {
@@ -367,7 +367,7 @@ impl Ruling {
     fn judge_further_removal(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
         let Effect { signers, targets, .. } = effect;
         let scene @ Scene { now_ms, .. } = self.scene(effect);
-        let is_agreed = self.dispute.is_agreed(signers, scene);
+        let is_agreed = self.dispute.is_agreed(signers, targets, scene);
         if !is_agreed && effect.voids() && !self.origin.has_receipts() {
             return Err(Refusal::Voids);
         }

@@ -39,10 +39,10 @@ impl Dispute {
         }
         dispute.advance(times.now_ms);
         let account = journal.account();
-        dispute.unused = journal.holders_today().members;
-        dispute
-            .unused
-            .retain(|&device| sender_sessions::latest(&Caller { account, device }, kv).number == 0);
+        let is_unused =
+            |&device: &_| sender_sessions::latest(&Caller { account, device }, kv).number == 0;
+        let unused = journal.members().into_iter().filter(is_unused);
+        dispute.unused = unused.filter_map(|it| Some((it, journal.approvers(it)?))).collect();
         dispute
     }
 

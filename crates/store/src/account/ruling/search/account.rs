@@ -53,7 +53,8 @@ pub struct Account {
     pub policy: Policy,
     pub dispute: Dispute,
     pub waiting: Vec<Waiting>,
-    pub has_linked: bool,
+    /// Those who have let [`NEW`] in. It never sends anything.
+    pub approvers: Set,
     rules: Rules,
     watch: Watch,
     cluster: Times,
@@ -66,7 +67,7 @@ impl Account {
             policy,
             dispute: Dispute::default(),
             waiting: Vec::new(),
-            has_linked: false,
+            approvers: 0,
             rules,
             watch: Watch::default(),
             cluster: Times::default(),
@@ -153,7 +154,7 @@ impl Account {
     /// The same for accounts that differ only by how long ago they were made.
     pub fn key(&self) -> bytes::Bytes {
         let dispute = self.dispute.clone().timeless(self.times().now_ms);
-        let journal = (self.members, self.policy, self.has_linked);
+        let journal = (self.members, self.policy, self.approvers);
         encode(&(journal, &self.waiting, dispute))
     }
 
@@ -191,7 +192,9 @@ impl Account {
             return Err(refusal);
         }
         (self.members, self.policy, self.dispute) = (members, policy, ruling.dispute);
-        self.has_linked |= fact.wish == Wish::Link;
+        if fact.wish == Wish::Link {
+            self.approvers = fact.signers;
+        }
         self.waiting.retain_mut(|other| {
             other.follows_removals &= !matches!(fact.wish, Wish::Remove(_));
             match (other.wish, fact.wish) {
@@ -220,6 +223,7 @@ impl Account {
             self.watch = self.watch.advanced(self.cluster, until_ms, self.rules);
         }
         self.dispute.advance(self.times().now_ms);
+        self.dispute.unused = vec![(id(NEW), ids(self.approvers))];
     }
 
     fn times(&self) -> Times {

@@ -11,7 +11,7 @@ use std::collections::{HashSet, VecDeque};
 use lanternpost_crypto::Hash;
 use lanternpost_identity::Policy;
 
-use self::account::{Account, Set, Wish};
+use self::account::{Account, NEW, Set, Wish};
 use self::story::{Budget, Flaw, Move, Story};
 use super::Rules;
 
@@ -71,10 +71,16 @@ fn a_thief_gets_round_no_rule_among_five_devices_of_which_one_is_lost() {
 }
 
 #[test]
+fn a_thief_gets_round_no_rule_by_completing_an_abandoned_link() {
+    assert_sound(3, 1 << NEW, changes(1));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn a_thief_gets_round_no_rule_in_longer_stories() {
     assert_sound(2, 0, with_faults(2));
     assert_sound(3, 0, changes(2));
+    assert_sound(3, 1 << NEW, changes(2));
     assert_sound(4, 0, changes(1));
     assert_sound(3, 0, with_faults(1));
     assert_sound(4, 0, with_faults(0));

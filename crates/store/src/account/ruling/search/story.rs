@@ -4,7 +4,7 @@ use lanternpost_identity::Policy;
 use lanternpost_wire::limits::REMOVAL_WAIT_MS;
 use serde::Serialize;
 
-use super::account::{Account, Set, Wish, each, id};
+use super::account::{Account, NEW, Set, Wish, each, id};
 use crate::account::dispute::{Standing, takes_two};
 use crate::keys::encode;
 
@@ -97,7 +97,7 @@ impl Story {
             let wishes = each(others & !(1 << device))
                 .map(|target| Wish::Remove(1 << target))
                 .chain([Wish::Policy(Policy { revoke, ..account.policy })])
-                .chain((!account.has_linked).then_some(Wish::Link));
+                .chain((account.approvers == 0).then_some(Wish::Link));
             moves.extend(wishes.map(|wish| Move::Ask(device, wish)));
             moves.extend(waiting.clone().map(|at| Move::Sign(device, at)));
         }
@@ -189,14 +189,17 @@ impl Story {
 
     fn review_promise(&mut self) {
         let Self { account, plot } = self;
-        if account.has_linked {
+        if account.approvers != 0 {
             plot.lost |= std::mem::take(&mut plot.replaced);
         }
         if plot.is_stolen {
             plot.hers = (plot.hers | account.members) & !plot.lost & !(1 << STOLEN);
         }
-        plot.is_promised &= plot.hers.count_ones() > (account.members & !plot.hers).count_ones()
-            && plot.steps < Some(STEPS);
+        // A link that she has abandoned is no device of the thief's, although it let that one in.
+        let padding = if account.approvers & 1 << STOLEN == 0 { 0 } else { 1 << NEW };
+        let others = account.members & !plot.hers & !padding;
+        plot.is_promised &=
+            plot.hers.count_ones() > others.count_ones() && plot.steps < Some(STEPS);
         plot.steps = plot.steps.filter(|_| plot.is_promised);
     }
 
