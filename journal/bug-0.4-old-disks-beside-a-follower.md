@@ -20,4 +20,17 @@ follower was over 8 s late, or if the snapshots were from before a restore.
 
 **Cost.** After a power cut, service waits for every listed follower or for `cluster retire-backup`, and always for 1 s, in which a follower that is newer than the disks can speak. With one replica, every reboot is such a cut.
 
-**Left open.** Disks from before any follower began look exactly like those of a cluster that has none, and that cluster must heal from a power cut by itself. They serve until the follower reaches them.
+## Disks from before the first follower
+
+They look exactly like those of a cluster that has none, so they served until it reached them. Each node now keeps a copy of the list in its own folder, outside the data, and merges the two at a start.
+One node whose folder was not put back is enough, since it tells the rest. `disks_from_before_the_first_follower_wait_for_it_when_it_is_late` was expected to fail until then. It costs one small file, written on a thread of its own when the list changes.
+
+**What no design closes** is every node's *whole folder* being put back to before the first follower, while that is silent. Take the moment of those snapshots, cut the power, and never start a follower. All nodes, and every device that has been away since, hold the same bytes in both runs.
+
+| Answer in both runs | Why not |
+|---|---|
+| Wait for a follower by default. | A cluster with none would need a person after every power cut, and one of a single node after every reboot. |
+| Name the follower at `cluster init`. | It helps only those who know its folder then, and they can as well start it before taking a snapshot. |
+| Devices carry the list. | In the case that showed the bug, both the sender and the removed device had been away since before the follower began. |
+
+`limit_whole_machines_that_are_all_from_before_the_first_follower_wait_for_it` shows it.

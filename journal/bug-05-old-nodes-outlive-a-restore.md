@@ -45,8 +45,8 @@ that is off or frozen, the node serves 2 s later. An address that refuses the co
 An old majority that reaches no new node, or none within those 2 s, still saves for devices that have not yet met the
 restored cluster. No fix can close that and keep a sound cluster serving: those nodes see exactly what they would see if
 a minority had died and the operator were away. Leases that a restore waits out would stop the cluster whenever the
-operator is away. Refusing `restore` while nodes are silent would refuse the usual case, since a lost machine is silent.
-`limit_old_nodes_that_reach_no_restored_node_save_nothing` shows it.
+operator is away. So the operator must [declare silent nodes off](bug-0.4-operators-word.md).
+`limit_old_nodes_that_were_falsely_declared_off_save_nothing` shows what a false word does.
 
 The three days in which lost changes come back used to begin by the operator's clock. That is [fixed](bug-new-clocks-shorten-the-wait.md).
 

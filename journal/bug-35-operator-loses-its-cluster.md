@@ -46,7 +46,7 @@ would use all 255 within a year. That is the cost: a rehearsal from the same fol
 
 ## Still open
 The second restore may be from another backup, or from a copy without that file.
-`known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it` shows the repeated count.
+A copy of the folder [now asks the operator](bug-0.4-operators-word.md). `limit_a_restore_counts_an_earlier_one_that_folder_backup_and_operator_all_deny` shows the repeated count after a wrong answer.
 
 Everything that this restore reads is then just as it would be had the first never happened, except the clock. To be right, it
 must choose a higher count than it would itself have chosen at any earlier moment. So the count would have to rise with the

@@ -11,6 +11,6 @@ pub use archive::{BackupSummary, verify_backup};
 pub use commands::{ClusterArgs, NodeArgs, remark};
 pub use operator::{
     AccountInfo, BackupEvent, BackupState, BackupStatus, ClusterStatus, FollowerStatus,
-    InvitationStatus, Issued, NodeStatus, Operator, Restoring, Risk, Site,
+    InvitationStatus, Issued, NodeStatus, Operator, RestoreOptions, Restoring, Risk, Site,
 };
 pub use restore::restore;

@@ -3,6 +3,7 @@
 //! It is not in the map, since it is needed, and must be changed, while no group has a leader.
 
 use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -25,9 +26,43 @@ pub struct BackupFolder {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Followers(#[n(0)] BTreeMap<BackupFolder, u64>);
 
+/// A copy of the list outside the data folder, so that data from before a follower began waits for it too.
+pub trait FollowerNote: Send + Sync {
+    /// The last list written.
+    fn read(&self) -> Followers;
+    /// Replaces the list. It must not wait for a disk.
+    fn write(&self, followers: &Followers);
+}
+
+impl FollowerNote for Mutex<Followers> {
+    fn read(&self) -> Followers {
+        self.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn write(&self, followers: &Followers) {
+        self.lock().unwrap_or_else(PoisonError::into_inner).clone_from(followers);
+    }
+}
+
 impl Followers {
-    pub(crate) fn load(disk: &Disk) -> Result<Self, DiskError> {
-        disk.log.get(NODE_SLOT, FOLLOWERS_KEY).map_or(Ok(Self::default()), |it| stored::decode(&it))
+    /// Those that the disk or the note has. The note then has them all.
+    pub(crate) fn load(disk: &Disk, note: &dyn FollowerNote) -> Result<Self, DiskError> {
+        let stored = disk.log.get(NODE_SLOT, FOLLOWERS_KEY).map(|it| stored::decode(&it));
+        let mut all = note.read();
+        if all.merge(&stored.transpose()?.unwrap_or_default()) {
+            note.write(&all);
+        }
+        Ok(all)
+    }
+
+    /// Each folder, with its count.
+    pub fn counts(&self) -> impl Iterator<Item = (&BackupFolder, &u64)> {
+        self.0.iter()
+    }
+
+    /// The reverse of [`Followers::counts`].
+    pub fn from_counts(counts: Vec<(BackupFolder, u64)>) -> Self {
+        Self(counts.into_iter().collect())
     }
 
     /// Those that have not been retired.

@@ -15,6 +15,8 @@ use crate::NodeId;
 /// The tag of no process. It stands for "every incarnation of this number is over".
 const ENDED: u32 = u32::MAX;
 const ANY_DISK: u32 = u32::MAX;
+/// Incarnations on different disks took one number. That shows neither disk to be old.
+const SEVERAL_DISKS: u32 = ANY_DISK - 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub(crate) struct Incarnation {
@@ -54,7 +56,11 @@ impl Incarnation {
     /// The later of two. Two that share a number end each other.
     pub(crate) fn latest(self, other: Self) -> Self {
         let later = std::cmp::max_by_key(self, other, |it| (it.number, it.disk));
-        if self.number == other.number && self != other { later.ended() } else { later }
+        if self.number != other.number || self == other {
+            return later;
+        }
+        let disk = if self.disk == other.disk { self.disk } else { later.disk.max(SEVERAL_DISKS) };
+        Self { disk, ..later.ended() }
     }
 }
 

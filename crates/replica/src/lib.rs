@@ -70,7 +70,7 @@ pub use backup::{Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, Lo
 pub use config::{Config, Tuning};
 pub use disk::{Disk, MemoryDisk, sync_path};
 pub use error::DiskError;
-pub use followers::{BackupFolder, Followers};
+pub use followers::{BackupFolder, FollowerNote, Followers};
 pub use host::{DiskProbe, Host, SHARE_PATIENCE_MS, Share};
 pub use ids::{NodeId, ShardId, Version, share_of};
 pub use job::{Done, Job, Lane};

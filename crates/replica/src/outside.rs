@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
-use crate::DiskError;
 use crate::incarnation::Incarnation;
 use crate::stored::{self, Mark};
+use crate::{DiskError, FollowerNote, Followers};
 
 /// How many disks a counter remembers: the one in use, and those that came before it.
 const COUNTED_DISKS: usize = 8;
@@ -17,6 +17,8 @@ const COUNTED_DISKS: usize = 8;
 pub struct Outside {
     /// Where the machine counts this node's writes.
     pub counter: Arc<dyn Counter>,
+    /// The followers that the node has heard of, whichever disk it ran on.
+    pub followers: Arc<dyn FollowerNote>,
     /// Tells this cluster's authority from any other.
     pub authority: u64,
     /// The node has been in a cluster, as it has once its counter has been written on any machine.
@@ -35,7 +37,7 @@ impl Outside {
         let has_joined = self.has_joined || !self.counter.read().is_empty();
         let counted = Count::read(&*self.counter).map_or(0, |count| count.meetings);
         let meetings = self.meetings.max(counted);
-        Self { has_joined, meetings, counter: Self::default().counter, ..*self }
+        Self { has_joined, meetings, counter: Self::default().counter, ..self.clone() }
     }
 }
 
@@ -43,6 +45,7 @@ impl Default for Outside {
     fn default() -> Self {
         Self {
             counter: Arc::new(Mutex::new(Vec::new())),
+            followers: Arc::new(Mutex::new(Followers::default())),
             authority: 0,
             has_joined: false,
             meetings: 0,

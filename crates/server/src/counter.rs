@@ -17,6 +17,7 @@ use rustls::pki_types::pem::PemObject;
 
 use crate::faults::Faults;
 use crate::files;
+use crate::follower_file::FollowerFile;
 use crate::pki::Credentials;
 use crate::settings::Settings;
 
@@ -102,6 +103,7 @@ pub fn open(dir: &Path, settings: &Settings, patience: Duration) -> Result<Outsi
     // Version 0.2.0 wrote no `joined_at`, and no note of having been in a cluster.
     let may_have_joined = settings.joined_at.is_none() && !needs_backup;
     Ok(Outside {
+        followers: Arc::new(FollowerFile::open(dir)?),
         authority: authority(dir)?,
         has_joined: joined.exists() || may_have_joined,
         meetings,

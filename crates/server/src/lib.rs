@@ -6,6 +6,7 @@ pub mod control;
 pub mod counter;
 pub mod faults;
 pub mod files;
+mod follower_file;
 pub mod pieces;
 pub mod pki;
 pub mod runtime;

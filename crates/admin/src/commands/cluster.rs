@@ -10,7 +10,7 @@ use lanternpost_server::{Plan, Token};
 use serde_json::json;
 
 use super::{backup, remark, say};
-use crate::{ClusterStatus, Operator, Restoring, Site};
+use crate::{ClusterStatus, Operator, RestoreOptions, Restoring, Site};
 
 /// The exit code of `status` when a shard is unavailable or short of a replica, or the backup has failed.
 const UNHEALTHY: u8 = 4;
@@ -71,7 +71,13 @@ enum Command {
         give_up_files: bool,
     },
     /// Wait until every shard is in place, with all its replicas
-    Wait(Patience),
+    Wait {
+        /// Let a copy of the operator's folder found the cluster, which no other copy has
+        #[arg(long)]
+        found: bool,
+        #[command(flatten)]
+        patience: Patience,
+    },
     /// Once every node and the backup run a new release, begin to use what it adds. No node can go back afterwards
     Upgrade,
     /// Start moving all replicas off a node, which stays in the cluster
@@ -134,14 +140,16 @@ enum Command {
         /// The new nodes. Give at least one an old node's address, where devices will look
         #[arg(required = true, value_name = "NAME=HOST[:PORT][/ZONE]")]
         nodes: Vec<Site>,
-        /// Go on although pieces of files are damaged or missing in the backup
-        #[arg(long)]
-        give_up_files: bool,
+        #[command(flatten)]
+        options: RestoreOptions,
     },
     /// Let shards that wait go on from the disks that are left. What only others had is lost, and open invitations end
     TrustDisk {
         /// Only this node's replicas [default: the whole cluster]
         node: Option<String>,
+        /// Nodes that are off, and stay so until they reach the others. Needed if those out of reach could serve a shard
+        #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+        off: Vec<String>,
         /// Don't ask first. It asks only at a terminal
         #[arg(long)]
         yes: bool,
@@ -209,7 +217,10 @@ impl ClusterArgs {
                     && (*give_up_files || !status.has_lost_files());
                 return Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() });
             }
-            Command::Wait(patience) => {
+            Command::Wait { found, patience } => {
+                if *found {
+                    open()?.vouch_for_founding()?;
+                }
                 let status = open()?.wait_at_rest(patience.timeout(), &mut progress)?;
                 let not_joined = status.not_joined();
                 let mut lines = vec!["Every shard is in place.".into()];
@@ -254,9 +265,9 @@ impl ClusterArgs {
                 crate::archive::copy_backup(backup, to)?;
                 backup::verify(to, json)?
             }
-            Command::Restore { backup, nodes, give_up_files } => {
-                let Restoring { tokens, unheard, is_noted } =
-                    open()?.restore_with(backup, nodes, *give_up_files)?;
+            Command::Restore { backup, nodes, options } => {
+                let Restoring { tokens, is_noted } =
+                    open()?.restore_with(backup, nodes, options)?;
                 tokens.iter().try_for_each(|token| self.hand_out(token, json))?;
                 remark(FOUND);
                 if !is_noted {
@@ -266,19 +277,13 @@ impl ClusterArgs {
                         backup.display()
                     ));
                 }
-                if !unheard.is_empty() {
-                    remark(format!(
-                        "These old nodes are out of reach, and may still be running: {}. Make sure \
-                         that they are off. They stop by themselves only on reaching a new node.",
-                        unheard.join(", ")
-                    ));
-                }
             }
-            Command::TrustDisk { node, yes } => {
+            Command::TrustDisk { node, off, yes } => {
                 let operator = open()?;
                 let status = operator.status()?;
                 let evidence = status.evidence();
                 say(json, json!({"evidence": evidence}), evidence.join("\n"))?;
+                operator.ensure_gone_are_off(&status, off)?;
                 if !yes && !json {
                     super::confirm("Go on from the disks that answer?")?;
                 }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::ErrorKind;
 
 use anyhow::{Result, bail, ensure};
 use lanternpost_replica::{ClusterMap, NodeInfo, NodeState, Role};
@@ -110,7 +109,10 @@ impl Operator {
     /// The founders of a new cluster are given their order, if they wait for it.
     pub fn status(&self) -> Result<ClusterStatus> {
         let (mut contact, mut roster) = self.survey()?;
-        if roster.restore.is_none() && self.order_founding(&contact, &roster)? {
+        if roster.restore.is_none()
+            && !self.is_unproven_copy(&roster)?
+            && self.order_founding(&contact, &roster)?
+        {
             (contact, roster) = self.survey()?;
         }
         let first = contact.status(&roster);
@@ -160,6 +162,12 @@ impl Operator {
         let report = contact.answers.get(&first.addr).and_then(|answer| answer.as_ref().ok());
         let report = report.filter(|report| report.status.node == first.id);
         let Some(disk) = report.and_then(|report| report.founding_disk) else { return Ok(false) };
+        ensure!(
+            !self.is_unproven_copy(seen)?,
+            "this is a copy of the operator's folder, and another copy may have founded the cluster \
+             already. If it has ever run, use the newest copy, or restore a backup. If not, run \
+             `cluster wait --found`"
+        );
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
         if roster.first_founder() != Some(first) || !roster.allow_founding(disk) {
@@ -203,6 +211,7 @@ impl Operator {
         contact.era().into_iter().for_each(|era| roster.see_era(era));
         if contact.is_serving() {
             roster.cancel_restore();
+            roster.place = Some(self.place()?);
         }
         let expected = contact.expected(roster);
         let errors: Vec<_> = (expected.iter())
@@ -214,9 +223,8 @@ impl Operator {
         Ok(contact)
     }
 
-    /// Fails if any node of this authority answers at an old or new address. Returns the names of
-    /// the nodes that may be running all the same.
-    pub(super) fn ensure_stopped(&self, roster: &Roster, sites: &[Site]) -> Result<Vec<String>> {
+    /// Fails if any node of this authority answers at an old or new address.
+    pub(super) fn ensure_stopped(&self, roster: &Roster, sites: &[Site]) -> Result<()> {
         let known = roster.listed().map(|node| &node.addr);
         let answers = self.ask_all(known.chain(sites.iter().map(|site| &site.addr)));
         let running = running(answers.iter());
@@ -224,13 +232,7 @@ impl Operator {
             running.is_empty(),
             "a restore replaces the whole cluster, so first stop {running}"
         );
-        let is_refusal = |error: &anyhow::Error| {
-            let error = error.downcast_ref::<std::io::Error>();
-            error.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused)
-        };
-        let unheard =
-            roster.current().filter(|it| !answers[&it.addr].as_ref().is_err_and(is_refusal));
-        Ok(unheard.map(|node| node.name.clone()).collect())
+        Ok(())
     }
 
     fn ask_all<'a>(&self, addrs: impl Iterator<Item = &'a String>) -> Answers {

@@ -6,6 +6,7 @@ mod backup_pieces;
 mod backup_status;
 mod closures;
 mod contact;
+mod declarations;
 mod followers;
 mod front;
 mod headway;
@@ -32,6 +33,7 @@ use rustls::ClientConfig;
 pub use self::accounts::AccountInfo;
 pub use self::backup::BackupEvent;
 pub use self::backup_status::{BackupState, BackupStatus};
+pub use self::declarations::RestoreOptions;
 pub use self::followers::FollowerStatus;
 pub use self::invitations::{InvitationStatus, Issued};
 use self::line::Line;
@@ -52,8 +54,6 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Restoring {
     /// A token for each of them.
     pub tokens: Vec<Token>,
-    /// The old nodes that may still be running: they neither answered nor refused the connection.
-    pub unheard: Vec<String>,
     /// Whether the backup's folder now has a note of this restore, as the operator's has.
     pub is_noted: bool,
 }
@@ -120,7 +120,7 @@ impl Operator {
     /// Creates a cluster's authority in `dir`, and returns a token for each founding node.
     pub fn init(dir: &Path, plan: Plan, sites: &[Site]) -> Result<(Self, Vec<Token>)> {
         plan.check()?;
-        let roster = Roster::new(plan, sites)?;
+        let mut roster = Roster::new(plan, sites)?;
         std::fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
         let ensure_unused = || {
             ensure!(
@@ -138,6 +138,7 @@ impl Operator {
         InvitationKey(rand::random()).save(dir)?;
         roster.save(dir)?;
         let operator = Self::open(dir)?;
+        roster.place = Some(operator.place()?);
         operator.save(&roster)?;
         let founders: Vec<_> = roster.current().cloned().collect();
         let issue = |node| operator.issue(&roster, node, roster.era, founders.clone());
@@ -223,15 +224,15 @@ impl Operator {
     /// Returns tokens for nodes that found the cluster anew from `backup`. Once they have, all
     /// present nodes are given up.
     pub fn restore(&self, backup: &Path, sites: &[Site]) -> Result<Restoring> {
-        self.restore_with(backup, sites, false)
+        self.restore_with(backup, sites, &RestoreOptions::default())
     }
 
-    /// With `give_up_files`, it takes a backup whose pieces are damaged or missing.
-    pub(crate) fn restore_with(
+    /// The same, with the operator's word for what it would refuse.
+    pub fn restore_with(
         &self,
         backup: &Path,
         sites: &[Site],
-        give_up_files: bool,
+        RestoreOptions { give_up_files, off, missed }: &RestoreOptions,
     ) -> Result<Restoring> {
         let backup = Backup::open(backup)?;
         ensure!(
@@ -241,12 +242,23 @@ impl Operator {
         let _lock = lock(&self.dir)?;
         let mut roster = self.roster()?;
         self.ensure_stopped(&roster, sites)?;
+        let is_left = |old: &&NodeInfo| sites.iter().all(|site| site.addr != old.addr);
+        declarations::ensure_off(roster.current().filter(is_left), off)?;
+        ensure!(
+            missed.is_some() || !self.is_unproven_copy(&roster)?,
+            "this is a copy of the operator's folder, and has not met the cluster. Repeat this with \
+             --missed COUNT, which says how often another copy has restored the cluster or run \
+             `trust-disk` since this one was made. If in doubt, say more, since too few would give \
+             two messages one `seq`"
+        );
         backup.verify()?;
         if !give_up_files && let Err(error) = backup.verify_pieces(backup.summary()) {
             bail!("{error:#}; use a whole copy of the backup, or pass --give-up-files");
         }
         // That can take hours, in which nodes may have come back.
-        let unheard = self.ensure_stopped(&roster, sites)?;
+        self.ensure_stopped(&roster, sites)?;
+        roster.spend_missed(missed.unwrap_or(0), backup.latest_era());
+        roster.place = Some(self.place()?);
         let now_s = std::time::UNIX_EPOCH.elapsed()?.as_secs();
         let (era, founders) = roster.begin_restore(sites, backup.latest_era(), now_s)?;
         self.save(&roster)?;
@@ -257,11 +269,7 @@ impl Operator {
             let token = self.issue(&roster, node, era, founders.clone())?;
             Ok(Token { restore: restore.clone(), ..token })
         };
-        Ok(Restoring {
-            tokens: founders.iter().map(issue).collect::<Result<_>>()?,
-            unheard,
-            is_noted,
-        })
+        Ok(Restoring { tokens: founders.iter().map(issue).collect::<Result<_>>()?, is_noted })
     }
 
     fn issue(

@@ -15,6 +15,8 @@ pub(super) const ROSTER: &str = "roster.json";
 const VERSION: u32 = 1;
 /// Read marks hold the count in one byte.
 const MAX_ERAS: u64 = 255;
+/// A restore may have spent this many, since each try at it spends one.
+const ERAS_PER_MISSED: u64 = 4;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
@@ -42,6 +44,9 @@ pub(super) struct Roster {
     pub retired: BTreeSet<NodeId>,
     /// A restore whose nodes have not been seen to meet. It may never be carried out.
     pub restore: Option<PendingRestore>,
+    /// The copy of the folder that last met the cluster, or began its founding.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub place: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -78,6 +83,7 @@ impl Roster {
             removed,
             retired: BTreeSet::new(),
             restore: None,
+            place: None,
         };
         roster.nodes = roster.founders(sites)?;
         Ok(roster)
@@ -160,6 +166,12 @@ impl Roster {
             founders.push(number(site, last, &founders)?);
         }
         Ok(founders)
+    }
+
+    /// Spends the eras of so many restores that neither this folder nor a backup of `backup_era` has seen.
+    pub fn spend_missed(&mut self, missed: u8, backup_era: u64) {
+        [self.era, backup_era].into_iter().for_each(|era| self.spend(era));
+        self.spent_era += (u64::from(missed) * ERAS_PER_MISSED) << ERA_SHIFT;
     }
 
     /// Returns the new era and its founders.

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use lanternpost_replica::{Admin, Liveness, NodeInfo, NodeState};
 use lanternpost_server::control::Order;
 
-use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator, lock};
+use super::{ClusterStatus, NodeStatus, ORDER_TIMEOUT, Operator, declarations, lock};
 
 /// How long the shards then have to elect their leaders.
 const ELECTIONS: Duration = Duration::from_secs(30);
@@ -47,6 +47,16 @@ impl ClusterStatus {
 }
 
 impl Operator {
+    /// Fails if enough nodes are out of reach to be most of a shard's, unless all of them are named as `off`.
+    pub fn ensure_gone_are_off(&self, status: &ClusterStatus, off: &[String]) -> Result<()> {
+        let gone = || status.gone().filter(|node| node.is_in_cluster()).map(|node| &node.info);
+        let nodes = status.nodes.iter().filter(|node| node.is_in_cluster()).count();
+        if 2 * gone().count() <= nodes.min(self.roster()?.plan.replicas.into()) {
+            return Ok(());
+        }
+        declarations::ensure_off(gone(), off)
+    }
+
     /// Has every shard that waits go on from the best replica that answered in `status`, and waits
     /// until all serve, and would after a restart. Whatever only other disks had is lost.
     pub fn trust_disks(&self, status: &ClusterStatus) -> Result<()> {

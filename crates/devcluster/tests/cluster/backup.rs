@@ -48,7 +48,7 @@ fn a_restored_cluster_has_all_that_was_saved_before_the_backup() {
 
     let sites: Vec<String> =
         cluster.nodes()[..3].iter().map(|node| format!("{}={}", node.name, node.addr)).collect();
-    let restore = command(&format!("restore kept {}", sites.join(" ")));
+    let restore = command(&format!("restore kept {} --off n4", sites.join(" ")));
     shell.fails(&restore, "first stop n1, n2, n3");
     cluster.kill_together(&[0, 1, 2]).unwrap();
     let shard = shell.path("kept").join(&copies(&shell.path("kept"))[5]);
@@ -261,6 +261,7 @@ fn a_single_backup_that_finds_a_fork_fails_and_stops_the_shards() {
         cluster.reboot(node).unwrap();
     }
     cluster.restart_all().unwrap();
+    wait_until("the follower is retired", || cluster.operator().retire_backup(&dir).is_ok());
     cluster.wait_ready(PATIENCE).unwrap();
 
     shell.fails(&format!("{operator} backup {}", dir.display()), "`cluster restore`");

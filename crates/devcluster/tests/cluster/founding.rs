@@ -17,6 +17,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::commands::{Shell, free_addr, full_pipe};
+use crate::declarations::restore_boldly;
 use crate::world::{Cluster, PATIENCE, PROGRAM, People, read_cluster_file, wait_until};
 
 /// A node outside any local cluster. It logs to `log` in its folder, and ends with the test.
@@ -69,7 +70,7 @@ pub fn copy_operator(cluster: &Cluster, to: &Path) -> Operator {
     copy_folder(&cluster.dir().join("operator"), to)
 }
 
-fn copy_folder(from: &Path, to: &Path) -> Operator {
+pub fn copy_folder(from: &Path, to: &Path) -> Operator {
     fs::create_dir(to).unwrap();
     for file in from.read_dir().unwrap().map(Result::unwrap) {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();
@@ -92,8 +93,7 @@ fn old_nodes_that_reach_the_restored_cluster_stop_for_good() {
     cluster.kill(0).unwrap();
     [1, 2].into_iter().for_each(|node| cluster.pause(node).unwrap());
     let sites = [site("new", &cluster.nodes()[0].addr)];
-    let restoring = cluster.operator().restore(&shell.path("kept"), &sites).unwrap();
-    assert!(restoring.unheard.ends_with(&["n2".into(), "n3".into()]));
+    let restoring = restore_boldly(cluster.operator(), &shell.path("kept"), &sites);
     let _new = join(&shell, &restoring.tokens[0], "new", "--backup kept");
     for node in [1, 2] {
         cluster.resume(node).unwrap();
@@ -107,7 +107,7 @@ fn old_nodes_that_reach_the_restored_cluster_stop_for_good() {
 /// cluster then serves no one, so whatever is saved was saved by the old nodes.
 fn begin_restore(cluster: &Cluster, shell: &Shell) -> Lone {
     let sites = [site("new", &cluster.nodes()[2].addr), site("spare", &free_addr())];
-    let restoring = cluster.operator().restore(&shell.path("kept"), &sites).unwrap();
+    let restoring = restore_boldly(cluster.operator(), &shell.path("kept"), &sites);
     let new = join(shell, &restoring.tokens[0], "new", "--backup kept");
     wait_until("it listens", || cluster.operator().report(&sites[0].addr).is_ok());
     new
@@ -165,13 +165,13 @@ fn old_nodes_that_start_after_a_restore_stop_before_they_link() {
 
 #[test]
 #[should_panic(expected = "an old node saved a message after the restore")]
-fn limit_old_nodes_that_reach_no_restored_node_save_nothing() {
+fn limit_old_nodes_that_were_falsely_declared_off_save_nothing() {
     let (mut cluster, shell) = (Cluster::new(1), Shell::new());
     let people = People::sign_up(&cluster.cluster_file(), 2);
     back_up(&cluster, &shell.path("kept"));
     cluster.kill(0).unwrap();
     let operator = cluster.operator();
-    let restoring = operator.restore(&shell.path("kept"), &[site("new", &free_addr())]).unwrap();
+    let restoring = restore_boldly(operator, &shell.path("kept"), &[site("new", &free_addr())]);
     let _new = join(&shell, &restoring.tokens[0], "new", "--backup kept");
     operator.wait_settled(PATIENCE).unwrap();
     cluster.restart(0).unwrap();
@@ -219,7 +219,7 @@ fn assert_a_second_restore_counts_the_first(backup: &str) {
         .map(|(name, backup)| (name, backup, copy_operator(&cluster, &shell.path(name))));
     cluster.kill(0).unwrap();
     let [first, second] = folders.map(|(name, backup, operator)| {
-        let token = operator.restore(&shell.path(backup), &sites).unwrap().tokens.remove(0);
+        let token = restore_boldly(&operator, &shell.path(backup), &sites).tokens.remove(0);
         let _node = join(&shell, &token, &format!("{name}-node"), &format!("--backup {backup}"));
         let mut era = 0;
         wait_until("it has founded", || {
@@ -239,7 +239,7 @@ fn a_restore_from_an_old_folder_and_an_old_backup_counts_the_restore_before_it()
 
 #[test]
 #[should_panic(expected = "two restores have one count")]
-fn known_issue_a_restore_from_an_old_folder_and_another_old_backup_counts_the_restore_before_it() {
+fn limit_a_restore_counts_an_earlier_one_that_folder_backup_and_operator_all_deny() {
     assert_a_second_restore_counts_the_first("another");
 }
 
@@ -251,8 +251,9 @@ fn a_restore_from_an_old_folder_counts_the_trusted_disks_in_its_backup() {
     cluster.operator().trust_disks(&cluster.status().unwrap()).unwrap();
     back_up(&cluster, &shell.path("kept"));
     cluster.kill(0).unwrap();
-    let restoring = old.restore(&shell.path("kept"), &[site("a", &cluster.nodes()[0].addr)]);
-    let _node = join(&shell, &restoring.unwrap().tokens[0], "new", "--backup kept");
+    let restoring =
+        restore_boldly(&old, &shell.path("kept"), &[site("a", &cluster.nodes()[0].addr)]);
+    let _node = join(&shell, &restoring.tokens[0], "new", "--backup kept");
     old.wait_settled(PATIENCE).unwrap();
     assert_eq!(old.status().unwrap().era >> lanternpost_wire::ERA_SHIFT, 2);
     People::sign_up(&old.cluster_file(), 2).all_send();
@@ -315,15 +316,15 @@ fn a_restore_that_knows_of_no_earlier_one_is_not_stopped_by_their_nodes() {
     let addr = cluster.nodes()[0].addr.clone();
     cluster.kill(0).unwrap();
     let sites = [site("a", &addr), site("b", &free_addr())];
-    current.restore(&backup, &sites).unwrap();
-    let stale = current.restore(&backup, &sites).unwrap().tokens.remove(1);
+    restore_boldly(&current, &backup, &sites);
+    let stale = restore_boldly(&current, &backup, &sites).tokens.remove(1);
     let now_s = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let then_s = now_s();
     wait_until("the next second", || now_s() > then_s);
 
     // As in a copy of the backup from before them.
     (1..=2).for_each(|n| fs::remove_file(backup.join(format!("restored-{n}"))).unwrap());
-    let live = old.restore(&backup, &sites[..1]).unwrap().tokens.remove(0);
+    let live = restore_boldly(&old, &backup, &sites[..1]).tokens.remove(0);
     let _live = join(&shell, &live, "live", "--backup kept");
     old.wait_settled(PATIENCE).unwrap();
     assert_eq!(join(&shell, &stale, "stale", "--backup kept").exit_code(), Some(1));
@@ -388,7 +389,8 @@ fn a_founder_on_a_new_machine_never_keeps_a_cluster_of_its_own() {
     assert_eq!(cluster_of(&a), None);
     drop(waiting);
 
-    // A copy of the folder from before the founding has it found. It stops once the real cluster calls.
+    // A copy of the folder from before the founding has it found, on a false word. It stops once the real cluster calls.
+    unused.vouch_for_founding().unwrap();
     let mut founding = join_on_machine(&shell, &first, "a3", 2);
     wait_until("it has founded", || unused.status().is_ok() && cluster_of(&a).is_some());
     assert_ne!(cluster_of(&a), cluster);
@@ -483,7 +485,7 @@ fn the_operator_keeps_the_cluster_through_a_restore_that_is_given_up_or_that_it_
         assert!(refusal.contains("first stop"), "{refusal}");
     };
     cluster.kill(0).unwrap();
-    hasty.restore(&backup, &sites).unwrap();
+    restore_boldly(&hasty, &backup, &sites);
     cluster.restart(0).unwrap();
     cluster.wait_ready(PATIENCE).unwrap();
     assert_operates(&hasty, "after-none");

@@ -7,6 +7,7 @@ mod bucket;
 mod commands;
 mod connecting;
 mod decisions;
+mod declarations;
 mod detours;
 mod failures;
 mod file_backups;

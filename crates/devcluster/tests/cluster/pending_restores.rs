@@ -3,6 +3,7 @@
 use lanternpost_server::Token;
 
 use crate::commands::{Shell, free_addr};
+use crate::declarations::restore_boldly;
 use crate::founding::{Lone, back_up, join, site};
 use crate::world::{Cluster, PATIENCE, People, read_cluster_file, wait_until};
 
@@ -11,7 +12,7 @@ fn begin(cluster: &mut Cluster, shell: &Shell) -> Token {
     back_up(cluster, &shell.path("kept"));
     (0..cluster.nodes().len()).for_each(|node| cluster.kill(node).unwrap());
     let sites = [site("new", &free_addr())];
-    cluster.operator().restore(&shell.path("kept"), &sites).unwrap().tokens.remove(0)
+    restore_boldly(cluster.operator(), &shell.path("kept"), &sites).tokens.remove(0)
 }
 
 fn start(cluster: &Cluster, shell: &Shell, token: &Token) -> Lone {

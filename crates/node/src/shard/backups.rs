@@ -66,7 +66,8 @@ fn patience_ms(host: &Host) -> u64 {
 impl Source {
     pub fn open(host: &Host) -> Self {
         let mut source = Self::default();
-        source.coverage.is_followed = host.was_followed();
+        source.coverage.is_followed =
+            host.was_followed() || host.followers().listed().next().is_some();
         source
     }
 

@@ -183,7 +183,8 @@ impl NodeControl {
         self.load_version(cx)?;
         self.claim_disk(cx)?;
         self.load_era(cx)?;
-        cx.shared.witness.followers = crate::Followers::load(&cx.shared.disk)?.into();
+        let note = &*self.identity.outside.followers;
+        cx.shared.witness.followers = crate::Followers::load(&cx.shared.disk, note)?.into();
         Count::recall(&*self.identity.outside.counter, self.incarnations.own, cx.shared.log.found)?;
         self.resume(cx)
     }

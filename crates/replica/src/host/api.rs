@@ -127,6 +127,7 @@ impl<M: Machine> Host<M> {
         if has_news {
             let value = stored::encode(self.followers());
             self.shared.log.ops.push(LogOp::Put(NODE_SLOT, FOLLOWERS_KEY, value));
+            self.control.identity.outside.followers.write(self.followers());
             self.shared.must_review = true;
         }
         has_news

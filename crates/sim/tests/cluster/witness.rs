@@ -215,10 +215,36 @@ fn old_disks_wait_for_the_current_follower_however_late_and_whoever_else_speaks(
 }
 
 #[test]
-#[should_panic(expected = "old disks serve")]
-fn known_issue_disks_from_before_the_first_follower_wait_for_it_when_it_is_late() {
+fn disks_from_before_the_first_follower_wait_for_it_when_it_is_late() {
     let Story { mut world, disks, .. } = story(7, Setup::default(), false);
     world.stop_following();
     cut_all_power(&mut world, disks);
     assert!(!world.run_until(STOPPED_MS, |world| world.is_serving()), "old disks serve");
+}
+
+#[test]
+fn whole_machines_from_before_the_first_follower_wait_for_it_if_one_node_knows_of_it() {
+    assert_old_machines_wait(2);
+}
+
+#[test]
+#[should_panic(expected = "old machines serve")]
+fn limit_whole_machines_that_are_all_from_before_the_first_follower_wait_for_it() {
+    assert_old_machines_wait(3);
+}
+
+/// All disks are put back, and the first so many with their machines.
+fn assert_old_machines_wait(machines: u16) {
+    let Story { mut world, disks, .. } = story(7, Setup::default(), false);
+    world.stop_following();
+    world.node_ids().into_iter().for_each(|node| world.cut_power(node));
+    for (node, disk) in (1..).zip(disks) {
+        if node <= machines {
+            world.put_machine_back(node, disk);
+        } else {
+            *world.disk(node) = disk;
+            world.start_node(node);
+        }
+    }
+    assert!(!world.run_until(STOPPED_MS, |world| world.leader(0).is_some()), "old machines serve");
 }

@@ -365,8 +365,7 @@ fn another_clusters_disk_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the shard has stopped")]
-fn known_issue_a_current_disk_serves_after_a_boot_without_it() {
+fn a_current_disk_serves_after_a_boot_without_it() {
     for seed in 0..20 {
         let mut world = World::serving(seed, 3, 1, 3);
         let disk = world.node(3).disk.clone();

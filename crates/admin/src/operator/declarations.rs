@@ -1,0 +1,63 @@
+//! What only the operator can know: that silent nodes are off, and what a copy of the folder has missed.
+
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Result, ensure};
+use lanternpost_replica::NodeInfo;
+
+use super::{Operator, Roster, lock};
+
+/// What an operator says to [`Operator::restore_with`].
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct RestoreOptions {
+    /// Go on although pieces of files are damaged or missing in the backup
+    #[arg(long)]
+    pub give_up_files: bool,
+    /// Old nodes that are off for good. Needed for each whose address no new node takes
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pub off: Vec<String>,
+    /// With a copy of the operator's folder: at most how many restores and `trust-disk`s it has missed
+    #[arg(long, value_name = "COUNT")]
+    pub missed: Option<u8>,
+}
+
+/// Nodes that reach none of the present ones can't know that they were given up.
+pub(super) fn ensure_off<'a>(
+    silent: impl Iterator<Item = &'a NodeInfo>,
+    off: &[String],
+) -> Result<()> {
+    let names = Vec::from_iter(silent.map(|node| node.name.as_str()));
+    let list = names.join(",");
+    ensure!(
+        names.iter().all(|name| off.iter().any(|it| it.trim() == *name)),
+        "these nodes are silent, but if they run again they can call messages saved that are then \
+         lost: {list}. Switch them off so that nothing starts them, and repeat this with --off {list}"
+    );
+    Ok(())
+}
+
+impl Operator {
+    /// Tells this folder from its copies.
+    pub(super) fn place(&self) -> Result<u64> {
+        let found = self.dir.metadata()?;
+        let made = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(u64::from(made.unwrap_or_default().subsec_nanos()) << 20 ^ found.ino())
+    }
+
+    /// Whether `roster` was copied here, and has not met its cluster since.
+    pub(super) fn is_unproven_copy(&self, roster: &Roster) -> Result<bool> {
+        let here = self.place()?;
+        Ok(roster.place.is_some_and(|place| place != here))
+    }
+
+    /// Takes the operator's word that no other copy of this folder has founded what it is to found.
+    pub fn vouch_for_founding(&self) -> Result<()> {
+        let _lock = lock(&self.dir)?;
+        let mut roster = self.roster()?;
+        if roster.first_founder().is_some() {
+            roster.place = Some(self.place()?);
+        }
+        self.save(&roster)
+    }
+}

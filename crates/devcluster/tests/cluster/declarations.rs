@@ -1,0 +1,73 @@
+//! Commands that give nodes up, or that run in a copy of the operator's folder, ask for the operator's word.
+
+use std::path::Path;
+
+use lanternpost_admin::{Operator, RestoreOptions, Restoring, Site};
+use lanternpost_server::Token;
+use lanternpost_wire::ERA_SHIFT;
+
+use crate::commands::{Shell, free_addr};
+use crate::founding::{back_up, copy_folder, copy_operator, join, site};
+use crate::world::{Cluster, wait_until};
+
+/// As an operator who says, rightly or not, that all old nodes are off and that the folder has missed nothing.
+pub fn restore_boldly(operator: &Operator, backup: &Path, sites: &[Site]) -> Restoring {
+    let off = ["n1", "n2", "n3"].map(String::from).into();
+    let options = RestoreOptions { off, missed: Some(0), ..RestoreOptions::default() };
+    operator.restore_with(backup, sites, &options).unwrap()
+}
+
+fn token(shell: &Shell, path: &str) -> Token {
+    std::fs::read_to_string(shell.path(path)).unwrap().parse().unwrap()
+}
+
+#[test]
+fn silent_nodes_are_given_up_only_once_each_is_declared_off() {
+    let (mut cluster, shell) = (Cluster::new(3), Shell::new());
+    let command = format!("cluster --operator {}/operator", cluster.dir().display());
+    back_up(&cluster, &shell.path("kept"));
+    cluster.kill_together(&[1, 2]).unwrap();
+    wait_until("both are out of reach", || {
+        cluster
+            .status()
+            .is_ok_and(|it| it.evidence().concat().matches(": out of reach").count() == 2)
+    });
+    shell.fails(&format!("{command} trust-disk"), "--off n2,n3");
+    shell.fails(&format!("{command} trust-disk n1 --off n3"), "--off n2,n3");
+    shell.run(&format!("{command} trust-disk --off n2,n3"));
+
+    cluster.kill(0).unwrap();
+    let restore = format!("{command} restore kept new={}", cluster.nodes()[0].addr);
+    shell.fails(&restore, "--off n2,n3");
+    shell.fails(&format!("{restore} --off n2"), "--off n2,n3");
+    shell.run(&format!("{restore} --off n3,n2"));
+}
+
+#[test]
+fn a_copy_of_the_folder_restores_only_once_it_is_told_what_it_has_missed() {
+    let (mut cluster, shell) = (Cluster::new(1), Shell::new());
+    ["kept", "another"].into_iter().for_each(|name| back_up(&cluster, &shell.path(name)));
+    copy_operator(&cluster, &shell.path("operator"));
+    let proven = copy_operator(&cluster, &shell.path("proven"));
+    proven.wait_settled(crate::world::PATIENCE).unwrap();
+    cluster.kill(0).unwrap();
+    let addr = &cluster.nodes()[0].addr;
+    let first = proven.restore(&shell.path("kept"), &[site("a", addr)]).unwrap().tokens.remove(0);
+    shell.fails(&format!("cluster restore another a={addr}"), "--missed");
+    shell.run(&format!("cluster restore another a={addr} --missed 1"));
+    let count = |token: Token| token.restore.unwrap().era >> ERA_SHIFT;
+    assert!(count(token(&shell, "operator/a.token")) > count(first));
+}
+
+#[test]
+fn a_copy_of_the_folder_from_before_the_founding_founds_only_on_the_operators_word() {
+    let (shell, addr) = (Shell::new(), free_addr());
+    shell.run(&format!("cluster --operator first init --shards 2 --replicas 1 a={addr}"));
+    let copy = copy_folder(&shell.path("first"), &shell.path("operator"));
+    let _node = join(&shell, &token(&shell, "first/a.token"), "a", "");
+    wait_until("it could found", || copy.report(&addr).is_ok_and(|it| it.founding_disk.is_some()));
+    wait_until("it is asked", || copy.status().is_ok());
+    shell.fails("cluster wait", "--found");
+    assert!(!copy.report(&addr).is_ok_and(|it| it.cluster.is_some()));
+    shell.run("cluster wait --found");
+}
