@@ -13,7 +13,8 @@
 //! | `map` | The nodes, and where each shard lives |
 //! | `stored` | The records that are kept |
 //! | `disk`, `incarnation` | The log and the state, and which life of a node they are from |
-//! | `config`, `followers`, `kv`, `transfer`, `old_entries`, `outside`, `migrate::v1_disks` | What reads them |
+//! | `followers` | The backups that shards wait for |
+//! | `config`, `kv`, `transfer`, `old_entries`, `outside`, `migrate::v1_disks` | What reads them |
 //! | `frame`, `job`, `log_writer` | What goes to peers, and to the disk |
 //! | `api` | Events, and the trait [`Machine`] |
 //! | `links`, `status`, `backup`, `preload` | Peers, reports, and whole shards in and out |
