@@ -32,7 +32,7 @@ Every tab, that one included, reaches it by a `BroadcastChannel`, so there is on
   screen the device stops in good order soon after the tab is hidden. If an owner is silent anyway, a tab that opens or returns says so after 15 s.
 - **Commands under way** go to the next worker, marked as repeats. Rust decides which may run again, and calls the others unconfirmed. An answer travels whole, so a repeat never follows half of one.
 - **A panic** leaves the module unusable, so the tab starts another worker, and gives up after three failures in a row.
-- **Closing or reloading the owning tab is an unclean stop,** since a worker gets no time. The next start then sends nothing until [every shard has answered](copies-of-a-home.md). What that costs a large cluster was not measured.
+- **Closing or reloading the owning tab is an unclean stop,** since a worker gets no time. The next start then sends nothing until [every shard has answered](copies-of-a-home.md). What that costs a large cluster was not measured. A reload [has since been spared that](bug-0.4-reload-stops-sends.md).
 
 ## Size
 

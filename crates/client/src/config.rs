@@ -53,6 +53,11 @@ pub struct Config {
     // journal entry weighs it; journal/measuring.md describes the generator.
     /// Shares contacts' journals with the process's other devices.
     pub journal_pool: Option<JournalPool>,
+    // A reloaded page then sends while another chat's shard is down. It is off because a caller who
+    // is wrong about `ended` can have messages shown out of order. Set it if your process gets no time
+    // to stop. See journal/bug-0.4-reload-stops-sends.md.
+    /// Lets a witness of the last process's end stand in for [`Device::stop`](crate::Device::stop).
+    pub lineage: Option<Lineage>,
     // It lets a test mix devices of several versions, which has no figure. It is off because a
     // program has one version. Set it only in tests. See journal/envelope.md.
     /// The newest version of the protocol that the device speaks, if not this program's.
@@ -63,6 +68,15 @@ pub struct Config {
     /// Plays a thief: once removed, the device keeps listening and really attempts its sends.
     #[cfg(feature = "testing")]
     pub ignore_removal: bool,
+}
+
+/// Random ids of the processes that run a home.
+#[derive(Clone, Copy, Debug)]
+pub struct Lineage {
+    /// This one.
+    pub this: u64,
+    /// One that was just seen to end, on this very home and not on a copy.
+    pub ended: Option<u64>,
 }
 
 impl Config {

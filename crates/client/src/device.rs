@@ -372,6 +372,7 @@ impl Device {
             _ => Freshness::Behind,
         };
         self.announcer.update(&mut self.cx, freshness);
+        self.cx.note_knowing_process();
         match self.cx.db.commit() {
             Ok(()) => std::mem::swap(&mut self.ready, &mut self.cx.session.outputs),
             Err(error) => self.roll_back(&error),

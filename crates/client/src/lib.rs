@@ -37,7 +37,7 @@ pub use api::*;
 #[cfg(feature = "testing")]
 pub use chat::fuzzing::check_plaintext;
 pub use chat::{Preview, cipher, statement};
-pub use config::{Config, Failover};
+pub use config::{Config, Failover, Lineage};
 pub use confirm::WithBackup;
 pub(crate) use ctx::Ctx;
 pub use device::Device;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Tag, backoff_ms};
 use crate::ctx::Kept;
 use crate::signal::Signal;
-use crate::storage::{Db, Table};
+use crate::storage::{Db, Key, Table};
 use crate::{Ctx, Error, Lost};
 
 /// The most runs kept that were asked for without an answer. Past it, a false alarm is possible.
@@ -32,9 +32,16 @@ struct Row {
     is_complete: bool,
 }
 
+/// Holds the id of a process that is not at rest, but knows all that the device has sent.
+fn knowing_key() -> Key {
+    Table::SenderSessions.key().bytes(&[0])
+}
+
 #[derive(Default)]
 pub(crate) struct SenderSessions {
     row: Row,
+    /// What is under [`knowing_key`].
+    knowing: Option<u64>,
     /// This process's sender session, once it has one.
     run: Option<SenderSession>,
     has_begun: bool,
@@ -145,18 +152,41 @@ impl Ctx {
     pub(crate) fn load_sender_sessions(&mut self) {
         let row = self.db.get::<Row>(&Table::SenderSessions.key());
         let is_first = row.is_none() && self.member().is_none();
-        let row = row.unwrap_or_default();
+        let (mut row, knowing) = (row.unwrap_or_default(), self.db.get(&knowing_key()));
+        // Another process's id says nothing, and is left alone, so that a full disk fails no read for it.
+        let ended = self.config.lineage.as_mut().and_then(|it| it.ended.take());
+        let knowing = knowing
+            .filter(|it| [ended, self.config.lineage.map(|it| it.this)].contains(&Some(*it)));
+        row.is_complete |= ended.is_some() && ended == knowing;
         if is_first {
             self.db.put(Table::SenderSessions.key(), &row);
         }
         let may_have_forgotten = !is_first && !row.is_complete;
         self.sender_sessions = SenderSessions {
             row,
+            knowing,
             has_begun: is_first,
             may_have_forgotten,
             may_have_a_rival: may_have_forgotten,
             ..SenderSessions::default()
         };
+    }
+
+    /// To be called before each commit. If this process is seen to end after it, that is as good as a clean stop.
+    pub(crate) fn note_knowing_process(&mut self) {
+        let SenderSessions { row, knowing, may_have_forgotten, .. } = &mut self.sender_sessions;
+        let now = self
+            .config
+            .lineage
+            .filter(|_| !row.is_complete && !*may_have_forgotten)
+            .map(|it| it.this);
+        if std::mem::replace(knowing, now) != now {
+            self.db.put(Table::SenderSessions.key(), row);
+            match now {
+                Some(process) => self.db.put(knowing_key(), &process),
+                None => self.db.delete(knowing_key()),
+            }
+        }
     }
 
     /// Whether this process's sender session has begun. If not, it is on its way.

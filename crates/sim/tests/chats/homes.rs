@@ -649,3 +649,24 @@ fn an_old_copy_of_a_removed_device_does_not_refuse_a_key_that_was_saved() {
     let old = world.add_device_on(copy, Default::default());
     assert!(!matches!(send(&mut world, old), SendStatus::Refused(_)));
 }
+
+#[test]
+fn a_process_that_was_seen_to_end_counts_as_stopped_only_if_it_knew_its_sends() {
+    let (mut world, [ada, _], club) = club(1);
+    world.say(ada, "@bob", "before");
+    world.stop(ada);
+    let mut sends_as = |this, ended, is_shard_lost| {
+        world.config(ada).lineage = Some(lanternpost_client::Lineage { this, ended });
+        if is_shard_lost {
+            lose_shard(&mut world, vec![ada], club);
+        }
+        world.restart(ada);
+        let status = world.send(ada, "@bob", &format!("from {this}")).status;
+        world.crash(ada);
+        status == SendStatus::Saved
+    };
+    assert!(sends_as(1, None, false));
+    assert!(sends_as(2, Some(1), true));
+    assert!(!sends_as(3, Some(1), true));
+    assert!(!sends_as(4, Some(3), true));
+}
