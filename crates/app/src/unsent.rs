@@ -208,11 +208,14 @@ impl App {
         if uploaded == Err(Error::Closed) {
             return uploaded;
         }
+        // Composing can wait for the cluster, but sends nothing, so an end during it must leave no doubt.
+        let Some(item) = self.change_item(id, |_| {}).await? else { return Ok(()) };
+        let composed = self.compose(&item).await;
         let item = self.change_item(id, |tries| tries.flying = !tries.stopped).await?;
         let Some(item) = item.filter(|item| item.tries.flying) else { return Ok(()) };
         let is_new = !is_inherited && !item.tries.in_doubt && item.tries.reason.is_none();
         let sending = async {
-            let (chat, content) = self.compose(&item).await?;
+            let (chat, content) = composed?;
             // Otherwise an earlier try may have saved it, which only the conversation can say.
             if !is_inherited && !item.tries.in_doubt {
                 uploaded.clone()?;
@@ -417,6 +420,27 @@ mod tests {
         assert_eq!(app.compose(&item).await.err(), None);
         line.store(false, Ordering::Relaxed);
         assert_eq!(app.compose(&item).await.err(), Some(Error::Unreachable));
+    }
+
+    #[tokio::test]
+    async fn a_try_that_ends_before_it_could_send_leaves_no_doubt() {
+        let (home, id) = (tempfile::tempdir().unwrap(), MessageId([1; 16]));
+        let (note, mut asked) = tokio::sync::mpsc::unbounded_channel();
+        let app = crate::model::app(home.path(), move |_| {
+            note.send(()).ok();
+            Err(Error::Unreachable)
+        });
+        let (chat, text) = ("@bob".into(), "my address".into());
+        let message = Queued { id, chat, text, reply_to: None, edit: None, file: None };
+        let item = Item { message, tries: Tries::default() };
+        app.change_unsent(|all| Ok(std::mem::replace(all, vec![item.clone()]))).await.unwrap();
+        tokio::select! {
+            biased;
+            _ = asked.recv() => {}
+            _ = app.try_unsent(id, false, Ok(())) => panic!("it asked the device nothing"),
+        }
+        app.take_over_unsent().await.unwrap();
+        assert!(app.unsent().await.unwrap() == [item]);
     }
 
     #[test]
