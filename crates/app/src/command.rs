@@ -68,6 +68,9 @@ pub enum Command {
         /// @name, or a group's name or id
         #[arg(long, value_name = "CHAT")]
         to: String,
+        /// A page gives the same one each time that its user tries again.
+        #[arg(skip)]
+        key: Option<String>,
     },
     /// Reply to a message
     #[command(after_help = "Example:\n  lanternpost reply @bob 3fa9c1d2 'Yes, at one'")]
@@ -719,7 +722,8 @@ impl Command {
         )
     }
 
-    /// Whether it may be run again when no one knows how far it got.
+    /// Whether it may be run again when no one knows how far it got. That may be much later, so a
+    /// setting may not: it would undo what another device has set meanwhile.
     pub fn can_be_repeated(&self) -> bool {
         use SharesCommand as Shares;
         matches!(
@@ -734,14 +738,9 @@ impl Command {
                 | Self::Wakeups(_)
                 | Self::Receipts { .. }
                 | Self::Typing { .. }
-                | Self::Privacy { .. }
-                | Self::Profile(_)
-                | Self::Mute { .. }
-                | Self::Unmute { .. }
-                | Self::Pin { .. }
-                | Self::Unpin { .. }
-                | Self::Archive { .. }
-                | Self::Unarchive { .. }
+                | Self::Privacy { receipts: None, typing: None }
+                | Self::Profile(ProfileCommand::List | ProfileCommand::Show { .. })
+                | Self::Profile(ProfileCommand::Picture { .. })
                 | Self::Unsettled
                 | Self::Unsent
                 | Self::Requests

@@ -8,7 +8,7 @@ use lanternpost_crypto::Hash;
 use lanternpost_wire::{MAX_MUTED_CHATS, to_bytes};
 
 use crate::device::{ask, ask_chat};
-use crate::index::{Row, Settings};
+use crate::index::{Index, Row, Settings, Walk};
 use crate::note::{Flag, Setting};
 use crate::people::after_acting;
 use crate::{App, Flags, Line, Out, Outcome, Progress, invalid};
@@ -17,19 +17,30 @@ use crate::{App, Flags, Line, Out, Outcome, Progress, invalid};
 const TOLD: &[u8] = b"mutes told";
 
 impl Flags {
-    /// A new message brings a conversation out of the archive. If it is muted, only an unread mention does.
-    pub(crate) fn of(
-        chat: ChatId,
-        last_at_ms: u64,
-        mentioned_ms: u64,
-        settings: &Settings,
-    ) -> Self {
+    /// A new message brings a conversation out of the archive. If it is muted, only an unread mention
+    /// or the user's own message does, the latest of which is from `heeded_ms`.
+    pub(crate) fn of(chat: ChatId, last_at_ms: u64, heeded_ms: u64, settings: &Settings) -> Self {
         let since_ms = |flag| settings.flagged_ms(flag, chat);
         let [muted, pinned] = [Flag::Muted, Flag::Pinned].map(|it| since_ms(it).is_some());
-        let news_ms = if muted { mentioned_ms } else { last_at_ms };
+        let news_ms = if muted { heeded_ms } else { last_at_ms };
         let archived = since_ms(Flag::Archived).is_some_and(|ms| news_ms <= ms);
         Self { muted, pinned, archived }
     }
+}
+
+/// When the account last wrote in a muted conversation, if that was since it archived that.
+pub(crate) async fn answered_ms(index: &Index, mut walk: Walk) -> Result<Option<u64>, Error> {
+    let since_ms = |flag| index.settings().flagged_ms(flag, walk.chat);
+    let Some(archived_ms) = since_ms(Flag::Muted).and(since_ms(Flag::Archived)) else {
+        return Ok(None);
+    };
+    while let Some(page) = walk.next(index).await? {
+        if let Some(post) = page.posts().rfind(|it| index.is_own(*it) || it.at_ms() <= archived_ms)
+        {
+            return Ok(Some(post.at_ms()).filter(|at_ms| *at_ms > archived_ms));
+        }
+    }
+    Ok(None)
 }
 
 fn muted(settings: &Settings) -> impl Iterator<Item = ChatId> {

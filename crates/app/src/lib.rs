@@ -193,7 +193,7 @@ impl App {
             }
             #[cfg(not(target_family = "wasm"))]
             Command::Download { message, to } => self.download(message, to, out).await,
-            Command::Forward { message, to } => self.forward(message, to, out).await,
+            Command::Forward { message, to, key } => self.forward(message, to, key, out).await,
             Command::Send(send) => for_scripts(|| self.send(send, out)).await,
             Command::Reply { to, text } => self.amend(to, sending::Amend::Reply(text), out).await,
             Command::React { to, emoji } => self.amend(to, sending::Amend::React(emoji), out).await,

@@ -29,7 +29,7 @@ impl App {
         let end = stream::once(async move {
             match ended.await.unwrap_or(Err(Error::Closed)) {
                 Ok(outcome) => ending(outcome, None),
-                Err(error) => ending(Outcome::from(&error), Some(&error.to_string())),
+                Err(error) => failure(&error),
             }
         });
         lines.chain(end).ready_chunks(LINES_PER_CHUNK).map(|lines| lines.concat())
@@ -47,6 +47,17 @@ impl App {
             }
         });
     }
+}
+
+/// An [`ending`] that also has the `cause` which a page must tell from others with the same exit code.
+fn failure(error: &Error) -> String {
+    let cause = match error {
+        Error::Unreachable => Some("unreached"),
+        Error::Disk { .. } => Some("disk"),
+        _ => None,
+    };
+    let (exit, error) = (Outcome::from(error) as u8, error.to_string());
+    serde_json::json!({"exit": exit, "error": error, "cause": cause}).to_string() + "\n"
 }
 
 /// The line that tells a page how its command ended.

@@ -293,7 +293,16 @@ impl App {
     }
 
     pub(crate) async fn follow(&self, out: &Out) -> Result<Outcome, Error> {
-        self.telling_stances(self.emit_changes(out)).await
+        loop {
+            match self.telling_stances(self.emit_changes(out)).await {
+                // A commit that fails takes every open command with it, but what is stored can still be read.
+                Err(error @ Error::Disk { .. }) => {
+                    out.emit(Event::Warning { message: error.to_string() }).await?;
+                }
+                ended => return ended,
+            }
+            sleep(crate::sending::RETRY_PAUSE).await;
+        }
     }
 
     async fn emit_changes(&self, out: &Out) -> Result<Outcome, Error> {

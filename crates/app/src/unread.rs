@@ -2,8 +2,8 @@
 
 use lanternpost_client::Error;
 
-use crate::Quote;
 use crate::index::{Index, ReadMarks, View, Walk};
+use crate::{Placeholder, Quote};
 
 /// The count goes no higher. A mention is looked for among all unread messages.
 pub(crate) const MAX_UNREAD: usize = 1000;
@@ -35,7 +35,7 @@ pub(crate) async fn unread(
             if post.at().seq <= answered || marks.cover_all((post.at().seq, post.at_ms())) {
                 return Ok(unread);
             }
-            if is_unread(&post) {
+            if is_unread(&post) && post.text() != Err(Placeholder::Deleted) {
                 (unread.count, unread.first) =
                     (MAX_UNREAD.min(unread.count + 1), Some(post.at().seq));
                 if unread.mention.is_none() && index.mentions_me(post) {

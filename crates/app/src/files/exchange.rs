@@ -30,6 +30,8 @@ pub enum FileOrder {
     Keep { id: MessageId, index: Option<u32> },
     /// Gives back what was kept.
     Kept { id: MessageId, index: Option<u32> },
+    /// Drops what was kept, unless its message has been queued.
+    Forget { id: MessageId },
     /// Gives a piece of a message's file, or else its thumbnail.
     Fetch { chat: ChatId, at: Target, index: Option<u32> },
 }
@@ -52,6 +54,7 @@ impl App {
                 Ok(self.keep_piece(id, index.unwrap_or(THUMBNAIL), bytes).await?.to_string().into())
             }
             FileOrder::Kept { id, index } => self.kept_piece(id, index.unwrap_or(THUMBNAIL)).await,
+            FileOrder::Forget { id } => self.sweep_files(Some(id)).await.map(|()| Vec::new()),
             FileOrder::Fetch { chat, at, index } => {
                 let Attachment { file, thumbnail, .. } = self.file_of(chat, at).await?;
                 match index {

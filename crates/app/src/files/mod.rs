@@ -59,6 +59,7 @@ impl App {
         &self,
         message: MessageRef,
         to: String,
+        key: Option<String>,
         out: &Out,
     ) -> Result<Outcome, Error> {
         let (chat, at) = match self.find_as_it_stands(&message, out).await? {
@@ -66,13 +67,14 @@ impl App {
             Err(why) => return self.report_answer(Sent::refused(next_id(), &why), out).await,
         };
         let text = self.text_of(&chat.to_string(), at).await?.ok_or_else(deleted)?;
-        let send = Send { chat: to, ..Send::default() };
+        let send = Send { chat: to, key, ..Send::default() };
         let to = match self.prepare_send(&send).await? {
             Ok((_, to)) => to,
             Err(why) => return self.report_answer(Sent::refused(next_id(), &why), out).await,
         };
         let Some(original) = self.attachment(chat, at).await? else {
-            return self.report_answer(self.submit(to.chat, text.into()).await?, out).await;
+            let sending = self.submit_message(&to, (text.into(), None), send.key, false);
+            return self.report_answer(sending.await?, out).await;
         };
         let (transfers, file) = (self.transfers(), Arc::new(original.file.clone()));
         let described = (file.key.clone(), file.bytes, file.hashes.clone());

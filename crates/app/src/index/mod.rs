@@ -475,13 +475,19 @@ impl Index {
         Ok(bytes.as_deref().map(table::decode).transpose()?.unwrap_or_default())
     }
 
-    /// False if another process saved first. Then this copy must be dropped.
+    /// False if another process saved first. Then this copy must be dropped. Saving only spares the
+    /// next start some folding, so what the disk does not take stays in memory.
     async fn save(&mut self) -> Result<bool, Error> {
+        self.unsaved_weight = 0;
+        let before = self.clone();
         let pages = std::mem::take(&mut self.unsaved).into_iter();
         let rows = pages.map(|((chat, n), page)| (page_key(chat, n), Some(table::encode(&page))));
         let rows = rows.chain(Arc::make_mut(&mut self.head).shares.take_rows());
-        self.unsaved_weight = 0;
-        self.row.replace(&self.device, &self.head, rows.collect()).await
+        match self.row.replace(&self.device, &self.head, rows.collect()).await {
+            Err(Error::Disk { .. }) => *self = before,
+            saved => return saved,
+        }
+        Ok(true)
     }
 }
 

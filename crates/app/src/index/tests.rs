@@ -80,6 +80,27 @@ async fn a_reply_to_a_place_that_a_restore_has_lost_quotes_the_message_where_it_
     }
 }
 
+#[tokio::test]
+async fn what_a_full_disk_does_not_take_of_the_index_is_read_from_memory() {
+    let last = 2 * UNSAVED_AT_REST as u64;
+    let stored = |seq: u64| (seq, message(seq, Content::Text(seq.to_string())));
+    let device = Device::answered_by(move |command| {
+        std::future::ready(match command {
+            lanternpost_client::Command::AppRead { .. } => Ok(Reply::AppRows(Vec::new())),
+            lanternpost_client::Command::Chat(ChatCommand::Recorded { after, .. }) => {
+                Ok(Reply::Chat(ChatReply::Recorded((after + 1..=last).map(stored).collect())))
+            }
+            _ => Err(Error::Disk { path: "cache".into(), cause: "it is full".into() }),
+        })
+    });
+    let mut index = Index::load(device, ME).await.unwrap();
+    index.refresh().await.unwrap();
+    for (seq, Message { chat, id, .. }) in [1, last].map(stored) {
+        let page = index.page(chat, seq).await.unwrap();
+        assert_eq!(page.post(Target { seq, id }).unwrap().text(), Ok(&*seq.to_string()));
+    }
+}
+
 const ME: AccountId = AccountId([1; 32]);
 const BOB: AccountId = AccountId([2; 32]);
 

@@ -213,5 +213,8 @@ fn a_mention_gets_through_a_mute_and_out_of_the_archive_until_it_is_read() -> Re
     assert_eq!(Vec::from_iter(texts.map(|it| it["mentions_me"] == true)), [false, true]);
     phone.run(&["read", "hikers"])?.done()?;
     assert_eq!(hikers()?, (true, Value::Null));
+    phone.send("hikers", "I have it")?;
+    bob.send("hikers", "good")?;
+    assert_eq!(hikers()?, (false, Value::Null));
     Ok(())
 }
