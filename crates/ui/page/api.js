@@ -34,8 +34,22 @@ export class NoAnswer extends Error {}
 /** The device found fault with the command, or could not run it. */
 export class Failed extends Error {}
 
-/** @type {Record<number, typeof Error | typeof Failed>} By exit code. */
-const ERRORS = { 1: Failed, 4: NoAnswer };
+/** The cluster did not answer, and is known to have changed nothing. */
+class Unreached extends NoAnswer {}
+
+/** The device's storage failed, perhaps for another command's write. */
+export class DiskFailed extends Failed {}
+
+/** @type {Record<number | string, typeof Error | typeof Failed>} By cause, or else by exit code. */
+const ERRORS = { unreached: Unreached, disk: DiskFailed, 1: Failed, 3: Failed, 4: NoAnswer };
+
+/**
+ * Whether an action is over. After any other error, it may still take effect.
+ * @param {unknown} problem
+ */
+export function hasFailed(problem) {
+  return problem instanceof Failed || problem instanceof Unreached;
+}
 
 /**
  * How many commands of each kind all tabs may have under way. In an outage each holds a connection
@@ -172,7 +186,7 @@ export function stream(command, onLine, signal) {
     const lines = (rest + chunk).split("\n");
     rest = lines.pop() ?? "";
     for (const line of lines.map((text) => JSON.parse(text))) {
-      if (line.error) throw new (ERRORS[line.exit] ?? Error)(usable(line.error));
+      if (line.error) throw new (ERRORS[line.cause ?? line.exit] ?? Error)(usable(line.error));
       if (!("exit" in line)) onLine(line);
     }
   };
@@ -221,11 +235,12 @@ export async function one(command) {
   return line;
 }
 
+export const NOT_CONFIRMED = "Not confirmed yet. It may still arrive.";
+
 /** @param {Partial<import("./types").Sent>} line */
 function checkSaved({ status, reason }) {
-  if (status === "refused" || status === "unconfirmed") {
-    throw new Error(reason ?? "Not confirmed yet. It may still arrive.");
-  }
+  if (status === "refused") throw new Failed(reason);
+  if (status === "unconfirmed") throw new Error(reason ?? NOT_CONFIRMED);
 }
 
 /** @returns {Promise<import("./types").Proposal[]>} */

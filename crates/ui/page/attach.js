@@ -18,8 +18,9 @@ import { drafts, keepDraft, loadUnsent, newId } from "./unsent.js";
 /**
  * A file that the user has chosen. Only this tab has it until `handOver` has ended.
  * @param {File} file
+ * @param {AbortSignal} closed The user has given it up, unless it was queued first.
  */
-function choice(file) {
+function choice(file, closed) {
   const [id, { name, size: bytes }] = [newId(), file];
   const bar = h("progress", { max: bytes || 1, value: 0, hidden: true, ariaLabel: "Encrypted" });
   const node = h("div", "file chosen", fileLabel({ name, bytes }), bar);
@@ -42,20 +43,31 @@ function choice(file) {
     let sent = file;
     if (image && !keepsLocation) sent = await exchange("remove_location", file);
     if (video && !keepsLocation) sent = await withoutPosition(file);
-    const keeping = keepFile(id, sent, (value) => Object.assign(bar, { value }));
-    const [hashes] = await Promise.all([keeping, small && exchange({ keep: { id } }, small.jpeg)]);
+    if (small) await exchange({ keep: { id } }, small.jpeg);
+    const hashes = await keepFile(id, sent, (value) => Object.assign(bar, { value }), closed);
     const info = { name, media_type: image || file.type, pixels: small?.pixels };
     return { info, bytes: sent.size, hashes };
   };
   /** @type {unknown} Once its message may be queued, its pieces must not change. */
   let kept;
+  const forget = () => exchange({ forget: { id } }).catch(console.warn);
   /** @type {(message: object, keepsLocation: boolean) => Promise<void>} */
-  const handOver = async (message, keepsLocation) => {
+  const queue = async (message, keepsLocation) => {
     bar.hidden = false;
-    kept ??= await keep(keepsLocation);
+    kept ??= await keep(keepsLocation).catch((error) => forget().then(() => Promise.reject(error)));
+    closed.throwIfAborted();
     await all({ queue: { ...message, id, file: kept } });
     node.remove();
   };
+  let handing = Promise.resolve();
+  /** @type {typeof queue} */
+  const handOver = (...terms) => {
+    handing = queue(...terms);
+    return handing;
+  };
+  // The lock tells a browser's device that the pieces are not abandoned.
+  const ended = new Promise((end) => closed.addEventListener("abort", end));
+  navigator.locks.request(`file ${id}`, () => ended.then(() => handing).catch(forget));
   return { node, handOver };
 }
 
@@ -69,7 +81,9 @@ function offer(chat, files, onSend) {
   for (const { name } of files.filter((it) => it.size > MAX_FILE_BYTES)) {
     notice(h("bdi", "", name), ` is over ${size(MAX_FILE_BYTES)}. Split or compress it.`);
   }
-  const left = files.filter((it) => it.size <= MAX_FILE_BYTES).map(choice);
+  const open = new AbortController();
+  const fitting = files.filter((it) => it.size <= MAX_FILE_BYTES);
+  const left = fitting.map((file) => choice(file, open.signal));
   if (left.length === 0) return;
   const caption = input({ required: false, autofocus: !isTouch(), dir: "auto" });
   const keeps = h("input", { type: "checkbox" });
@@ -88,15 +102,21 @@ function offer(chat, files, onSend) {
       loadUnsent().then(onSend, () => {});
     }
   };
-  dialog(left.length === 1 ? "Send a file" : `Send ${left.length} files`, (close) => {
+  const stopped = (/** @type {unknown} */ problem) => {
+    if (problem !== open.signal.reason) throw problem;
+    const names = fitting.slice(-left.length).map((it) => it.name);
+    notice("Not sent: ", h("bdi", "", names.join(", ")));
+  };
+  const node = dialog(left.length === 1 ? "Send a file" : `Send ${left.length} files`, (close) => {
     const send = () =>
       sendAll()
-        .then(close)
+        .then(close, stopped)
         .finally(() => removeEventListener("beforeunload", stay));
     const location = h("label", "location", keeps, "Tell them where it was taken");
     const nodes = left.map((it) => it.node);
     return [form("Send", send, ...nodes, field("Caption", caption), location)];
   });
+  node.addEventListener("close", () => open.abort());
 }
 
 /** @param {(files: File[]) => void} onDone */

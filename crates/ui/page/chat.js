@@ -94,7 +94,7 @@ export function chatPane(name, seq) {
   const write = composer(
     name,
     () => timeline.toEnd(),
-    (id) => timeline.messages.find((it) => it.id === id)?.text,
+    (id) => timeline.messages.find((it) => it.id === id),
   );
   const unsent = outbox(name, write.rewrite);
   const latest = button("Latest ↓", () => timeline.toEnd(), "latest");

@@ -1,11 +1,11 @@
 // The box to write in. All that it shows is its chat's draft.
 
 import { Failed } from "./api.js";
-import { button, dialog, fill, form, h } from "./dom.js";
+import { button, dialog, fill, form, h, toast } from "./dom.js";
 import { nameOffers } from "./mentions.js";
 import { canWriteIn } from "./model.js";
 import { isTouch } from "./touch.js";
-import { drafts, keepDraft, NO_DRAFT, sendDraft, takeBack } from "./unsent.js";
+import { drafts, keepDraft, NO_DRAFT, sendDraft, takeBack, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Draft} Draft */
 /** @typedef {import("./types").Message} Message */
@@ -40,9 +40,9 @@ export function tellOfDroppedEdit({ chat, text }) {
 /**
  * @param {string} name
  * @param {() => void} onSend
- * @param {(id: string) => string | undefined} textOf A message's text, if it is in the page.
+ * @param {(id: string) => Message | undefined} shown A message, if it is in the page.
  */
-export function composer(name, onSend, textOf) {
+export function composer(name, onSend, shown) {
   const box = h("textarea", { rows: 1, placeholder: "Message", ariaLabel: "Message", dir: "auto" });
   const context = h("div", "context");
   const send = h("button", "primary", "Send");
@@ -79,7 +79,7 @@ export function composer(name, onSend, textOf) {
   /** Whether the box holds the only copy of an edit. */
   const hasTypedEdit = () => {
     const { edit } = draft();
-    return edit !== null && edit[1] !== textOf(edit[0].id);
+    return edit !== null && edit[1] !== shown(edit[0].id)?.text;
   };
   /** @param {Partial<Draft>} changes */
   const replaceEdit = (changes) => {
@@ -119,8 +119,14 @@ export function composer(name, onSend, textOf) {
   send.onmousedown = (event) => event.preventDefault();
   node.onsubmit = (event) => {
     event.preventDefault();
-    if (box.readOnly || box.value.trim() === "") return;
+    if (box.readOnly) return;
     const { edit } = draft();
+    // An edit that waits may be what the user means to take back.
+    const hasWaiting = unsent().some((it) => it.edit?.id === edit?.[0].id);
+    if (edit && !hasTypedEdit() && !hasWaiting) return cancel();
+    if (box.value.trim() === "" && !(edit && shown(edit[0].id)?.file)) {
+      return void (edit && toast("A message can't be empty. You can delete it instead."));
+    }
     sendDraft(name);
     offers.close();
     box.focus();

@@ -58,15 +58,20 @@ export class Store {
     free(): void;
     [Symbol.dispose](): void;
     /**
-     * Forgets a stopped device for good. The worker must then end.
+     * Forgets a stopped device for good.
      */
     erase(): Promise<void>;
     /**
-     * Whether a device's files are here without their key. They can then only be erased.
+     * Finds the files' key, or gives a new device one that the browser protects. False if files are
+     * here without their key. They can then only be erased.
      */
-    has_lost_key(): boolean;
+    find_key(): Promise<boolean>;
     /**
-     * Takes the files. A new device gets a key that the browser protects.
+     * Whether this browser has no device yet.
+     */
+    is_empty(): boolean;
+    /**
+     * Takes the files. That is enough to erase them.
      */
     static mount(): Promise<Store>;
     /**
@@ -76,8 +81,9 @@ export class Store {
     protect(unlocked?: Uint8Array | number[] | null, passphrase?: string | null): Promise<Uint8Array | undefined>;
     /**
      * Starts the device, unless it needs a key from [`Store::unlock`] and `unlocked` is not that.
+     * `worker` and `ended` are the [`Lineage`] of workers.
      */
-    start(unlocked?: Uint8Array | number[] | null): Promise<Device | undefined>;
+    start(unlocked: Uint8Array | number[] | null | undefined, worker: bigint, ended?: bigint | null): Promise<Device | undefined>;
     /**
      * The key that `passphrase` opens. Tabs keep it in memory, so that any of them can take over.
      */
@@ -108,10 +114,11 @@ export interface InitOutput {
     readonly notification: (a: number, b: number, c: number, d: number) => any;
     readonly start: () => void;
     readonly store_erase: (a: number) => any;
-    readonly store_has_lost_key: (a: number) => number;
+    readonly store_find_key: (a: number) => any;
+    readonly store_is_empty: (a: number) => [number, number, number];
     readonly store_mount: () => any;
     readonly store_protect: (a: number, b: number, c: number, d: number, e: number) => any;
-    readonly store_start: (a: number, b: number, c: number) => any;
+    readonly store_start: (a: number, b: number, c: number, d: bigint, e: number, f: bigint) => any;
     readonly store_unlock: (a: number, b: number, c: number) => [number, number, number, number];
     readonly ring_core_0_17_14__bn_mul_mont: (a: number, b: number, c: number, d: number, e: number, f: number) => void;
     readonly rust_sqlite_wasm_host_sleep: (a: bigint, b: number) => void;

@@ -1,5 +1,5 @@
 /* @ts-self-types="./core.d.ts" */
-import { deleteRecord, newRecord, readRecord, writeRecord } from './keystore.js';
+import { deleteRecords, newRecord, readRecord, writeRecord } from './keystore.js';
 import { readPiece, removePieces, writePiece } from './spool.js';
 
 
@@ -154,7 +154,7 @@ export class Store {
         wasm.__wbg_store_free(ptr, 0);
     }
     /**
-     * Forgets a stopped device for good. The worker must then end.
+     * Forgets a stopped device for good.
      * @returns {Promise<void>}
      */
     erase() {
@@ -162,15 +162,27 @@ export class Store {
         return ret;
     }
     /**
-     * Whether a device's files are here without their key. They can then only be erased.
-     * @returns {boolean}
+     * Finds the files' key, or gives a new device one that the browser protects. False if files are
+     * here without their key. They can then only be erased.
+     * @returns {Promise<boolean>}
      */
-    has_lost_key() {
-        const ret = wasm.store_has_lost_key(this.__wbg_ptr);
-        return ret !== 0;
+    find_key() {
+        const ret = wasm.store_find_key(this.__wbg_ptr);
+        return ret;
     }
     /**
-     * Takes the files. A new device gets a key that the browser protects.
+     * Whether this browser has no device yet.
+     * @returns {boolean}
+     */
+    is_empty() {
+        const ret = wasm.store_is_empty(this.__wbg_ptr);
+        if (ret[2]) {
+            throw takeFromExternrefTable0(ret[1]);
+        }
+        return ret[0] !== 0;
+    }
+    /**
+     * Takes the files. That is enough to erase them.
      * @returns {Promise<Store>}
      */
     static mount() {
@@ -201,13 +213,18 @@ export class Store {
     }
     /**
      * Starts the device, unless it needs a key from [`Store::unlock`] and `unlocked` is not that.
-     * @param {Uint8Array | number[] | null} [unlocked]
+     * `worker` and `ended` are the [`Lineage`] of workers.
+     * @param {Uint8Array | number[] | null | undefined} unlocked
+     * @param {bigint} worker
+     * @param {bigint | null} [ended]
      * @returns {Promise<Device | undefined>}
      */
-    start(unlocked) {
+    start(unlocked, worker, ended) {
+        const val2 = BigInt.asIntN(64, worker);
+        const val3 = BigInt.asIntN(64, (isLikeNone(ended) ? BigInt(0) : ended));
         var ptr0 = isLikeNone(unlocked) ? 0 : passArray8ToWasm0(unlocked, wasm.__wbindgen_malloc);
         var len0 = WASM_VECTOR_LEN;
-        const ret = wasm.store_start(this.__wbg_ptr, ptr0, len0);
+        const ret = wasm.store_start(this.__wbg_ptr, ptr0, len0, val2, !isLikeNone(ended), val3);
         return ret;
     }
     /**
@@ -355,8 +372,8 @@ function __wbg_get_imports() {
             const ret = arg0.decrypt(arg1, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_deleteRecord_371bd3a9f7ac1283: function() { return handleError(function () {
-            const ret = deleteRecord();
+        __wbg_deleteRecords_1e3dc784c38c33b4: function() { return handleError(function () {
+            const ret = deleteRecords();
             return ret;
         }, arguments); },
         __wbg_done_21a969b4bf5772fb: function(arg0) {
@@ -648,8 +665,8 @@ function __wbg_get_imports() {
             const ret = readPiece(getStringFromWasm0(arg0, arg1), arg2 >>> 0);
             return ret;
         },
-        __wbg_readRecord_2e04793473d0737b: function() { return handleError(function () {
-            const ret = readRecord();
+        __wbg_readRecord_6b10f96bfc15c826: function() { return handleError(function (arg0) {
+            const ret = readRecord(arg0 !== 0);
             return ret;
         }, arguments); },
         __wbg_read_74b90776aa5dd851: function() { return handleError(function (arg0, arg1, arg2, arg3) {
@@ -755,6 +772,10 @@ function __wbg_get_imports() {
             const ret = arg0.then(arg1);
             return ret;
         },
+        __wbg_toString_4c04d2366c4d6066: function(arg0) {
+            const ret = arg0.toString();
+            return ret;
+        },
         __wbg_truncate_fa6f6683efb020b9: function() { return handleError(function (arg0, arg1) {
             arg0.truncate(arg1 >>> 0);
         }, arguments); },
@@ -792,40 +813,45 @@ function __wbg_get_imports() {
             const ret = writePiece(getStringFromWasm0(arg0, arg1), arg2 >>> 0, arg3);
             return ret;
         },
-        __wbg_writeRecord_62a144db6fc7f28d: function() { return handleError(function (arg0) {
-            const ret = writeRecord(arg0);
+        __wbg_writeRecord_d5f35901049558b6: function() { return handleError(function (arg0, arg1) {
+            const ret = writeRecord(arg0, arg1 !== 0);
             return ret;
         }, arguments); },
         __wbg_write_501044671479a111: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = arg0.write(getArrayU8FromWasm0(arg1, arg2), arg3);
             return ret;
         }, arguments); },
-        __wbindgen_generic_0000000000000001: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 125, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959);
+        __wbindgen_generic_0000000000000001: function(arg0) {
+            // Cast intrinsic for `Boolean -> Externref`.
+            const ret = arg0 !== 0;
             return ret;
         },
         __wbindgen_generic_0000000000000002: function(arg0, arg1) {
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [Externref], shim_idx: 126, ret: Result(Unit), inner_ret: Some(Result(Unit)) }, mutable: true }) -> Externref`.
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959);
+            return ret;
+        },
+        __wbindgen_generic_0000000000000003: function(arg0, arg1) {
             // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [NamedExternref("MessageEvent")], shim_idx: 2, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hb0e7dc1a1c2cd13d);
             return ret;
         },
-        __wbindgen_generic_0000000000000003: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 294, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
+        __wbindgen_generic_0000000000000004: function(arg0, arg1) {
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 295, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412);
             return ret;
         },
-        __wbindgen_generic_0000000000000004: function(arg0) {
+        __wbindgen_generic_0000000000000005: function(arg0) {
             // Cast intrinsic for `F64 -> Externref`.
             const ret = arg0;
             return ret;
         },
-        __wbindgen_generic_0000000000000005: function(arg0) {
+        __wbindgen_generic_0000000000000006: function(arg0) {
             // Cast intrinsic for `Option(RustStruct { name: "Device", unique_crate_identifier: "lanternpost-web-ce3f341b6b899aa4" }) -> Externref`.
             const ret = arg0 === 0 ? undefined : Device.__wrap(arg0);
             return ret;
         },
-        __wbindgen_generic_0000000000000006: function(arg0, arg1) {
+        __wbindgen_generic_0000000000000007: function(arg0, arg1) {
             let v0;
             if (arg0 !== 0) {
                 v0 = getArrayU8FromWasm0(arg0, arg1).slice();
@@ -835,22 +861,22 @@ function __wbg_get_imports() {
             const ret = v0;
             return ret;
         },
-        __wbindgen_generic_0000000000000007: function(arg0, arg1) {
+        __wbindgen_generic_0000000000000008: function(arg0, arg1) {
             // Cast intrinsic for `Ref(Slice(U8)) -> NamedExternref("Uint8Array")`.
             const ret = getArrayU8FromWasm0(arg0, arg1);
             return ret;
         },
-        __wbindgen_generic_0000000000000008: function(arg0, arg1) {
+        __wbindgen_generic_0000000000000009: function(arg0, arg1) {
             // Cast intrinsic for `Ref(String) -> Externref`.
             const ret = getStringFromWasm0(arg0, arg1);
             return ret;
         },
-        __wbindgen_generic_0000000000000009: function(arg0) {
+        __wbindgen_generic_000000000000000a: function(arg0) {
             // Cast intrinsic for `RustStruct { name: "Store", unique_crate_identifier: "lanternpost-web-ce3f341b6b899aa4" } -> Externref`.
             const ret = Store.__wrap(arg0);
             return ret;
         },
-        __wbindgen_generic_000000000000000a: function(arg0, arg1) {
+        __wbindgen_generic_000000000000000b: function(arg0, arg1) {
             let deferred0_0;
             let deferred0_1;
             try {

@@ -1,6 +1,6 @@
 // The account's devices: approving one, removing one, and signing what another has proposed.
 
-import { all, Failed, inBrowser, listProposals, one } from "./api.js";
+import { all, hasFailed, inBrowser, listProposals, one } from "./api.js";
 import {
   ask,
   button,
@@ -111,7 +111,7 @@ export function devicesPane() {
   const toSign = section("Waiting for a signature", proposals, h("div", "row", withShares));
   const [stale, unfinished] = [h("p", "progress"), h("p", "progress")];
   const entrusted = h("ul", "list");
-  const code = input();
+  const [code, previews] = [input(), previewsButton()];
   /** @type {Map<string, string>} */
   const labels = new Map([["recovery", "the recovery shares"]]);
   const called = (/** @type {string} */ id) => deviceName(id, labels);
@@ -139,7 +139,7 @@ export function devicesPane() {
       if (isAnswer) report(action, "done", ANSWERED);
       else reportAnswer(action, answer);
     } catch (error) {
-      const fate = error instanceof Failed ? "Failed" : "Not confirmed";
+      const fate = hasFailed(error) ? "Failed" : "Not confirmed";
       report(action, "failed", `${fate}. ${describe(error)}`);
       throw error;
     } finally {
@@ -280,6 +280,7 @@ export function devicesPane() {
     // Only what is read after an action's answer says anything about that action.
     const awaited = latest?.status === "removing" ? latest : undefined;
     const me = await loadStatus();
+    previews.draw();
     const devices = await drawDevices();
     fill(unfinished, me.removing && !me.removed && latest?.status !== "removing" && OTHER_REMOVAL);
     // A device that is out, or behind, can't tell whether a removal has been confirmed.
@@ -357,9 +358,7 @@ export function devicesPane() {
         ...lockButtons(),
       ),
     ),
-    ...(inBrowser
-      ? [section("Notifications", wakeupsState, h("div", "row", previewsButton()))]
-      : []),
+    ...(inBrowser ? [section("Notifications", wakeupsState, h("div", "row", previews.node))] : []),
     ...(inBrowser ? [section("Storage", storageState())] : []),
     ...(inBrowser && !ownLink() ? [section("Connection", frontChoice())] : []),
     section("Latest changes", log),

@@ -1,6 +1,6 @@
 // Building blocks. Text only ever enters the page as text nodes.
 
-import { Failed, NoAnswer } from "./api.js";
+import { DiskFailed, hasFailed, NoAnswer } from "./api.js";
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
@@ -95,9 +95,22 @@ export function coalesce(work) {
  * @param {() => unknown} again
  */
 export function readAgain(problem, again) {
-  if (problem instanceof NoAnswer) return window.setTimeout(again, READ_AGAIN_MS);
-  toast(problem);
-  return 0;
+  if (!(problem instanceof NoAnswer)) toast(problem);
+  const mayPass = problem instanceof NoAnswer || problem instanceof DiskFailed;
+  return mayPass ? window.setTimeout(again, READ_AGAIN_MS) : 0;
+}
+
+/**
+ * Reads what the page can't start without.
+ * @template T
+ * @param {() => Promise<T>} read
+ * @returns {Promise<T>}
+ */
+export function insist(read) {
+  return read().catch(
+    (problem) =>
+      new Promise((done, fail) => readAgain(problem, () => done(insist(read))) || fail(problem)),
+  );
 }
 
 /** @param {unknown} problem */
@@ -106,9 +119,16 @@ export function describe(problem) {
   return text.charAt(0).toUpperCase() + text.slice(1);
 }
 
+const toasts = globalThis.document?.getElementById("toasts");
+
+/** A dialog covers everything outside it, and lets nothing there be pressed or announced. */
+function raiseToasts() {
+  const top = [...document.querySelectorAll("dialog[open]")].at(-1) ?? document.body;
+  if (toasts && toasts.parentNode !== top) top.append(toasts);
+}
+
 /** @param {HTMLElement} node */
 function addToast(node) {
-  const toasts = document.getElementById("toasts");
   [...(toasts?.children ?? [])].find((it) => it.textContent === node.textContent)?.remove();
   toasts?.append(node);
   return node;
@@ -136,7 +156,7 @@ export function notice(...words) {
  * @returns {HTMLElement}
  */
 function tellOfFailure(action, problem) {
-  const fate = problem instanceof Failed ? "failed" : "was not confirmed";
+  const fate = hasFailed(problem) ? "failed" : "was not confirmed";
   return notice(h("bdi", "", `“${action}”`), ` ${fate}. ${describe(problem)}`);
 }
 
@@ -245,18 +265,24 @@ export function dialog(title, content) {
   fill(node, h("h2", "", title), ...content(close), button("Close", close, "quiet close"));
   document.body.append(node);
   node.showModal();
+  raiseToasts();
+  node.addEventListener("close", raiseToasts);
   return node;
 }
 
 /**
- * A dialog with one form, which closes when that succeeds.
+ * A dialog with one form, which closes when that succeeds. Closing it sooner takes nothing back.
  * @param {string} title
  * @param {string} label
  * @param {() => Promise<unknown>} act
  * @param {...Child} children
  */
 export function ask(title, label, act, ...children) {
-  dialog(title, (close) => [form(label, () => act().then(close), ...children)]);
+  const node = dialog(title, (close) => [form(label, () => act().then(close), ...children)]);
+  node.addEventListener("close", () => {
+    if (node.querySelector("form > .primary[aria-busy]")) toast("That had begun, and goes on.");
+  });
+  return node;
 }
 
 /**

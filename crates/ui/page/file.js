@@ -2,6 +2,7 @@
 
 import { exchange, Failed, inLane } from "./api.js";
 import { button, dialog, download, fill, h } from "./dom.js";
+import { closeWith } from "./model.js";
 import { reader } from "./pieces.js";
 
 /** @typedef {import("./types").ShownFile} ShownFile */
@@ -48,8 +49,9 @@ export function fileLabel({ name, bytes }) {
 /**
  * @param {ShownFile} file
  * @param {(index: number | null) => Promise<Blob>} readPiece With no index, it reads the thumbnail.
+ * @param {(viewer: HTMLDialogElement) => void} [onShow]
  */
-function draw(file, readPiece) {
+function draw(file, readPiece, onShow) {
   const { name, type, bytes, pixels } = file;
   const kind = HARMLESS.test(type) ? type.split("/")[0] : "";
   const bar = h("progress", { max: bytes || 1, value: 0, hidden: true, ariaLabel: "Downloaded" });
@@ -65,7 +67,9 @@ function draw(file, readPiece) {
     await new Promise((onload, fail) =>
       Object.assign(image, { onload, onerror: () => fail(new Failed(unfit)) }),
     );
-    dialog(name, () => [image, button("Save", save)]).className = "viewer";
+    const viewer = dialog(name, () => [image, button("Save", save)]);
+    viewer.className = "viewer";
+    onShow?.(viewer);
   };
   const place = h("div", "media");
   const play = async () => {
@@ -131,7 +135,7 @@ export function fileNode({ chat, seq, id, file }) {
     const fetchIt = () => exchange({ fetch: { chat, at: { seq, id }, index } });
     return index === null ? fetchIt() : inLane("save", fetchIt);
   };
-  return view(key, () => draw(file, readPiece));
+  return view(key, () => draw(file, readPiece, (viewer) => closeWith({ chat, seq, id }, viewer)));
 }
 
 /** @param {import("./types").Unsent} item */

@@ -1,16 +1,36 @@
 // Sending a copy of a message to another chat.
 
-import { save } from "./api.js";
-import { ask, field, h, toast } from "./dom.js";
-import { canWriteIn, model, nameOf } from "./model.js";
+import { hasFailed, NOT_CONFIRMED, save } from "./api.js";
+import { ask, field, folded, h, toast } from "./dom.js";
+import { canWriteIn, closeWith, model, nameOf } from "./model.js";
+
+/** @typedef {import("./types").Chat} Chat */
+
+const MOST_NAMED = 3;
+
+/** @type {Map<string, string>} The key of each copy that may have been saved, so that another try makes no second. */
+const inDoubt = new Map();
+
+/**
+ * Anyone can give a group any title, even a person's name.
+ * @param {Chat} chat
+ * @param {boolean} hasNamesake
+ */
+function labelOf({ chat, group, title, members }, hasNamesake) {
+  if (!group) return title;
+  const others = members.filter((it) => it.name !== model.me.name).slice(0, MOST_NAMED);
+  const which = [chat.slice(0, 8), ...others.map((it) => `@${it.name}`)].join(", ");
+  return `Group of ${members.length}${hasNamesake ? ` (${which})` : ""}: ${title}`;
+}
 
 /** @param {import("./types").Message} message */
-export function forward({ chat, id }) {
+export function forward(message) {
   const chats = model.chats.filter((it) => !it.request && canWriteIn(nameOf(it)));
-  // Anyone can give a group a person's name as its title.
-  const options = chats.map((it) =>
-    h("option", { value: nameOf(it) }, it.group && `Group of ${it.members.length}: `, it.title),
-  );
+  const titles = chats.map((it) => it.group && folded(it.title));
+  const options = chats.map((it) => {
+    const hasNamesake = titles.indexOf(folded(it.title)) !== titles.lastIndexOf(folded(it.title));
+    return h("option", { value: nameOf(it) }, labelOf(it, hasNamesake));
+  });
   const to = h(
     "select",
     { required: true },
@@ -18,8 +38,16 @@ export function forward({ chat, id }) {
     ...options,
   );
   const send = async () => {
-    await save({ forward: { message: { chat, id }, to: to.value } });
+    const what = { message: { chat: message.chat, id: message.id }, to: to.value };
+    const copy = JSON.stringify([what, message.text]);
+    const key = inDoubt.get(copy) ?? crypto.randomUUID();
+    await save({ forward: { ...what, key } }).catch((error) => {
+      if (!hasFailed(error)) inDoubt.set(copy, key);
+      if (!inDoubt.has(copy)) throw error;
+      throw new Error(`${NOT_CONFIRMED} Trying again makes no second copy.`);
+    });
+    inDoubt.delete(copy);
     toast("Forwarded.");
   };
-  ask("Forward this message", "Forward", send, field("To", to));
+  closeWith(message, ask("Forward this message", "Forward", send, field("To", to)));
 }

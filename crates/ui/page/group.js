@@ -14,12 +14,15 @@ import {
   input,
   notice,
   reconcile,
+  toast,
 } from "./dom.js";
 import { chatNamed, model, modelEvents, names } from "./model.js";
 import { called, profileOf } from "./profiles.js";
 
 /** More would make the dialog slow to draw. The search finds the rest. */
 const MOST_ROWS = 100;
+const SUCCESSION =
+  "You are its only admin, so whoever has been in it longest takes over. To choose, make someone an admin first.";
 
 /** @param {unknown} group */
 export async function changeGroup(group) {
@@ -85,7 +88,14 @@ export function groupDetails(group) {
     ask("Rename the group", "Rename", act, field("Group name", name));
   };
   const kept = "You keep its history. Only an admin can add you again.";
-  const leave = confirmed("Leave this group?", "Leave", kept, { leave: { chat } });
+  const leave = () => {
+    const { members } = now();
+    const isOnlyAdmin =
+      members.length > 1 && members.every((it) => it.admin === (it.name === model.me.name));
+    confirmed("Leave this group?", "Leave", isOnlyAdmin ? `${kept} ${SUCCESSION}` : kept, {
+      leave: { chat },
+    })();
+  };
   const [renaming, leaving] = [
     button("Rename", rename),
     button("Leave the group", leave, "danger"),
@@ -93,7 +103,12 @@ export function groupDetails(group) {
 
   const people = input();
   const add = async () => {
-    await changeGroup({ add: { chat, people: names(people.value) } });
+    const typed = names(people.value);
+    const present = now().members.filter(({ name }) =>
+      typed.some((it) => folded(it.replace(/^@/, "")) === folded(name)),
+    );
+    await changeGroup({ add: { chat, people: typed } });
+    for (const { name } of present) toast(`@${name} was in the group already.`);
     people.value = "";
   };
   const adding = form("Add", add, field("Add people", people, "They read from here on."));

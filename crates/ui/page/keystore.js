@@ -1,6 +1,7 @@
-// IndexedDB for the module, which keeps one record there: the device's wrapped key.
+// IndexedDB for the module, which keeps one record there, twice: the device's wrapped key.
 
 const NAME = "key";
+const SPARE = "lanternpost-spare-key";
 
 /**
  * @param {number} version
@@ -14,14 +15,27 @@ export function newRecord(version, folder, salt, wrapped, outer) {
 }
 
 /**
+ * Chromium has one set of files for all of a bucket's databases. Browsers without buckets have one for each.
+ * @param {boolean} isSpare
+ * @returns {Promise<[IDBFactory, string]>}
+ */
+async function place(isSpare) {
+  if (!isSpare) return [indexedDB, "lanternpost key"];
+  const bucket = await Reflect.get(navigator, "storageBuckets")?.open(SPARE);
+  return [bucket?.indexedDB ?? indexedDB, SPARE];
+}
+
+/**
  * Ends once the request is on the disk.
+ * @param {boolean} isSpare
  * @param {IDBTransactionMode} mode
  * @param {(store: IDBObjectStore) => IDBRequest} ask
  * @returns {Promise<unknown>}
  */
-function transact(mode, ask) {
+async function transact(isSpare, mode, ask) {
+  const [databases, name] = await place(isSpare);
   return new Promise((resolve, reject) => {
-    const opening = indexedDB.open("lanternpost key", 1);
+    const opening = databases.open(name, 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore(NAME);
     opening.onerror = () => reject(opening.error);
     opening.onsuccess = () => {
@@ -34,15 +48,28 @@ function transact(mode, ask) {
   });
 }
 
-export function readRecord() {
-  return transact("readonly", (store) => store.get(NAME));
+/** @param {boolean} isSpare */
+export async function readRecord(isSpare) {
+  const record = Object(await transact(isSpare, "readonly", (store) => store.get(NAME)));
+  const hasBytes = [record.salt, record.wrapped].every((it) => it instanceof Uint8Array);
+  return hasBytes && typeof record.folder === "string" ? record : undefined;
 }
 
-/** @param {ReturnType<typeof newRecord>} record */
-export async function writeRecord(record) {
-  await transact("readwrite", (store) => store.put(record, NAME));
+/**
+ * @param {ReturnType<typeof newRecord>} record
+ * @param {boolean} isSpare
+ */
+export async function writeRecord(record, isSpare) {
+  await transact(isSpare, "readwrite", (store) => store.put(record, NAME));
 }
 
-export async function deleteRecord() {
-  await transact("readwrite", (store) => store.delete(NAME));
+/** It deletes their databases, which takes no room. */
+export async function deleteRecords() {
+  for (const isSpare of [true, false]) {
+    const [databases, name] = await place(isSpare);
+    const deleting = databases.deleteDatabase(name);
+    await new Promise((onsuccess, reject) =>
+      Object.assign(deleting, { onsuccess, onerror: () => reject(deleting.error) }),
+    );
+  }
 }

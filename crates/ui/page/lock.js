@@ -2,9 +2,11 @@
 
 import { browser, inBrowser, Unreachable } from "./api.js";
 import { ask, button, field, fill, form, h, input, toast } from "./dom.js";
-import { loadStatus, model } from "./model.js";
+import { loadStatus } from "./model.js";
 import { serviceWorker } from "./offline.js";
 import { card } from "./welcome.js";
+
+const UNPROTECTED = "Without one, whoever can use this browser can read your chats.";
 
 function erase() {
   const what =
@@ -37,7 +39,7 @@ export async function unlock(root) {
   if ((await phase()) === "lost") fill(root, lostKey());
   while ((await phase()) === "lost") await browser().changed();
   if ((await phase()) === "open") return;
-  const typed = input({ type: "password", autocomplete: "current-password" });
+  const typed = presentInput();
   const act = () => browser().ask({ kind: "unlock", passphrase: typed.value });
   const forgotten = button("I have forgotten it", erase, "quiet");
   fill(root, card("Locked", form("Unlock", act, field("Passphrase", typed)), forgotten));
@@ -45,25 +47,55 @@ export async function unlock(root) {
   while ((await phase()) !== "open") await browser().changed();
 }
 
-/** @param {string} [passphrase] */
-async function protect(passphrase) {
-  await browser().ask({ kind: "protect", passphrase });
+/**
+ * @param {string} present
+ * @param {string} [passphrase]
+ */
+async function protect(present, passphrase) {
+  await browser().ask({ kind: "protect", present, passphrase });
   await loadStatus();
   toast(passphrase ? "The passphrase is set." : "The passphrase is removed.");
 }
 
-function setPassphrase() {
+const presentInput = () => input({ type: "password", autocomplete: "current-password" });
+
+function removePassphrase() {
+  const present = presentInput();
+  ask(
+    "Remove the passphrase?",
+    "Remove",
+    () => protect(present.value),
+    h("p", "", UNPROTECTED),
+    field("Present passphrase", present),
+  );
+}
+
+async function setPassphrase() {
+  const hasOne = (await loadStatus()).protection === "passphrase";
   const choose = () => input({ type: "password", autocomplete: "new-password" });
-  const [first, second] = [choose(), choose()];
+  const [present, first, second] = [presentInput(), choose(), choose()];
   const act = async () => {
     if (first.value !== second.value) throw new Error("The two passphrases differ.");
-    await protect(first.value || undefined);
+    await protect(present.value, first.value);
   };
-  first.required = second.required = model.me.protection !== "passphrase";
-  const hint = first.required
-    ? "It is asked for whenever the app starts. Without one, whoever can use this browser can read your chats."
-    : "Leave both empty to remove it.";
-  ask("Passphrase", "Save", act, field("New passphrase", first, hint), field("Once more", second));
+  const remove = () => {
+    node.close();
+    removePassphrase();
+  };
+  const node = ask(
+    "Passphrase",
+    "Save",
+    act,
+    hasOne && field("Present passphrase", present),
+    field("New passphrase", first, `It is asked for whenever the app starts. ${UNPROTECTED}`),
+    field("Once more", second),
+    hasOne && button("Remove the passphrase", remove, "quiet danger"),
+  );
+}
+
+/** For a device that does not open. */
+export function eraseButton() {
+  return isSecureContext && browser().canErase() && button("Erase this device", erase, "quiet");
 }
 
 /** What the page of devices offers in a browser. */

@@ -4,13 +4,13 @@ import { about, all, inBrowser, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
 import { tellOfDroppedEdit } from "./composer.js";
 import { deviceName, devicesPane } from "./devices.js";
-import { button, coalesce, fill, h, toast } from "./dom.js";
+import { button, coalesce, fill, h, insist, toast } from "./dom.js";
 import { follow } from "./follow.js";
 import { followFront } from "./front.js";
 import { drawHeld } from "./held.js";
 import { askToPersist } from "./install.js";
 import { takeLink } from "./link.js";
-import { unlock } from "./lock.js";
+import { eraseButton, unlock } from "./lock.js";
 import { linkTo, loadChats, loadStatus, loneRemover, model, modelEvents, nameAt } from "./model.js";
 import { notify, renewWakeups } from "./notify.js";
 import { keepOffline } from "./offline.js";
@@ -56,7 +56,7 @@ async function nameRemovers() {
  * @param {HTMLElement} root
  */
 async function shell(root) {
-  await Promise.all([loadStatus(), loadChats(), loadUnsent()]);
+  await Promise.all([insist(loadStatus), insist(loadChats), insist(loadUnsent)]);
   const side = sidebar();
   const main = h("main", "");
   const banner = h("div", { className: "banner", role: "status" });
@@ -202,7 +202,7 @@ start(root).catch((problem) => {
   const known = problem instanceof Unreachable || !(problem instanceof TypeError);
   const text = known ? problem.message : "Lanternpost has stopped.";
   const again = inBrowser
-    ? [button("Reload", () => location.reload())]
+    ? [button("Reload", () => location.reload()), eraseButton()]
     : [h("p", "", "To come back, run:"), h("code", "secret", model.about.command)];
   fill(root, card("Not connected to your device", h("p", "", text), ...again));
 });

@@ -5,7 +5,7 @@ import { ask, button, dialog, h, shortcut, spoken, toast } from "./dom.js";
 import { fileNode } from "./file.js";
 import { forward } from "./forward.js";
 import { withMentions } from "./mentions.js";
-import { model } from "./model.js";
+import { closeWith, model } from "./model.js";
 import { called } from "./profiles.js";
 import { isSameEmoji, linked } from "./text.js";
 import { clock, day } from "./time.js";
@@ -86,7 +86,10 @@ function emojiRow(message, close) {
 
 /** @param {Message} message */
 function pickReaction(message) {
-  dialog("React", (close) => [emojiRow(message, close)]);
+  closeWith(
+    message,
+    dialog("React", (close) => [emojiRow(message, close)]),
+  );
 }
 
 /**
@@ -116,6 +119,7 @@ function showSheet(message, offered) {
     return [quote, offered.length > 0 && emojiRow(message, close), ...tools.map(entry)];
   });
   sheet.className = "sheet";
+  closeWith(message, sheet);
   sheet.onclick = ({ target, y }) => {
     if (target === sheet && y < sheet.getBoundingClientRect().top) sheet.close();
   };

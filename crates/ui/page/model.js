@@ -39,6 +39,21 @@ export async function loadChats() {
 }
 
 /**
+ * Closes a dialog about a message once that is deleted, edited or hidden.
+ * @param {Pick<import("./types").Message, "chat" | "seq" | "id" | "text">} message With no text, an edit changes nothing.
+ * @param {HTMLDialogElement} dialog
+ */
+export function closeWith({ chat, seq, id, text }, dialog) {
+  const check = (/** @type {import("./types").Message[]} */ [now]) => {
+    if (now?.id !== id || now.event || (text !== undefined && now.text !== text)) dialog.close();
+  };
+  const read = () => all({ history: { chat, after: seq - 1, first: 1 } }).then(check, console.warn);
+  modelEvents.addEventListener("chats", read);
+  dialog.addEventListener("close", () => modelEvents.removeEventListener("chats", read));
+  read();
+}
+
+/**
  * How commands name a conversation. Anyone can title a group, so a group goes by its id.
  * @param {Chat} chat
  */

@@ -1,6 +1,6 @@
 // Notifications of messages that arrive while the user is looking elsewhere.
 
-import { browser, inBrowser } from "./api.js";
+import { browser, Failed, inBrowser } from "./api.js";
 import { ask, button, coalesce, describe, h, toast } from "./dom.js";
 import { linkTo, model, nameOf } from "./model.js";
 import { serviceWorker } from "./offline.js";
@@ -98,8 +98,9 @@ const renewPreviewKeys = coalesce(async () => {
 
 /** The switch for names and text in notifications. */
 export function previewsButton() {
+  const hasPassphrase = () => model.me.protection === "passphrase";
   const draw = () => {
-    node.textContent = wantsPreviews() ? "Hide previews" : "Show previews";
+    node.textContent = wantsPreviews() && !hasPassphrase() ? "Hide previews" : "Show previews";
   };
   const set = async (/** @type {string} */ device) => {
     localStorage.setItem(PREVIEWS, device);
@@ -108,13 +109,14 @@ export function previewsButton() {
   };
   const warning =
     "Notifications will show who wrote, and what. The browser stores them unencrypted, and keeps them even after you delete the message or erase this device. A device with a passphrase shows none.";
-  const toggle = () =>
-    wantsPreviews()
-      ? set("")
-      : ask("Show previews?", "Show them", () => set(model.me.device), h("p", "", warning));
+  const toggle = () => {
+    if (hasPassphrase()) throw new Failed("A device with a passphrase shows no previews.");
+    if (wantsPreviews()) return set("");
+    return ask("Show previews?", "Show them", () => set(model.me.device), h("p", "", warning));
+  };
   const node = button("", toggle);
   draw();
-  return node;
+  return { node, draw };
 }
 
 /**

@@ -1,8 +1,10 @@
 // Starts the service worker, and offers a new version of the app once that is whole.
 
-import { button, notice } from "./dom.js";
+import { button, notice, toast } from "./dom.js";
 
 const SCRIPT = "/sw.js";
+const FIRST_PAUSE_MS = 2000;
+const LONGEST_PAUSE_MS = 15 * 60_000;
 
 /** @type {ServiceWorkerRegistration | undefined} */
 let registration;
@@ -27,7 +29,24 @@ export async function keepOffline() {
   };
   const { trustedTypes } = /** @type {any} */ (globalThis);
   const policy = trustedTypes?.createPolicy("offline", { createScriptURL: () => SCRIPT });
-  const found = await workers.register(policy?.createScriptURL("") ?? SCRIPT, { type: "module" });
+  // An installed app can stay open for weeks without being loaded again.
+  document.addEventListener("visibilitychange", () => {
+    if (!document.hidden) registration?.update().catch(() => {});
+  });
+  // A browser forgets a registration whose first download fails.
+  const script = policy?.createScriptURL("") ?? SCRIPT;
+  for (let pause = FIRST_PAUSE_MS; !(await register(script).catch(console.warn)); pause *= 2) {
+    if (pause === FIRST_PAUSE_MS) toast("The app won't open offline yet. It keeps trying.");
+    await new Promise((resolve) => setTimeout(resolve, Math.min(pause, LONGEST_PAUSE_MS)));
+  }
+}
+
+/**
+ * Returns whether some version is whole.
+ * @param {string} script
+ */
+async function register(script) {
+  const found = await navigator.serviceWorker.register(script, { type: "module" });
   registration = found;
   const offer = () => {
     if (!found.waiting || !found.active) return;
@@ -37,8 +56,11 @@ export async function keepOffline() {
   found.onupdatefound = () => found.installing?.addEventListener("statechange", offer);
   found.installing?.addEventListener("statechange", offer);
   offer();
-  // An installed app can stay open for weeks without being loaded again.
-  document.addEventListener("visibilitychange", () => {
-    if (!document.hidden) found.update().catch(() => {});
-  });
+  const first = found.installing;
+  while (!found.active && first?.state === "installing") {
+    await new Promise((changed) => first.addEventListener("statechange", changed, { once: true }));
+  }
+  const isKept = Boolean(await caches.match("/", { ignoreVary: true }));
+  if (!isKept) found.active?.postMessage("keep all");
+  return isKept && (Boolean(found.active) || first?.state !== "redundant");
 }

@@ -10,7 +10,7 @@ export const MAX_CAPTION_BYTES = 32 * 1024;
 const AT_ONCE = 4;
 
 /**
- * Does `work` for each piece of a file, and gives the results in order.
+ * Does `work` for each piece of a file, and gives the results in order. None is under way when it fails.
  * @template T
  * @param {number} bytes
  * @param {Progress} onProgress
@@ -26,8 +26,10 @@ async function eachPiece(bytes, onProgress, work) {
       onProgress(Math.min(bytes, ++done * PIECE_BYTES));
     }
   };
-  await Promise.all(Array.from({ length: AT_ONCE }, lane)).finally(() => {
+  const lanes = Array.from({ length: AT_ONCE }, lane);
+  await Promise.all(lanes).finally(() => {
     next = Infinity;
+    return Promise.allSettled(lanes);
   });
   return results;
 }
@@ -62,9 +64,11 @@ export async function withoutPosition(video) {
  * @param {string} id
  * @param {Blob} file
  * @param {Progress} onProgress
+ * @param {AbortSignal} signal
  */
-export function keepFile(id, file, onProgress) {
+export function keepFile(id, file, onProgress, signal) {
   return eachPiece(file.size, onProgress, async (index) => {
+    signal.throwIfAborted();
     const start = index * PIECE_BYTES;
     const piece = file.slice(start, start + PIECE_BYTES);
     return (await exchange({ keep: { id, index } }, piece)).text();

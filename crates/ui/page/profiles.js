@@ -101,6 +101,7 @@ export function editProfile() {
   const removes = h("input", { type: "checkbox" });
   const act = async () => {
     const chosen = file.files?.[0];
+    if (chosen && removes.checked) throw new Failed("Choose a picture or remove yours, not both.");
     const [jpeg, no_picture] = [chosen && (await encoded(chosen)), removes.checked];
     await one({
       profile: { set: { name: name.value === before ? null : name.value, jpeg, no_picture } },

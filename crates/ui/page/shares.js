@@ -1,6 +1,6 @@
 // Recovery shares: showing new ones until they are saved, replacing them, and leaving one with a friend.
 
-import { all, one, save, warnings } from "./api.js";
+import { all, Failed, one, save, warnings } from "./api.js";
 import {
   ask,
   button,
@@ -19,10 +19,11 @@ import { isTouch } from "./touch.js";
 
 /** @typedef {import("./types").Shares} Shares */
 
+/** The likeliest to work comes first. */
 export const SHARE_STATES = {
   in_force: "It is in force.",
-  replaced: "It has been replaced, and no longer works.",
   unknown: "It may have been replaced.",
+  replaced: "It has been replaced, and no longer works.",
 };
 const FATES = {
   in_force: "This device keeps them until you say that you have saved them.",
@@ -33,6 +34,8 @@ const FATES = {
 
 /** The shares in force, from when they are typed until their successors are. It is never stored. */
 let current = "";
+
+const bare = (/** @type {string} */ text) => text.toLowerCase().replace(/[^a-z0-9]/g, "");
 
 /**
  * New shares that the user has not yet said are saved.
@@ -69,6 +72,9 @@ export async function sharesView({ shares, need, state }, done) {
   const { kit } = await one({ shares: { kit: { shares, need } } });
   const old = sharesInput();
   const confirm = async () => {
+    if (shares.some((it) => bare(old.value).includes(bare(it)))) {
+      throw new Failed("These are the new shares. Give the ones that you had before.");
+    }
     const replace = { confirm: { old: current || old.value, new: shares } };
     const asked = { shares: state === "in_force" ? { shown: { shares } } : replace };
     const said = await warnings(asked).catch(async (error) => {
@@ -181,6 +187,8 @@ export async function revealShare(name) {
   const held = /** @type {import("./types").HeldShare[]} */ (
     await all({ shares: { reveal: { name } } })
   );
+  const states = Object.keys(SHARE_STATES);
+  held.sort((a, b) => states.indexOf(a.state) - states.indexOf(b.state));
   const advice = "Hand it back in person or by voice. A message asking for it may be from a thief.";
   dialog(`The share of @${name}`, () => [
     ...held.flatMap(({ share, state, at_ms }) => [

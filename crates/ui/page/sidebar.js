@@ -17,14 +17,14 @@ import {
 } from "./dom.js";
 import { changeGroup } from "./group.js";
 import { storageWarning } from "./install.js";
-import { chatNamed, linkTo, loadChats, model, names } from "./model.js";
+import { chatNamed, linkTo, loadChats, model, nameOf, names } from "./model.js";
 import { notificationsButton } from "./notify.js";
 import { called, editProfile, face, profileOf } from "./profiles.js";
 import { when } from "./time.js";
 import { drafts, unsent } from "./unsent.js";
 
 /** @typedef {import("./types").Chat} Chat */
-/** @typedef {{href: string, title: string, group: boolean, line: string, time: string, badge: string, open: boolean, flag: string, mentioned: boolean, profile?: import("./types").Profile}} Entry */
+/** @typedef {{href: string, title: string, group: boolean, line: string, time: string, isMarked?: boolean, badge: string, open: boolean, flag: string, mentioned: boolean, profile?: import("./types").Profile}} Entry */
 
 const RESULTS = 50;
 /** A screenful of a long list is painted before the rest is made. */
@@ -39,9 +39,26 @@ const FLAGS = {
 };
 
 /** @param {Entry} entry */
-function entryNode({ href, title, group, line, time, badge, open, flag, mentioned, profile }) {
+function entryNode({
+  href,
+  title,
+  group,
+  line,
+  time,
+  isMarked,
+  badge,
+  open,
+  flag,
+  mentioned,
+  profile,
+}) {
   const name = profile ? called(title, profile.display_name) : title;
-  const top = h("span", "line", h("bdi", "title", name), time && h("time", "", time));
+  const top = h(
+    "span",
+    "line",
+    h("bdi", "title", name),
+    time && h("time", isMarked ? "marked" : "", time),
+  );
   const preview = h("span", "preview", flag && h("b", "danger", `${flag}: `), h("bdi", "", line));
   const sign = { className: "badge mentioned", role: "img", ariaLabel: "You are mentioned" };
   const bottom = h(
@@ -103,9 +120,34 @@ function chatEntry({
   const marks = [pinned && "pinned", muted && "muted", last_at_ms > 0 && when(last_at_ms)];
   const time = marks.filter(Boolean).join(" · ");
   const mentioned = Boolean(mention) && !request;
-  const entry = { href, title, group, line, time, badge, open, flag: "", mentioned };
+  const entry = {
+    href,
+    title,
+    group,
+    line,
+    time,
+    isMarked: pinned || muted,
+    badge,
+    open,
+    flag: "",
+    mentioned,
+  };
   const profile = group || request ? undefined : profileOf(title);
   return { ...entry, profile, ...unfinished(name, open) };
+}
+
+/**
+ * A chat is not put away while it has a message that is not saved.
+ * @param {Chat} chat
+ */
+function isPutAway(chat) {
+  return chat.archived && !unsent().some((item) => item.chat === nameOf(chat));
+}
+
+/** @param {Chat[]} chats */
+function countUnread(chats) {
+  const count = (/** @type {Chat} */ it) => (it.muted ? Number(Boolean(it.mention)) : it.unread);
+  return chats.reduce((sum, chat) => sum + (chat.request ? 0 : count(chat)), 0);
 }
 
 /** A first message that waits has no conversation yet, and must be in the list all the same. */
@@ -113,7 +155,7 @@ function chatEntries() {
   const written = new Set([...unsent().map((item) => item.chat), ...drafts.keys()]);
   const begun = [...written].filter((name) => name.startsWith("@") && !chatNamed(name));
   const flagged = begun.map((title) => chatEntry({ title })).filter((entry) => entry.flag);
-  return [...flagged, ...model.chats.filter((chat) => !chat.archived).map(chatEntry)];
+  return [...flagged, ...model.chats.filter((chat) => !isPutAway(chat)).map(chatEntry)];
 }
 
 /**
@@ -190,10 +232,15 @@ export function sidebar() {
   const draw = coalesce(async () => {
     reconcile(own, [profileOf(model.me.name) ?? null], () => face(model.me.name));
     const words = query.value.trim();
-    const archived = model.chats.filter((chat) => chat.archived);
+    const archived = model.chats.filter(isPutAway);
     isInArchive &&= archived.length > 0;
     archive.hidden = archived.length === 0 || words !== "";
-    fill(archive, isInArchive ? "Leave the archive" : `Archived (${archived.length})`);
+    const news = isInArchive ? 0 : countUnread(archived);
+    fill(
+      archive,
+      isInArchive ? "Leave the archive" : `Archived (${archived.length}) `,
+      news > 0 && h("span", "badge", String(news), spoken(" unread")),
+    );
     const listed = () => ({
       entries: isInArchive ? archived.map(chatEntry) : chatEntries(),
       hasMore: false,
@@ -212,11 +259,7 @@ export function sidebar() {
         archive.hidden &&
         (words ? "Nothing found." : "No chats yet."),
     );
-    const unread = model.chats.reduce(
-      (sum, chat) =>
-        sum + (chat.request ? 0 : chat.muted ? Number(Boolean(chat.mention)) : chat.unread),
-      0,
-    );
+    const unread = countUnread(model.chats);
     document.title = unread ? `(${unread}) Lanternpost` : "Lanternpost";
   });
   query.oninput = () => show(RESULTS);

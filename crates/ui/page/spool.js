@@ -52,6 +52,16 @@ export async function removePieces(id) {
   await (await spool()).removeEntry(id, { recursive: true }).catch(unlessAbsent);
 }
 
+/** The files that no tab is handing over. Their messages may have been queued. */
+export async function abandonedFiles() {
+  /** @type {string[]} */
+  const ids = [];
+  const folder = await spool();
+  for await (const id of Reflect.get(folder, "keys").call(folder)) ids.push(id);
+  const { held = [] } = await navigator.locks.query();
+  return ids.filter((id) => !held.some((lock) => lock.name === `file ${id}`));
+}
+
 export async function removeAllPieces() {
   const root = await navigator.storage.getDirectory();
   await root.removeEntry(FOLDER, { recursive: true }).catch(unlessAbsent);

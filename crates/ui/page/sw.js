@@ -10,17 +10,30 @@ const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (s
 /** @type {{version: string, files: Record<string, string>}} Each path and its hash. An export fills it in. */
 const APP = { version: "", files: {} };
 
-// The hashes keep a host that is being updated from leaving a mix of two versions here.
-scope.addEventListener("install", (event) => {
-  const requests = Object.entries(APP.files).map(
-    ([path, integrity]) => new Request(path, { integrity, cache: "no-cache" }),
-  );
-  event.waitUntil(caches.open(APP.version).then((cache) => cache.addAll(requests)));
-});
+const MOST_TRIES = 3;
+
+/** Fetches the files that are not kept. Another version may delete the cache meanwhile. */
+async function keepAll() {
+  for (let tries = 0; tries < MOST_TRIES; tries++) {
+    const cache = await caches.open(APP.version);
+    const held = (await cache.keys()).map((it) => new URL(it.url).pathname);
+    const missing = Object.entries(APP.files).filter(([path]) => !held.includes(path));
+    if (missing.length === 0) return;
+    // The hashes keep a host that is being updated from leaving a mix of two versions here.
+    await cache.addAll(
+      missing.map(([path, integrity]) => new Request(path, { integrity, cache: "no-cache" })),
+    );
+  }
+  throw new Error("The browser does not keep the app's files.");
+}
+
+scope.addEventListener("install", (event) => event.waitUntil(keepAll()));
 
 scope.addEventListener("activate", (event) => {
   const takeOver = async () => {
-    for (const name of await caches.keys()) if (name !== APP.version) await caches.delete(name);
+    // They are listed as they were made, and a later one may be the next version's.
+    const names = await caches.keys();
+    for (const name of names.slice(0, names.indexOf(APP.version))) await caches.delete(name);
     await scope.clients.claim();
   };
   event.waitUntil(takeOver());
@@ -35,6 +48,7 @@ scope.addEventListener("fetch", (event) => {
 
 scope.addEventListener("message", (event) => {
   if (event.data === "take over") event.waitUntil(scope.skipWaiting());
+  if (event.data === "keep all") event.waitUntil(keepAll().catch(console.warn));
 });
 
 let isLoaded = false;

@@ -9,13 +9,14 @@ import { compile, MODULE } from "./module.js";
  * @property {"starting" | "locked" | "lost" | "open" | "stopping" | "erased" | "failed"} phase
  * @property {Uint8Array} [key] What the passphrase has opened.
  * @property {string} [error]
+ * @property {boolean} [hasFiles] Whether it could erase them.
  *
  * @typedef {{kind: "run", command: string, asText: boolean}
  *   | {kind: "file", order: string, bytes: Uint8Array}
  *   | {kind: "leave", commands: string}
  *   | {kind: "previews", purpose: KeysFor}
  *   | {kind: "unlock", passphrase: string}
- *   | {kind: "protect", passphrase?: string}
+ *   | {kind: "protect", present: string, passphrase?: string}
  *   | {kind: "erase"} | {kind: "cancel"} | {kind: "reconnect"}} Order
  * @typedef {{worker: string, tab: string, id: number, isRepeat: boolean, order: Order}} Request
  * @typedef {{id: number, isLast: boolean, text?: string, bytes?: Uint8Array<ArrayBuffer>, error?: string}} Reply
@@ -30,6 +31,9 @@ const SILENT_OWNER =
 const MAX_CRASHES = 3;
 /** Crashes count as a series while each comes within this time of the worker's start. */
 const STEADY_MS = 60_000;
+const ENDED = "ended worker";
+/** A slow backup could hold that note beside older files, but is not put back and opened so soon. */
+const ENDED_COUNTS_MS = 60_000;
 
 export class Tab {
   #name = `tab ${crypto.randomUUID()}`;
@@ -50,7 +54,7 @@ export class Tab {
   #silence = 0;
   /** @type {AbortController | undefined} Set while this tab has the lock, or waits for it. */
   #bid;
-  /** @type {{worker: Worker, end: () => void} | undefined} */
+  /** @type {{id: bigint, worker: Worker, end: () => void} | undefined} */
   #owned;
   #script = workerScript();
   /** @type {Promise<WebAssembly.Module | Error> | undefined} It outlasts a worker, so the next starts sooner. */
@@ -67,6 +71,7 @@ export class Tab {
       return new Promise(() => {});
     });
     addEventListener("online", () => this.tell({ kind: "reconnect" }));
+    addEventListener("pagehide", () => this.#owned && noteEnd(this.#owned.id));
     this.#followLifecycle();
     this.#volunteer();
   }
@@ -82,6 +87,10 @@ export class Tab {
       if (phase === "open" || phase === "locked" || phase === "lost") return phase;
       await this.changed();
     }
+  }
+
+  canErase() {
+    return Boolean(this.#state?.hasFiles);
   }
 
   /** Whether the device is known to have no passphrase. Any tab may have set one. */
@@ -153,8 +162,9 @@ export class Tab {
     for (const [id, call] of this.#calls) {
       const needsDevice = ["run", "file"].includes(call.order.kind);
       const isShut = phase === "locked" || phase === "lost";
-      const canTake = phase === "open" || (isShut && !needsDevice);
-      if (phase === "failed") call.take({ id, isLast: true, error });
+      const isLastResort = phase === "failed" && call.order.kind === "erase" && this.canErase();
+      const canTake = phase === "open" || (isShut && !needsDevice) || isLastResort;
+      if (phase === "failed" && !canTake) call.take({ id, isLast: true, error });
       else if (canTake && call.sentTo !== worker) {
         this.#post(id, call.order, call.sentTo !== undefined);
         call.sentTo = worker;
@@ -216,6 +226,8 @@ export class Tab {
   #volunteer() {
     if (this.#isFrozen || this.#isResting || this.#crashes === MAX_CRASHES) {
       this.#bid?.abort();
+      // What no worker has yet may be as old as any repeat when one takes it.
+      for (const call of this.#calls.values()) call.sentTo ??= "";
       const owned = this.#owned;
       if (this.#isFrozen) owned?.end();
       // The order to stop must not overtake the one to start.
@@ -239,13 +251,15 @@ export class Tab {
   #own() {
     return new Promise((release) => {
       const [worker, began] = [new Worker(this.#script, { type: "module" }), performance.now()];
+      const [id = 0n] = crypto.getRandomValues(new BigUint64Array(1));
       const end = () => {
         worker.terminate();
+        noteEnd(id);
         this.#owned = undefined;
         if (this.#state?.phase !== "failed") this.#state = undefined;
         release(undefined);
       };
-      this.#owned = { worker, end };
+      this.#owned = { id, worker, end };
       worker.onmessage = (/** @type {MessageEvent<State>} */ { data }) => {
         this.#key = data.key;
         end();
@@ -259,9 +273,27 @@ export class Tab {
       this.#module ??= fetch(MODULE)
         .then(compile)
         .catch((error) => error);
-      this.#module.then((module) => worker.postMessage({ key: this.#key, module }));
+      this.#module.then((module) =>
+        worker.postMessage({ id, ended: justEnded(), key: this.#key, module }),
+      );
     });
   }
+}
+
+/**
+ * A worker that ends with its page gets no time to stop. Without this word, the next one could not
+ * tell its files from a copy that was made while it ran.
+ * @param {bigint} id
+ */
+function noteEnd(id) {
+  localStorage.setItem(ENDED, `${id} ${Date.now()}`);
+}
+
+function justEnded() {
+  const [id = "", at] = localStorage.getItem(ENDED)?.split(" ") ?? [];
+  return Math.abs(Date.now() - Number(at)) < ENDED_COUNTS_MS && /^\d+$/.test(id)
+    ? BigInt(id)
+    : undefined;
 }
 
 /** The worker's address, in the form that the page's content policy asks for. */

@@ -131,7 +131,9 @@ export class Timeline {
     [this.#hasOlder, this.#hasNewer] = [older.length === STEP, newer.length === STEP];
     this.#draw([...older, ...newer]);
     const target = /** @type {HTMLElement | undefined} */ (this.list.children[older.length]);
-    target?.scrollIntoView({ block: "center" });
+    target?.scrollIntoView({
+      block: target.offsetHeight > this.node.clientHeight ? "start" : "center",
+    });
     this.#measure();
     return target;
   }

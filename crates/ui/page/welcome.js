@@ -1,6 +1,6 @@
 // The first run: sign up, link or recover.
 
-import { inBrowser, one, stream } from "./api.js";
+import { hasFailed, inBrowser, NoAnswer, one, stream } from "./api.js";
 import {
   button,
   copyButton,
@@ -10,6 +10,7 @@ import {
   form,
   h,
   input,
+  insist,
   sharesInput,
   toast,
 } from "./dom.js";
@@ -33,6 +34,8 @@ const LINKING = "linking";
 /** The state of the history's entry for any step after the first. */
 const STEP = "step";
 const NO_INVITATION = "This cluster needs an invitation. Ask its operator for one.";
+const UNANSWERED =
+  "The cluster did not answer, so this may or may not have been done. Press Continue again to finish it.";
 const EVICTED =
   "Was your account here before? Then the browser has erased its data. Link or recover, and your history comes back.";
 const BAD_INVITATION =
@@ -56,7 +59,7 @@ export function card(title, ...children) {
  * @param {HTMLElement} root
  */
 export async function firstShares(root) {
-  const made = await unconfirmedShares();
+  const made = await insist(unconfirmedShares);
   if (made?.state !== "in_force") return;
   await new Promise((done, fail) => {
     const show = (/** @type {HTMLElement} */ view) =>
@@ -100,7 +103,12 @@ export async function welcome(root, joined) {
   /** @param {unknown} command */
   const join = (command) => {
     working = one(command);
-    return working;
+    return working.catch((error) => {
+      if (hasJoined) throw error;
+      working = Promise.resolve();
+      // The device's own words send the user to a status that this page can't show yet.
+      throw error instanceof NoAnswer && !hasFailed(error) ? new Error(UNANSWERED) : error;
+    });
   };
 
   /**
@@ -185,8 +193,6 @@ export async function welcome(root, joined) {
   };
 
   const link = () => {
-    // A link can finish an earlier sign-up, whose error is then out of date.
-    working = Promise.resolve();
     const act = () => joining((terms) => awaitApproval({ ...terms, name: name.value }));
     step("Link this device", act, field("Your name", name));
   };

@@ -1,13 +1,18 @@
 // Runs the device for every tab of this origin. Only the tab with the device's lock starts it.
 
 import load, { Store } from "./core.js";
+import { deleteRecords } from "./keystore.js";
+import { mendPool, removePool } from "./pool.js";
 import { erasePreviewKeys, writePreviewKeys } from "./previews.js";
-import { removeAllPieces } from "./spool.js";
+import { abandonedFiles, removeAllPieces } from "./spool.js";
 
 /** @typedef {import("./tabs.js").Request} Request */
 /** @typedef {import("./tabs.js").State} State */
 /** @typedef {import("./core.js").Running} Running */
-/** @typedef {{key?: Uint8Array, module: WebAssembly.Module | Error}} Start */
+/** @typedef {{id: bigint, ended?: bigint, key?: Uint8Array, module: WebAssembly.Module | Error}} Start */
+
+const NO_ROOM = "This browser holds no device, and could not store a new one. Free some space.";
+const INTERRUPTED = "The device was interrupted, so this may or may not have been done.";
 
 const requests = new BroadcastChannel("device requests");
 const states = new BroadcastChannel("device states");
@@ -28,16 +33,34 @@ function announce(change) {
 }
 
 /** @param {Start} order */
-async function start({ key, module }) {
+async function start({ id, ended, key, module }) {
   await navigator.storage.getDirectory().catch(() => {
     throw new Error("This window gives the app no storage. If it is a private one, use another.");
   });
   if (module instanceof Error) throw module;
   await load({ module_or_path: module });
+  announce({ hasFiles: true });
+  await mendPool();
   store = await Store.mount();
-  if (store.has_lost_key()) return announce({ phase: "lost" });
-  device = await store.start(key);
+  const isNew = store.is_empty();
+  try {
+    if (!(await store.find_key())) return announce({ phase: "lost" });
+    device = await store.start(key, id, ended);
+  } catch (error) {
+    if (!isNew) throw error;
+    await store.erase();
+    announce({ hasFiles: false });
+    throw new Error(`${NO_ROOM} (${/** @type {Error} */ (error).message})`);
+  }
   announce(device ? { phase: "open", key } : { phase: "locked" });
+  forgetAbandonedFiles().catch(console.warn);
+}
+
+/** A tab that ends while it hands a file over leaves pieces behind. */
+async function forgetAbandonedFiles() {
+  for (const id of await abandonedFiles()) {
+    await device?.exchange(JSON.stringify({ forget: { id } }), new Uint8Array());
+  }
 }
 
 /**
@@ -81,6 +104,7 @@ function tabNamed(name) {
     tab.running.clear();
     tab.replies.close();
     tabs.delete(name);
+    forgetAbandonedFiles().catch(console.warn);
   });
   return tab;
 }
@@ -119,16 +143,24 @@ function serve({ tab, id, isRepeat, order }) {
     // The next worker opens the device, without the memory that the passphrase took.
     const unlock = async () => announce({ key: store?.unlock(order.passphrase) });
     answer(() => (device ? Promise.resolve() : unlock().then(() => void finish())));
+  } else if (isRepeat) {
+    // Another tab may have set another passphrase since, or begun another device.
+    answer(() => Promise.reject(new Error(INTERRUPTED)));
   } else if (order.kind === "protect") {
+    try {
+      if (state.key) store?.unlock(order.present);
+    } catch (error) {
+      return answer(() => Promise.reject(error));
+    }
     const protect = async () =>
       announce({ key: await store?.protect(state.key, order.passphrase) });
     finish(() => answer(() => keepPreviewKeys("").then(protect)));
   } else {
-    const erase = async () =>
-      store
-        ?.erase()
-        .then(removeAllPieces)
-        .then(() => announce({ phase: "erased" }));
+    const erase = async () => {
+      await (store?.erase() ?? deleteRecords().then(removePool));
+      await removeAllPieces();
+      announce({ phase: "erased" });
+    };
     finish(() => answer(() => keepPreviewKeys("").then(erase)));
   }
 }

@@ -48,6 +48,7 @@ pub(crate) const FILES: &[(&str, &[u8])] = files![
     "people.js",
     "phone.css",
     "pieces.js",
+    "pool.js",
     "previews.js",
     "profiles.js",
     "qr.js",

@@ -5,7 +5,7 @@ import { randomBytes, randomUUID } from "node:crypto";
 import { readdirSync, readFileSync, truncateSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { box, entry, message, press, say, shot, until } from "./harness.js";
+import { box, choose, entry, message, press, say, shot, until } from "./harness.js";
 import { killBrowser, Site } from "./site.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -18,19 +18,6 @@ before(async () => {
   for (const name of ["bob", "carol"]) site.signUp(name);
 });
 after(() => site.stop());
-
-/**
- * @param {Page} page
- * @param {Parameters<import("playwright-core").FileChooser["setFiles"]>[0]} files
- */
-async function choose(page, files) {
-  await press(page, "Attach");
-  const [chooser] = await Promise.all([
-    page.waitForEvent("filechooser"),
-    press(page, "Choose files"),
-  ]);
-  await chooser.setFiles(files);
-}
 
 /**
  * @param {Page} page

@@ -276,6 +276,36 @@ export async function fillDialog(page, opener, fields) {
 }
 
 /**
+ * @param {Page} page
+ * @param {Parameters<import("playwright-core").FileChooser["setFiles"]>[0]} files
+ */
+export async function choose(page, files) {
+  await press(page, "Attach");
+  const [chooser] = await Promise.all([
+    page.waitForEvent("filechooser"),
+    press(page, "Choose files"),
+  ]);
+  await chooser.setFiles(files);
+}
+
+/**
+ * Keeps the page's matching commands from the device until `release` is called.
+ * @param {Page} page
+ * @param {(command: any) => unknown} matches
+ */
+export async function holdBack(page, matches) {
+  let release = () => {};
+  const released = new Promise((resolve) => {
+    release = () => resolve(undefined);
+  });
+  await page.route("**/api/run", async (route) => {
+    if (matches(route.request().postDataJSON())) await released;
+    await route.fallback();
+  });
+  return release;
+}
+
+/**
  * Waits until `test` holds.
  * @param {() => unknown} test
  */

@@ -10,7 +10,7 @@ import { connect, createServer as createBalancer } from "node:net";
 import { basename, extname, join } from "node:path";
 import { brotliDecompressSync } from "node:zlib";
 import { chromium } from "playwright-core";
-import { CHROMIUM, firstRun, PATIENCE_MS, press, Stage } from "./harness.js";
+import { CHROMIUM, fillDialog, firstRun, PATIENCE_MS, press, Stage, say } from "./harness.js";
 import { BYTES_FROM_TEXT, PushService } from "./push.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -65,6 +65,8 @@ export class Site extends Stage {
   /** Whether the app is exported with the cluster's link. */
   namesCluster = true;
   push = new PushService();
+  /** @type {(request: import("node:http").IncomingMessage) => unknown} Whether the host gives a file. It may wait. */
+  hosts = () => true;
   /** @type {{child: import("node:child_process").ChildProcess, port: number}[]} The first takes all callers. */
   #fronts = [];
   #isCut = false;
@@ -94,6 +96,7 @@ export class Site extends Stage {
       this.#fronts.push({ child, port: Number(new URL(JSON.parse(line).url).port) });
     }
     const host = createServer(async (request, response) => {
+      if (!(await this.hosts(request))) return void response.writeHead(503).end();
       const name = basename(new URL(request.url ?? "", this.url).pathname) || "index.html";
       const body = await readFile(join(files, name)).catch(() => undefined);
       const type = TYPES[extname(name)] ?? "application/octet-stream";
@@ -206,6 +209,28 @@ export class Site extends Stage {
     await press(page, "I have saved them");
     await page.getByText("No chats yet.").waitFor();
     return { page, shares };
+  }
+
+  /**
+   * A browser's account, in a chat with a native one.
+   * @param {string} me
+   * @param {string} other
+   * @param {import("playwright-core").BrowserContextOptions} [options]
+   */
+  async pair(me, other, options) {
+    this.signUp(other);
+    const { page } = await this.join(me, options);
+    await fillDialog(page, "New chat", { "Their name": other });
+    await say(page, "hello");
+    /** @param {string} text */
+    const tell = (text) => this.run(other, ["send", `@${me}`, text]);
+    /** @returns {string[]} */
+    const saved = () =>
+      this.run(other, ["history", `@${me}`])
+        .trim()
+        .split("\n")
+        .flatMap((line) => JSON.parse(line).text ?? []);
+    return { page, tell, saved };
   }
 }
 

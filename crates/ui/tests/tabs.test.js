@@ -25,36 +25,13 @@ before(() => site.start());
 after(() => site.stop());
 afterEach(() => site.cutOff(false));
 
-/**
- * A browser's account, in a chat with a native one.
- * @param {string} me
- * @param {string} other
- * @param {import("playwright-core").BrowserContextOptions} [options]
- */
-async function pair(me, other, options) {
-  site.signUp(other);
-  const { page } = await site.join(me, options);
-  await fillDialog(page, "New chat", { "Their name": other });
-  await say(page, "hello");
-  /** @param {string} text */
-  const tell = (text) => site.run(other, ["send", `@${me}`, text]);
-  /** @returns {string[]} */
-  const saved = () =>
-    site
-      .run(other, ["history", `@${me}`])
-      .trim()
-      .split("\n")
-      .flatMap((line) => JSON.parse(line).text ?? []);
-  return { page, tell, saved };
-}
-
 /** @param {Page} page */
 async function runsDevice(page) {
   return page.workers().length > 0;
 }
 
 test("two tabs share one device, and the second takes it over", async () => {
-  const { page, tell, saved } = await pair("ann", "ben");
+  const { page, tell, saved } = await site.pair("ann", "ben");
   const second = await anotherTab(page);
   await say(second, "from the second");
   await message(page, "from the second").waitFor();
@@ -68,7 +45,7 @@ test("two tabs share one device, and the second takes it over", async () => {
 });
 
 test("a phone stops its device while the app is hidden", async () => {
-  const { page, tell } = await pair("eve", "fay", { hasTouch: true, isMobile: true });
+  const { page, tell } = await site.pair("eve", "fay", { hasTouch: true, isMobile: true });
   await setHidden(page, true);
   await until(async () => !(await runsDevice(page)));
   tell("asleep?");
@@ -77,7 +54,7 @@ test("a phone stops its device while the app is hidden", async () => {
 });
 
 test("a change that a closed tab's worker had is called unconfirmed, and is not repeated", async () => {
-  const { page } = await pair("gus", "hal");
+  const { page } = await site.pair("gus", "hal");
   const second = await anotherTab(page);
   await second.getByRole("link", { name: "Devices" }).click();
   site.cutOff(true);
@@ -86,8 +63,19 @@ test("a change that a closed tab's worker had is called unconfirmed, and is not 
   await second.getByRole("status").getByText("may or may not have been done").waitFor();
 });
 
+test("a setting that a closed tab's worker had is not made again over a later one", async () => {
+  const { page } = await site.pair("una", "vic");
+  const second = await anotherTab(page);
+  await press(second, "Details");
+  await second.getByRole("dialog").waitFor();
+  site.cutOff(true);
+  await press(second, "Mute chat");
+  await page.close();
+  await second.getByText("may or may not have been done").waitFor();
+});
+
 test("a waiting message and a draft outlast a reload, and the message is saved once", async () => {
-  const { page, saved } = await pair("ida", "jon");
+  const { page, saved } = await site.pair("ida", "jon");
   site.cutOff(true);
   await type(page, "in a tunnel");
   await box(page).fill("half a thought");
@@ -102,7 +90,7 @@ test("a waiting message and a draft outlast a reload, and the message is saved o
 });
 
 test("a browser that is killed while it sends loses nothing that it took, and repeats nothing", async () => {
-  let { page, saved } = await pair("kim", "lev");
+  let { page, saved } = await site.pair("kim", "lev");
   const taken = ["hello"];
   for (const round of [1, 2, 3]) {
     const texts = Array.from({ length: 10 * round }, (_, number) => `${round}.${number}`);
@@ -135,7 +123,7 @@ function isVault(file) {
 }
 
 test("a passphrase locks the device, one tab unlocks all, and the disk has no text", async () => {
-  const { page: first } = await pair("max", "noa");
+  const { page: first } = await site.pair("max", "noa");
   await say(first, "a secret rendezvous");
   await openDevices(first);
   await fillDialog(first, "Passphrase", { "New passphrase": "café", "Once more": "café" });
@@ -159,14 +147,23 @@ test("a passphrase locks the device, one tab unlocks all, and the disk has no te
   await say(page, "no second prompt");
 
   await openDevices(page);
-  await fillDialog(page, "Passphrase", { "New passphrase": "" });
+  await press(page, "Passphrase");
+  await press(page, "Save");
+  await press(page, "Remove the passphrase");
+  const removal = page.getByLabel("Remove the passphrase?");
+  await removal.getByLabel("Present passphrase").fill("a guess");
+  await press(removal, "Remove");
+  await removal.getByText("does not open this device").waitFor();
+  await removal.getByLabel("Present passphrase").fill("café");
+  await press(removal, "Remove");
+  await removal.waitFor({ state: "detached" });
   await page.reload();
   await entry(page, "@noa").click();
   await message(page, "under the new key").waitFor();
 });
 
 test("erasing the device takes every tab back to the start", async () => {
-  const { page } = await pair("oli", "pam");
+  const { page } = await site.pair("oli", "pam");
   const second = await anotherTab(page);
   await openDevices(second);
   await press(second, "Erase this device");
@@ -175,7 +172,7 @@ test("erasing the device takes every tab back to the start", async () => {
 });
 
 test("a new passphrase leaves no open copy, even if the device does not start again", async () => {
-  const { page } = await pair("pocketed", "pal");
+  const { page } = await site.pair("pocketed", "pal");
   await openDevices(page);
   const hasEnded = page.workers()[0]?.evaluate(async () => {
     await new Promise((postMessage) => Object.assign(self, { postMessage }));
@@ -189,7 +186,7 @@ test("a new passphrase leaves no open copy, even if the device does not start ag
 });
 
 test("a device can be erased while the browser's quota is full", async () => {
-  const { page } = await pair("crammed", "roomy");
+  const { page } = await site.pair("crammed", "roomy");
   await openDevices(page);
   // IndexedDB would notice a real quota only after 30 s.
   await page.workers()[0]?.evaluate(() => {
@@ -205,10 +202,11 @@ test("a device can be erased while the browser's quota is full", async () => {
 });
 
 test("a device whose key the browser has lost is named, and stays until it is erased", async () => {
-  const { page } = await pair("keyless", "kin");
+  const { page } = await site.pair("keyless", "kin");
   await page.evaluate(async () => {
     const deleting = indexedDB.deleteDatabase("lanternpost key");
     await new Promise((resolve) => deleting.addEventListener("success", resolve));
+    await Reflect.get(navigator, "storageBuckets").delete("lanternpost-spare-key");
   });
   for (let visit = 0; visit < 2; visit++) {
     await page.reload();
@@ -220,7 +218,7 @@ test("a device whose key the browser has lost is named, and stays until it is er
 });
 
 test("a worker that fails is replaced, and the page goes on", async () => {
-  const { page, tell } = await pair("quin", "ros");
+  const { page, tell } = await site.pair("quin", "ros");
   const replaced = page.waitForEvent("worker");
   await page.workers()[0]?.evaluate(() => void Promise.reject(new Error("planted")));
   await replaced;
@@ -230,7 +228,7 @@ test("a worker that fails is replaced, and the page goes on", async () => {
 });
 
 test("a full disk is named, and loses nothing once there is room", async () => {
-  const { page, saved } = await pair("sam", "tia");
+  const { page, saved } = await site.pair("sam", "tia");
   const [debug, { origin }] = [await page.context().newCDPSession(page), new URL(site.url)];
   await debug.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
   const lines = Array.from({ length: 100 }, (_, number) => `${number} ${"x".repeat(30_000)}`);

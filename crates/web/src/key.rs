@@ -1,6 +1,7 @@
 //! The random key that the device's files are encrypted under, as the browser keeps it.
 //!
-//! It is wrapped under a passphrase, or under a key that the browser lets no script read.
+//! It is wrapped under a passphrase, or under a key that the browser lets no script read. There are two
+//! copies of that record, which the browser stores apart, since it drops a damaged one without a word.
 
 use js_sys::{Array, Uint8Array};
 use lanternpost_app::{Protection, passphrase_key};
@@ -17,7 +18,8 @@ const CIPHER: &str = "AES-GCM";
 
 #[wasm_bindgen(raw_module = "./keystore.js")]
 extern "C" {
-    /// The one record in IndexedDB.
+    /// The record in IndexedDB.
+    #[derive(Clone)]
     pub(crate) type Record;
 
     #[wasm_bindgen(js_name = newRecord)]
@@ -29,11 +31,11 @@ extern "C" {
         outer: Option<CryptoKey>,
     ) -> Record;
     #[wasm_bindgen(catch, js_name = readRecord)]
-    async fn read_record() -> Result<JsValue, JsValue>;
+    async fn read_record(is_spare: bool) -> Result<JsValue, JsValue>;
     #[wasm_bindgen(catch, js_name = writeRecord)]
-    async fn write_record(record: &Record) -> Result<(), JsValue>;
-    #[wasm_bindgen(catch, js_name = deleteRecord)]
-    async fn delete_record() -> Result<(), JsValue>;
+    async fn write_record(record: &Record, is_spare: bool) -> Result<(), JsValue>;
+    #[wasm_bindgen(catch, js_name = deleteRecords)]
+    async fn delete_records() -> Result<(), JsValue>;
 
     #[wasm_bindgen(method, getter)]
     fn version(this: &Record) -> u32;
@@ -56,16 +58,22 @@ pub(crate) fn folder_of(key: &Secret) -> String {
 }
 
 impl Record {
-    pub(crate) async fn read() -> Result<Option<Self>, JsError> {
-        let found = read_record().await.map_err(thrown("read the device's key"))?;
+    pub(crate) async fn read(is_spare: bool) -> Result<Option<Self>, JsError> {
+        let found = read_record(is_spare).await.map_err(thrown("read the device's key"))?;
         match (!found.is_undefined()).then(|| found.unchecked_into::<Self>()) {
             Some(record) if record.version() != VERSION => Err(Error::Upgrade.into()),
-            record => Ok(record),
+            Some(record) => record.open().await.map(|_| Some(record)),
+            None => Ok(None),
         }
     }
 
     pub(crate) async fn delete() -> Result<(), JsError> {
-        delete_record().await.map_err(thrown("delete the device's key"))
+        delete_records().await.map_err(thrown("delete the device's key"))
+    }
+
+    /// Stores a second copy. If that fails, the next start tries again.
+    pub(crate) async fn copy(&self, is_spare: bool) {
+        write_record(self, is_spare).await.ok();
     }
 
     /// Makes `key` the device's, durably.
@@ -80,8 +88,14 @@ impl Record {
             None => wrap(key, &nonce).await.map_err(thrown("protect the device's key"))?,
         };
         let record = new_record(VERSION, &folder_of(key), nonce, wrapped, outer);
-        write_record(&record).await.map_err(thrown("store the device's key"))?;
+        write_record(&record, false).await.map_err(thrown("store the device's key"))?;
+        record.copy(true).await;
         Ok(record)
+    }
+
+    pub(crate) fn differs_from(&self, other: &Self) -> bool {
+        let bytes = |it: &Self| [it.salt().to_vec(), it.wrapped().to_vec()];
+        bytes(self) != bytes(other)
     }
 
     pub(crate) fn protection(&self) -> Protection {

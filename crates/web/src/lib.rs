@@ -26,7 +26,8 @@ fn start() {
 /// What the browser has thrown, as an error that says what it was thrown by.
 fn thrown(doing: &str) -> impl Fn(JsValue) -> JsError {
     move |cause| {
-        let cause = cause.dyn_ref().map(js_sys::Error::message).map(String::from);
+        // A full quota has a name, but no message.
+        let cause = cause.dyn_ref().map(js_sys::Error::to_string).map(String::from);
         JsError::new(&format!("the browser failed to {doing}: {}", cause.unwrap_or_default()))
     }
 }

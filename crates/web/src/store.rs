@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternpost_client::{HomeStorage, Options, Secret};
+use lanternpost_client::{HomeStorage, Lineage, Options, Secret};
 use lanternpost_platform::{Instant, sleep};
 use sqlite_wasm_rs::WasmOsCallback;
 use sqlite_wasm_rs::vfs::VfsFilesManager;
@@ -24,13 +24,13 @@ const RELEASE_POLL: Duration = Duration::from_millis(50);
 #[wasm_bindgen]
 pub struct Store {
     files: OpfsSAHPoolUtil,
-    /// `None` if the browser has lost it.
-    record: Option<Record>,
+    /// The copies of the key that belong to the files.
+    records: Vec<Record>,
 }
 
 #[wasm_bindgen]
 impl Store {
-    /// Takes the files. A new device gets a key that the browser protects.
+    /// Takes the files. That is enough to erase them.
     pub async fn mount() -> Result<Store, JsError> {
         let pool = OpfsSAHPoolCfgBuilder::new().directory("lanternpost").initial_capacity(FILES);
         let (pool, began) = (pool.build(), Instant::now());
@@ -40,34 +40,67 @@ impl Store {
                 installed => break installed?,
             }
         };
-        let record = match Record::read().await? {
-            Some(record) => record,
-            None if files.names()?.is_empty() => {
-                Record::write(&Secret::generate(&mut rand::rng()), None).await?
-            }
-            // A record is written before any file, and only the user may give a device up.
-            None => return Ok(Self { files, record: None }),
-        };
-        remove_other_files(&files, &record)?;
-        Ok(Self { files, record: Some(record) })
+        Ok(Self { files, records: Vec::new() })
     }
 
-    /// Whether a device's files are here without their key. They can then only be erased.
-    pub fn has_lost_key(&self) -> bool {
-        self.record.is_none()
+    /// Whether this browser has no device yet.
+    pub fn is_empty(&self) -> Result<bool, JsError> {
+        Ok(self.files.names()?.is_empty())
+    }
+
+    /// Finds the files' key, or gives a new device one that the browser protects. False if files are
+    /// here without their key. They can then only be erased.
+    pub async fn find_key(&mut self) -> Result<bool, JsError> {
+        let names = self.files.names()?;
+        if names.is_empty() {
+            self.records = vec![Record::write(&Secret::generate(&mut rand::rng()), None).await?];
+            return Ok(true);
+        }
+        // Damage can also bring back an earlier record, whose files are gone.
+        let has_files = |it: &Record| names.iter().any(|name| name.contains(&it.folder()));
+        let copies = [Record::read(false).await, Record::read(true).await];
+        self.records = match copies.map(|copy| copy.map(|it| it.filter(has_files))) {
+            [Ok(Some(first)), Ok(Some(spare))] if first.folder() == spare.folder() => {
+                vec![first, spare]
+            }
+            [Ok(Some(first)), _] => {
+                first.copy(true).await;
+                vec![first]
+            }
+            [_, Ok(Some(spare))] => {
+                spare.copy(false).await;
+                vec![spare]
+            }
+            [Err(error), _] | [_, Err(error)] => return Err(error),
+            [Ok(None), Ok(None)] => return Ok(false),
+        };
+        remove_other_files(&self.files, self.record()?).map(|()| true)
     }
 
     /// Starts the device, unless it needs a key from [`Store::unlock`] and `unlocked` is not that.
-    pub async fn start(&self, unlocked: Option<Vec<u8>>) -> Result<Option<Device>, JsError> {
+    /// `worker` and `ended` are the [`Lineage`] of workers.
+    pub async fn start(
+        &self,
+        unlocked: Option<Vec<u8>>,
+        worker: u64,
+        ended: Option<u64>,
+    ) -> Result<Option<Device>, JsError> {
         let Some(key) = self.key(unlocked).await? else { return Ok(None) };
         let mut options = Options::home(self.record()?.folder(), key);
+        options.config.lineage = Some(Lineage { this: worker, ended });
         options.transport = Some(Arc::new(Tunnels));
         Ok(Some(Device::start(options, self.record()?.protection())?))
     }
 
     /// The key that `passphrase` opens. Tabs keep it in memory, so that any of them can take over.
     pub fn unlock(&self, passphrase: &str) -> Result<Vec<u8>, JsError> {
-        Ok(self.record()?.open_with(passphrase)?.as_bytes().to_vec())
+        let (first, spare) = (self.record()?, self.records.get(1));
+        let key = first.open_with(passphrase).or_else(|error| match spare {
+            // Only the passphrase can tell which of two that differ is the damaged one.
+            Some(spare) if spare.differs_from(first) => spare.open_with(passphrase),
+            _ => Err(error),
+        });
+        Ok(key?.as_bytes().to_vec())
     }
 
     /// Moves a stopped device under a new key, so that nothing which opened it before does so after.
@@ -85,17 +118,14 @@ impl Store {
         Ok(passphrase.map(|_| new.as_bytes().to_vec()))
     }
 
-    /// Forgets a stopped device for good. The worker must then end.
+    /// Forgets a stopped device for good.
     pub async fn erase(&self) -> Result<(), JsError> {
-        // A new key ends the device in one step, but a full quota has no room for one.
-        let key = Secret::generate(&mut rand::rng());
-        let has_new_key = Record::write(&key, None).await.is_ok();
-        self.files.clear()?;
-        if has_new_key { Ok(()) } else { Record::delete().await }
+        Record::delete().await?;
+        Ok(self.files.clear()?)
     }
 
     fn record(&self) -> Result<&Record, JsError> {
-        self.record.as_ref().ok_or_else(|| JsError::new("the browser has lost the device's key"))
+        self.records.first().ok_or_else(|| JsError::new("the browser has lost the device's key"))
     }
 
     async fn key(&self, unlocked: Option<Vec<u8>>) -> Result<Option<Secret>, JsError> {
@@ -106,7 +136,7 @@ impl Store {
     }
 }
 
-/// Files under any other key were erased, or are on the losing side of a change of key.
+/// Files under any other key are on the losing side of a change of key.
 fn remove_other_files(files: &OpfsSAHPoolUtil, record: &Record) -> Result<(), JsError> {
     let folder = record.folder();
     for name in files.names()?.iter().filter(|name| !name.contains(&folder)) {

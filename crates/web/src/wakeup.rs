@@ -12,7 +12,7 @@ pub(crate) const ONLY_MENTIONS: &[u8] = b"mentions";
 
 /// What preview keys are kept under. There is none while the device has a passphrase.
 async fn key() -> Result<Option<Secret>, JsError> {
-    let Some(record) = Record::read().await? else { return Ok(None) };
+    let Some(record) = Record::read(false).await? else { return Ok(None) };
     Ok(record.open().await?.map(|key| key.derive("lanternpost browser previews", &[])))
 }
 
