@@ -344,6 +344,7 @@ impl Device {
                 cx,
                 ChatsState {
                     caught_up: chats.is_caught_up(),
+                    has_given_back: chats.has_given_back(),
                     bounded: chats.has_boundary(),
                     renewed: chats.has_renewed(),
                 },

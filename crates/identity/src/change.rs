@@ -87,6 +87,11 @@ pub enum Change {
 }
 
 impl Change {
+    /// Whether it adds a device, or sets a policy or a recovery key (J4).
+    pub fn is_grant(&self) -> bool {
+        self.device().is_some() || self.policy().is_some()
+    }
+
     /// The removal of `devices`, given in any order.
     pub fn remove(devices: impl IntoIterator<Item = DeviceId>) -> Self {
         let devices: std::collections::BTreeSet<_> = devices.into_iter().collect();

@@ -89,6 +89,16 @@ pub enum Refusal {
     /// The recovery key is fetching the account's facts (K6).
     #[error("the account is being recovered with its shares; try again in an hour")]
     Recovering,
+    /// A restore may have lost its author's removal (S10).
+    #[error(
+        "the cluster has been restored, and may have lost the removal of one of this account's devices; connect another of its devices or use your shares, and try again; this wait ends three days after the restore"
+    )]
+    InQuarantine,
+    /// A restore may have lost another replacement of the same shares (S10).
+    #[error(
+        "the cluster has been restored, and may have lost an earlier replacement of these shares; they stay in force until the devices that the account had before have connected, of which two are enough; this wait ends three days after the restore"
+    )]
+    SharesInQuarantine,
     /// Its author would leave, and so drop its votes and lift its bars (S7).
     #[error(
         "this device's removal of another is still pending, and leaving would drop it and lift its bars; first see it confirmed, or else decline it"

@@ -6,6 +6,7 @@ pub(crate) fn unavailable(why: Outage) -> Failure {
     let retry_ms = match why {
         Outage::NoMajority => 100,
         Outage::Overloaded | Outage::RateLimited | Outage::Limit(_) | Outage::InDoubt => 250,
+        Outage::AccountInQuarantine | Outage::GroupInQuarantine => 500,
         Outage::DiskFull
         | Outage::TooManyConnections
         | Outage::Other

@@ -246,6 +246,11 @@ impl<M: Machine> Restore<M> {
         self.apply(shard, &M::stamp(command, self.active_version))
     }
 
+    /// The version that was active in the backup.
+    pub fn active_version(&self) -> Version {
+        self.active_version
+    }
+
     /// Marks the disk as restored.
     pub fn finish(mut self) -> Result<(), DiskError> {
         self.flush()?;

@@ -21,6 +21,9 @@ use crate::{
     Restriction, Usage,
 };
 
+/// From this version on, a roll call follows each restore.
+pub const ROLL_CALL_VERSION: Version = 5;
+
 /// A change to one shard. Unless stated, it is answered `Answer::Done`.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
@@ -400,6 +403,28 @@ pub enum Command {
         #[n(1)]
         times: Times,
     },
+    /// Begins the roll call that follows the restore of `era`.
+    #[n(140)]
+    BeginRollCall {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        era: u64,
+        #[n(2)]
+        may_lack_changes: bool,
+    },
+    /// Checks a device in at `shard`. One that `is_silent` has only signed in, and is given time.
+    #[n(141)]
+    CheckIn {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        caller: Caller,
+        #[n(2)]
+        subject: lanternpost_wire::CheckIn,
+        #[n(3)]
+        is_silent: bool,
+    },
     /// Changes how a device is woken.
     #[n(120)]
     Wakeups(#[n(0)] Caller, #[n(1)] crate::WakeupChange),
@@ -479,6 +504,7 @@ impl Command {
     fn since(&self) -> Version {
         match self {
             Self::Echo { .. } => next::VERSION,
+            Self::BeginRollCall { .. } | Self::CheckIn { .. } => ROLL_CALL_VERSION,
             _ => 4,
         }
     }
@@ -509,6 +535,8 @@ impl Placed for Command {
             | Self::IndexJump { shard, .. }
             | Self::Reconciled { shard, .. }
             | Self::Assured { shard, .. }
+            | Self::BeginRollCall { shard, .. }
+            | Self::CheckIn { shard, .. }
             | Self::Tick { shard, .. } => *shard,
             Self::GroupRequest { request, .. } => request.account.shard(shards),
             Self::Restrict { account, .. }

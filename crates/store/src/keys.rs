@@ -111,6 +111,14 @@ pub(crate) enum Space {
     Closure = 83,
     /// Account: the recovery key that has stopped its devices' facts, and when.
     Recovering = 84,
+    /// Nothing: the roll call after a restore, while it lasts.
+    RollCall = 140,
+    /// Account: which of its devices have checked in.
+    AccountRoll = 141,
+    /// Account: that it has checked in for this shard's groups.
+    CheckedIn = 142,
+    /// Group: whether its quarantine has ended, and who has tried to write there.
+    GroupRoll = 143,
     /// Nothing: the end of the file log, and the next expiry.
     Files = 100,
     /// File: its pieces, and the messages that carry it.

@@ -29,6 +29,7 @@ mod placement;
 mod query;
 mod quota;
 mod reconcile;
+mod roll_call;
 mod rules;
 mod sender_sessions;
 mod served;

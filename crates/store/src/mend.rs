@@ -65,6 +65,8 @@ impl Mend {
             | Command::Cast { .. }
             | Command::ReturnBallots { .. }
             | Command::HoldFacts { .. }
+            | Command::BeginRollCall { .. }
+            | Command::CheckIn { .. }
             | Command::GiveUpLink(_)
             | Command::Withdraw { .. }
             | Command::Decline { .. }

@@ -133,6 +133,9 @@ pub enum Outcome {
     /// The account has changed so often that its next change has to wait a moment.
     #[n(81)]
     Lull,
+    /// A quarantine withholds what was asked for, or keeps the entry out.
+    #[n(140)]
+    Quarantined(#[n(0)] lanternpost_wire::Outage),
     /// What an account's closing is to name, of one shard's groups.
     #[n(89)]
     LastFacts(#[n(0)] Vec<crate::closure::AgedFact>),
@@ -200,6 +203,9 @@ pub struct Session {
     /// The digest of the account's ballots.
     #[n(10)]
     pub ballots: Option<Hash>,
+    /// Set while a roll call lasts.
+    #[n(11)]
+    pub attendance: Option<lanternpost_wire::Attendance>,
 }
 
 /// How far an account's own shard has taken its removals.

@@ -360,7 +360,7 @@ impl Query {
     pub(crate) fn asker(&self) -> Option<(&AccountId, Asker)> {
         match self {
             Self::Signal { signal, voucher, .. } => {
-                Some((&signal.account, Asker { device: signal.device, voucher: *voucher }))
+                Some((&signal.account, Asker::new(signal.device, *voucher)))
             }
             Self::ChangesSince { account, asker, .. }
             | Self::Receipts { account, asker, .. }

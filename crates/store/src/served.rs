@@ -55,6 +55,11 @@ impl Watch {
             .map(move |step| Times { now_ms: from.now_ms + ms.min(step * step_ms), ..from })
     }
 
+    /// The latest time that the shard has noted.
+    pub(crate) fn seen(self) -> Times {
+        self.seen
+    }
+
     /// The shard's time, when the cluster's is `cluster`.
     pub(crate) fn date(self, cluster: Times, rules: Rules) -> Times {
         self.advanced(cluster, 0, rules).seen

@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use lanternpost_identity::{AccountId, FullFact};
 use lanternpost_replica::{INDEX_ERA_SHIFT, Kv, Machine, ShardId};
-use lanternpost_wire::{Answer, Denial, ERA_SHIFT, LogHash, Version};
+use lanternpost_wire::{Answer, CheckIn, Denial, ERA_SHIFT, LogHash, Version};
 
 use crate::account::{self, Accounts, Terms, wakeups};
 use crate::chat::{self, Chats, NewFacts, Occasion, Proposed};
 use crate::files::{File, Files};
 use crate::keys::Space;
 use crate::log_hash::Trail;
+use crate::roll_call::{self, RollCall};
 use crate::rules::Rules;
 use crate::served::{Served, Watch};
 use crate::{
@@ -42,8 +43,9 @@ pub struct Shard {
     index_jump: IndexJump,
     watch: Watch,
     files: Files,
-    /// Those five, as of the last command that can't be undone.
-    kept: (u64, LogHash, IndexJump, Watch, Files),
+    roll_call: Option<RollCall>,
+    /// Those six, as of the last command that can't be undone.
+    kept: (u64, LogHash, IndexJump, Watch, Files, Option<RollCall>),
     flushed_hash: LogHash,
     trail: Trail,
     has_subscribers: bool,
@@ -62,6 +64,7 @@ impl Machine for Shard {
         let log_hash = Space::LogHash.key().get(kv).unwrap_or_default();
         let (index_jump, watch, files) =
             (IndexJump::load(kv), Served::load(kv).watch, Files::load(kv));
+        let roll_call = RollCall::load(kv).and_then(|it| it.at(watch.seen()));
         Self {
             id,
             applied,
@@ -69,7 +72,8 @@ impl Machine for Shard {
             index_jump,
             watch,
             files,
-            kept: (applied, log_hash, index_jump, watch, files),
+            roll_call,
+            kept: (applied, log_hash, index_jump, watch, files, roll_call),
             flushed_hash: log_hash,
             trail: Trail::open(applied, kv),
             has_subscribers: wakeups::has_subscribers(kv),
@@ -111,13 +115,15 @@ impl Machine for Shard {
     }
 
     fn keep(&mut self, kv: &mut Kv) {
-        self.kept = (self.applied, self.log_hash, self.index_jump, self.watch, self.files);
+        self.kept =
+            (self.applied, self.log_hash, self.index_jump, self.watch, self.files, self.roll_call);
         self.accounts.keep();
         self.chats.keep(kv);
     }
 
     fn undo(&mut self) {
-        (self.applied, self.log_hash, self.index_jump, self.watch, self.files) = self.kept;
+        (self.applied, self.log_hash, self.index_jump, self.watch, self.files, self.roll_call) =
+            self.kept;
         self.trail.undo(self.applied);
         self.accounts.undo();
         self.chats.undo(self.applied);
@@ -195,7 +201,17 @@ impl Shard {
     /// Has the time watched for as long as the account's dispute lasts.
     fn watch_dispute(&mut self, account: &AccountId, times: Times, rules: Rules, kv: &mut Kv) {
         if let Some(until_ms) = account::dispute_ends_ms(account, times, rules, kv) {
-            self.watch = Served::note(times, until_ms, rules, kv);
+            self.note_time(times, until_ms, rules, kv);
+        }
+    }
+
+    fn note_time(&mut self, times: Times, until_ms: u64, rules: Rules, kv: &mut Kv) {
+        self.watch = Served::note(times, until_ms, rules, kv);
+        if let Some(call) = self.roll_call {
+            self.roll_call = call.at(self.watch.seen());
+            if self.roll_call.is_none() {
+                Space::RollCall.key().delete(kv);
+            }
         }
     }
 
@@ -230,6 +246,7 @@ impl Shard {
         let account_index = self.account_index();
         let (index, accounts, chats) = (self.applied, &mut self.accounts, &mut self.chats);
         let done = |()| (Answer::Done, None);
+        let ready = |(outcome, change)| (Work::Ready(Ok(outcome)), change);
         let restores = account_index >> INDEX_ERA_SHIFT;
         let (rules, watch) = (Rules::of(version), self.watch);
         let own = |times| watch.date(times, rules);
@@ -245,18 +262,18 @@ impl Shard {
             }
             Command::Append { append, hash, voucher, at_ms } => {
                 let new = NewFacts::default();
-                chats.append(
-                    Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
-                    kv,
-                )?
+                let entry =
+                    Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version };
+                return chats.append(entry, self.roll_call, kv).map(ready);
             }
             Command::File(command) => {
                 return Ok((Work::Ready(self.files.execute(command, account_index, kv)), None));
             }
-            Command::ChangeGroup { append, hash, voucher, at_ms, new } => chats.append(
-                Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version },
-                kv,
-            )?,
+            Command::ChangeGroup { append, hash, voucher, at_ms, new } => {
+                let entry =
+                    Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version };
+                return chats.append(entry, self.roll_call, kv).map(ready);
+            }
             Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } => {
                 let lost = chat::LostSigners { credentials, unproven };
                 let occasion = Occasion { index, restores, era, at_ms };
@@ -266,11 +283,7 @@ impl Shard {
             }
             Command::Close { closures, era, .. } => (Answer::Done, self.close(&closures, era, kv)),
             Command::CancelAttempts { chat, caller, voucher, attempt } => {
-                chats.bars.check(
-                    &caller.account,
-                    Asker { device: caller.device, voucher },
-                    index,
-                )?;
+                chats.bars.check(&caller.account, Asker::new(caller.device, voucher), index)?;
                 chats.cancel_attempts(&chat, &caller, voucher, attempt, kv)?;
                 return Ok((Work::Job(chats.cancelled(&chat, &caller, kv)), None));
             }
@@ -303,8 +316,13 @@ impl Shard {
                 if !origin.has_receipts() {
                     closure::check_open(&account, &[account], kv)?;
                 }
-                let terms = Some(Terms { times: own(times), origin, rules });
-                let result = accounts.submit(&account, facts, terms, account_index, kv)?;
+                let terms = Terms { times: own(times), origin, rules };
+                let result = match self.roll_call {
+                    Some(call) => {
+                        accounts.submit_in(call, &account, facts, (terms, account_index), kv)
+                    }
+                    None => accounts.submit(&account, facts, Some(terms), account_index, kv),
+                }?;
                 self.watch_dispute(&account, times, rules, kv);
                 result
             }
@@ -335,13 +353,30 @@ impl Shard {
             Command::HoldFacts { caller, times } => {
                 done(accounts.hold_facts(&caller, own(times), kv)?)
             }
+            Command::BeginRollCall { era, may_lack_changes, .. } => {
+                let call = RollCall::begin(self.roll_call, era, may_lack_changes, kv);
+                self.roll_call = call.at(watch.seen());
+                (Answer::Done, None)
+            }
+            Command::CheckIn { caller, subject, is_silent, .. } => {
+                match (self.roll_call, subject) {
+                    (Some(call), CheckIn::Account) => {
+                        (Answer::Done, accounts.check_in(call, caller, is_silent, kv)?)
+                    }
+                    (Some(call), CheckIn::Groups) => {
+                        call.check_in_for_groups(&caller.account, is_silent, kv);
+                        (Answer::Done, None)
+                    }
+                    (None, _) => (Answer::Done, None),
+                }
+            }
             Command::Wakeups(caller, change) => {
                 self.has_subscribers |= matches!(change, crate::WakeupChange::Subscribe(Some(_)));
                 (Answer::Done, accounts.change_wakeups(caller, change, account_index, kv)?)
             }
             Command::GiveUpLink(withdrawal) => accounts.give_up_link(withdrawal, kv)?,
             Command::Tick { times, .. } => {
-                self.watch = Served::note(times, 0, rules, kv);
+                self.note_time(times, 0, rules, kv);
                 (Answer::Done, None)
             }
             Command::Propose { account, by, proposal } => {
@@ -492,7 +527,9 @@ impl Shard {
                 return Err(Denial::NoSuchChat);
             }
             Query::MayRead { .. } => Outcome::Answer(Answer::Done),
-            Query::SignIn { account, key } => Outcome::Session(accounts.session(account, key, kv)?),
+            Query::SignIn { account, key } => {
+                Outcome::Session(accounts.session(account, key, self.roll_call, kv)?)
+            }
             Query::MemberAt { account, device, epoch } => {
                 Outcome::Answer(accounts.member_at(account, device, epoch, kv)?)
             }
@@ -575,8 +612,9 @@ impl Shard {
             Query::EarlierEntries { before, caller } => {
                 return chats.earlier_entries(*before, *caller, kv).map(Work::Job);
             }
-            Query::Read { account, read, .. } => {
-                return chats.read(account, *read, kv).map(Work::Job);
+            Query::Read { account, read, asker } => {
+                let job = chats.read(account, *read, kv)?;
+                return Ok(Work::Job(roll_call::withhold(job, read.from, asker.quarantine)));
             }
             Query::Proof { account, chat, device, after_n, until, .. } => {
                 return chats

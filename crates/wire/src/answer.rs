@@ -263,6 +263,10 @@ pub struct Welcome {
     /// The [digest](crate::Ballots::digest) of the account's ballots.
     #[n(14)]
     pub ballots: Option<Hash>,
+    /// Set for three days after a restore.
+    #[n(15)]
+    #[serde(skip)]
+    pub attendance: Option<crate::Attendance>,
 }
 
 /// A sender session of an account's facts.

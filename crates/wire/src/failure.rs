@@ -79,6 +79,18 @@ pub enum Outage {
     #[error("the cluster's backup has yet to copy the file; try again, or tell its operator")]
     #[n(71)]
     BackupBehind,
+    /// The caller's account is in [quarantine](crate::Quarantine).
+    #[error(
+        "the cluster has been restored, and may have lost the removal of one of this account's devices; new messages wait until another of its devices has connected or you have used your shares, and for three days at most"
+    )]
+    #[n(65)]
+    AccountInQuarantine,
+    /// So is the group.
+    #[error(
+        "the cluster has been restored, and may have lost the removal of one of this group's members; new messages wait until its admins or most of its members have connected, and for three days at most"
+    )]
+    #[n(66)]
+    GroupInQuarantine,
 }
 
 /// Why the store will not do what was asked.

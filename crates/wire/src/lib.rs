@@ -28,6 +28,7 @@ pub mod next;
 mod pending;
 mod quota;
 mod request;
+mod roll_call;
 mod signal;
 #[cfg(test)]
 mod tests;
@@ -56,6 +57,7 @@ pub use members::*;
 pub use pending::*;
 pub use quota::*;
 pub use request::*;
+pub use roll_call::{Attendance, CheckIn, Quarantine};
 pub use signal::*;
 pub use version::*;
 pub use wakeup::*;

@@ -307,6 +307,10 @@ pub enum Request {
     /// Parents come first. Answered `Done`.
     #[n(57)]
     GiveBackTogether(#[n(0)] Vec<LostFact>),
+    /// Says that the device holds nothing more of this kind that a restore has lost. It is sent only
+    /// if `Welcome` asks for it. Safe to repeat. Answered `Done`.
+    #[n(65)]
+    CheckIn(#[n(0)] crate::CheckIn),
     /// Reserves a file, or asks how far its upload has come. Answered `MissingPieces`. The file may
     /// be [sent](Append::file) once that has listed none. Safe to repeat.
     #[n(70)]
@@ -391,6 +395,10 @@ pub struct SignIn {
     #[n(4)]
     #[serde(skip)]
     pub background: Option<bool>,
+    /// `Some(true)` if the device knows [`Request::CheckIn`].
+    #[n(5)]
+    #[serde(skip)]
+    pub checks_in: Option<bool>,
 }
 
 /// Ties a sign-in to one connection: TLS keying material exported under [`BINDING_LABEL`], with no
@@ -404,7 +412,14 @@ impl SignIn {
     /// Signs in to `account` on the connection with this binding.
     pub fn new(account: AccountId, key: &SigningKey, binding: &Binding) -> Self {
         let signature = key.sign(SIGN_IN_CONTEXT, &[&binding[..], &account.0].concat());
-        Self { account, key: key.public(), signature, nodes_version: 0, background: None }
+        Self {
+            account,
+            key: key.public(),
+            signature,
+            nodes_version: 0,
+            background: None,
+            checks_in: None,
+        }
     }
 
     /// Whether this was signed for the connection with this binding.

@@ -26,7 +26,7 @@ fn cut_at(until: u64) -> Catalog {
     let points =
         vec![Point { copy: 1, from: at(1), until, whole_until: until, ..Point::default() }];
     let mut catalog = Catalog::new(1, 0, 1);
-    catalog.cut = Some(ConsistentCut { points, behind: Vec::new() });
+    catalog.cut = Some(ConsistentCut { points, behind: Vec::new(), is_followed: false });
     catalog
 }
 

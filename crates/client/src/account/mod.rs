@@ -26,6 +26,7 @@ mod profile;
 mod recover;
 mod refetch;
 mod reopen;
+mod roll_call;
 mod shares;
 mod status;
 mod submit;
@@ -39,7 +40,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use lanternpost_identity::AccountId;
-use lanternpost_wire::{Answer, ClusterFile, Denial, Failure, Notice, Request};
+use lanternpost_wire::{Answer, CheckIn, ClusterFile, Denial, Failure, Notice, Request};
 
 use self::flow::{Env, Flow, Running, Wake, done, synced_if_possible};
 use self::own::{Own, Purpose};
@@ -57,6 +58,8 @@ const UPKEEP_REST_MS: u64 = 1_000;
 pub(crate) struct ChatsState {
     /// They have shown all that the store had, or reported it as held.
     pub(crate) caught_up: bool,
+    /// They have offered the store every fact of a group that it has lost.
+    pub(crate) has_given_back: bool,
     /// They know where history ends.
     pub(crate) bounded: bool,
     /// They have replaced the keys that they meant to after this device's last change.
@@ -190,7 +193,8 @@ impl Account {
     pub(crate) fn on_link_changed(&mut self, cx: &mut Ctx) {
         self.own.sign_out(cx);
         // A rotation that has not left may be needless by the next connection, whose facts will say.
-        self.flows.retain(|_, flow| flow.purpose != Purpose::Settle);
+        // A check-in may by then be of an earlier restore.
+        self.flows.retain(|_, it| !matches!(it.purpose, Purpose::Settle | Purpose::CheckIn(_)));
     }
 
     pub(crate) fn on_answer(
@@ -328,7 +332,7 @@ impl Account {
             return;
         }
         type Begin = fn(&mut Env<'_>) -> Flow;
-        let chores: [(Purpose, Begin); 8] = [
+        let chores: [(Purpose, Begin); 10] = [
             (Purpose::Settle, upkeep::settle),
             (Purpose::FinishRemoval, upkeep::finish_removal),
             (Purpose::Proposals, upkeep::announce_proposals),
@@ -337,14 +341,18 @@ impl Account {
             (Purpose::Rejoin, give_back::rejoin),
             (Purpose::Refetch, |env| refetch::after_refetching(env, |_| done(Reply::Done))),
             (Purpose::KeepOffer, enrol::keep_offer),
+            (Purpose::CheckIn(CheckIn::Account), roll_call::for_account),
+            (Purpose::CheckIn(CheckIn::Groups), roll_call::for_groups),
         ];
         for (purpose, begin) in chores {
             let may_run = match purpose {
                 Purpose::Rejoin | Purpose::KeepOffer => true,
                 // A device can be barred before it has finished joining.
-                Purpose::Proposals if cx.member().is_none() => false,
+                Purpose::Proposals | Purpose::CheckIn(_) if cx.member().is_none() => false,
                 // A lost fact may be what lifts a bar.
-                Purpose::Resubmit | Purpose::Proposals if cx.session_state.barred_by.is_some() => {
+                Purpose::Resubmit | Purpose::Proposals | Purpose::CheckIn(CheckIn::Account)
+                    if cx.session_state.barred_by.is_some() =>
+                {
                     true
                 }
                 _ => cx.online(),

@@ -13,7 +13,9 @@ use lanternpost_identity::{
     OwnSecrets, ProposalId,
 };
 use lanternpost_wire::limits::MAX_SECRETS_ASKED;
-use lanternpost_wire::{Answer, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome};
+use lanternpost_wire::{
+    Answer, Attendance, CheckIn, Denial, Facts, Failure, NodeId, Request, Role, SignIn, Welcome,
+};
 use serde::{Deserialize, Serialize};
 
 use super::acting::{Acting, View};
@@ -108,6 +110,8 @@ pub(super) struct Own {
     pub(super) returned: BTreeSet<EpochId>,
     /// How often this device has offered its facts since it could last sign in.
     pub(super) rejoins: u32,
+    /// What the last sign-in said of a roll call, less what has been done since.
+    pub(super) attendance: Attendance,
     role: Option<Role>,
     /// Whether the cluster's last word was that it does not know this member.
     forgotten: bool,
@@ -159,6 +163,7 @@ impl Own {
             announced: Vec::new(),
             returned: BTreeSet::new(),
             rejoins: 0,
+            attendance: Attendance::default(),
             role: None,
             forgotten: false,
             welcomed: 0,
@@ -296,7 +301,20 @@ impl Own {
                 | GiveBack(_)
                 | GiveUpLink(_)
         ) || (self.forgotten && matches!(request, Request::Submit(_)));
-        self.role.is_some() || (open_to_guests && cx.session.link().is_some())
+        self.role.is_some() && !self.follows_check_in(cx, request)
+            || (open_to_guests && cx.session.link().is_some())
+    }
+
+    /// Whether `request` is a new grant, which the check-in that is under way may be needed for.
+    fn follows_check_in(&self, cx: &Ctx, request: &Request) -> bool {
+        let (Request::Submit(facts), Some(journal)) = (request, self.journal(cx)) else {
+            return false;
+        };
+        let new = facts.iter().map(|(fact, _)| fact).filter(|it| !journal.contains(it.id()));
+        self.attendance.owes_account
+            && cx.online()
+            && !self.holds_lost_facts(cx)
+            && new.filter_map(Fact::change).any(|change| change.is_grant())
     }
 
     /// Starts over with a sign-in, because the link or the keys to use have changed.
@@ -343,6 +361,8 @@ impl Own {
             Purpose::Rejoin => std::mem::take(&mut self.due.rejoin),
             Purpose::Refetch => std::mem::take(&mut self.due.refetch),
             Purpose::KeepOffer => std::mem::take(&mut self.due.offer),
+            Purpose::CheckIn(CheckIn::Account) => self.attendance.owes_account,
+            Purpose::CheckIn(CheckIn::Groups) => self.attendance.owes_groups,
             Purpose::FinishRemoval => self.removals != Removals::Confirmed,
             Purpose::Command(_) | Purpose::Recovery(_) | Purpose::SettleSends => false,
         }
@@ -382,6 +402,7 @@ impl Own {
             Request::SignIn(SignIn {
                 nodes_version,
                 background,
+                checks_in: Some(true),
                 ..SignIn::new(account, keys.signing(), &binding)
             }),
         );
@@ -479,6 +500,7 @@ impl Own {
             false => Removals::Confirmed,
         });
         self.welcomed = welcome.facts;
+        self.attendance = welcome.attendance.unwrap_or_default();
         let may_wait = welcome.proposals > 0 || is_stale;
         self.reviews_ballots = may_wait || differ(cx, welcome.ballots);
         self.due.proposals |= self.reviews_ballots || !self.announced.is_empty();
@@ -764,6 +786,8 @@ pub(super) enum Purpose {
     Refetch,
     /// The device waits to be approved.
     KeepOffer,
+    /// A restored cluster waits to hear from this device.
+    CheckIn(CheckIn),
 }
 
 /// Whether a cluster with this digest has a ballot to give or to take.

@@ -1,12 +1,12 @@
 //! The two commands that ask whether the device is current.
 
-use lanternpost_wire::{Answer, Denial, Limit, Request};
+use lanternpost_wire::{Answer, Attendance, Denial, Limit, Request};
 
 use super::flow::{
     Env, Flow, after, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon,
 };
 use super::own::Removals;
-use super::{ballots, blocks, finishing, give_back, held_ballots, refetch, submit};
+use super::{ballots, blocks, finishing, give_back, held_ballots, refetch, roll_call, submit};
 use crate::signal::Signal;
 use crate::{Error, Event, Reply, Status, Warning};
 
@@ -24,11 +24,25 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
     })
 }
 
-fn catch_up(_: &mut Env<'_>) -> Flow {
-    when(has_caught_up, |env| match env.cx.removed() {
-        true => settle_and_end(),
-        false => finish_changes(env),
-    })
+fn catch_up(env: &mut Env<'_>) -> Flow {
+    *env.at_deadline = Err(roll_call::obstacle(env).unwrap_or(Error::NotCurrent));
+    when(
+        |env| has_caught_up(env) && !is_checking_in(env),
+        |env| match env.cx.removed() {
+            true => settle_and_end(),
+            false => finish_changes(env),
+        },
+    )
+}
+
+/// A process may end with its command, and others may be waiting for its check-in.
+fn is_checking_in(env: &Env<'_>) -> bool {
+    let Attendance { owes_account, owes_groups, .. } = env.own.attendance;
+    (owes_account || owes_groups)
+        && env.cx.online()
+        && env.cx.shut_out().is_none()
+        && !env.cx.session.is_suspended
+        && !env.own.holds_lost_facts(env.cx)
 }
 
 /// A device that is out is refused once it has no vote, and then has nothing to review.

@@ -141,6 +141,11 @@ impl Chats {
             && self.scheduler.load().unfinished == 0
     }
 
+    /// Whether the store has been offered every fact of a group that it has lost.
+    pub(crate) fn has_given_back(&self) -> bool {
+        self.is_caught_up() && self.scheduler.load().exchanging == 0
+    }
+
     /// Whether it is known where history ends and new messages begin.
     pub(crate) fn has_boundary(&self) -> bool {
         self.heads.knows_boundary

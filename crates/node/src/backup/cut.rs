@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternpost_replica::{DiskError, Entries, Position, Restore, ShardId};
-use lanternpost_store::{Closure, Mend, Moment, Placed, Shard};
+use lanternpost_store::{Closure, Command, Mend, Moment, Placed, ROLL_CALL_VERSION, Shard};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,9 @@ pub struct ConsistentCut {
     pub points: Vec<Point>,
     /// The shards that had no leader, so that their last entries may be missing.
     pub behind: Vec<ShardId>,
+    /// Whether the cluster was confirming changes only once this backup had them. From version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_followed: bool,
 }
 
 /// Where a cut passes through one shard.
@@ -57,7 +60,7 @@ impl Point {
 
 impl ConsistentCut {
     /// Applies `log` up to this cut, on top of the copies that `restore` has loaded. It finishes with
-    /// the operator's `closures`, in the new `era`.
+    /// the operator's `closures` and a roll call, in the new `era`.
     pub fn replay(
         &self,
         log: impl Iterator<Item = Result<Stretch, DiskError>>,
@@ -86,6 +89,11 @@ impl ConsistentCut {
         causes.into_iter().try_for_each(|(shard, cause)| restore.apply_new(shard, cause))?;
         let mut closing = Closure::commands(closures, shards, era);
         closing.try_for_each(|it| restore.apply_new(it.shard(shards), it.encode()))?;
+        let (may_lack_changes, version) = (!self.is_followed, restore.active_version());
+        for shard in (0..shards).filter(|_| version >= ROLL_CALL_VERSION) {
+            let begin = Command::BeginRollCall { shard, era, may_lack_changes };
+            restore.apply_new(shard, begin.encode())?;
+        }
         restore.finish()
     }
 

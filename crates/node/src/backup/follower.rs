@@ -593,7 +593,10 @@ impl Follower {
         let nodes_know = self.saved.as_ref().is_some_and(|it| it.round > 1 && it.behind.is_empty());
         let cut = self.cut(&shards, &ends, now_ms);
         let is_cut = cut.is_some();
-        if let Some(cut) = cut {
+        if let Some(mut cut) = cut {
+            cut.is_followed = self.round.follows
+                && (self.is_ready || nodes_know)
+                && self.catalog.active_version >= Some(lanternpost_store::ROLL_CALL_VERSION);
             let (behind, punctual) = (cut.behind.clone(), notes.keys().copied().collect());
             self.saved = Some(Saved { round: self.round.number, behind, punctual });
             self.catalog.set_cut(cut);
@@ -653,7 +656,7 @@ impl Follower {
         let heads = self.catalog.heads.iter().enumerate();
         let newest = heads.map(|(shard, heads)| heads.iter().rev().find_map(|it| point(shard, it)));
         let points = newest.collect::<Option<_>>()?;
-        Some(ConsistentCut { points, behind })
+        Some(ConsistentCut { points, behind, is_followed: false })
     }
 
     fn by_shard<'a>(

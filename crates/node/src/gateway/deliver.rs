@@ -73,9 +73,11 @@ impl Gateway {
                 let told = self.sessions.of(account).filter(|(_, user)| user.expects_pushes);
                 self.resyncs.extend(told.map(|(conn, _)| conn));
                 // Reconciling may have opened a removal again.
-                if self.common.follower().has_jumped() {
-                    let conns = Vec::from_iter(self.sessions.of(account).map(|(conn, _)| conn));
-                    conns.into_iter().for_each(|conn| self.check_role(cx, conn));
+                for conn in Vec::from_iter(self.sessions.of(account).map(|(conn, _)| conn)) {
+                    if self.common.follower().has_jumped() {
+                        self.check_role(cx, conn);
+                    }
+                    self.check_quarantine(cx, conn);
                 }
             }
         }
@@ -107,7 +109,9 @@ impl Gateway {
             let mut pushed = 0;
             for (conn, user) in conns {
                 pushed += 1;
-                if user.trust == Trust::Watched {
+                if user.quarantine.is_some_and(|it| it.covers(saved.seq, &saved.entry)) {
+                    self.resyncs.insert(conn);
+                } else if user.trust == Trust::Watched {
                     cx.outputs.push_back(Output::ToDevice { conn, frame: frame.clone() });
                 } else {
                     doubted.push((conn, frame.clone()));
@@ -180,6 +184,7 @@ impl Gateway {
                 self.change_bar(cx, conn, *by);
             } else if user.role.is_some_and(|role| role != Role::Out) {
                 self.notify(cx, conn, Notice::Account { facts: change.facts });
+                self.check_quarantine(cx, conn);
             }
         }
     }

@@ -167,6 +167,7 @@ impl<W> Router<W> {
         let result = match ended {
             Ended::Frame(frame) => Ok(Got::Frame(frame)),
             Ended::Reply(Ok(Outcome::InDoubt)) => Err(unavailable(Outage::InDoubt)),
+            Ended::Reply(Ok(Outcome::Quarantined(why))) => Err(unavailable(why)),
             Ended::Reply(Ok(Outcome::Lull)) => Err(unavailable(Outage::RateLimited)),
             Ended::Reply(Ok(outcome)) => Ok(Got::Outcome { outcome, current }),
             Ended::Reply(Err(denial)) if current => Err(denial.into()),

@@ -48,6 +48,10 @@ pub(crate) struct User {
     /// The length of the account's journal, as last heard.
     pub facts: u64,
     pub trust: Trust,
+    /// As the account's shard last said.
+    pub quarantine: Option<lanternpost_wire::Quarantine>,
+    /// Whether the device is of 0.4.0, so that its sign-in has to stand for its check-in.
+    pub is_silent: bool,
     /// Whether the account changed while the sign-in awaited its answer, which may be older.
     pub is_overtaken: bool,
     /// Whether the node lost track of changes while it was [asking](Trust::Asking) for the role.
@@ -72,7 +76,7 @@ pub(crate) struct User {
 impl User {
     /// What a shard needs to tell whether it is barred.
     pub fn asker(&self) -> Asker {
-        Asker { device: DeviceId(self.key.0), voucher: self.voucher }
+        Asker { device: DeviceId(self.key.0), voucher: self.voucher, quarantine: self.quarantine }
     }
 
     pub fn is_holder(&self) -> bool {

@@ -10,6 +10,7 @@ mod proposals;
 mod query;
 mod reconcile;
 mod recovering;
+mod roll;
 mod ruling;
 mod v3_votes;
 pub(crate) mod wakeups;

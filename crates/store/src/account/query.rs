@@ -9,8 +9,10 @@ use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 
 use super::journals::Reading;
 use super::proposals::Proposals;
+use super::roll::Roll;
 use super::{Account, Accounts, Dispute, dispute, require_holder};
 use crate::keys::{Space, encode};
+use crate::roll_call::RollCall;
 use crate::{Caller, IndexJump, Progress, Quota, Session, Times, sender_sessions};
 
 impl Accounts {
@@ -18,6 +20,7 @@ impl Accounts {
         &mut self,
         id: &AccountId,
         key: &PublicKey,
+        roll_call: Option<RollCall>,
         kv: &Kv,
     ) -> Result<Session, Denial> {
         let (account, journal) = self.load(id, kv)?;
@@ -40,6 +43,8 @@ impl Accounts {
         let quota = Quota::load(id, kv).into();
         let ballots = dispute::load_ballots(id, kv).digest();
         Ok(Session {
+            attendance: roll_call
+                .map(|it| Roll::load(it, journal, kv).attendance(device, journal, kv)),
             ballots,
             quota,
             role,

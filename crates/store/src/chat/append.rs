@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_replica::Kv;
 use lanternpost_wire::{
-    Answer, Append, Body, ChatId, Denial, Entry, LogHash, Members, Origin, Saved, Stale,
+    Answer, Append, Body, ChatId, Denial, Entry, LogHash, Members, Origin, Outage, Saved, Stale,
     StaleReason, Tip,
 };
 
@@ -26,7 +26,8 @@ use super::{migrate, pace};
 use crate::cursor::Commit;
 use crate::files::File;
 use crate::keys::Space;
-use crate::{Asker, Caller, Change, SavedEntry};
+use crate::roll_call::RollCall;
+use crate::{Asker, Caller, Change, Outcome, SavedEntry};
 
 /// In a conversation with more members than this, only one sender at a time is asked for a key.
 const SMALL_GROUP: usize = 16;
@@ -42,8 +43,9 @@ impl Chats {
     pub(crate) fn append(
         &mut self,
         mut proposed: Proposed,
+        roll_call: Option<RollCall>,
         kv: &mut Kv,
-    ) -> Result<(Answer, Option<Change>), Denial> {
+    ) -> Result<(Outcome, Option<Change>), Denial> {
         let entry = proposed.append.entry.clone();
         let (chat, who) = (entry.chat, Caller { account: entry.account, device: entry.device });
         let target = match &entry.body {
@@ -70,9 +72,9 @@ impl Chats {
         // First, so that a saved entry is never refused, whatever has happened since.
         let print = fingerprint(&entry.id);
         if let Some(saved) = earlier_copy(&entry, print, writer, &before, &self.authors, kv)? {
-            return Ok((Answer::Saved(saved), None));
+            return Ok((Outcome::Answer(Answer::Saved(saved)), None));
         }
-        let asker = Asker { device: who.device, voucher: proposed.voucher };
+        let asker = Asker::new(who.device, proposed.voucher);
         self.bars.check(&who.account, asker, proposed.index)?;
         // Anyone else is refused below, and must not learn who is in.
         if circle.is_some_and(|it| it.holds(&who.account)) {
@@ -118,7 +120,7 @@ impl Chats {
                 }
                 let (tip, attempt) = (writer.tip, writer.attempt);
                 let stale = Stale { tip, attempt, generation, generation_seq, reason };
-                return Ok((Answer::Stale(stale), None));
+                return Ok((Outcome::Answer(Answer::Stale(stale)), None));
             }
         };
 
@@ -136,6 +138,15 @@ impl Chats {
                 .sendable(proposed.version, kv)
         };
         let file = proposed.append.file.map(carried).transpose()?;
+        let adds = matches!(entry.body, Body::Message { .. })
+            || !(proposed.new.facts.is_empty() || only_shrinks);
+        let seated = circle.map(|it| &it.members);
+        if let Some(call) = roll_call.filter(|it| adds && it.quarantine.is_some())
+            && seated.is_none_or(|it| it.origin != Origin::Direct)
+            && !call.releases(&chat, seated, who.account, kv)
+        {
+            return Ok((Outcome::Quarantined(Outage::GroupInQuarantine), None));
+        }
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
         let mut after = grown(before, &proposed);
@@ -200,7 +211,7 @@ impl Chats {
             }
         }
         Ok((
-            Answer::Saved(Saved { seq, at_ms, hash, tip }),
+            Outcome::Answer(Answer::Saved(Saved { seq, at_ms, hash, tip })),
             Some(Change::Entry { saved, audience, cause }),
         ))
     }

@@ -22,6 +22,16 @@ pub struct Asker {
     /// The [`Session::index`](crate::Session::index) at which that was seen to be a member.
     #[n(1)]
     pub voucher: u64,
+    /// That of its account.
+    #[n(2)]
+    pub quarantine: Option<lanternpost_wire::Quarantine>,
+}
+
+impl Asker {
+    /// One whose account is in no quarantine, or that asks for no message.
+    pub fn new(device: DeviceId, voucher: u64) -> Self {
+        Self { device, voucher, quarantine: None }
+    }
 }
 
 impl Bar {
@@ -99,7 +109,7 @@ mod tests {
         let all = [(account, vec![Bar { account, device, by, index: 10 }])].into();
         let bars = Bars { all, earlier: Vec::new() };
         let is_barred = |device, voucher, index| {
-            bars.check(&account, Asker { device, voucher }, index).is_err()
+            bars.check(&account, Asker::new(device, voucher), index).is_err()
         };
         assert!(is_barred(device, 9, 500));
         assert!(!is_barred(by, 9, 500));

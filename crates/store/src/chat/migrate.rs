@@ -45,7 +45,7 @@ pub(super) fn check_given_back(
 ) -> Result<(), Denial> {
     let entry = &proposed.append.entry;
     let Body::GivenBack { leaving, .. } = &entry.body else { return Ok(()) };
-    let author = Asker { device: leaving.device, voucher: 0 };
+    let author = Asker::new(leaving.device, 0);
     let is_barred = bars.check(&leaving.account, author, proposed.index).is_err();
     // A rollback uses a `seq` again, so only a restore shows a leaving to be later than a return.
     let is_restored = log.last_by_admin().1 >> ERA_SHIFT < proposed.restores;

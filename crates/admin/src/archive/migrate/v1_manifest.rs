@@ -28,7 +28,7 @@ impl From<FirstManifest> for Manifest {
         let mut catalog = Catalog::new(0, era, shards.len() as u16);
         let point = |copy| Point { copy, ..Point::default() };
         let points = (0..shards.len() as u64).map(point).collect();
-        catalog.cut = Some(ConsistentCut { points, behind: Vec::new() });
+        catalog.cut = Some(ConsistentCut { points, behind: Vec::new(), is_followed: false });
         let copies = (0..).zip(shards).map(|(shard, sum)| {
             let file = ChunkFile { name: format!("shard-{shard}"), sum };
             let files = CopyFiles { last: Layer { file, earlier_bytes: 0 }, inventory: None };

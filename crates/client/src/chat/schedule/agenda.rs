@@ -42,6 +42,8 @@ pub struct Load {
     pub holding: usize,
     /// Those that may have entries of this device's that it has not accepted.
     pub behind: usize,
+    /// Those whose facts have yet to be compared with the store's, or given back.
+    pub exchanging: usize,
     /// Those with anything to read.
     pub reading: usize,
     /// Reads that are unanswered or undigested, and how many of them are long.
@@ -86,6 +88,7 @@ impl Load {
             unfinished: with(self.unfinished, other.unfinished),
             holding: with(self.holding, other.holding),
             behind: with(self.behind, other.behind),
+            exchanging: with(self.exchanging, other.exchanging),
             reading: with(self.reading, other.reading),
             reads: with(self.reads, other.reads),
             long_reads: with(self.long_reads, other.long_reads),
@@ -127,6 +130,7 @@ impl Work {
                 .into(),
             holding: holds.hide_something().into(),
             behind: (!log.is_caught_up() || holds_own || log.checkpoints.are_doubted()).into(),
+            exchanging: members.is_behind().into(),
             reading: is_reading.into(),
             reads,
             long_reads,

@@ -30,7 +30,7 @@ fn catalog(copies: &[u64]) -> Catalog {
 fn leaving_one_behind(mut catalog: Catalog) -> Follower {
     let point = |copy| Point { copy, from: AT, until: 9, whole_until: 9, ..Point::default() };
     let points = [1, 2].map(point).into();
-    catalog.cut = Some(ConsistentCut { points, behind: Vec::new() });
+    catalog.cut = Some(ConsistentCut { points, behind: Vec::new(), is_followed: false });
     let mut follower = Follower::new(1, Goal::Follow, catalog, BTreeMap::new());
     (follower.leaderless, follower.whole_ms) = (vec![0], Some(0));
     follower

@@ -111,7 +111,9 @@ impl Cost {
             Request::Facts { .. } => (Kind::LaterFacts, 1),
             Request::Read(read) if read.is_short() => (Kind::ShortPage, 1),
             Request::Read(_) => (Kind::Page, 1),
-            Request::Removal | Request::EndSenderSessions { .. } => (Kind::Removal, 1),
+            Request::Removal | Request::EndSenderSessions { .. } | Request::CheckIn(_) => {
+                (Kind::Removal, 1)
+            }
             // This asks for a chain end alone, and a device asks for many of those at once.
             Request::Proof { after_n: u64::MAX, .. } => (Kind::Open, 1),
             Request::Proof { .. } | Request::GroupFacts { .. } | Request::StoreFile { .. } => {

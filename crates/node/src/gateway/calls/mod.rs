@@ -330,6 +330,9 @@ impl Gateway {
             Ok(Answer::Stale(_)) => self.stats.stale += 1,
             Ok(_) => {}
             Err(Failure::Denied(_)) => self.stats.denied += 1,
+            Err(Failure::Unavailable { why: Outage::AccountInQuarantine, .. }) => {
+                self.check_quarantine(cx, caller.conn)
+            }
             Err(Failure::Unavailable { .. }) => self.stats.unavailable += 1,
             Err(Failure::Unknown) => self.stats.unknown += 1,
         }

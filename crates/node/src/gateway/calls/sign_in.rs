@@ -3,15 +3,17 @@
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Liveness;
 use lanternpost_store::{self as store, Outcome, Placed, Query};
-use lanternpost_wire::{Answer, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome};
+use lanternpost_wire::{
+    Answer, Attendance, CheckIn, Denial, Failure, Notice, Outage, Request, Role, SignIn, Welcome,
+};
 
-use super::{AfterReadIndexBatch, Caller, Kind, Waiter, Whose, kind};
+use super::{AfterReadIndexBatch, Caller, Kind, Owner, Waiter, Whose, kind};
 use crate::{
     ConnId, Output,
     gateway::{
         Checked, Context, Gateway,
         addresses::Addresses,
-        plan::{Step, StepResult, unexpected},
+        plan::{self, Step, StepResult, unexpected},
         router::Freshness,
         sessions::{Trust, User},
     },
@@ -32,7 +34,7 @@ fn session(result: StepResult) -> Result<store::Session, Failure> {
 
 impl Gateway {
     pub(super) fn sign_in(&mut self, cx: &mut Context, caller: Caller, proof: SignIn, shards: u16) {
-        let SignIn { account, key, nodes_version, background, .. } = proof;
+        let SignIn { account, key, nodes_version, background, checks_in, .. } = proof;
         let user = User {
             account,
             key,
@@ -41,6 +43,8 @@ impl Gateway {
             voucher: 0,
             facts: 0,
             trust: Trust::Asking,
+            quarantine: None,
+            is_silent: checks_in != Some(true),
             is_overtaken: false,
             has_missed: false,
             epochs: Vec::new(),
@@ -83,7 +87,9 @@ impl Gateway {
         {
             Ok(welcome) => {
                 self.sessions.user(conn).into_iter().for_each(|user| user.home = welcome.home);
+                let attendance = welcome.attendance;
                 self.answer(cx, caller, Ok(Answer::Welcome(welcome)));
+                attendance.into_iter().for_each(|it| self.check_in_if_silent(cx, conn, it));
                 self.tell_if_overtaken(cx, conn);
                 self.close_surplus(cx, conn);
                 self.charge_waiting_guest(cx, conn);
@@ -116,6 +122,7 @@ impl Gateway {
         (user.signing_in, user.voucher) = (false, session.index);
         user.facts = user.facts.max(session.facts);
         user.epochs.extend(session.epoch);
+        user.quarantine = session.attendance.and_then(|it| it.quarantine);
         let account = user.account;
         self.sessions.announce(&account, cx.links);
         self.learn_quota(cx, &account, *session.quota);
@@ -139,10 +146,29 @@ impl Gateway {
             root: session.root,
             proposals: session.proposals,
             ballots: session.ballots,
+            attendance: session.attendance,
             removing: session.removing,
             run: session.run,
             now_ms: cx.cluster.date()?,
         })
+    }
+
+    fn check_in_if_silent(&mut self, cx: &mut Context, conn: ConnId, attendance: Attendance) {
+        let user = self.sessions.user(conn).filter(|it| it.is_silent && it.is_holder());
+        let (Some(user), Ok(shards)) = (user, cx.cluster.shards()) else { return };
+        let who = store::Caller { account: user.account, device: DeviceId(user.key.0) };
+        let account = attendance.owes_account.then_some(CheckIn::Account);
+        let groups = (attendance.owes_groups && user.takes_pushes()).then_some(CheckIn::Groups);
+        for subject in account.into_iter().chain(groups) {
+            self.run_plan(cx, Owner::Nobody, plan::check_in(who, subject, true, shards));
+        }
+    }
+
+    /// A quarantine may have ended, since time alone can end it.
+    pub(crate) fn check_quarantine(&mut self, cx: &mut Context, conn: ConnId) {
+        if self.sessions.user(conn).is_some_and(|user| user.quarantine.is_some()) {
+            self.check_role(cx, conn);
+        }
     }
 
     fn tell_if_overtaken(&mut self, cx: &mut Context, conn: ConnId) {
@@ -252,13 +278,18 @@ impl Gateway {
         match session(result) {
             Ok(session) => {
                 user.facts = session.facts;
+                let quarantine = session.attendance.and_then(|it| it.quarantine);
+                let quarantine = quarantine.or(user.quarantine.filter(|_| !current));
+                let was = std::mem::replace(&mut user.quarantine, quarantine);
                 if session.role == Role::Out {
                     self.put_out(cx, conn);
                 } else if user.role != Some(session.role) {
                     let by = if let Role::Barred { by } = session.role { Some(by) } else { None };
                     self.change_bar(cx, conn, by);
-                } else if session.removing && self.common.follower().has_jumped() {
-                    // Only a sign-in tells a device of a removal that has been opened again.
+                } else if was != quarantine
+                    || session.removing && self.common.follower().has_jumped()
+                {
+                    // Only a sign-in tells a device of that, or of a removal that has been opened again.
                     self.notify(cx, conn, Notice::Role);
                 } else if !current || session.proposals > 0 {
                     // Their own notices may be among those that were missed, and a replica that

@@ -49,7 +49,7 @@ impl Gateway {
     pub(super) fn take_signals(
         &mut self,
         cx: &mut Context,
-        (account, Asker { device, voucher }): (AccountId, Asker),
+        (account, Asker { device, voucher, .. }): (AccountId, Asker),
         signals: Vec<Signal>,
     ) -> Result<Answer, Failure> {
         if signals.iter().any(|it| (it.account, it.device) != (account, device)) {

@@ -3,7 +3,7 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_store::{self as store, Claim, Command, Consent, NewFacts, Origin, Placed, Query};
-use lanternpost_wire::{Answer, Body, Denial, Failure, Outage, Read, Request, Role};
+use lanternpost_wire::{Answer, Body, CheckIn, Denial, Failure, Outage, Read, Request, Role};
 
 use super::{Caller, Owner, Waiter, not_allowed};
 use crate::gateway::admission::Reader;
@@ -20,6 +20,13 @@ enum Start {
     Page(AccountId, Read),
     Plan(Planned),
     Journal(AccountId),
+}
+
+/// Whether an account in quarantine may not make this call.
+fn waits_out_quarantine(request: &Request) -> bool {
+    *request == Request::CheckIn(CheckIn::Groups)
+        || request.append().is_some_and(|it| matches!(it.entry.body, Body::Message { .. }))
+        || matches!(request, Request::ChangeGroup { facts, .. } if plan::group::parse(facts).any(|it| !it.change().is_departure()))
 }
 
 impl Gateway {
@@ -214,7 +221,16 @@ impl Gateway {
             Request::EarlierEntries(_) | Request::HoldFacts => return Err(not_allowed(user.role)),
             // A device that is barred or out may have voted, or removed itself.
             Request::BackedUp(chat) => return Ok(Start::Plan(plan::backed_up(chat.shard(shards)))),
+            Request::CheckIn(subject @ CheckIn::Account) if holder => {
+                return Ok(Start::Plan(plan::check_in(who, subject, false, shards)));
+            }
             _ if !member => return Err(not_allowed(user.role)),
+            request if asker.quarantine.is_some() && waits_out_quarantine(&request) => {
+                return Err(unavailable(Outage::AccountInQuarantine));
+            }
+            Request::CheckIn(subject) => {
+                return Ok(Start::Plan(plan::check_in(who, subject, false, shards)));
+            }
 
             Request::Append(append)
                 if (append.entry.account, append.entry.device) == (account, who.device) =>
@@ -341,6 +357,7 @@ impl Gateway {
             }
             Request::ChangesSince { cursor, backlog } => {
                 user.expects_pushes = true;
+                let backlog = backlog.filter(|_| asker.quarantine.is_none());
                 return Ok(Start::Plan(plan::moved((account, asker), &cursor, backlog)));
             }
             _ => {

@@ -78,6 +78,8 @@ fn connect(
     trust: Trust,
 ) {
     let user = User {
+        quarantine: None,
+        is_silent: false,
         account: ACCOUNT,
         key: DeviceId::default().key(),
         signing_in: role.is_none(),

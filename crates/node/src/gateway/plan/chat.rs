@@ -2,8 +2,8 @@
 
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_store::{Asker, Caller, Command, Outcome, Query};
-use lanternpost_wire::{Answer, ChatId, ChatState, Denial, Failure, Limit};
+use lanternpost_store::{Asker, Caller, Command, Outcome, Placed, Query};
+use lanternpost_wire::{Answer, ChatId, ChatState, CheckIn, Denial, Failure, Limit};
 
 use super::{Adder, Plan, Planned, Step, all, answer, unexpected};
 use crate::gateway::router::Freshness;
@@ -60,6 +60,20 @@ pub(crate) fn end_sender_sessions(caller: Caller, before: u64) -> Planned {
         let Outcome::Shards(shards) = outcome else { return unexpected() };
         let end = |shard| Step::Do(Command::EndSenderSessions { shard, caller, before });
         all(shards.into_iter().map(end).collect(), |_| Ok(Plan::Answer(Answer::Done)))
+    })
+}
+
+/// S10. The account's own shard is told last, since it tells sign-ins whether anything is owed.
+pub(crate) fn check_in(caller: Caller, subject: CheckIn, is_silent: bool, shards: u16) -> Planned {
+    let home = caller.account.shard(shards);
+    let tell = move |shard| Step::Do(Command::CheckIn { shard, caller, subject, is_silent });
+    if subject == CheckIn::Account {
+        return tell(home).last();
+    }
+    Step::current(Query::Shards { account: caller.account }).then(move |outcome| {
+        let Outcome::Shards(shards) = outcome else { return unexpected() };
+        let others = shards.into_iter().filter(|shard| *shard != home);
+        all(others.map(tell).collect(), move |_| tell(home).last())
     })
 }
 

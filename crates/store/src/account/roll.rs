@@ -1,0 +1,153 @@
+//! An account's part in [the roll call](crate::roll_call) after a restore (S10).
+//!
+//! A device whose removal was lost checks in like any other, so one device's word is not enough.
+
+use lanternpost_identity::{
+    self as identity, AccountId, DeviceId, Fact, FactSecrets, Journal, Refusal,
+};
+use lanternpost_replica::Kv;
+use lanternpost_wire::cbor::Tagged;
+use lanternpost_wire::{Answer, Attendance, Denial, Quarantine};
+use minicbor::{Decode, Encode};
+
+use super::{Accounts, Terms};
+use crate::keys::Space;
+use crate::roll_call::RollCall;
+use crate::{Caller, Change};
+
+#[derive(Encode, Decode)]
+struct Row {
+    #[n(0)]
+    era: u64,
+    /// The members at the restore, less those that a lost fact has put out.
+    #[n(1)]
+    witnesses: Vec<DeviceId>,
+    /// Those that have checked in, and from when that counts.
+    #[n(2)]
+    present: Vec<(DeviceId, u64)>,
+    /// Whether the shares have made a change since the restore.
+    #[n(3)]
+    has_used_shares: bool,
+}
+
+pub(super) struct Roll {
+    call: RollCall,
+    row: Row,
+}
+
+impl Roll {
+    pub fn load(call: RollCall, journal: &Journal, kv: &Kv) -> Self {
+        let stored = Space::AccountRoll.of(journal.account()).get(kv).map(|Tagged::<Row>(it)| it);
+        let row = stored.filter(|it| it.era == call.era).unwrap_or_else(|| Row {
+            era: call.era,
+            witnesses: journal.members(),
+            present: Vec::new(),
+            has_used_shares: false,
+        });
+        Self { call, row }
+    }
+
+    fn save(&self, account: &AccountId, kv: &mut Kv) {
+        Space::AccountRoll.of(account).put(kv, &Tagged(&self.row));
+    }
+
+    /// Whether two witnesses have checked in, or the only one has.
+    pub fn is_vouched_for(&self) -> bool {
+        let present = self.row.present.iter().filter(|(_, from_ms)| self.call.counts(*from_ms));
+        present.count() >= self.row.witnesses.len().min(2)
+    }
+
+    fn quarantine(&self, journal: &Journal) -> Option<Quarantine> {
+        let is_alone = journal.members().len() == 1;
+        self.call
+            .quarantine
+            .filter(|_| !(is_alone || self.row.has_used_shares || self.is_vouched_for()))
+    }
+
+    pub fn attendance(&self, device: DeviceId, journal: &Journal, kv: &Kv) -> Attendance {
+        let (Self { call, row }, quarantine) = (self, self.quarantine(journal));
+        Attendance {
+            owes_account: row.witnesses.contains(&device) && !row.present.contains(&(device, 0)),
+            owes_groups: call.quarantine.is_some()
+                && quarantine.is_none()
+                && call.groups_from_ms(&journal.account(), kv) != Some(0),
+            quarantine,
+        }
+    }
+
+    /// Refuses a new fact that has to wait. A second replacement of the same shares could never be
+    /// undone (J4), so the shares alone don't vouch for one.
+    pub fn check(&self, fact: &Fact, journal: &Journal) -> Result<(), Refusal> {
+        let is_grant = fact.change().is_some_and(identity::Change::is_grant);
+        if self.call.quarantine.is_none() || !is_grant {
+            return Ok(());
+        }
+        if super::replaces_shares(fact, journal) && !self.is_vouched_for() {
+            return Err(Refusal::SharesInQuarantine);
+        }
+        match self.quarantine(journal) {
+            Some(_) if journal.recovery_key() != Some(fact.author()) => Err(Refusal::InQuarantine),
+            _ => Ok(()),
+        }
+    }
+
+    /// Facts have been admitted to `journal`, which `were_lost` or are new.
+    pub fn note(mut self, journal: &Journal, were_lost: bool, by_shares: bool, kv: &mut Kv) {
+        let Row { witnesses, present, has_used_shares, .. } = &mut self.row;
+        *has_used_shares |= by_shares;
+        if were_lost {
+            witnesses.retain(|it| journal.is_member(*it));
+            present.retain(|(it, _)| witnesses.contains(it));
+        }
+        if witnesses.is_empty() {
+            *witnesses = journal.members();
+        }
+        self.save(&journal.account(), kv);
+    }
+}
+
+impl Accounts {
+    /// As [`Accounts::submit`], during a roll call.
+    pub(crate) fn submit_in(
+        &mut self,
+        call: RollCall,
+        id: &AccountId,
+        facts: Vec<(Fact, FactSecrets)>,
+        (terms, index): (Terms, u64),
+        kv: &mut Kv,
+    ) -> Result<(Answer, Option<Change>), Denial> {
+        let (_, journal) = self.load(id, kv)?;
+        let (roll, were_lost) = (Roll::load(call, journal, kv), terms.origin.has_receipts());
+        let mut by_shares = false;
+        for (fact, _) in facts.iter().filter(|it| !were_lost && !journal.contains(it.0.id())) {
+            roll.check(fact, journal).map_err(|refusal| Denial::Fact(refusal.to_string()))?;
+            by_shares |= journal.recovery_key() == Some(fact.author());
+        }
+        let before = journal.len();
+        let result = self.submit(id, facts, Some(terms), index, kv)?;
+        let journal = self.journals.open(id, kv);
+        if journal.len() > before {
+            roll.note(journal, were_lost, by_shares, kv);
+        }
+        Ok(result)
+    }
+
+    pub(crate) fn check_in(
+        &mut self,
+        call: RollCall,
+        Caller { account, device }: Caller,
+        is_silent: bool,
+        kv: &mut Kv,
+    ) -> Result<Option<Change>, Denial> {
+        let (_, journal) = self.load(&account, kv)?;
+        let (mut roll, from_ms) = (Roll::load(call, journal, kv), call.counts_from_ms(is_silent));
+        let (before, Row { witnesses, present, .. }) = (roll.quarantine(journal), &mut roll.row);
+        if witnesses.contains(&device) && present.iter().all(|it| it.0 != device || from_ms < it.1)
+        {
+            present.retain(|(other, _)| *other != device);
+            present.push((device, from_ms));
+            roll.save(&account, kv);
+        }
+        Ok((roll.quarantine(journal) != before).then_some(Change::Registered(account)))
+    }
+}
