@@ -43,7 +43,7 @@ pub use caller::{Caller, Origin, Times};
 pub use chat::{Asker, Bar, Commit, ShardCursor};
 pub use chat::{Consent, NewFacts, Offered};
 pub use closure::Closure;
-pub use command::Command;
+pub use command::{Command, ROLL_CALL_VERSION};
 pub use device_set::AccountChange;
 pub use device_set::DeviceSet;
 pub use file_copiers::Copier;

@@ -26,13 +26,13 @@ pub(super) fn sync(env: &mut Env<'_>) -> Flow {
 
 fn catch_up(env: &mut Env<'_>) -> Flow {
     *env.at_deadline = Err(roll_call::obstacle(env).unwrap_or(Error::NotCurrent));
-    when(
-        |env| has_caught_up(env) && !is_checking_in(env),
-        |env| match env.cx.removed() {
-            true => settle_and_end(),
-            false => finish_changes(env),
-        },
-    )
+    let finish = |env: &mut Env<'_>| match env.cx.removed() {
+        true => settle_and_end(),
+        false => finish_changes(env),
+    };
+    when(has_caught_up, move |_| {
+        when_if_soon(|env| !is_checking_in(env), move |_| when(has_caught_up, finish))
+    })
 }
 
 /// A process may end with its command, and others may be waiting for its check-in.
