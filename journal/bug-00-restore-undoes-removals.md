@@ -31,4 +31,4 @@ A removal waits for the next cut, and for 8 s if the backup has just died. The b
 ## What is left
 
 A backup that does not follow still lacks what came after it, until a device that knows connects.
-In `limit_a_removal_outlasts_a_restore_from_an_older_backup_while_its_author_is_away`, the removed device reads a new message meanwhile.
+[A quarantine](roll-call-after-a-restore.md) now covers most of that time.

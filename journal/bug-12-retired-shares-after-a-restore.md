@@ -45,6 +45,8 @@ back each time (`a_late_owner_wins_whatever_the_removed_device_has_done_meanwhil
 
 ## Still open
 
+[A later fix](bug-0.4-retired-shares-keep-the-account.md) has narrowed what follows.
+
 The thief still wins for good by *replacing* the revived shares before the lost replacement is back. Two replacements of
 one key void each other, so the store keeps the one that it has. The test is
 `limit_retired_shares_replace_themselves_before_their_lost_replacement_is_back`. And until the replacement is

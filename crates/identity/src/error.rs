@@ -91,7 +91,7 @@ pub enum Refusal {
     Recovering,
     /// A restore may have lost its author's removal (S10).
     #[error(
-        "the cluster has been restored, and may have lost the removal of one of this account's devices; connect another of its devices or use your shares, and try again; this wait ends three days after the restore"
+        "the cluster has been restored, and may have lost the removal of one of this account's devices; connect another of its devices or recover with your shares, and try again; this wait ends three days after the restore"
     )]
     InQuarantine,
     /// A restore may have lost another replacement of the same shares (S10).

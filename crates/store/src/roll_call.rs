@@ -7,9 +7,7 @@
 use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::cbor::Tagged;
-use lanternpost_wire::{
-    Answer, ChatId, ERA_SHIFT, End, Member, Members, Outage, Quarantine, restored_ms,
-};
+use lanternpost_wire::{Answer, ChatId, ERA_SHIFT, End, Member, Outage, Quarantine, restored_ms};
 use minicbor::{Decode, Encode};
 
 use crate::keys::Space;
@@ -95,7 +93,7 @@ impl RollCall {
     pub fn releases(
         self,
         chat: &ChatId,
-        members: Option<&Members>,
+        members: impl FnOnce(&Kv) -> Vec<Member>,
         writer: AccountId,
         kv: &mut Kv,
     ) -> bool {
@@ -111,7 +109,7 @@ impl RollCall {
             roll.writers.contains(&it.account)
                 || self.groups_from_ms(&it.account, kv).is_some_and(|ms| self.counts(ms))
         };
-        if members.is_none_or(|members| are_enough(&members.list, is_present)) {
+        if are_enough(&members(kv), is_present) {
             roll = GroupRoll { era, writers: Vec::new(), is_released: true };
         }
         if is_new_writer || roll.is_released {

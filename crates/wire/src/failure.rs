@@ -81,7 +81,7 @@ pub enum Outage {
     BackupBehind,
     /// The caller's account is in [quarantine](crate::Quarantine).
     #[error(
-        "the cluster has been restored, and may have lost the removal of one of this account's devices; new messages wait until another of its devices has connected or you have used your shares, and for three days at most"
+        "the cluster has been restored, and may have lost the removal of one of this account's devices; new messages wait until another of its devices has connected or you have recovered with your shares, and for three days at most"
     )]
     #[n(65)]
     AccountInQuarantine,

@@ -62,6 +62,7 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
         story.world.run_for(pause_ms);
     }
     story.mend();
+    story.wait_out_quarantine()?;
     let journal = story.journal(&[0])?;
     story.check_deeds(&journal)?;
     story.check_members(&journal)?;
@@ -118,7 +119,10 @@ impl Story {
         }
         all.retain(|it| *it != self.bob && self.world.is_up(*it));
         match self.world.rng.random_range(0..12) {
-            0 => self.backups.push((self.world.back_up(), self.saved.clone())),
+            0 if number.is_multiple_of(3) => {
+                self.backups.push((self.world.back_up(), self.saved.clone()))
+            }
+            0 => self.backups.push((self.world.back_up_as_follower(), self.saved.clone())),
             1 => self.restore(),
             2 => {
                 // It falls in the middle of what comes next.
@@ -321,6 +325,25 @@ impl Story {
         // A contact gives back the facts that it holds only when it has something to send.
         CHATS.iter().for_each(|[_, chat]| _ = self.world.start_send(self.bob, chat, "anyone?"));
         self.world.run_for(AGREE_MS);
+    }
+
+    /// With all her devices checked in, an owner may still wait for one that she no longer has.
+    fn wait_out_quarantine(&mut self) -> Checked {
+        let mut waits = false;
+        for who in Vec::from_iter(self.owned.keys().copied()) {
+            let (keys, status) = (self.world.keys(who).1, self.world.status(who));
+            let attendance = self.world.attendance(self.account, &keys);
+            if attendance.owes_account && status.account_current && !status.removed {
+                return Err(format!("S10: d{} has not checked in", who.0));
+            }
+            waits |= attendance.quarantine.is_some();
+        }
+        if waits {
+            self.mark("a quarantine lasted its three days");
+            self.world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
+            self.mend();
+        }
+        Ok(())
     }
 
     /// What a device has done holds, if the owner still has that device as a member.

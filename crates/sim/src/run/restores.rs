@@ -97,7 +97,7 @@ impl Story {
         match (self.world.rng.random_range(0..24), group) {
             (0..=6, Some(group)) => self.send(who, group.chat, format!("m{number}")),
             (7..=9, _) => self.world.crash(who),
-            (10, _) => self.backups.push(self.world.back_up()),
+            (10, _) => self.backups.push(self.world.back_up_as_follower()),
             (11..=12, _) => {
                 *self.marks.entry("the cluster was restored").or_default() += 1;
                 let at = self.world.rng.random_range(0..self.backups.len());
@@ -155,7 +155,7 @@ impl Story {
         [leaver, sleeper]: [Who; 2],
         guest: &str,
     ) {
-        let backup = self.world.back_up();
+        let backup = self.world.back_up_as_follower();
         self.world.crash(sleeper);
         self.world.restart(leaver);
         self.change(leaver, ChatCommand::LeaveGroup(chat.into()));

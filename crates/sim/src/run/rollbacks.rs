@@ -183,7 +183,8 @@ impl Story {
         let Some((past, sends)) = self.past.take() else {
             let past = match self.world.chance(0.8) {
                 true => Past::Disks(self.world.copy_disks()),
-                false => Past::Backup(self.world.back_up().into()),
+                false if self.world.chance(0.5) => Past::Backup(self.world.back_up().into()),
+                false => Past::Backup(self.world.back_up_as_follower().into()),
             };
             self.past = Some((past, self.sends.len()));
             return Ok(());
@@ -420,6 +421,7 @@ impl Story {
 
     /// The messages that the store holds for the account of `who`.
     fn stored(&mut self, who: Who) -> Checked<BTreeMap<ChatId, Vec<MessageId>>> {
+        self.end_quarantine(who);
         let Device { person, keys, .. } = &self.devices[&who];
         let logs = audit::logs_of(&mut self.world, self.accounts[*person], keys)?;
         let messages = |log: Vec<lanternpost_wire::Stored>| {
@@ -427,6 +429,21 @@ impl Story {
             entries.filter(|it| matches!(it.body, Body::Message { .. })).map(|it| it.id).collect()
         };
         Ok(logs.into_iter().map(|(chat, log)| (chat, messages(log))).collect())
+    }
+
+    /// Connects the devices of an account that is in quarantine, which must end it.
+    fn end_quarantine(&mut self, who: Who) {
+        let (person, keys) = (self.devices[&who].person, self.devices[&who].keys.clone());
+        let (account, end_ms) = (self.accounts[person], self.world.now_ms() + AGREE_MS);
+        let mut own = self.everyone();
+        own.retain(|it| self.devices[it].person == person);
+        while self.world.attendance(account, &keys).quarantine.is_some()
+            && self.world.now_ms() < end_ms
+        {
+            self.mark("an account waited in quarantine");
+            own.iter().for_each(|it| self.wake(*it));
+            self.world.run_for(1_000);
+        }
     }
 
     fn wake(&mut self, who: Who) {

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternpost_files::{PieceDisk, PieceName, Task};
+use lanternpost_identity::{AccountId, HolderKeys};
 use lanternpost_node::Node;
 use lanternpost_node::backup::{Action, Ask, Catalog, Follower, Goal, LogLimit, Point, Stretch};
 use lanternpost_replica::{Export, MemoryDisk, Restore, ShardId};
 use lanternpost_store::{FileEvent, Outcome, Query, Reply};
-use lanternpost_wire::{Answer, NodeId};
+use lanternpost_wire::{Answer, Attendance, NodeId};
 use rand::RngExt;
 
 use super::World;
@@ -114,6 +115,22 @@ impl World {
     /// Takes a backup into a new folder.
     pub fn back_up(&mut self) -> Backup {
         self.back_up_into(None).0
+    }
+
+    /// As [`back_up`](Self::back_up), like a follower that stops there unnoticed. Its restore begins
+    /// no quarantine, whatever it lacks.
+    pub fn back_up_as_follower(&mut self) -> Backup {
+        let mut backup = self.back_up();
+        backup.catalog.cut.iter_mut().for_each(|cut| cut.is_followed = true);
+        backup
+    }
+
+    /// What the cluster's roll call makes of a device. The question is no check-in.
+    pub fn attendance(&mut self, account: AccountId, keys: &HolderKeys) -> Attendance {
+        match self.ask_all(1, (account, keys), Vec::new(), 5_000).pop() {
+            Some(Ok(Answer::Welcome(welcome))) => welcome.attendance.unwrap_or_default(),
+            _ => Attendance::default(),
+        }
     }
 
     /// Takes a single backup into `folder` or a new one. Returns that, and whether it has a new cut.

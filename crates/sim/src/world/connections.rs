@@ -184,7 +184,8 @@ impl World {
         limit_ms: u64,
     ) -> Vec<Result<Answer, Failure>> {
         let Some((conn, binding)) = self.open(None, node) else { return Vec::new() };
-        requests.insert(0, Request::SignIn(SignIn::new(account, keys.signing(), &binding)));
+        let proof = SignIn::new(account, keys.signing(), &binding);
+        requests.insert(0, Request::SignIn(SignIn { checks_in: Some(true), ..proof }));
         let count = requests.len();
         for (id, request) in (1..).zip(requests) {
             self.in_order(conn, UP, move |world| {

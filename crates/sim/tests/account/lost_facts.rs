@@ -15,7 +15,7 @@ fn lose_a_link_and_a_removal(seed: u64) -> (World, [Who; 4]) {
     let (mut world, [phone, stolen], _) = ada_with(seed);
     let (bob, _) = world.sign_up("bob");
     world.say(stolen, "@bob", "kept");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     [stolen, bob].into_iter().for_each(|who| world.crash(who));
     let laptop = world.link(&[phone]);
     world.restart(stolen);
@@ -171,7 +171,7 @@ fn a_device_whose_link_lies_hundreds_of_lost_facts_back_gets_back_in() {
 /// The tablet has written a note under that epoch, and is switched off.
 fn rejoin_past_a_note(seed: u64) -> (World, [Who; 2], Vec<String>) {
     let (mut world, [phone, tablet], shares) = ada_with(seed);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.crash(tablet);
     let laptop = world.link(&[phone]);
     [phone, laptop].into_iter().for_each(|who| world.crash(who));
@@ -777,7 +777,7 @@ fn lose_a_removal_with_no_receipt<const N: usize>(
     let (mut world, devices, shares) = ada_with::<N>(seed);
     let (bob, _) = world.sign_up("bob");
     world.say(devices[0], "@bob", "kept");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.filter(|_, frame| {
         if let Frame::Down(FromNode::Answer { result: Ok(Answer::Facts(page)), .. }, _) = frame {
             page.receipts.clear();
@@ -857,7 +857,7 @@ fn lose_a_replacement(seed: u64) -> (World, Who, [Vec<String>; 2]) {
     let (mut world, [phone], old) = ada_with(seed);
     let (bob, _) = world.sign_up("bob");
     world.say(bob, "@ada", "kept");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     let new = world.replace_shares(phone, &old).expect("they are replaced");
     world.say(phone, "@bob", "lost");
     world.sync(bob);
@@ -889,7 +889,7 @@ fn lose_a_link_that_a_contact_holds(away_ms: u64) -> (World, [Who; 3], Command) 
     let (mut world, [phone, tablet], _) = ada_with(31);
     let (bob, _) = world.sign_up("bob");
     world.say(bob, "@ada", "kept");
-    let (backup, remove) = (world.back_up(), removal(&mut world, phone));
+    let (backup, remove) = (world.back_up_as_follower(), removal(&mut world, phone));
     world.crash(tablet);
     let laptop = world.link(&[phone]);
     world.remove(&[phone], laptop);

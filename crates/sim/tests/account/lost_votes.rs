@@ -191,8 +191,7 @@ fn a_bar_outlasts_a_restore_while_the_device_that_set_it_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "the bar is gone")]
-fn limit_a_bar_outlasts_a_restore_while_all_who_saw_it_are_away() {
+fn a_bar_outlasts_a_restore_while_all_who_saw_it_are_away() {
     let (mut world, [phone, lost, stolen], _) = ada_with(6);
     let backup = world.back_up();
     world.set_online(stolen, false);

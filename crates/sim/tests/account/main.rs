@@ -17,6 +17,7 @@ mod lost_votes;
 mod many_cuts;
 mod names;
 mod offers;
+mod quarantine;
 mod races;
 mod recovery;
 mod refills;

@@ -507,8 +507,7 @@ fn retired_shares_that_act_first_after_a_restore_lose_to_the_current_ones() {
 }
 
 #[test]
-#[should_panic(expected = "the owner is shut out")]
-fn limit_retired_shares_replace_themselves_before_their_lost_replacement_is_back() {
+fn retired_shares_cannot_replace_themselves_before_their_lost_replacement_is_back() {
     let mut it = Revived::new();
     let thief = it.world.recover(&it.retired);
     it.world.replace_shares(thief, &it.retired).ok();
@@ -517,10 +516,21 @@ fn limit_retired_shares_replace_themselves_before_their_lost_replacement_is_back
 
 /// To the cluster, this is the story above with the parts exchanged.
 #[test]
-fn an_owner_who_recovers_soon_after_a_restore_shuts_out_leaked_shares_and_can_recover_again() {
+#[should_panic = "the leaked shares stay in force"]
+fn known_issue_an_owner_with_only_her_shares_replaces_them_soon_after_a_restore() {
     let (mut world, [lost], leaked) = ada_with(18);
     world.crash(lost);
     let backup = world.back_up();
+    crate::restores::restore(&mut world, &backup);
+    let ada = world.recover(&leaked);
+    assert!(world.replace_shares(ada, &leaked).is_ok(), "the leaked shares stay in force");
+}
+
+#[test]
+fn an_owner_who_recovers_soon_after_a_restore_shuts_out_leaked_shares_and_can_recover_again() {
+    let (mut world, [lost], leaked) = ada_with(18);
+    world.crash(lost);
+    let backup = world.back_up_as_follower();
     world.restore(&backup);
     world.run_for(20_000);
     let ada = world.recover(&leaked);

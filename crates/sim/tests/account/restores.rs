@@ -12,8 +12,7 @@ use crate::races::Loot;
 use crate::{ada_with, assert_agree, count_events, id};
 
 #[test]
-#[should_panic(expected = "a removed device has read a new message")]
-fn limit_a_removal_outlasts_a_restore_from_an_older_backup_while_its_author_is_away() {
+fn a_removal_outlasts_a_restore_from_an_older_backup_while_its_author_is_away() {
     let (mut world, [phone, stolen], _) = ada_with(5);
     let (bob, _) = world.sign_up("bob");
     let (backup, remove) = (world.back_up(), crate::removal(&mut world, stolen));
@@ -102,7 +101,7 @@ fn a_lost_removal_whose_author_is_gone_comes_back_from_another_member() {
     let (mut world, [a, b, stolen], _) = ada_with(8);
     let (bob, _) = world.sign_up("bob");
     world.say(stolen, "@bob", "kept");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.change(&[a], Command::Rotate);
     world.remove(&[a], stolen);
     world.say(bob, "@ada", "lost by the store");
@@ -172,7 +171,7 @@ fn a_lost_removal_that_no_member_holds_comes_back_from_a_contact() {
     let (mut world, [a, sleeper, stolen], _) = ada_with(10);
     let (bob, _) = world.sign_up("bob");
     world.say(stolen, "@bob", "kept");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     let stolen_id = id(&mut world, stolen);
     [sleeper, stolen].into_iter().for_each(|who| world.crash(who));
     world.change(&[a], Command::Remove(vec![stolen_id]));
@@ -223,7 +222,7 @@ fn a_device_linked_after_the_backup_gets_back_in_by_itself() {
     let (mut world, [a, stolen], _) = ada_with(11);
     let (bob, _) = world.sign_up("bob");
     world.say(stolen, "@bob", "kept");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     let new = world.link(&[a]);
     world.remove(&[a], stolen);
     world.say(bob, "@ada", "lost by the store");
@@ -353,7 +352,7 @@ fn a_device_that_holds_a_lost_fact_without_its_secrets_carries_on() {
             let (mut world, [a, b, stolen], _) = ada_with(18);
             let (bob, _) = world.sign_up("bob");
             world.say(b, "@bob", "kept");
-            let (backup, disks) = (world.back_up(), world.copy_disks());
+            let (backup, disks) = (world.back_up_as_follower(), world.copy_disks());
             world.filter(move |who, frame| match frame {
                 Frame::Down(_, Some(Request::Secrets(_))) if who == b => Verdict::Drop,
                 _ => Verdict::Pass,

@@ -552,7 +552,7 @@ fn a_thief_who_signed_in_on_a_stale_answer_is_found_out_by_its_first_send() {
 fn a_lost_replacement_of_the_shares_never_voids_a_later_one() {
     let (mut world, [a, b], first) = ada_with(19);
     let replace = |world: &mut World, who| world.replace_shares(who, &first).unwrap();
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.crash(b);
     replace(&mut world, a);
     world.crash(a);

@@ -144,7 +144,7 @@ fn every_device_has_the_same_log_although_one_was_out_meanwhile() {
 fn acts_after_a_lost_leaving(change: fn(ChatId) -> ChatCommand) -> (World, [Who; 3], ChatId) {
     let (mut world, [ada, bob, cyd], chat) = club(4);
     let (eve, tablet) = (world.sign_up("eve").0, world.link(&[ada]));
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.crash(tablet);
     world.chat(ada, leave(chat));
     restore(&mut world, &backup, &[ada, bob, cyd]);
@@ -612,7 +612,7 @@ fn takes_the_group_back(is_removal_lost: bool) -> bool {
     let phone = world.link(&[ada]);
     world.sync(phone);
     if is_removal_lost {
-        let backup = world.back_up();
+        let backup = world.back_up_as_follower();
         world.crash(bob);
         remove_in_absence(&mut world, ada, phone);
         restore(&mut world, &backup, &[ada]);

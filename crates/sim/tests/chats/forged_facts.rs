@@ -179,7 +179,7 @@ fn a_member_who_built_on_an_addition_that_seated_no_one_doubts_it_once_it_does()
     world.chat(ada, add(chat, "eve"));
     world.chat(ada, appoint(chat, "cyd"));
     world.sync(phone);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     remove_in_absence(&mut world, ada, phone);
     world.say(ada, "club", "that phone is stolen");
     world.sync(bob);

@@ -363,7 +363,7 @@ fn an_add_that_changes_no_one_outlasts_the_repeat_of_an_earlier_leaving() {
         let mut club = Club::new(17);
         club.world.chat(club.ada, add(club.chat, "cyd"));
         club.disks = club.world.copy_disks();
-        let backup = club.world.back_up();
+        let backup = club.world.back_up_as_follower();
         [club.ada, club.tablet].into_iter().for_each(|who| club.world.crash(who));
         club.change_late(club.cyd, |chat, _| ChatCommand::LeaveGroup(chat.into()));
         club.world.crash(club.cyd);

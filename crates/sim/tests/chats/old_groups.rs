@@ -89,7 +89,7 @@ fn old_changes_that_a_restore_has_lost_are_made_again_with_all_that_followed_the
     for (is_imported, has_sleeper_written) in [(false, false), (true, false), (true, true)] {
         let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(6);
         let [dee, eve] = ["dee", "eve"].map(|name| world.sign_up(name).0);
-        let backup = world.back_up();
+        let backup = world.back_up_as_follower();
         world.set_online(cyd, false);
         old.remove(&mut world, ada, cyd);
         old.add(&mut world, ada, dee);

@@ -202,7 +202,7 @@ fn a_change_made_after_the_restore_outranks_every_lost_one() {
     let (mut world, [ada, bob, cyd], chat) = club(5);
     world.sign_up("dee");
     let tablet = world.link(&[ada]);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.chat(ada, remove(chat, "cyd"));
     world.chat(ada, add(chat, "dee"));
     restore(&mut world, &backup, &[tablet, bob]);
@@ -275,7 +275,7 @@ fn a_message_has_one_seq_on_every_device() {
     let sleeper = world.link(&[bob]);
     world.crash(sleeper);
     world.say(ada, "club", "kept");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     for round in ["first", "second"] {
         world.say(ada, "club", &format!("before the {round}"));
         restore(&mut world, &backup, &[]);
@@ -300,7 +300,7 @@ fn a_long_history_is_read_across_the_gap_that_a_restore_leaves() {
         world.crash(sleeper);
         let texts = numbered(2_500 + later);
         say_all(&mut world, ada, "club", &texts[..2_500]);
-        let backup = world.back_up();
+        let backup = world.back_up_as_follower();
         restore(&mut world, &backup, &[]);
         say_all(&mut world, ada, "club", &texts[2_500..]);
         let laptop = world.link(&[bob]);
@@ -781,7 +781,7 @@ fn a_cut_that_was_lost_before_its_author_read_it_back_hides_nothing_from_that_de
         world.say(stolen, "club", "before");
         world.sync(phone);
         world.crash(bob);
-        let backup = world.back_up();
+        let backup = world.back_up_as_follower();
         lose_a_cut(&mut world, [phone, stolen], &backup, is_read);
         world.restart(stolen);
         world.say(stolen, "club", "late");

@@ -321,7 +321,7 @@ fn limit_a_contact_that_holds_an_overtaken_replacement_of_shares_can_still_write
     let tablet = world.link(&[phone]);
     let (bob, _) = world.sign_up("bob");
     world.say(bob, "@ada", "kept");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.crash(tablet);
     world.replace_shares(phone, &shares).expect("they are replaced");
     world.say(phone, "@bob", "lost");

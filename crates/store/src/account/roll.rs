@@ -22,7 +22,7 @@ struct Row {
     /// The members at the restore, less those that a lost fact has put out.
     #[n(1)]
     witnesses: Vec<DeviceId>,
-    /// Those that have checked in, and from when that counts.
+    /// The devices that have checked in, and from when that counts.
     #[n(2)]
     present: Vec<(DeviceId, u64)>,
     /// Whether the shares have made a change since the restore.
@@ -53,8 +53,10 @@ impl Roll {
 
     /// Whether two witnesses have checked in, or the only one has.
     pub fn is_vouched_for(&self) -> bool {
-        let present = self.row.present.iter().filter(|(_, from_ms)| self.call.counts(*from_ms));
-        present.count() >= self.row.witnesses.len().min(2)
+        let Row { witnesses, present, .. } = &self.row;
+        let counted =
+            present.iter().filter(|(it, ms)| witnesses.contains(it) && self.call.counts(*ms));
+        counted.count() >= witnesses.len().min(2)
     }
 
     fn quarantine(&self, journal: &Journal) -> Option<Quarantine> {
@@ -67,7 +69,7 @@ impl Roll {
     pub fn attendance(&self, device: DeviceId, journal: &Journal, kv: &Kv) -> Attendance {
         let (Self { call, row }, quarantine) = (self, self.quarantine(journal));
         Attendance {
-            owes_account: row.witnesses.contains(&device) && !row.present.contains(&(device, 0)),
+            owes_account: journal.is_member(device) && !row.present.contains(&(device, 0)),
             owes_groups: call.quarantine.is_some()
                 && quarantine.is_none()
                 && call.groups_from_ms(&journal.account(), kv) != Some(0),
@@ -93,11 +95,10 @@ impl Roll {
 
     /// Facts have been admitted to `journal`, which `were_lost` or are new.
     pub fn note(mut self, journal: &Journal, were_lost: bool, by_shares: bool, kv: &mut Kv) {
-        let Row { witnesses, present, has_used_shares, .. } = &mut self.row;
+        let Row { witnesses, has_used_shares, .. } = &mut self.row;
         *has_used_shares |= by_shares;
         if were_lost {
             witnesses.retain(|it| journal.is_member(*it));
-            present.retain(|(it, _)| witnesses.contains(it));
         }
         if witnesses.is_empty() {
             *witnesses = journal.members();
@@ -142,9 +143,10 @@ impl Accounts {
         let (_, journal) = self.load(&account, kv)?;
         let (mut roll, from_ms) = (Roll::load(call, journal, kv), call.counts_from_ms(is_silent));
         let (before, Row { witnesses, present, .. }) = (roll.quarantine(journal), &mut roll.row);
-        if witnesses.contains(&device) && present.iter().all(|it| it.0 != device || from_ms < it.1)
-        {
-            present.retain(|(other, _)| *other != device);
+        if journal.is_member(device) && present.iter().all(|it| it.0 != device || from_ms < it.1) {
+            present.retain(|(it, _)| {
+                *it != device && (witnesses.contains(it) || journal.is_member(*it))
+            });
             present.push((device, from_ms));
             roll.save(&account, kv);
         }

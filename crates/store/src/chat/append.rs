@@ -14,7 +14,7 @@ use super::admit::Proposed;
 use super::authors::Authors;
 use super::device_set::{enrol, newcomer, seats, writer_key};
 use super::group::admission::{AdmissionContext, Effect, Objection};
-use super::group::take_turn;
+use super::group::{take_turn, with_admins};
 use super::reader::Reader;
 use super::record;
 use super::requests::keep_answer;
@@ -141,9 +141,10 @@ impl Chats {
         let adds = matches!(entry.body, Body::Message { .. })
             || !(proposed.new.facts.is_empty() || only_shrinks);
         let seated = circle.map(|it| &it.members);
+        let ranked = |kv: &Kv| seated.map(|it| with_admins(&chat, it, kv)).unwrap_or_default();
         if let Some(call) = roll_call.filter(|it| adds && it.quarantine.is_some())
             && seated.is_none_or(|it| it.origin != Origin::Direct)
-            && !call.releases(&chat, seated, who.account, kv)
+            && !call.releases(&chat, ranked, who.account, kv)
         {
             return Ok((Outcome::Quarantined(Outage::GroupInQuarantine), None));
         }

@@ -71,6 +71,13 @@ pub(super) struct Step {
     title_before: Option<lanternpost_crypto::Hash>,
 }
 
+/// A group's `members`, among whom its facts say who the admins are.
+pub(super) fn with_admins(chat: &ChatId, members: &Members, kv: &Kv) -> Vec<Member> {
+    let admins = Summary::load(chat, kv).state.admins();
+    let rank = |it: &Member| Member { admin: it.admin || admins.contains(&it.account), ..*it };
+    members.list.iter().map(rank).collect()
+}
+
 impl Summary {
     fn load(chat: &ChatId, kv: &Kv) -> Self {
         Space::Group.of(chat).get(kv).map(|Tagged(it)| it).unwrap_or_default()

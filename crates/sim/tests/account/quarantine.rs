@@ -1,0 +1,194 @@
+//! After a restore that may lack changes, old rights wait for a roll call (S10).
+
+use lanternpost_client::{ChangeStatus, ChatCommand, Command, Error, Person, SendStatus};
+use lanternpost_sim::{Frame, Verdict, Who, World};
+use lanternpost_wire::limits::REMOVAL_WAIT_MS;
+use lanternpost_wire::{Call, Request};
+
+use crate::restores::restore;
+use crate::{ada_with, removal};
+
+fn is_saved(world: &mut World, who: Who, chat: &str, text: &str) -> bool {
+    world.send(who, chat, text).status == SendStatus::Saved
+}
+
+fn has_read(world: &mut World, who: Who, text: &str) -> bool {
+    world.call(who, Command::Sync).ok();
+    world.shown(who).iter().any(|it| it == text)
+}
+
+/// Runs one `sync`, as a process that ends with it.
+fn connect_once(world: &mut World, who: Who) {
+    world.restart(who);
+    world.call(who, Command::Sync).ok();
+    world.crash(who);
+}
+
+/// Whether a device whose removal or bar was lost reads, writes or links. It is connected all along,
+/// while the owner's devices connect in `order`. Only the first of those knows.
+fn thief_gets_in<const N: usize>(is_barred: bool, order: &[usize]) -> bool {
+    let (mut world, devices, _) = ada_with::<N>(N as u64);
+    let (phone, stolen, bob) = (devices[0], devices[N - 1], world.sign_up("bob").0);
+    world.create_group(bob, "club", &["ada"]);
+    if is_barred {
+        let spare = world.link(&devices);
+        world.remove(&[phone], spare);
+    }
+    let remove = removal(&mut world, stolen);
+    devices[1..].iter().for_each(|who| world.stop(*who));
+    let backup = world.back_up();
+    assert_eq!(world.change(&[phone], remove) != ChangeStatus::Confirmed, is_barred);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.restart(stolen);
+    let mut gets_in = false;
+    for next in order.iter().map(Some).chain([None]) {
+        ["@ada", "club"].into_iter().for_each(|chat| _ = world.say(bob, chat, "secret"));
+        let code = world.offer("ada").1;
+        gets_in |= has_read(&mut world, stolen, "secret")
+            || is_saved(&mut world, stolen, "@bob", "from the thief")
+            || crate::change_status(world.call(stolen, Command::Approve { code }))
+                .is_ok_and(|it| !matches!(it, ChangeStatus::Pending(_)));
+        next.into_iter().for_each(|at| connect_once(&mut world, devices[*at]));
+    }
+    gets_in
+}
+
+#[test]
+fn a_revived_device_gets_nothing_before_or_after_its_remover_connects() {
+    for is_barred in [false, true] {
+        assert!(!thief_gets_in::<2>(is_barred, &[0]), "of two, barred: {is_barred}");
+        assert!(!thief_gets_in::<3>(is_barred, &[0, 1]), "of three, barred: {is_barred}");
+    }
+}
+
+#[test]
+#[should_panic = "the thief is let in"]
+fn known_issue_a_device_that_missed_a_lost_removal_vouches_for_its_target() {
+    assert!(!thief_gets_in::<3>(false, &[1, 0]), "the thief is let in");
+}
+
+/// Ada's laptop sleeps through a restore that lost nothing, and Bob has written to her since.
+fn with_a_sleeper(seed: u64) -> (World, [Who; 3], Vec<String>) {
+    let (mut world, [phone, laptop], shares) = ada_with(seed);
+    let bob = world.sign_up("bob").0;
+    world.say(laptop, "@bob", "before");
+    world.crash(laptop);
+    let backup = world.back_up();
+    restore(&mut world, &backup);
+    world.say(bob, "@ada", "after");
+    let why = world.call(phone, Command::Sync).unwrap_err();
+    assert!(matches!(&why, Error::Unavailable(it) if it.contains("restored")), "{why}");
+    assert_eq!(world.shown(phone), ["before"]);
+    (world, [phone, laptop, bob], shares)
+}
+
+#[test]
+fn a_quarantine_ends_with_a_second_device_or_after_three_days_and_loses_no_message() {
+    for waits in [false, true] {
+        let (mut world, [phone, laptop, _], _) = with_a_sleeper(1);
+        if waits {
+            world.skip(REMOVAL_WAIT_MS)
+        } else {
+            connect_once(&mut world, laptop)
+        }
+        world.run_for(10_000);
+        assert_eq!(world.shown(phone), ["before", "after"], "it waited: {waits}");
+        world.say(phone, "@bob", "reply");
+    }
+}
+
+#[test]
+fn the_shares_end_a_quarantine_at_once() {
+    let (mut world, _, shares) = with_a_sleeper(2);
+    let heir = world.recover(&shares);
+    assert_eq!(world.texts(heir, "@bob"), ["before", "after"]);
+    world.say(heir, "@bob", "reply");
+}
+
+#[test]
+fn a_device_in_quarantine_bars_another() {
+    let (mut world, [phone, laptop, _], _) = with_a_sleeper(3);
+    let mut others = world.status(phone).members;
+    others.retain(|it| *it != crate::id(&mut world, phone));
+    let remove = Command::Remove(others);
+    assert!(world.call(phone, remove).is_ok());
+    world.restart(laptop);
+    assert!(!has_read(&mut world, laptop, "after"));
+}
+
+#[test]
+fn a_followers_backup_begins_no_quarantine_and_ends_none() {
+    let (mut world, [phone, ..], _) = with_a_sleeper(4);
+    for is_over in [false, true] {
+        world.follow();
+        let backup = world.stop_following().unwrap();
+        restore(&mut world, &backup);
+        assert_eq!(has_read(&mut world, phone, "after"), is_over);
+        assert_eq!(is_saved(&mut world, phone, "@bob", "reply"), is_over);
+        world.skip(REMOVAL_WAIT_MS);
+        world.run_for(5_000);
+    }
+}
+
+/// A restore has lost Ada's removal of Cyd from her group, which no one else saw. All are asleep.
+fn lose_a_members_removal(seed: u64) -> (World, [Who; 4]) {
+    let (mut world, [ada], _) = ada_with(seed);
+    let [bob, cyd, dee] = ["bob", "cyd", "dee"].map(|name| world.sign_up(name).0);
+    let chat = world.create_group(ada, "club", &["bob", "cyd", "dee"]);
+    [bob, cyd, dee].into_iter().for_each(|who| _ = world.say(who, "club", "before"));
+    [bob, cyd, dee].into_iter().for_each(|who| world.stop(who));
+    let (backup, people) = (world.back_up(), vec![Person::Name("cyd".into())]);
+    world.chat(ada, ChatCommand::RemoveFromGroup { chat: chat.into(), people });
+    world.crash(ada);
+    restore(&mut world, &backup);
+    (world, [ada, bob, cyd, dee])
+}
+
+#[test]
+fn a_group_takes_no_message_until_its_admin_has_given_a_lost_removal_back() {
+    for seed in 0..4 {
+        let (mut world, [ada, bob, cyd, _]) = lose_a_members_removal(seed);
+        [bob, cyd].into_iter().for_each(|who| world.restart(who));
+        assert!(!is_saved(&mut world, bob, "club", "secret"));
+        let waiting = world.start_send(bob, "club", "secret");
+        connect_once(&mut world, ada);
+        assert_eq!(world.finish_send(waiting).status, SendStatus::Saved);
+        assert!(!has_read(&mut world, cyd, "secret"));
+    }
+}
+
+#[test]
+#[should_panic = "a removed member reads on"]
+fn limit_a_group_goes_on_without_the_only_member_who_knows_of_a_lost_removal() {
+    let (mut world, [_, bob, cyd, dee]) = lose_a_members_removal(5);
+    [bob, cyd, dee].into_iter().for_each(|who| world.restart(who));
+    world.say(bob, "club", "secret");
+    assert!(!has_read(&mut world, cyd, "secret"), "a removed member reads on");
+}
+
+#[test]
+fn devices_of_0_4_0_end_a_quarantine_by_signing_in() {
+    let age = |world: &mut World| {
+        world.filter(|_, frame| {
+            match frame {
+                Frame::Up(Call { request: Request::SignIn(it), .. }) => it.checks_in = None,
+                Frame::Up(Call { request: it @ Request::CheckIn(_), .. }) => *it = Request::Ping,
+                _ => {}
+            }
+            Verdict::Pass
+        })
+    };
+    let (mut world, [phone, laptop, _], _) = with_a_sleeper(6);
+    age(&mut world);
+    connect_once(&mut world, laptop);
+    assert!(!has_read(&mut world, phone, "after"), "it had no time to give anything back");
+    world.run_for(180_000);
+    assert!(has_read(&mut world, phone, "after"));
+
+    let (mut world, [ada, bob, ..]) = lose_a_members_removal(6);
+    age(&mut world);
+    [ada, bob].into_iter().for_each(|who| world.restart(who));
+    world.run_for(180_000);
+    world.say(bob, "club", "after");
+}

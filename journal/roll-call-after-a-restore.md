@@ -1,0 +1,42 @@
+# A roll call after a restore
+
+## The problem
+
+A restore from a single backup brings back whoever was removed since. Only devices know better, and they may be asleep. We had called that impossible to fix, since the cluster looks the same whether or not anything was lost.
+But waiting is right in both cases. The rule is [S10](../crates/identity/README.md#the-roll-call-after-a-restore).
+
+## The choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who vouches for an account? | Two of the backup's members | One device: the thief's looks like any other. All devices: a lost one never reports. Any two members: a thief could give back a lost link of its accomplice. |
+| What waits for an account? | Its reading and its sending | Others' sends to it: one sleeper would stop every group that it is in. |
+| What waits in a group? | Sends | Reading: devices read the log in order to give its facts back. |
+| Who vouches for a group? | Its admins, or most members | Only the admins: one sleeper would stop the group. |
+| Which restores? | Those whose last cut no ready follower made | All: a follower's backup has every confirmed change. |
+| A replacement of the shares | It is refused until the account is vouched for | A provisional one. Two replacements void each other (J4), so the store would have to take a fact out of a journal, and a contact who had fetched it could never write to that account again. |
+
+The rejected options were reasoned through, and not built.
+
+A withheld message is still encrypted to a key that the removed device has. So the quarantine needs a store that does not lie, as a bar does.
+
+## Attacks in the simulator
+
+They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`, `restores` and `rollbacks` restore both with and without a quarantine. Two faults of the first version showed there.
+
+- It took a group's admins from the store's list of members, which marks none in a group with facts. So every group was released at once.
+- It asked only witnesses to check in. A device that became one after its sign-in never did (`aftermath` seed 42).
+
+## What it leaves open
+
+- A second device that missed the removal vouches for the removed one, and so do two removed devices for each other.
+- A group goes on once most members have connected, although only sleepers know of a removal.
+- The backup's only device is trusted, even if a lost recovery had removed it.
+- Retired shares recover, and so read new messages, until a device gives their replacement back. Holding them would lock out an owner who has nothing else.
+- An owner who has only leaked shares can't replace them in the three days.
+- Whoever stays away for three days is not protected.
+- A backup of version 4 is restored without a roll call, since nodes of 0.4.0 must be able to serve it.
+
+## What it costs
+
+After a restore from a single backup, someone with two devices of which one stays off gets no new messages for three days, unless they recover with the shares. A device makes two more calls, once. Outside a roll call, nothing more is read or written.
