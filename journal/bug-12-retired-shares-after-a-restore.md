@@ -49,7 +49,7 @@ back each time (`a_late_owner_wins_whatever_the_removed_device_has_done_meanwhil
 
 The thief still wins for good by *replacing* the revived shares before the lost replacement is back. Two replacements of
 one key void each other, so the store keeps the one that it has. The test is
-`limit_retired_shares_replace_themselves_before_their_lost_replacement_is_back`. And until the replacement is
+`retired_shares_cannot_replace_themselves_before_their_lost_replacement_is_back`. And until the replacement is
 back, the retired shares read the history, since the restored cluster can't know better.
 
 A backup that follows the cluster closes all of it, since a replacement is confirmed only once that backup has it.

@@ -26,7 +26,7 @@ That fix left the targets free while the device that asked was away, if it was o
 [Ballots](ballots.md) have replaced the notes in the vault, and close all four.
 
 ## What remains
-If every device that saw the vote is away, nothing holds it (`limit_a_bar_outlasts_a_restore_while_all_who_saw_it_are_away`).
+If every device that saw the vote is away, nothing holds it (`a_bar_outlasts_a_restore_while_all_who_saw_it_are_away`).
 
 ## A vote whose answer never came
 Such a vote is on no ballot until its device connects again, though its command ended as unconfirmed. We first had the device note each vote before it left.

@@ -22,13 +22,15 @@ A withheld message is still encrypted to a key that the removed device has. So t
 
 ## Attacks in the simulator
 
-They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`, `restores` and `rollbacks` restore both with and without a quarantine. Two faults of the first version showed there.
+They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`, `restores` and `rollbacks` restore both with and without a quarantine. The first version had three faults.
 
 - It took a group's admins from the store's list of members, which marks none in a group with facts. So every group was released at once.
 - It asked only witnesses to check in. A device that became one after its sign-in never did (`aftermath` seed 42).
+- It held the account's own conversation too. The first device back could not return its settings, so the second one's outdated block hid a message. A test on real processes found that.
 
 ## What it leaves open
 
+- A removed device can change the account's settings, such as blocks.
 - A second device that missed the removal vouches for the removed one, and so do two removed devices for each other.
 - A group goes on once most members have connected, although only sleepers know of a removal.
 - The backup's only device is trusted, even if a lost recovery had removed it.

@@ -3,7 +3,7 @@
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Entry};
+use crate::{Append, Body, ChatId, Entry};
 
 /// Where a key stands in the roll call that follows a restore.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -27,11 +27,22 @@ pub struct Quarantine {
     pub restores: u8,
 }
 
+fn is_to_self(entry: &Entry) -> bool {
+    entry.chat == ChatId::direct(&entry.account, &entry.account)
+}
+
 impl Quarantine {
-    /// Whether it withholds this entry.
+    /// Whether it keeps this entry out. Settings pass, since they have to be given back too.
+    pub fn stops(append: &Append) -> bool {
+        matches!(append.entry.body, Body::Message { .. })
+            && !(append.is_quiet == Some(true) && is_to_self(&append.entry))
+    }
+
+    /// Whether it withholds this entry. What an account writes to itself carries its settings.
     pub fn covers(self, seq: u64, entry: &Entry) -> bool {
         seq >> crate::ERA_SHIFT >= self.restores.into()
             && matches!(entry.body, Body::Message { .. })
+            && !is_to_self(entry)
     }
 }
 

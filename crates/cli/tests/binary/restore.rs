@@ -85,6 +85,8 @@ fn a_message_that_moves_while_sync_waits_for_the_blocks_is_printed() -> Result<(
     let _nodes =
         restore_after(&mut stage, || send().and(laptop.run(&["chats"])?.done()).map(drop))?;
     bob.run(&["sync", "--timeout", "60"])?.done()?;
+    // That ends the quarantine. Nothing has moved yet.
+    [&alice, &laptop].into_iter().try_for_each(|it| it.run(&["chats"])?.done().map(drop))?;
     send()?;
     send_all(&alice, "@alice", &numbered("note", 6000))?;
     let printed = laptop.texts(&["sync", "--timeout", "60"])?;

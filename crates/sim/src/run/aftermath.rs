@@ -87,7 +87,9 @@ impl Story {
         CHATS.iter().for_each(|[chat, _]| _ = world.say(first, chat, "first"));
         let saved = vec![(0, "first".to_owned()), (1, "first".to_owned())];
         let owned = devices.iter().map(|who| (*who, world.keys(*who).1.id())).collect();
-        let (account, backups) = (world.keys(first).0, vec![(world.back_up(), saved.clone())]);
+        let backup =
+            if seed.is_multiple_of(2) { world.back_up() } else { world.back_up_as_follower() };
+        let (account, backups) = (world.keys(first).0, vec![(backup, saved.clone())]);
         let [late, overtaken, repeated] =
             [0.1, 0.2, 0.1].map(|most| if rng.random() { most } else { 0.0 });
         world.weather = Weather { late, late_ms: 50, overtaken, repeated, ..Weather::default() };

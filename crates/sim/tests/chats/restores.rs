@@ -118,7 +118,7 @@ fn someone_whose_joining_was_lost_gives_it_back_and_leaves() {
 fn a_plain_member_puts_back_the_admins_changes() {
     let (mut world, [ada, bob, cyd], chat) = club(2);
     let (dee, _) = world.sign_up("dee");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.chat(ada, remove(chat, "cyd"));
     world.chat(ada, add(chat, "dee"));
     restore(&mut world, &backup, &[ada, bob, cyd, dee]);
@@ -234,7 +234,7 @@ fn an_admin_who_left_leaves_again_and_the_successor_repeats_its_changes() {
 #[test]
 fn conversations_newer_than_the_backup_stay_listed_and_come_back() {
     let (mut world, [ada, bob, cyd]) = people(7);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     let (dee, _) = world.sign_up("dee");
     let chat = world.create_group(ada, "club", &["dee", "bob", "cyd"]);
     world.say(bob, "club", "lost");

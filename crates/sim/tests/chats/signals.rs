@@ -268,6 +268,7 @@ fn a_device_that_has_never_written_is_believed_and_a_stale_key_is_replaced_first
     let [sent, _] = record(&mut world);
     receipt(&mut world, laptop, chat, 0);
     world.restart(ada);
+    world.sync(ada);
     assert_eq!(ticks(&mut world, ada, bo, chat), ["one", ""]);
     assert_eq!(sent.take()[0].1.generation, 2);
 }

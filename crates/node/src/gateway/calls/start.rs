@@ -25,7 +25,7 @@ enum Start {
 /// Whether an account in quarantine may not make this call.
 fn waits_out_quarantine(request: &Request) -> bool {
     *request == Request::CheckIn(CheckIn::Groups)
-        || request.append().is_some_and(|it| matches!(it.entry.body, Body::Message { .. }))
+        || request.append().is_some_and(lanternpost_wire::Quarantine::stops)
         || matches!(request, Request::ChangeGroup { facts, .. } if plan::group::parse(facts).any(|it| !it.change().is_departure()))
 }
 
