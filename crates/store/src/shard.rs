@@ -316,7 +316,7 @@ impl Shard {
                 if !origin.has_receipts() {
                     closure::check_open(&account, &[account], kv)?;
                 }
-                let terms = Terms { times: own(times), origin, rules };
+                let terms = Terms { times: own(times), origin, rules, is_vouched_for: false };
                 let result = match self.roll_call {
                     Some(call) => {
                         accounts.submit_in(call, &account, facts, (terms, account_index), kv)

@@ -975,8 +975,7 @@ fn a_contact_that_holds_an_overtaken_replacement_writes_again_once_it_has_rebuil
 }
 
 #[test]
-#[should_panic(expected = "her devices are stuck after a rollback")]
-fn known_issue_a_link_and_a_removal_return_after_a_rollback() {
+fn a_link_and_a_removal_return_after_a_rollback() {
     for loss in ["restore", "rollback"] {
         let (mut world, [phone, laptop, old], _) = ada_with(1);
         let (backup, disks) = (world.back_up(), world.copy_disks());

@@ -668,8 +668,7 @@ fn outvote(world: &mut World, stolen: Who, hers: [Who; 2]) {
 }
 
 #[test]
-#[should_panic = "two votes leave the thief in"]
-fn known_issue_a_third_device_that_is_linked_soon_after_a_restore_has_no_vote() {
+fn a_third_device_that_is_linked_soon_after_a_restore_has_a_vote() {
     let (mut world, [a, stolen], _) = ada_with(51);
     let backup = world.back_up();
     world.restore(&backup);

@@ -45,6 +45,8 @@ pub(crate) struct Terms {
     pub times: Times,
     pub origin: Origin,
     pub rules: Rules,
+    /// Whether enough of the account's devices have checked in since a restore (S10).
+    pub is_vouched_for: bool,
 }
 
 /// Takes a first fact without its seals, which a sign-up of version 0.2.0 did not keep.

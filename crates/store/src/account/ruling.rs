@@ -24,6 +24,8 @@ pub(super) struct Ruling {
     rules: Rules,
     /// Whether the recovery key has stopped the devices' facts.
     is_held: bool,
+    /// As [`Terms::is_vouched_for`].
+    has_checked_in: bool,
     /// What to record in place of a batch that is refused as pending.
     pub deferred: Deferred,
 }
@@ -110,8 +112,9 @@ impl Referee for Ruling {
 }
 
 impl Ruling {
-    pub fn new(dispute: Dispute, Terms { times, origin, rules }: Terms, is_held: bool) -> Self {
-        Self { dispute, times, origin, rules, is_held, deferred: Deferred::default() }
+    pub fn new(dispute: Dispute, terms: Terms, is_held: bool) -> Self {
+let Terms { times, origin, rules, is_vouched_for: has_checked_in } = terms;
+        Self { dispute, times, origin, rules, is_held, has_checked_in, deferred: Deferred::default() }
     }
 
     /// The other arguments are those of [`Candidate`].
@@ -280,6 +283,10 @@ impl Ruling {
             _ if effect.is_rotation || broken(Rule::S7) => Ok(()),
             false => self.judge_grant(effect),
             true if oversteps && !self.may_be_lost() => Err(Refusal::Voids),
+            true if self.is_first_lost_removal(effect) => {
+                self.dispute.open(&effect.before, self.times.now_ms + REMOVAL_WAIT_MS);
+                Ok(())
+            }
             true if self.dispute.is_open() => self.judge_further_removal(effect),
             true => self.judge_first_removal(effect),
         }
@@ -321,7 +328,7 @@ impl Ruling {
         })
     }
 
-    /// A device that one voter adds alone gets no vote.
+    /// A device that one voter adds alone gets no vote, unless only a restore keeps the dispute open.
     fn judge_grant(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {
         let mut signers = effect.signers.clone();
         signers.retain(|signer| self.is_trusted(*signer, effect));
@@ -336,6 +343,8 @@ impl Ruling {
             self.heed_agreement(effect);
         } else if self.dispute.guards_grants() {
             return Err(Refusal::Pending);
+        } else if self.has_checked_in && self.dispute.is_spent(&effect.before, 0) {
+            self.dispute.add_voters(effect.joined());
         }
         Ok(())
     }
@@ -347,6 +356,16 @@ impl Ruling {
         if self.rules < Rules::V5 || self.dispute.is_spent(&effect.after, successors) {
             self.dispute.settle(&effect.after);
         }
+    }
+
+    /// A late link opens a dispute, but must not hold up the removal that was lost along with it. The
+    /// target keeps its vote, as it does against any first removal.
+    fn is_first_lost_removal(&self, effect: &Effect<'_>) -> bool {
+        self.rules >= Rules::V5
+            && self.is_vouched_for(effect)
+            && (effect.targets.len() == 1 && effect.leavers.is_empty() && !effect.voids())
+            && self.dispute.has_voter(effect.targets[0])
+            && self.dispute.is_spent(&effect.before, 0)
     }
 
     fn judge_first_removal(&mut self, effect: &Effect<'_>) -> Result<(), Refusal> {

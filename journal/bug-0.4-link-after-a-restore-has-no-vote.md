@@ -1,0 +1,11 @@
+# A device that was linked soon after a restore had no vote
+
+**Found by** a model that searched the rules of disputes. An account of two devices linked a third within three days of a restore. One of the first two was then stolen, and the other two could not vote it out.
+
+**Cause.** A restore opens a dispute in every account, and in a dispute a device that one voter adds alone gets no vote. That keeps a device whose removal was lost from adding a voter.
+
+**Fix.** Once [two of the backup's devices have checked in](roll-call-after-a-restore.md), and while no vote is open and no voter is out, the new device is a voter as at any other time.
+
+**Test.** `a_third_device_that_is_linked_soon_after_a_restore_has_a_vote`. **Cost.** None.
+
+**Left open.** The device still gets no vote if it is linked before the second one has connected, or if the backup is of version 4.
