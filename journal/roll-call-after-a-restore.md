@@ -41,4 +41,4 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 
 ## What it costs
 
-After a restore from a single backup, someone with two devices of which one stays off gets no new messages for three days, unless they recover with the shares. A device makes two more calls, once. Outside a roll call, nothing more is read or written.
+After a restore from a single backup, someone with two devices of which one stays off gets no new messages for three days, unless they recover with the shares. Each account adds one small entry to each shard, once. Outside a roll call, nothing more is read or written.

@@ -35,6 +35,12 @@ pub(crate) fn is_quiet(envelope: &[u8]) -> bool {
         || envelope.starts_with(&DISCLOSURE)
 }
 
+/// Whether a message is of an app's kind, as settings are, and is no reply.
+pub(crate) fn is_app_note(envelope: &[u8]) -> bool {
+    matches!(envelope, [VERSION, kind, ..] if *kind >= Content::FIRST_APP_KIND)
+        && !envelope.starts_with(&[VERSION, Content::FIRST_APP_KIND, REPLY])
+}
+
 /// Whether a message is a profile with a picture.
 pub(crate) fn has_picture(envelope: &[u8]) -> bool {
     let profile = envelope.strip_prefix(&[VERSION, Content::FIRST_APP_KIND, PROFILE]);

@@ -333,9 +333,11 @@ impl Story {
     fn wait_out_quarantine(&mut self) -> Checked {
         let mut waits = false;
         for who in Vec::from_iter(self.owned.keys().copied()) {
-            let (keys, status) = (self.world.keys(who).1, self.world.status(who));
+            let (keys, status) = (self.world.keys(who).1, self.world.call(who, Command::Status));
             let attendance = self.world.attendance(self.account, &keys);
-            if attendance.owes_account && status.account_current && !status.removed {
+            if attendance.owes_account
+                && matches!(status, Ok(Reply::Status(it)) if it.account_current && !it.removed)
+            {
                 return Err(format!("S10: d{} has not checked in", who.0));
             }
             waits |= attendance.quarantine.is_some();

@@ -287,10 +287,12 @@ fn a_wait_that_a_backup_holds_starts_again_after_the_restore() {
 #[test]
 fn a_link_that_a_device_without_a_vote_has_signed_says_so_and_a_voter_completes_it() {
     let (mut world, [a, b], _) = ada_with(10);
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
+    world.crash(b);
     world.restore(&backup);
     world.run_for(10_000);
     let linked_alone = world.link(&[a]);
+    world.restart(b);
     let voter = world.link(&[a, b]);
     let (_, code) = world.offer("ada");
     let status = world.change(&[a, linked_alone], Command::Approve { code });

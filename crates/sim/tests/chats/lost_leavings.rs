@@ -391,7 +391,7 @@ fn a_leaving_comes_back_although_it_follows_that_of_a_lost_account() {
 fn newcomer_rules(seed: u64) -> (World, [Who; 4], ChatId, Backup) {
     let (mut world, [ada, bob, cyd], chat) = club(seed);
     let (dee, _) = world.sign_up("dee");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     let (eve, _) = world.sign_up("eve");
     world.crash(bob);
     world.chat(ada, add(chat, "eve"));

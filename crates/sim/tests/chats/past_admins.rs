@@ -37,13 +37,13 @@ impl Story {
         for name in NAMES.into_iter().rev() {
             let (who, shares) = world.sign_up(name);
             people.insert(0, (who, world.keys(who).0, shares));
-            backups.extend(matches!(name, "bob" | "ada").then(|| world.back_up()));
+            backups.extend(matches!(name, "bob" | "ada").then(|| world.back_up_as_follower()));
         }
         let founder = [0, 1, EVE][world.rng.random_range(0..3)];
         let others =
             Vec::from_iter(NAMES[..FRIEND].iter().copied().filter(|it| *it != NAMES[founder]));
         let chat = world.create_group(people[founder].0, "club", &others);
-        backups.push(world.back_up());
+        backups.push(world.back_up_as_follower());
         let hostile = vec![people[EVE].0, people[FRIEND].0];
         let mut story = Self { world, chat, people, hostile, backups, saved };
         for admin in [0, EVE, 1] {
@@ -115,7 +115,7 @@ impl Story {
             let person = people[self.world.rng.random_range(0..people.len())];
             self.act(person);
             if self.world.chance(0.15) {
-                self.backups.push(self.world.back_up());
+                self.backups.push(self.world.back_up_as_follower());
             }
         }
     }
@@ -206,7 +206,7 @@ fn attempt(seed: u64) -> usize {
     story.act_among(&[0, 1, 2, WITNESS], 6);
     let eve = story.people[EVE].0;
     story.world.sync(eve);
-    story.backups.push(story.world.back_up());
+    story.backups.push(story.world.back_up_as_follower());
     let home = (eve, story.world.storage(eve).snapshot());
     if !story.eve_goes() {
         return 0;

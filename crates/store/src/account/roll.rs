@@ -124,7 +124,8 @@ impl Accounts {
             roll.check(fact, journal).map_err(|refusal| Denial::Fact(refusal.to_string()))?;
             by_shares |= journal.recovery_key() == Some(fact.author());
         }
-        let (before, terms) = (journal.len(), Terms { is_vouched_for: roll.is_vouched_for(), ..terms });
+        let (before, terms) =
+            (journal.len(), Terms { is_vouched_for: roll.is_vouched_for(), ..terms });
         let result = self.submit(id, facts, Some(terms), index, kv)?;
         let journal = self.journals.open(id, kv);
         if journal.len() > before {

@@ -113,8 +113,16 @@ impl Referee for Ruling {
 
 impl Ruling {
     pub fn new(dispute: Dispute, terms: Terms, is_held: bool) -> Self {
-let Terms { times, origin, rules, is_vouched_for: has_checked_in } = terms;
-        Self { dispute, times, origin, rules, is_held, has_checked_in, deferred: Deferred::default() }
+        let Terms { times, origin, rules, is_vouched_for: has_checked_in } = terms;
+        Self {
+            dispute,
+            times,
+            origin,
+            rules,
+            is_held,
+            has_checked_in,
+            deferred: Deferred::default(),
+        }
     }
 
     /// The other arguments are those of [`Candidate`].

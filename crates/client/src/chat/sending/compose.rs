@@ -13,7 +13,7 @@ use lanternpost_wire::{
 use super::Sender;
 use super::job::{Draft, Task};
 use super::outbox::{Namesake, RekeyTurn};
-use crate::api::content::{has_mention, has_picture, is_quiet};
+use crate::api::content::{has_mention, has_picture, is_app_note, is_quiet};
 use crate::calls::{Lane, ProofStep, Purpose};
 use crate::chat::calls;
 use crate::chat::common::facts::{self, Author, AuthorStatus, Safety};
@@ -179,7 +179,9 @@ impl Sender<'_> {
         let (Task::Message { envelope, .. }, roster) = (task, &self.members.roster) else {
             return None;
         };
-        if is_quiet(envelope) {
+        let is_to_self =
+            || !roster.is_group() && roster.members().is_some_and(|it| it.list.len() == 1);
+        if is_quiet(envelope) || is_app_note(envelope) && is_to_self() {
             return Some(true);
         }
         let has_readers = || roster.members().is_some_and(|it| it.list.len() > 2);

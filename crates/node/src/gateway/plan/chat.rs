@@ -5,7 +5,7 @@ use lanternpost_replica::ShardId;
 use lanternpost_store::{Asker, Caller, Command, Outcome, Placed, Query};
 use lanternpost_wire::{Answer, ChatId, ChatState, CheckIn, Denial, Failure, Limit};
 
-use super::{Adder, Plan, Planned, Step, all, answer, unexpected};
+use super::{Adder, Plan, Planned, Step, all, answer, each, unexpected};
 use crate::gateway::router::Freshness;
 
 /// Makes sure that `shard` holds a device set of each account, and answers with their epochs (S3).
@@ -71,9 +71,14 @@ pub(crate) fn check_in(caller: Caller, subject: CheckIn, is_silent: bool, shards
         return tell(home).last();
     }
     Step::current(Query::Shards { account: caller.account }).then(move |outcome| {
-        let Outcome::Shards(shards) = outcome else { return unexpected() };
-        let others = shards.into_iter().filter(|shard| *shard != home);
-        all(others.map(tell).collect(), move |_| tell(home).last())
+        let Outcome::Shards(registered) = outcome else { return unexpected() };
+        // Someone else may yet bring back a group on any shard, but only these are waited for.
+        let others = Vec::from_iter((0..shards).filter(|shard| *shard != home));
+        each(others.iter().copied().map(tell).collect(), move |results| {
+            let mut needed = others.iter().zip(results).filter(|it| registered.contains(it.0));
+            needed.try_for_each(|(_, result)| result.map(drop))?;
+            tell(home).last()
+        })
     })
 }
 

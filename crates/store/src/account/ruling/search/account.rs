@@ -184,7 +184,12 @@ impl Account {
         let after = Holders { members: ids(members), policy, ..self.holders() };
         let (signed, both) = ((id(author), ids(fact.signers)), (self.holders(), after));
         let effect = Effect::new(signed, Some(&change), fact.follows_removals, both);
-        let terms = Terms { times: self.times(), origin: Origin::New, rules: self.rules, is_vouched_for: self.rules >= Rules::V5 && self.times().is_soon_after_restore() };
+        let terms = Terms {
+            times: self.times(),
+            origin: Origin::New,
+            rules: self.rules,
+            is_vouched_for: self.rules >= Rules::V5 && self.times().is_soon_after_restore(),
+        };
         let mut ruling = Ruling::new(self.dispute.clone(), terms, false);
         if let Err(refusal) = ruling.decide(effect, Ok(()), (false, false)) {
             let deferred = ruling.deferred;
