@@ -60,6 +60,10 @@ pub(crate) struct Ctx {
     pub(crate) session_state: SessionState,
     /// As of the latest flush or command.
     pub(crate) chats_are_current: bool,
+    /// Those that the node has just said it hears nothing of.
+    pub(crate) silent_shards: Option<lanternpost_wire::SomeShards>,
+    /// Whether the device needs one of those, and has had no answer from it since.
+    pub(crate) is_cut_off: bool,
     /// If this device is out, the conversations in which it has unconfirmed sends to ask about.
     pub(crate) uncancelled: Vec<ChatId>,
     /// Whether the stored warnings are among the events that are being handed out.
@@ -117,6 +121,8 @@ impl Ctx {
             awaited_groups: BTreeSet::new(),
             session_state: SessionState::default(),
             chats_are_current: false,
+            silent_shards: None,
+            is_cut_off: false,
             uncancelled: Vec::new(),
             has_warned: false,
         }

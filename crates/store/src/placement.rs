@@ -3,19 +3,13 @@
 use lanternpost_crypto::{Hash, PublicKey};
 use lanternpost_identity::AccountId;
 use lanternpost_replica::ShardId;
-use lanternpost_wire::{ChatId, OfferId};
+use lanternpost_wire::{ChatId, OfferId, spread};
 use minicbor::{Decode, Encode};
 
 /// Something that lives in one shard.
 pub trait Placed {
     /// Its shard, in a cluster of `shards`.
     fn shard(&self, shards: u16) -> ShardId;
-}
-
-/// Ids are digests already, so their first bytes spread evenly.
-fn spread(id: &[u8], shards: u16) -> ShardId {
-    let lead = u32::from_be_bytes(std::array::from_fn(|i| id[i]));
-    ((u64::from(lead) * u64::from(shards)) >> 32) as ShardId
 }
 
 impl Placed for AccountId {

@@ -95,6 +95,10 @@ pub enum Notice {
     /// Another account's signal, in a conversation that this connection watches.
     #[n(130)]
     Signal(#[n(0)] crate::Signal),
+    /// The node hears nothing of these shards, so it can't push what they may be saving. The list
+    /// replaces its last one.
+    #[n(140)]
+    Silent(#[n(0)] crate::SomeShards),
 }
 
 /// A successful answer.

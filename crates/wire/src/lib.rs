@@ -29,6 +29,7 @@ mod pending;
 mod quota;
 mod request;
 mod roll_call;
+mod shards;
 mod signal;
 #[cfg(test)]
 mod tests;
@@ -58,6 +59,7 @@ pub use pending::*;
 pub use quota::*;
 pub use request::*;
 pub use roll_call::{Attendance, CheckIn, Quarantine};
+pub use shards::*;
 pub use signal::*;
 pub use version::*;
 pub use wakeup::*;

@@ -114,7 +114,7 @@ impl Account {
     }
 
     pub(crate) fn is_current(&self, cx: &Ctx) -> bool {
-        self.own.is_current(cx)
+        self.own.is_current(cx) && !cx.is_cut_off
     }
 
     pub(crate) fn needs_network(&self, cx: &Ctx) -> bool {
@@ -222,6 +222,7 @@ impl Account {
             }
             Notice::Nodes { version, nodes } => self.own.profile.learn_nodes(cx, version, nodes),
             Notice::Out | Notice::GoAway => self.want_facts(),
+            Notice::Silent(shards) => cx.silent_shards = Some(shards),
             Notice::Role => self.own.sign_out(cx),
             Notice::Resync => {
                 // One may have ended unseen. The node tells of any that are new.

@@ -106,6 +106,8 @@ pub(crate) struct Chats {
     has_told_suspension: bool,
     /// Whether the conversations have been told that the device is shut out.
     is_shut_out: bool,
+    /// The last question for heads that was asked before a shard that it needs fell silent.
+    cut_off_after: Option<u64>,
     alarm: Alarm,
 }
 
@@ -125,6 +127,7 @@ impl Chats {
             expects_send_until_ms: 0,
             has_told_suspension: false,
             is_shut_out: false,
+            cut_off_after: None,
             alarm: Alarm::default(),
         }
     }
@@ -375,6 +378,7 @@ impl Chats {
     /// Does all the work that is due, and writes what the batch has changed.
     pub(crate) fn flush(&mut self, cx: &mut Ctx) {
         self.alarm = Alarm::default();
+        self.note_silence(cx);
         if !std::mem::replace(&mut self.is_shut_out, cx.shut_out().is_some()) && self.is_shut_out {
             self.scheduler.notify(cx, Topic::Facts(cx.me().account));
         }
@@ -433,6 +437,19 @@ impl Chats {
         let is_compared = group.log.listed > 0 || self.heads.are_known();
         !(is_informed && is_compared && group.log.checkpoints.are_sure())
             || group.members.has_unreturned()
+    }
+
+    /// Only what the device says of itself changes. It asks nothing, since all its neighbours would too.
+    fn note_silence(&mut self, cx: &mut Ctx) {
+        let questions = self.scheduler.shared.questions;
+        if let Some(silent) = cx.silent_shards.take() {
+            let is_needed = silent.hold(&cx.me().account.0)
+                || self.scheduler.all(&cx.db).into_iter().any(|chat| {
+                    silent.hold(&chat.0) && self.scheduler.get(&cx.db, chat).log.head > 0
+                });
+            self.cut_off_after = is_needed.then_some(questions.asked);
+        }
+        cx.is_cut_off = self.cut_off_after >= Some(questions.complete);
     }
 
     /// Tells the conversations what the device as a whole has come to know.

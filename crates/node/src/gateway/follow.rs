@@ -5,7 +5,7 @@
 //! of reach, no such question is answered, and another replica serves: it may still hear the leader.
 
 use lanternpost_replica::{Confirmed, Liveness, ShardId};
-use lanternpost_wire::NodeId;
+use lanternpost_wire::{NodeId, SomeShards};
 
 use crate::{
     gateway::summary::Summary,
@@ -17,6 +17,8 @@ use crate::{
 /// After this many sweeps without progress, a stand-in gives way to the next. It may have lost its
 /// leader too. That is well within what the next one keeps of the shard's changes.
 const STAND_IN_SWEEPS: u32 = 10;
+/// After this many with no leader and no progress, a shard counts as silent. A failover takes fewer.
+const SILENT_SWEEPS: u32 = 30;
 
 #[derive(Debug, Default)]
 struct Following {
@@ -29,6 +31,8 @@ struct Following {
     summary: Summary,
     /// Sweeps since the source was chosen, or last brought something new.
     quiet_sweeps: u32,
+    /// Sweeps since the source was last the leader, or any source brought something new.
+    silent_sweeps: u32,
     /// The source that was last found to be of no use. The next stand-in is the replica after it.
     passed_over: Option<NodeId>,
 }
@@ -79,11 +83,19 @@ impl Follower {
         self.shards.iter().any(|following| following.index_jump > 0)
     }
 
+    /// The shards that may be saving what this node does not hear of.
+    pub fn silent(&self) -> SomeShards {
+        let silent = (0..).zip(&self.shards).filter(|(_, it)| it.silent_sweeps >= SILENT_SWEEPS);
+        SomeShards { of: self.shards.len() as u16, list: silent.map(|(shard, _)| shard).collect() }
+    }
+
     pub fn sweep(&mut self, cluster: ClusterView, links: &mut Links) {
         for (shard, following) in (0..).zip(&mut self.shards) {
             let is_led = following.source.is_some() && following.source == cluster.leader(shard);
             following.quiet_sweeps =
                 if is_led { 0 } else { following.quiet_sweeps.saturating_add(1) };
+            following.silent_sweeps =
+                if is_led { 0 } else { following.silent_sweeps.saturating_add(1) };
             if following.quiet_sweeps >= STAND_IN_SWEEPS {
                 following.passed_over = following.source.or(following.passed_over);
             }
@@ -152,7 +164,7 @@ impl Follower {
             }
         };
         if Some(index) > following.cursor {
-            following.cursor = Some(index);
+            (following.cursor, following.silent_sweeps) = (Some(index), 0);
             (following.passed_over, following.quiet_sweeps) = (None, 0);
         }
         heard

@@ -23,6 +23,7 @@ mod receipt;
 mod relay;
 mod router;
 mod sessions;
+mod silence;
 mod summary;
 mod told;
 mod wakeups;
@@ -90,6 +91,7 @@ pub(crate) struct Gateway {
     signal_batches: calls::SignalBatches,
     sessions: Sessions,
     avoid: Avoid,
+    silence: silence::Silence,
     homes: Homes,
     meter: Meter,
     lanes: Lanes,
@@ -132,6 +134,7 @@ impl Gateway {
             signal_batches: Default::default(),
             sessions: Sessions::default(),
             avoid: Avoid::new(),
+            silence: Default::default(),
             homes: Homes::new(place),
             meter: Meter::default(),
             lanes: Lanes::default(),
@@ -312,6 +315,7 @@ impl Gateway {
         self.announce_version(cx);
         self.close_idle_guests(cx);
         self.sweep_avoided(cx);
+        self.tell_of_silence(cx);
         self.sweep_homes(cx);
         self.sweep_signals(cx);
         self.tell_new_watchers(cx);

@@ -161,8 +161,7 @@ fn a_device_removes_and_sends_although_its_node_is_cut_off_from_its_accounts_sha
 }
 
 #[test]
-#[should_panic(expected = "it says that it is current")]
-fn known_issue_a_device_that_is_cut_off_from_a_chats_shard_is_not_current() {
+fn a_device_that_is_cut_off_from_a_chats_shard_is_not_current() {
     (0..8).for_each(cut_a_reader_off);
 }
 
@@ -199,7 +198,12 @@ fn cut_a_reader_off(seed: u64) {
         }
         _ => Verdict::Pass,
     });
-    [ada, bo].into_iter().for_each(|who| world.restart(who));
+    for who in [ada, bo] {
+        (1..=5).for_each(|node| world.set_reachable(node, far.contains(&node) == (who == bo)));
+        world.restart(who);
+        world.sync(who);
+    }
+    (1..=5).for_each(|node| world.set_reachable(node, true));
     world.run_for(60_000);
     world.say(bo, &title, "before");
     world.sync(ada);
@@ -211,4 +215,8 @@ fn cut_a_reader_off(seed: u64) {
     let is_missed = is_saved && !world.shown(ada).contains(&"during".into());
     let Ok(Reply::Status(status)) = world.call(ada, Command::LocalStatus) else { panic!() };
     assert!(!(is_missed && status.current), "seed {seed}: it says that it is current");
+    world.heal();
+    world.run_for(30_000);
+    let Ok(Reply::Status(status)) = world.call(ada, Command::LocalStatus) else { panic!() };
+    assert!(status.current, "seed {seed}");
 }

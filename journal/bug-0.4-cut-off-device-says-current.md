@@ -1,0 +1,15 @@
+# A device that was cut off said that it was current
+
+**Found by** a model that tested the gateway.
+
+**How it showed.** Five nodes were split, and a message was saved on the other side. Twenty seconds later the device lacked it, and `status --no-sync` said `current`.
+
+**Cause.** A device stayed current for as long as no push said otherwise, and a node that heard nothing of a shard said nothing.
+
+**Fix.** After 3 s with no leader and no progress, the node lists the shard in a notice. A device that has its account or a chat there stops calling itself current, until the list changes or every shard has answered it again.
+
+Sending `Resync` after 5 s was tried first, since 0.4.0 knows that. But it made every device of the node ask at once, just when nodes were starved, and devices whose calls were then refused hopped between zones. Two tests caught that.
+
+**Test.** `a_device_that_is_cut_off_from_a_chats_shard_is_not_current`.
+
+**Cost.** One small frame for each device when the list changes. The word can be wrong for those 3 s and the time that the node takes to miss its leader. A device of 0.4.0 passes over the notice.
