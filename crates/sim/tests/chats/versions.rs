@@ -71,7 +71,7 @@ fn a_kind_that_may_be_skipped_is_a_placeholder_that_opens_offline_after_an_updat
 }
 
 #[test]
-fn any_other_kind_stops_only_its_conversation_until_an_update() {
+fn any_other_kind_stops_its_conversation_and_keeps_each_senders_order_until_an_update() {
     for (seed, is_online) in [(2, true), (3, false)] {
         let (mut world, [ada, bob, cyd], chat) = mixed(seed);
         update(&mut world, cyd);
@@ -85,8 +85,11 @@ fn any_other_kind_stops_only_its_conversation_until_an_update() {
         world.say(ada, "club", "four");
         world.say(ada, "@bob", "after");
         world.set_online(bob, true);
+        let direct = ChatId::direct(&world.keys(ada).0, &world.keys(bob).0);
         for _ in 0..2 {
-            assert_eq!(held(&mut world, bob), [(chat, HeldFor::Update)]);
+            let mut waits = held(&mut world, bob);
+            waits.sort_by_key(|(_, what)| *what);
+            assert_eq!(waits, [(direct, HeldFor::EarlierMessage), (chat, HeldFor::Update)]);
             assert_eq!(world.texts_while_holding(bob, "club"), ["one"]);
             assert_eq!(world.send(bob, &chat.to_string(), "no").cause, Some(Error::Upgrade));
             world.say(bob, "@ada", "yes");
@@ -94,11 +97,13 @@ fn any_other_kind_stops_only_its_conversation_until_an_update() {
         }
         let mut elsewhere = world.shown(bob);
         elsewhere.retain(|text| text != "one");
-        assert_eq!(elsewhere, ["before", "after"]);
+        assert_eq!(elsewhere, ["before"]);
 
         update(&mut world, bob);
         world.say(bob, &chat.to_string(), "five");
         assert_eq!(world.texts(bob, "club"), ["one", "next! two", "three", "four", "five"]);
+        let order = ["four", "after"].map(|text| world.shown(bob).iter().position(|it| it == text));
+        assert!(order[0].is_some() && order[0] < order[1]);
     }
 }
 

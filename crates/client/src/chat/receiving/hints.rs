@@ -56,16 +56,15 @@ impl Receiver<'_> {
         if !(self.shared.has_heard_heads && other.log.checkpoints.are_sure()) {
             return false;
         }
-        if self.is_out_of_reach(cx, device, target) {
+        if self.is_lost(cx, device, target) {
             return self.has_shown_all_before(cx, device, target.rank);
         }
         self.is_passed(cx, device, target) && self.is_confirmed(target, own_seq)
     }
 
-    /// Whether `target` is lost, or waits for an update, which no other conversation is to wait for.
-    fn is_out_of_reach(&mut self, cx: &Ctx, device: DeviceId, target: Target) -> bool {
+    fn is_lost(&mut self, cx: &Ctx, device: DeviceId, target: Target) -> bool {
         let log = self.others.look_at(cx, target.chat).log;
-        log.is_stopped_at(target.seq) || self.shared.is_void_hint(device, target, log.head)
+        self.shared.is_void_hint(device, target, log.head)
     }
 
     /// Whether reading has gone past `target`, in the log as this device knows it.
@@ -95,13 +94,12 @@ impl Receiver<'_> {
         if !self.shared.knows_heads || self.others.are_reading() {
             return false;
         }
-        let mut waits = self.others.waits_of(device);
-        waits.retain(|_, wait| *wait != Wait::Update);
+        let waits = self.others.waits_of(device);
         waits.values().all(|mut wait| {
             for _ in 0..waits.len() {
                 let &Wait::Hint { target, .. } = wait else { break };
                 let is_end = target.chat == self.chat
-                    || self.is_out_of_reach(cx, device, target) && target.rank >= rank;
+                    || self.is_lost(cx, device, target) && target.rank >= rank;
                 match waits.get(&target.chat) {
                     _ if is_end => return true,
                     Some(next) => wait = next,
