@@ -10,6 +10,6 @@
 
 **Cost.** Each such warning takes two writes to the vault, and a kill can repeat one. A command that warns waits up to a second for its reader, and as long for the device. An unbounded wait was tried first, and hung a caller that reads a command's lines only after its end.
 
-**Still open.** A warning that a group's change was undone first waits in memory for its people's names, and a kill during that wait loses it. This is from reading the code.
+**A second form.** A warning that a group's change was undone first waited in memory for its people's names. The change is now stored for that second, which `a_kill_while_a_warning_waits_for_a_name_does_not_lose_it` shows.
 
 **Tests.** `an_interrupted_sync_still_warns_of_a_restore_and_announces_what_followed_it` and `a_warning_is_repeated_at_each_start_until_it_has_been_delivered`.

@@ -11,7 +11,7 @@ Only the messages of muted conversations were set aside.
 ## The fix
 Every hidden message is set aside, and one that was saved after the block's end is printed. If only the account's shard has told of that end, there is no date, and all are printed.
 
-The end's date is that of the latest setting about the account. So a message is still only in `history` if the user sets that account's standing again before this device has heard of the unblock.
+The end's date was at first that of the latest setting about the account, so adding it as a contact hid the message again. It is now that of the first setting after the block, which is also given back after a restore (`a_later_setting_does_not_move_the_end_of_a_block`).
 
 `a_message_that_was_saved_after_an_unblock_is_printed_although_it_came_first` shows it.
 

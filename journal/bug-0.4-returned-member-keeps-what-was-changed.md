@@ -6,8 +6,8 @@
 
 **Cause.** No one counted as a reader of a message from before the device's own joining. Reactions were never passed on.
 
-**Fix.** Whoever was in at that joining counts as a reader, and the returned member takes only what amends a message of its own stays. Each account's last reaction is passed on like an edit. Someone who had left before that joining still depends on a member of longer standing.
+**Fix.** The group's facts say who could read such a message, and the returned member takes only what amends a message of its own stays. Each account's last reaction is passed on like an edit. A first fix counted only those who were in at that joining. A change from before that joining is still passed on only by a member who has it.
 
-**Test.** The last two tests in `crates/sim/tests/chats/missed.rs`.
+**Test.** The last three tests in `crates/sim/tests/chats/missed.rs`.
 
 **Cost.** A return costs one entry for each reaction that was missed. A device of 0.4.0 ignores those.

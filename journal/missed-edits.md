@@ -20,7 +20,7 @@ The entry is filed as history, because later messages of its sender may have bee
 
 For a while it also joined the inbox as a repair, so that `sync` printed its `edited` or `retracted` line. That passed the simulator, which excuses repairs from the order.
 But such a line looks like any other edit. The outside check of the promises found 35 of them after their senders' later messages, and 34 shown as news on devices younger than the edit.
-A bot that applies edits in the order of its stream could have ended with an older text. So that was taken out again, and a bot learns of such a change only from `history`.
+A bot that applies edits in the order of its stream could have ended with an older text. So that was taken out again, and later came back as [an event of its own](bug-0.4-returned-bot-is-not-told.md).
 
 
 ## Removed devices and earlier versions

@@ -173,6 +173,12 @@ pub enum Event {
     Repaired(Amended),
     Reaction(Amended),
     Retracted(Amended),
+    /// An edit, a reaction or a deletion that comes out of its sender's order.
+    Revised {
+        change: &'static str,
+        #[serde(flatten)]
+        it: Amended,
+    },
     Account {
         epoch: u64,
         change: String,

@@ -137,6 +137,17 @@ pub(crate) enum MarkKind {
     Delete,
 }
 
+impl MarkKind {
+    /// The name of the event that tells of it.
+    pub(crate) fn event(self) -> &'static str {
+        match self {
+            Self::Edit => "edited",
+            Self::Reaction => "reaction",
+            Self::Delete => "retracted",
+        }
+    }
+}
+
 /// Sent to the account's conversation with itself, so every device, and any recovered one, has it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Setting {

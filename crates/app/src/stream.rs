@@ -677,14 +677,21 @@ impl<'a> Reader<'a> {
             let by_author = post.author().account == message.account;
             let from = index.name_of(message.account, &message.from);
             let it = Amended { id, chat, from, target: on.id, value, file: None, position };
-            return Ok(match kind {
-                MarkKind::Reaction if post.text().is_ok() => Some(Event::Reaction(it).into()),
-                MarkKind::Edit if post.latest_edit() == Some(message.seq) => {
-                    Some(Event::Edited(it).into())
+            let stands = match kind {
+                MarkKind::Delete => by_author,
+                MarkKind::Edit => post.latest_edit() == Some(message.seq),
+                MarkKind::Reaction if message.is_repair => {
+                    post.latest_reaction(message.account) == Some(message.seq)
                 }
-                MarkKind::Delete if by_author => Some(Event::Retracted(it).into()),
-                _ => None,
-            });
+                MarkKind::Reaction => post.text().is_ok(),
+            };
+            let event = match kind {
+                _ if message.is_repair => Event::Revised { change: kind.event(), it },
+                MarkKind::Reaction => Event::Reaction(it),
+                MarkKind::Edit => Event::Edited(it),
+                MarkKind::Delete => Event::Retracted(it),
+            };
+            return Ok(stands.then(|| event.into()));
         }
         let page = index.page(chat, message.seq).await?;
         let Some(post) = page.post(Target { seq: message.seq, id }) else { return Ok(None) };

@@ -266,6 +266,10 @@ impl Display for Event {
                 )
             }
             Self::Retracted(it) => write!(f, "{} deleted {}", Safe(&it.from), Short(it.target)),
+            Self::Revised { change, it } => {
+                let (target, from) = (Short(it.target), Safe(&it.from));
+                write!(f, "earlier, from {from}: {change} {target}{}", Says(&None, &it.value))
+            }
             Self::Account { change, approved_by, epoch, at_ms, labels } => {
                 let named = |word: &str| match word.parse().ok().and_then(|id| labels.get(&id)) {
                     Some(label) if !change.ends_with(')') || !change.contains(word) => {

@@ -207,6 +207,12 @@ impl<'a> View<'a> {
         self.own_mark(MarkKind::Edit).filter(|_| self.text().is_ok()).map(|mark| mark.seq)
     }
 
+    /// The place of the reaction of `account` that counts.
+    pub(crate) fn latest_reaction(self, account: AccountId) -> Option<u64> {
+        let mark = self.page.marks.get(&(self.at(), MarkKind::Reaction, account));
+        mark.filter(|_| self.text().is_ok()).map(|mark| mark.seq)
+    }
+
     pub(crate) fn quote(self) -> Quote {
         let start = |text: Cow<str>| text.chars().take(EXCERPT_CHARS).collect();
         let excerpt = self.words().map_or_else(|placeholder| format!("({placeholder})"), start);

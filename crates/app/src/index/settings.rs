@@ -1,6 +1,6 @@
 //! What an account's devices have told each other. Like a page, it is the same in any order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use lanternpost_client::{ChatId, ChatInfo};
@@ -15,6 +15,7 @@ use crate::note::{Flag, Kept, Picture, Setting, Title, place};
 const MAX_TEXT_BYTES: usize = 256;
 /// Nor does anyone but a thief make more settings of one kind. Only the latest are kept.
 const MAX_OF_A_KIND: usize = 100_000;
+const MAX_SINCE_BLOCK: usize = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Settings {
@@ -33,11 +34,14 @@ pub(crate) struct Settings {
 /// The place after which a stretch of one device's messages has been read.
 type Start = (ChatId, DeviceId, u64);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Person {
     pub name: String,
     pub standing: ContactStatus,
     pub version: Version,
+    /// The version of the latest block, and those of the first and the last few settings since.
+    blocked: Option<Version>,
+    since: BTreeSet<Version>,
 }
 
 /// One conversation's read marks, each with its date.
@@ -104,10 +108,7 @@ impl Settings {
                 *latest = std::mem::take(latest).max((version, label));
             }
             Setting::Person { account, name, standing } => {
-                let person = Person { name, standing, version };
-                if self.people.get(&account).is_none_or(|before| before.rank() < person.rank()) {
-                    self.people.insert(account, person);
-                }
+                self.people.entry(account).or_default().set(version, name, standing);
             }
         }
     }
@@ -162,8 +163,11 @@ impl Settings {
     /// Everything, in a form that [`Settings::apply`] takes again. The stretches are left out, since
     /// 0.4.0 could read no part of a note that had one. The next send marks them again.
     pub(crate) fn kept(&self) -> impl Iterator<Item = Kept> {
-        let people = self.people.iter().map(|(&account, Person { name, standing, version })| {
-            (*version, Setting::Person { account, name: name.clone(), standing: *standing })
+        let people = self.people.iter().flat_map(|(&account, it)| {
+            let set = move |standing| Setting::Person { account, name: it.name.clone(), standing };
+            let unblocked = it.unblocked().filter(|version| *version < it.version);
+            let earlier = unblocked.map(|version| (version, set(ContactStatus::Stranger)));
+            [(it.version, set(it.standing))].into_iter().chain(earlier)
         });
         let accepted = self.accepted.iter().map(|(&chat, it)| (*it, Setting::Accept(chat)));
         let read = self.read.iter().flat_map(|(&chat, Read { joined, latest })| {
@@ -261,9 +265,26 @@ impl Settings {
 }
 
 impl Person {
-    /// Of two with one version a block wins, so that no tie depends on the order of arrival.
-    fn rank(&self) -> (Version, u8, &str) {
-        (self.version, self.standing as u8, &self.name)
+    fn set(&mut self, version: Version, name: String, standing: ContactStatus) {
+        match standing {
+            ContactStatus::Blocked => self.blocked = self.blocked.max(Some(version)),
+            _ => _ = self.since.insert(version),
+        }
+        self.since.retain(|it| Some(*it) > self.blocked);
+        if let Some(&second) =
+            self.since.iter().nth(1).filter(|_| self.since.len() > MAX_SINCE_BLOCK)
+        {
+            self.since.remove(&second);
+        }
+        // Of two with one version a block wins, so that no tie depends on the order of arrival.
+        if (self.version, self.standing as u8, &self.name) < (version, standing as u8, &name) {
+            (self.version, self.standing, self.name) = (version, standing, name);
+        }
+    }
+
+    /// The version of the setting that ended the latest block.
+    pub(crate) fn unblocked(&self) -> Option<Version> {
+        self.blocked.and(self.since.first().copied())
     }
 }
 

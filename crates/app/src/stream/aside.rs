@@ -203,7 +203,9 @@ impl Reader<'_> {
         let (settings, direct) =
             (index.settings(), ChatId::direct(&self.app.me().await?.account, &account));
         let ended_ms = match settings.people.get(&account).filter(|_| !settings.blocks(&account)) {
-            Some(person) => person.version.date_ms().unwrap_or(u64::MAX),
+            Some(person) => {
+                person.unblocked().unwrap_or(person.version).date_ms().unwrap_or(u64::MAX)
+            }
             // Only the account's shard has told of the block's end, and it gives no date.
             None => 0,
         };

@@ -257,3 +257,21 @@ fn a_verified_safety_number_outlasts_a_block() -> Result<()> {
     assert_eq!(after_a_block(&alice, &["unblock"])?, "stranger");
     Ok(())
 }
+
+#[test]
+fn a_returned_members_sync_prints_a_missed_deletion_once() -> Result<()> {
+    let World { stage, alice, bob, .. } = world()?;
+    alice.run(&["group", "create", "orders", "@bob"])?.done()?;
+    let id = alice.send("orders", "the door code")?;
+    assert_eq!(bob.texts(&["sync"])?, ["the door code"]);
+    alice.run(&["group", "remove", "orders", "@bob"])?.done()?;
+    alice.run(&["delete", "orders", &id])?.done()?;
+    alice.run(&["group", "add", "orders", "@bob"])?.done()?;
+    let news = bob.run(&["sync"])?.done()?;
+    let fields = ["event", "change", "target"].map(|it| news.column(it).join(" "));
+    assert_eq!(fields, ["revised", "retracted", &id]);
+    for home in [&stage.link("bob", "laptop", &[&bob])?, &bob] {
+        assert!(home.run(&["sync"])?.done()?.column("target").is_empty());
+    }
+    Ok(())
+}

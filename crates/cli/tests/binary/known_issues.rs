@@ -24,19 +24,3 @@ fn known_issue_a_thiefs_mute_ends_with_its_removal_or_is_named() {
         Ok(())
     });
 }
-
-#[test]
-#[should_panic(expected = "no line names the deleted message")]
-fn known_issue_a_returned_members_sync_prints_a_missed_deletion() {
-    play(|World { stage: _stage, alice, bob, .. }| {
-        alice.run(&["group", "create", "orders", "@bob"])?.done()?;
-        let id = alice.send("orders", "the door code")?;
-        let is_named = || anyhow::Ok(format!("{:?}", bob.run(&["sync"])?.done()?).contains(&id));
-        assert!(is_named()?);
-        alice.run(&["group", "remove", "orders", "@bob"])?.done()?;
-        alice.run(&["delete", "orders", &id])?.done()?;
-        alice.run(&["group", "add", "orders", "@bob"])?.done()?;
-        assert!(is_named()?, "no line names the deleted message");
-        Ok(())
-    });
-}

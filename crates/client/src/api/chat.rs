@@ -299,7 +299,8 @@ pub enum ChatEvent {
     /// A message from before this device was linked, recovered or rebuilt has been loaded. Reported
     /// only if [`Config::report_history`](crate::Config::report_history) is set.
     History(Message),
-    /// A message that was reported as [`Content::Unreadable`] has had its key repaired.
+    /// A message that was reported as [`Content::Unreadable`] has had its key repaired, or one that
+    /// was [missed](Message::is_repair) has been passed on.
     Repaired(Message),
     /// An unconfirmed send has ended, as saved or as refused. It ends as unconfirmed if nothing can
     /// show which, as when the cluster has lost data since.
@@ -448,7 +449,8 @@ pub struct Message {
     /// put back from a copy may have a message at the same position, with others before it.
     pub trail: u32,
     /// In the inbox, whether this is no new message, but the content of one that an earlier position
-    /// has as [`Content::Unreadable`].
+    /// has as [`Content::Unreadable`], or an app's edit, reaction or deletion that this account missed
+    /// while it was out of the group.
     pub is_repair: bool,
 }
 

@@ -35,7 +35,8 @@ use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
 
 /// The tables in which a conversation leaves unfinished work for the next run.
-pub const UNFINISHED_WORK: [Table; 8] = [
+pub const UNFINISHED_WORK: [Table; 9] = [
+    Table::Upsets,
     Table::LostChanges,
     Table::OwedSince,
     Table::Held,
@@ -575,7 +576,7 @@ impl Conversation {
         // The answer to an addition has told this log's head, whatever other shards do.
         let knows_head = around.shared.knows_heads || !self.additions.is_empty();
         let has_read_all = cx.online() && knows_head && self.log.is_caught_up();
-        let known = (&*self.members.roster, &*self.log);
+        let known = (&mut self.members, &*self.log);
         for envelope in self.repair.missed.due(cx, known, has_read_all, &mut self.alarm) {
             self.sender(around).add_chore(cx, Task::disclosure(envelope));
         }

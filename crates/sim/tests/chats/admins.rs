@@ -169,6 +169,35 @@ fn a_joining_that_crosses_its_authors_leaving_is_shown_as_void_with_its_remedy()
 }
 
 #[test]
+fn a_kill_while_a_warning_waits_for_a_name_does_not_lose_it() {
+    let (mut world, [ada, bob], chat) = club(4);
+    let (eve, tablet) = (world.sign_up("eve").0, world.link(&[ada]));
+    let (hers, backup) = (world.keys(eve).0, world.back_up());
+    world.crash(tablet);
+    world.chat(ada, leave(chat));
+    world.sync(bob);
+    restore(&mut world, &backup, &[ada, bob]);
+    wake(&mut world, tablet);
+    world.chat(tablet, add(chat, "eve"));
+    world.filter(move |who, frame| match frame {
+        Frame::Down(_, Some(Request::Facts { account, .. })) if (who, *account) == (bob, hers) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.restart(bob);
+    world.run_for(800);
+    world.crash(bob);
+    assert_eq!(warnings(&world, bob), [""; 0]);
+    world.filter(|_, _| Verdict::Pass);
+    for _ in 0..2 {
+        wake(&mut world, bob);
+        world.sync(bob);
+        assert_eq!(warnings(&world, bob).len(), 1);
+    }
+}
+
+#[test]
 fn a_removal_by_a_past_admin_counts_and_is_shown_with_its_remedy() {
     let (mut world, [bob, cyd, _], chat) = acts_after_a_lost_leaving(|chat| remove(chat, "cyd"));
     assert_eq!(members(&mut world, bob, chat), "bob");

@@ -86,7 +86,7 @@ fn an_edit_that_is_passed_on_needs_its_signature_and_a_place_in_the_absence() {
 }
 
 #[test]
-fn an_edit_that_is_passed_on_is_history_and_never_news() {
+fn an_edit_that_is_passed_on_is_handed_out_once_as_a_repair() {
     let (mut world, [bob, cyd], chat, last) = after_a_return();
     world.restart(bob);
     world.run_for(150_000);
@@ -97,7 +97,7 @@ fn an_edit_that_is_passed_on_is_history_and_never_news() {
         let ChatReply::Messages(inbox) = inbox else { panic!("no inbox") };
         Vec::from_iter(inbox.into_iter().map(|it| (it.content, it.is_repair)))
     });
-    assert_eq!(phones, [("at 5".into(), false)]);
+    assert_eq!(phones, [("at 5".into(), false), (last.clone(), true)]);
     assert_eq!(laptops, []);
     assert!([cyd, laptop].into_iter().all(|who| held(&mut world, who, chat).contains(&last)));
 }
@@ -156,7 +156,7 @@ fn an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_counts_once
     world.run_for(20_000);
     assert_eq!(held(&mut world, cyd, chat), ["at 5".into(), last, "welcome".into()]);
     let inbox = world.chat(cyd, ChatCommand::Inbox { after: 0, limit: 100 });
-    assert!(matches!(inbox, ChatReply::Messages(all) if all.len() == 2));
+    assert!(matches!(inbox, ChatReply::Messages(all) if all.len() == 3 && all[2].is_repair));
 }
 
 #[test]
@@ -236,6 +236,22 @@ fn a_deletion_is_passed_on_by_an_admin_who_joined_after_its_text() {
     world.say(ada, "club", "regretted");
     world.chat(ada, add(chat, "cyd"));
     world.chat(ada, remove(chat, "bob"));
+    let deletion = mark(&mut world, ada, chat, 2, "");
+    world.chat(ada, ChatCommand::HandOver { chat: chat.into(), to: Person::Name("cyd".into()) });
+    world.stop(ada);
+    world.sync(cyd);
+    world.chat(cyd, add(chat, "bob"));
+    world.run_for(10_000);
+    assert_eq!(held(&mut world, bob, chat).last(), Some(&deletion));
+}
+
+#[test]
+fn a_deletion_is_passed_on_by_an_admin_who_joined_after_its_reader_had_left() {
+    let (mut world, [ada, bob], chat) = club(33);
+    let cyd = world.sign_up("cyd").0;
+    world.say(ada, "club", "regretted");
+    world.chat(ada, remove(chat, "bob"));
+    world.chat(ada, add(chat, "cyd"));
     let deletion = mark(&mut world, ada, chat, 2, "");
     world.chat(ada, ChatCommand::HandOver { chat: chat.into(), to: Person::Name("cyd".into()) });
     world.stop(ada);

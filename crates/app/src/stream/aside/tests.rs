@@ -271,3 +271,13 @@ async fn a_message_that_was_saved_after_an_unblock_is_printed_although_it_came_f
         assert_eq!(hellos_after(&[&early, &[unblock_at(4, 20)], &[]]).await, [expected; 2]);
     }
 }
+
+#[tokio::test]
+async fn a_later_setting_does_not_move_the_end_of_a_block() {
+    for (at_ms, expected) in [(10, 0), (30, 1)] {
+        let hello = Message { at_ms, ..in_group(CYDS_GROUP, BOB, 2, "hello") };
+        let early = [hello, message(CYD, 3, "other".into())];
+        let late = [unblock_at(4, 40), unblock_at(5, 20)];
+        assert_eq!(hellos_after(&[&early, &late, &[]]).await, [expected; 2]);
+    }
+}

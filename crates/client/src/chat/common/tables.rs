@@ -131,6 +131,8 @@ pub enum Table {
     Unproved = 221,
     /// By chat, generation and device: a placeholder that the store says is its sender's first for us.
     LockedFirsts = 229,
+    /// By chat: the changes to a group that have been undone, until the user is warned of them.
+    Upsets = 237,
     /// By chat: what the other members have received and read.
     Receipts = 240,
     /// By chat: this device's last receipt.

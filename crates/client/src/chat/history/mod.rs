@@ -70,7 +70,7 @@ struct Row {
     position: u64,
     text: Text,
     former_seqs: Vec<u64>,
-    /// Whether the inbox has its placeholder at an earlier position.
+    /// Whether the inbox has it out of its turn, as after its placeholder.
     has_moved: bool,
 }
 
@@ -263,6 +263,16 @@ impl Feed {
     }
 }
 
+/// When a message comes, compared with its sender's later ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Arrival {
+    InTurn,
+    /// They have been shown, so it is history, wherever it lies.
+    Overtaken,
+    /// They may have been, but it changes a message that was shown. So it is handed out as a repair.
+    Late,
+}
+
 pub struct History {
     pub ids: Ids,
     /// New messages from other devices.
@@ -285,15 +295,14 @@ impl History {
         }
     }
 
-    /// Stores and reports a message, unless its id has been shown before. One that later
-    /// messages of its sender have overtaken is history, wherever it lies.
+    /// Stores and reports a message, unless its id has been shown before.
     pub fn record(
         &mut self,
         cx: &mut Ctx,
         log: &mut Log,
         stored: &Stored,
         text: Text,
-        is_overtaken: bool,
+        arrival: Arrival,
     ) {
         let entry = &stored.entry;
         let (is_own, keep) = (entry.device == cx.me().device, cx.config.keep_messages);
@@ -308,15 +317,24 @@ impl History {
             }
             return;
         }
-        let (at, is_history) =
-            (self.place(cx, log, stored), log.is_history(stored) || is_overtaken);
+        let (at, is_late) = (self.place(cx, log, stored), arrival == Arrival::Late);
+        let is_history = !is_late && (arrival == Arrival::Overtaken || log.is_history(stored));
         log.note_message(at.seq, stored);
         let is_reaction = || matches!(&text, Text::Envelope(it) if Amendment::of(it).is_some_and(|it| it.is_reaction));
         log.answered |= entry.account == cx.me().account && !is_reaction();
         let (id, account, device, n) = (entry.id, entry.account, entry.device, entry.n);
         let (at_ms, former_seqs) = (stored.at_ms, Vec::new());
-        let mut row =
-            Row { id, account, device, n, at_ms, position: 0, text, former_seqs, has_moved: false };
+        let mut row = Row {
+            id,
+            account,
+            device,
+            n,
+            at_ms,
+            position: 0,
+            text,
+            former_seqs,
+            has_moved: is_late,
+        };
         if keep != Some(0) {
             if !is_own && !is_history {
                 row.position = self.inbox.push(&mut cx.db, at);
@@ -329,6 +347,7 @@ impl History {
         let event = match (is_history, is_own) {
             (true, _) if !cx.config.report_history => return,
             (true, _) => ChatEvent::History,
+            (false, _) if is_late => ChatEvent::Repaired,
             (false, true) => ChatEvent::Own,
             (false, false) => ChatEvent::Message,
         };

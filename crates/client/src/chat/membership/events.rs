@@ -1,14 +1,16 @@
 //! A group's log of who did what.
 
-use lanternpost_group::{Change, Effect, Event, Kind};
+use lanternpost_group::{Change, Effect, Event, FactId, Kind};
 use lanternpost_identity::AccountId;
 
 use super::MemberState;
 use crate::Ctx;
 use crate::api::group_event::{GroupAct, GroupEvent, GroupEventStatus, Named};
 use crate::chat::common::facts;
+use crate::chat::common::tables::Table;
 use crate::chat::common::timing::Alarm;
 use crate::ctx::Kept;
+use crate::storage::Db;
 
 const NAMES_PATIENCE_MS: u64 = 1_000;
 const NAMES_POLL_MS: u64 = 20;
@@ -34,15 +36,36 @@ impl MemberState {
         !self.news.upsets.is_empty()
     }
 
+    /// Takes up the warnings that were waiting for names when an earlier process ended.
+    pub(super) fn resume_upsets(&mut self, db: &mut Db) {
+        let key = Table::Upsets.of(self.chat);
+        let Some(waiting) = db.get::<Vec<(FactId, AccountId)>>(&key) else { return };
+        let mut all = self.held(db).map(|(held, _)| held.group.log()).unwrap_or_default();
+        all.retain(|it| it.effect != Effect::Counts && waiting.contains(&(it.fact, it.account)));
+        if all.is_empty() {
+            db.delete(key);
+        }
+        self.news.upsets = all;
+    }
+
     /// Tells the user of changes that have turned out to be void or a past admin's, or that stay lost.
     pub fn warn(&mut self, cx: &mut Ctx, alarm: &mut Alarm) {
+        if self.news.upsets.is_empty() && !self.news.is_refused {
+            return;
+        }
+        let key = Table::Upsets.of(self.chat);
         let people = self.news.upsets.iter().flat_map(|it| it.by.into_iter().chain([it.account]));
         if people.filter(|it| facts::name_or_fetch(cx, *it).is_empty()).count() > 0
             && cx.now_ms < *self.news.names_due_ms.get_or_insert(cx.now_ms + NAMES_PATIENCE_MS)
         {
+            let waiting = Vec::from_iter(self.news.upsets.iter().map(|it| (it.fact, it.account)));
+            if cx.db.get(&key).as_ref() != Some(&waiting) {
+                cx.db.put(key, &waiting);
+            }
             return alarm.set(cx.now_ms + NAMES_POLL_MS);
         }
         self.news.names_due_ms = None;
+        cx.db.delete(key);
         let upsets = std::mem::take(&mut self.news.upsets).into_iter();
         let events = upsets.filter_map(|upset| self.describe(cx, upset));
         let mut all: Vec<_> =

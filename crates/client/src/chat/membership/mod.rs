@@ -93,6 +93,7 @@ impl MemberState {
 
     /// Takes up the work that an earlier sender session left.
     pub fn resume(&mut self, cx: &mut Ctx) {
+        self.resume_upsets(&mut cx.db);
         self.resume_exchange(cx);
         self.take_over_ledger(&mut cx.db);
         self.resume_repeating(cx);
@@ -184,6 +185,15 @@ impl MemberState {
             }
             _ => self.held(db)?.0.last_listed_by(seq),
         }
+    }
+
+    /// The members at `seq` by the group's facts, if that is before this account first joined.
+    pub fn before_joining(&mut self, db: &Db, seq: u64) -> Option<Vec<AccountId>> {
+        if self.roster.joined_by(seq).is_some() {
+            return None;
+        }
+        let fact = self.last_fact_by(db, seq)?;
+        Some(self.held(db)?.0.group.state_at(&[fact])?.members().collect())
     }
 
     pub fn holds_any(&mut self, db: &Db, facts: &[FactId]) -> bool {

@@ -11,7 +11,7 @@ use crate::chat::chains::Chain;
 use crate::chat::chains::signed::Signed;
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::common::tables::Table;
-use crate::chat::history::Text;
+use crate::chat::history::{Arrival, Text};
 use crate::chat::history_checkpoints;
 use crate::chat::keys::cipher::{Channel, Ratchet, Sequel};
 use crate::chat::keys::generation::NoKey;
@@ -83,7 +83,8 @@ impl Receiver<'_> {
         } else if let Fate::Show(text) = fate {
             let is_history = self.repair.overtaken.contains(&cx.db, stored)
                 || history_checkpoints::is_lost_history_checkpoint(&cx.db, self.log, stored);
-            self.shared.history.record(cx, self.log, stored, text, is_history);
+            let arrival = if is_history { Arrival::Overtaken } else { Arrival::InTurn };
+            self.shared.history.record(cx, self.log, stored, text, arrival);
         }
         Ok(())
     }
@@ -314,8 +315,9 @@ impl Receiver<'_> {
                     let opened = self.open_disclosure(cx, message, disclosure)?;
                     return Ok(Fate::Disclose(opened.map(Box::new)));
                 }
-                let roster = &self.members.roster;
-                self.repair.missed.note(&mut cx.db, roster, message, &envelope, || at.key(&key));
+                self.repair
+                    .missed
+                    .note(&mut cx.db, self.members, message, &envelope, || at.key(&key));
                 Ok(Fate::Show(Text::Envelope(envelope.into())))
             }
             None if is_final => Ok(Fate::Show(Text::Garbled(ciphertext.clone()))),

@@ -13,7 +13,7 @@ use crate::chat::chains::proof;
 use crate::chat::chains::signed::{self, Signed};
 use crate::chat::common::facts::{self, Author, AuthorStatus};
 use crate::chat::common::tables::Table;
-use crate::chat::history::{self, Text};
+use crate::chat::history::{self, Arrival, Text};
 use crate::chat::keys::cipher::Ratchet;
 use crate::chat::keys::generation::Generation;
 use crate::chat::repair::missed::Disclosure;
@@ -29,6 +29,8 @@ pub(super) struct Opened {
     envelope: Vec<u8>,
     /// That of the message which carried it.
     generation: u64,
+    /// It is news if that message is.
+    arrival: Arrival,
 }
 
 impl Receiver<'_> {
@@ -54,6 +56,7 @@ impl Receiver<'_> {
         if is_missed && (status == AuthorStatus::Unknown || may_be_out()) {
             return Err(Wait::Facts(entry.account));
         }
+        let arrival = if self.log.is_history(carrier) { Arrival::Overtaken } else { Arrival::Late };
         let open = || {
             let root = facts::root_at(cx, entry.account, entry.epoch)?;
             let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };
@@ -65,7 +68,7 @@ impl Receiver<'_> {
             let has_read = roster.could_read(&cx.me().account, amendment.on);
             let wanted = Vec::from_iter((is_missed && has_read && counts).then_some(stored));
             let missed = signed::vouched(cx, self.chat, wanted).pop();
-            Some(Opened { disclosure, missed, amendment, envelope, generation })
+            Some(Opened { disclosure, missed, amendment, envelope, generation, arrival })
         };
         let Some(mut opened) = open() else { return Ok(None) };
         // A deletion needs no proof, so that an unfinished removal leaves no deleted text in sight.
@@ -145,10 +148,9 @@ impl Receiver<'_> {
             && Generation::after(&cx.db, chat, generation).is_some_and(|(_, next)| seq < next.seq)
     }
 
-    /// It is filed as history, since later messages of its sender may have been shown (P8).
     pub(super) fn take_disclosure(&mut self, cx: &mut Ctx, opened: Opened) {
-        let Opened { disclosure, missed, envelope, amendment, generation } = opened;
-        let readers = (&*self.members.roster, generation);
+        let Opened { disclosure, missed, envelope, amendment, generation, arrival } = opened;
+        let readers = (&mut *self.members, generation);
         self.repair.missed.note_passed(&mut cx.db, readers, amendment, &disclosure);
         let Some(Signed { stored, .. }) = missed else { return };
         let next = history::after(cx, self.chat, stored.seq - 1, 1).pop();
@@ -158,7 +160,7 @@ impl Receiver<'_> {
                 self.log,
                 &stored,
                 Text::Envelope(envelope.into()),
-                true,
+                arrival,
             );
             cx.emit(Event::Chat(ChatEvent::Changed(self.chat)));
         }

@@ -19,6 +19,7 @@ use crate::chat::common::tables::Table;
 use crate::chat::common::timing::Alarm;
 use crate::chat::keys::generation::Generation;
 use crate::chat::log::Log;
+use crate::chat::membership::MemberState;
 use crate::chat::membership::roster::Roster;
 use crate::storage::{Db, Key};
 
@@ -104,35 +105,38 @@ impl Missed {
     pub fn note(
         &mut self,
         db: &mut Db,
-        roster: &Roster,
+        members: &mut MemberState,
         (stored, generation): (&Stored, u64),
         envelope: &[u8],
         message_key: impl FnOnce() -> Secret,
     ) {
+        let roster = &members.roster;
         let is_verified = generation <= roster.of(generation).generation;
-        let may_be_missed = roster.cohort > roster.first || !is_verified;
-        let Some(amendment) = Amendment::of(envelope).filter(|_| may_be_missed) else { return };
+        let may_be_missed = |it: &Amendment| {
+            roster.cohort > roster.first || !is_verified || roster.joined_by(it.on).is_none()
+        };
+        let Some(amendment) = Amendment::of(envelope).filter(may_be_missed) else { return };
         let (Stored { seq, at_ms, entry, .. }, secret) = (stored.clone(), message_key());
         let disclosure = Disclosure { seq, at_ms, entry, key: *secret.as_bytes() };
         let unjudged = Unjudged { generation, amendment, disclosure };
         if is_verified {
-            return self.judge(db, roster, unjudged);
+            return self.judge(db, members, unjudged);
         }
         db.put(Table::UnjudgedAmendments.of(self.chat).u64(generation).u64(seq), &Tagged(unjudged));
     }
 
     /// Only the verified roster says who has missed an amendment.
-    fn judge_verified(&mut self, db: &mut Db, roster: &Roster) {
+    fn judge_verified(&mut self, db: &mut Db, members: &mut MemberState) {
         for Tagged::<Unjudged>(it) in Table::UnjudgedAmendments.all_of(db, self.chat) {
-            if it.generation <= roster.of(it.generation).generation {
+            if it.generation <= members.roster.of(it.generation).generation {
                 let key = Table::UnjudgedAmendments.of(self.chat).u64(it.generation);
                 db.delete(key.u64(it.disclosure.seq));
-                self.judge(db, roster, it);
+                self.judge(db, members, it);
             }
         }
     }
 
-    fn judge(&mut self, db: &mut Db, roster: &Roster, it: Unjudged) {
+    fn judge(&mut self, db: &mut Db, members: &mut MemberState, it: Unjudged) {
         let Unjudged { generation, amendment, disclosure } = it;
         let Amendment { on, is_deletion, .. } = amendment;
         let key = self.key(amendment, &disclosure.entry.account);
@@ -142,7 +146,14 @@ impl Missed {
         if db.get(&key).is_some_and(is_later) {
             return;
         }
-        let absent = absentees(db, roster, Position { chat: self.chat, seq: on }, generation);
+        let absent = match members.before_joining(db, on) {
+            Some(all) => {
+                all.into_iter().filter(|it| !members.roster.had_seat(it, generation)).collect()
+            }
+            None => {
+                absentees(db, &members.roster, Position { chat: self.chat, seq: on }, generation)
+            }
+        };
         if absent.is_empty() {
             return db.delete(key);
         }
@@ -158,15 +169,15 @@ impl Missed {
     pub fn note_passed(
         &mut self,
         db: &mut Db,
-        (roster, generation): (&Roster, u64),
+        (members, generation): (&mut MemberState, u64),
         amendment: Amendment,
         passed: &Disclosure,
     ) {
-        self.judge_verified(db, roster);
+        self.judge_verified(db, members);
         let key = self.key(amendment, &passed.entry.account);
         let Some(Tagged::<Row>(mut row)) = db.get(&key) else { return };
         if (row.disclosure.seq, &row.disclosure.entry) == (passed.seq, &passed.entry) {
-            row.absent.retain(|account| !roster.had_seat(account, generation));
+            row.absent.retain(|account| !members.roster.had_seat(account, generation));
             if row.absent.is_empty() {
                 db.delete(key)
             } else {
@@ -180,13 +191,15 @@ impl Missed {
     pub fn due(
         &mut self,
         cx: &mut Ctx,
-        (roster, log): (&Roster, &Log),
+        (members, log): (&mut MemberState, &Log),
         has_read_all: bool,
         alarm: &mut Alarm,
     ) -> Vec<Bytes> {
-        if std::mem::replace(&mut self.judged, roster.generation) != roster.generation {
-            self.judge_verified(&mut cx.db, roster);
+        let generation = members.roster.generation;
+        if std::mem::replace(&mut self.judged, generation) != generation {
+            self.judge_verified(&mut cx.db, members);
         }
+        let roster = &*members.roster;
         if roster.cohort > roster.first && self.compared != roster.cohort {
             self.compare(cx, roster, log);
         }
