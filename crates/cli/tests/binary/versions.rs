@@ -38,14 +38,17 @@ fn entries_of_a_newer_version_are_announced_and_then_open_after_an_update() -> R
     alice.run(&["group", "create", "club", "@bob"])?.done()?;
     bob.run(&["sync"])?.done()?;
     upgrade(&mut stage)?;
-    run_updated(&alice, &["send", "club", "next! stops"])?;
     run_updated(&alice, &["send", "@bob", "next: skipped"])?;
     run_updated(&alice, &["send", "@bob", "plain"])?;
+    run_updated(&alice, &["send", "club", "next! stops"])?;
+    run_updated(&alice, &["send", "@bob", "later"])?;
 
     let sync = bob.run(&["sync"])?;
     assert_eq!((sync.code, sync.texts()), (4, vec!["plain".into()]));
     assert!(sync.column("event").contains(&"unreadable".into()));
-    assert_eq!(sync.column("waits_for"), ["update"]);
+    let mut waits = sync.column("waits_for");
+    waits.sort();
+    assert_eq!(waits, ["earlier_message", "update"]);
     assert!(sync.column("reason").concat().contains("update Lanternpost"));
     let refused = bob.run(&["send", "club", "no"])?;
     assert_eq!(refused.code, 3);
@@ -53,9 +56,9 @@ fn entries_of_a_newer_version_are_announced_and_then_open_after_an_update() -> R
 
     let sync = run_updated(&bob, &["sync"])?;
     assert_eq!(sync.column("value"), ["next: skipped"]);
-    assert_eq!(sync.texts(), ["next! stops"]);
+    assert_eq!(sync.texts(), ["next! stops", "later"]);
     let history = run_updated(&bob, &["history", "@alice"])?.texts();
-    assert_eq!(history, ["hello", "hello", "next: skipped", "plain"]);
+    assert_eq!(history, ["hello", "hello", "next: skipped", "plain", "later"]);
     run_updated(&bob, &["send", "club", "yes"]).map(drop)
 }
 
