@@ -3,7 +3,7 @@
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Append, Body, ChatId, Entry};
+use crate::{Body, ChatId, Entry};
 
 /// Where a key stands in the roll call that follows a restore.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -33,9 +33,8 @@ fn is_to_self(entry: &Entry) -> bool {
 
 impl Quarantine {
     /// Whether it keeps this entry out. Settings pass, since they have to be given back too.
-    pub fn stops(append: &Append) -> bool {
-        matches!(append.entry.body, Body::Message { .. })
-            && !(append.is_quiet == Some(true) && is_to_self(&append.entry))
+    pub fn stops(entry: &Entry, is_quiet: bool) -> bool {
+        matches!(entry.body, Body::Message { .. }) && !(is_quiet && is_to_self(entry))
     }
 
     /// Whether it withholds this entry. What an account writes to itself carries its settings.

@@ -3,7 +3,9 @@
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId};
 use lanternpost_store::{self as store, Claim, Command, Consent, NewFacts, Origin, Placed, Query};
-use lanternpost_wire::{Answer, Body, CheckIn, Denial, Failure, Outage, Read, Request, Role};
+use lanternpost_wire::{
+    Answer, Body, CheckIn, Denial, Failure, Outage, Quarantine, Read, Request, Role,
+};
 
 use super::{Caller, Owner, Waiter, not_allowed};
 use crate::gateway::admission::Reader;
@@ -25,7 +27,9 @@ enum Start {
 /// Whether an account in quarantine may not make this call.
 fn waits_out_quarantine(request: &Request) -> bool {
     *request == Request::CheckIn(CheckIn::Groups)
-        || request.append().is_some_and(lanternpost_wire::Quarantine::stops)
+        || request
+            .append()
+            .is_some_and(|it| Quarantine::stops(&it.entry, it.is_quiet == Some(true)))
         || matches!(request, Request::ChangeGroup { facts, .. } if plan::group::parse(facts).any(|it| !it.change().is_departure()))
 }
 
