@@ -102,9 +102,7 @@ impl FileLink {
         self.close_ms.take_if(|at_ms| *at_ms <= cx.now_ms);
         self.session.wanted = may_connect && self.close_ms.is_some();
         self.session.hurried = !self.open.is_empty();
-        if self.session.wanted && !self.is_signed_in {
-            self.session.follow(&cx.session);
-        }
+        self.session.follow(&cx.session);
         loop {
             while let Some(happening) = self.session.happenings.pop_front() {
                 self.hear(cx, happening);

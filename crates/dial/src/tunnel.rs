@@ -5,15 +5,15 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use lanternpost_wire::{MAX_TUNNEL_MESSAGE_BYTES, UntrustedFront};
+use lanternpost_wire::{FrontFault, MAX_TUNNEL_MESSAGE_BYTES};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, NamedGroup, RootCertStore};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
-use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{self, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 use tokio_util::io::ReaderStream;
 
@@ -85,9 +85,19 @@ pub async fn open(proxies: &Proxies, url: &str) -> io::Result<DuplexStream> {
 fn blame_front(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(why)) => {
-            io::Error::other(UntrustedFront(why.to_string()))
+            io::Error::other(FrontFault::Untrusted(why.to_string()))
         }
         _ => error,
+    }
+}
+
+/// A front that is busy, or reaches no node, answers 429 or 5xx, and waiting cures those.
+fn name_refusal(error: tungstenite::Error) -> io::Error {
+    match &error {
+        tungstenite::Error::Http(it) if it.status() != 429 && !it.status().is_server_error() => {
+            io::Error::other(FrontFault::NoWebSocket(it.status().as_u16()))
+        }
+        _ => io::Error::other(error),
     }
 }
 
@@ -97,7 +107,7 @@ async fn upgrade(
 ) -> io::Result<DuplexStream> {
     let opened = client_async_with_config(uri, stream, Some(config())).await;
     let (near, far) = tokio::io::duplex(MAX_TUNNEL_MESSAGE_BYTES);
-    tokio::spawn(carry(opened.map_err(io::Error::other)?.0, far));
+    tokio::spawn(carry(opened.map_err(name_refusal)?.0, far));
     Ok(near)
 }
 
@@ -142,6 +152,16 @@ mod tests {
     use tokio_tungstenite::tungstenite::protocol::Role;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_refused_websocket_is_named_unless_waiting_cures_it() {
+        for (status, is_named) in [(426, true), (200, true), (429, false), (502, false)] {
+            let ((near, mut far), uri) = (duplex(1024), "ws://front/".parse().unwrap());
+            far.write_all(format!("HTTP/1.1 {status} No\r\n\r\n").as_bytes()).await.unwrap();
+            let error = upgrade(&uri, near).await.unwrap_err();
+            assert_eq!(error.get_ref().unwrap().is::<FrontFault>(), is_named, "{error}");
+        }
+    }
 
     #[tokio::test]
     async fn a_long_stream_arrives_whole_in_messages_that_grow() {

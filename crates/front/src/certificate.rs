@@ -11,19 +11,20 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
+use crate::read_text;
+
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Certificate {
     chain: PathBuf,
     key: PathBuf,
     /// The chain's file as it was, and what was made of it.
-    current: Mutex<(Vec<u8>, TlsAcceptor)>,
+    current: Mutex<(String, TlsAcceptor)>,
 }
 
 impl Certificate {
     pub fn load(chain: PathBuf, key: PathBuf) -> Result<Self> {
-        let pem =
-            std::fs::read(&chain).with_context(|| format!("can't read {}", chain.display()))?;
+        let pem = read_text(&chain).with_context(|| format!("can't read {}", chain.display()))?;
         let acceptor = acceptor(&pem, &chain, &key)?;
         Ok(Self { chain, key, current: Mutex::new((pem, acceptor)) })
     }
@@ -36,7 +37,10 @@ impl Certificate {
     pub async fn follow(&self) -> Infallible {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let Ok(pem) = tokio::fs::read(&self.chain).await else { continue };
+            let chain = self.chain.clone();
+            let Ok(Ok(pem)) = tokio::task::spawn_blocking(move || read_text(&chain)).await else {
+                continue;
+            };
             let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
             if pem != current.0 {
                 match acceptor(&pem, &self.chain, &self.key) {
@@ -48,13 +52,13 @@ impl Certificate {
     }
 }
 
-fn acceptor(pem: &[u8], chain: &Path, key: &Path) -> Result<TlsAcceptor> {
+fn acceptor(pem: &str, chain: &Path, key: &Path) -> Result<TlsAcceptor> {
     let build = || {
-        let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+        let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
         let mut config = ServerConfig::builder_with_provider(lanternpost_dial::tunnel::provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, PrivateKeyDer::from_pem_file(key)?)?;
+            .with_single_cert(chain, PrivateKeyDer::from_pem_slice(read_text(key)?.as_bytes())?)?;
         config.alpn_protocols = vec![b"http/1.1".into()];
         anyhow::Ok(Arc::new(config).into())
     };

@@ -83,8 +83,8 @@ impl Front {
     pub fn bind(options: Options) -> Result<Self> {
         let Options { cluster, key, listen, tls, mut balancers, site } = options;
         if tls.is_none() && listen.ip().is_loopback() {
-            // Only a proxy on this machine can bring it callers from elsewhere.
-            balancers.push(listen.ip().into());
+            // Only a proxy on this machine can bring it callers from elsewhere, from any loopback address.
+            balancers.extend(["127.0.0.0/8".parse::<IpNet>()?, "::1/128".parse()?]);
         }
         ensure!(
             tls.is_some() || !balancers.is_empty(),
@@ -142,8 +142,13 @@ fn open(addr: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
+/// Some editors save a byte order mark.
+fn read_text(path: &Path) -> std::io::Result<String> {
+    Ok(String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', ""))
+}
+
 fn read_key(path: &Path) -> Result<FrontKey> {
-    let read = || anyhow::Ok(hex::FromHex::from_hex(std::fs::read_to_string(path)?.trim())?);
+    let read = || anyhow::Ok(hex::FromHex::from_hex(read_text(path)?.trim())?);
     read().map(FrontKey).with_context(|| {
         format!("can't use {}; `lanternpost cluster front` writes the key", path.display())
     })

@@ -49,8 +49,14 @@ struct Known {
 
 struct Node {
     addr: String,
-    /// Whether it gave a list when it was last asked.
-    answers: bool,
+    /// Whether it gave a list when it was last asked, if it has been.
+    answered: Option<bool>,
+}
+
+impl Node {
+    fn answers(&self) -> bool {
+        self.answered == Some(true)
+    }
 }
 
 impl Known {
@@ -63,22 +69,23 @@ impl Known {
         }
         self.retired.add(list.retired);
         for NodeAddress { id, addr } in list.addresses {
-            let held = self.nodes.get(&id).filter(|it| it.answers);
+            let held = self.nodes.get(&id).filter(|it| it.answers() || it.addr == addr);
             if addr == from || held.is_none() {
-                self.nodes.insert(id, Node { answers: addr == from, addr });
+                self.nodes.insert(id, Node { answered: (addr == from).then_some(true), addr });
             }
         }
         self.nodes.retain(|id, _| *id >= self.retired.below && !self.retired.nodes.contains(id));
     }
 
-    /// Where a tunnel to `id` may lead, best first. A device whose nodes have all gone still gets one.
+    /// Where a tunnel to `id` may lead, best first. A device whose nodes have all gone, or fallen silent,
+    /// still gets one.
     fn addresses_for(&self, id: NodeId) -> Vec<String> {
-        if let Some(node) = self.nodes.get(&id) {
+        if let Some(node) = self.nodes.get(&id).filter(|it| it.answered != Some(false)) {
             return vec![node.addr.clone()];
         }
         let mut all = Vec::from_iter(self.nodes.values());
         all.shuffle(&mut rand::rng());
-        all.sort_by_key(|node| !node.answers);
+        all.sort_by_key(|node| !node.answers());
         all.into_iter().take(TRIES).map(|node| node.addr.clone()).collect()
     }
 }
@@ -92,7 +99,7 @@ impl Nodes {
     }
 
     pub fn any_answers(&self) -> bool {
-        self.known().nodes.values().any(|node| node.answers)
+        self.known().nodes.values().any(|node| node.answers())
     }
 
     /// A socket to node `id`, which has been told who is calling.
@@ -151,7 +158,11 @@ impl Nodes {
     async fn hear(&self, addr: String) -> Result<()> {
         let list = timeout(NODE_TIMEOUT, self.ask(&addr)).await.map_err(Into::into).flatten();
         let mut known = self.known();
-        known.nodes.values_mut().filter(|it| it.addr == addr).for_each(|it| it.answers = false);
+        known
+            .nodes
+            .values_mut()
+            .filter(|it| it.addr == addr)
+            .for_each(|it| it.answered = Some(false));
         known.add(&addr, list.with_context(|| addr.clone())?);
         Ok(())
     }
@@ -196,6 +207,17 @@ mod tests {
     fn list(ids: &[NodeId], retired: Retired) -> NodeList {
         let addresses = ids.iter().map(|&id| NodeAddress { id, addr: format!("n{id}") }).collect();
         NodeList { addresses, zones: Vec::new(), retired }
+    }
+
+    #[test]
+    fn a_tunnel_to_a_silent_node_leads_to_another_until_it_answers_again() {
+        let (mut known, both) = (Known::default(), || list(&[1, 2], Retired::default()));
+        known.add("n1", both());
+        known.nodes.get_mut(&2).unwrap().answered = Some(false);
+        known.add("n1", both());
+        assert_eq!(known.addresses_for(2), ["n1", "n2"]);
+        known.add("n2", both());
+        assert_eq!(known.addresses_for(2), ["n2"]);
     }
 
     #[test]

@@ -75,12 +75,20 @@ impl NodeAddress {
     }
 }
 
-/// Why a front's own certificate was refused.
+/// What keeps a device from opening a tunnel at a front that answers.
 #[derive(Clone, Debug, Error)]
-#[error(
-    "this system does not trust the front's certificate ({0}); check the network and the clock, or name its authority in SSL_CERT_FILE"
-)]
-pub struct UntrustedFront(pub String);
+pub enum FrontFault {
+    /// Its own certificate was refused.
+    #[error(
+        "this system does not trust the front's certificate ({0}); check the network and the clock, or name its authority in SSL_CERT_FILE"
+    )]
+    Untrusted(String),
+    /// The request for a WebSocket got this HTTP status, which is no passing fault.
+    #[error(
+        "the front's address answers HTTP {0} in place of a WebSocket; check the link, and that any proxy or balancer passes WebSockets on"
+    )]
+    NoWebSocket(u16),
+}
 
 /// On whose behalf a front connects to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -246,3 +246,27 @@ fn an_export_matches_its_hashes_and_holds_no_invitation() -> Result<()> {
     assert!(page.contains("connect-src 'self' wss://chat.example;") && !page.contains("secret"));
     Ok(())
 }
+
+#[test]
+fn a_running_device_takes_its_files_along_to_a_front() -> Result<()> {
+    let public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let (alice, _) = public.stage.join("alice", &["signup", "alice"], "")?;
+    let (_watch, file) = (crate::watch(&alice)?, public.stage.home("plan").dir);
+    fs::write(&file, vec![7; 300_000])?;
+    let (file, to) = (file.to_string_lossy(), format!("{}.copy", file.display()));
+    let sent = alice.run(&["send", "@alice", "--file", &file, "--timeout", "60"])?.done()?;
+    alice.run(&["device", "use-cluster", &public.link, "--timeout", "1"])?;
+    let download = ["download", "@alice", sent.field("id")?, "--to", &to, "--timeout"];
+    assert_ne!(alice.run(&[&download[..], &["2"]].concat())?.code, 0, "no front runs");
+    let _front = public.start_front(&[])?;
+    alice.run(&[&download[..], &["60"]].concat())?.done().map(drop)
+}
+
+#[test]
+fn a_front_takes_a_key_that_was_saved_with_a_byte_order_mark() -> Result<()> {
+    let public = Public::new("http", |options| (options.nodes, options.replicas) = (1, 1))?;
+    let key = public.stage.cluster.operator().front_key_file();
+    fs::write(&key, format!("\u{feff}{}\r\n", fs::read_to_string(&key)?))?;
+    let _front = public.start_front(&[])?;
+    public.sign_up("alice").map(drop)
+}

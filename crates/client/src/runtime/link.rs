@@ -12,8 +12,8 @@ use lanternpost_pin::refuse_retired;
 use lanternpost_platform::Instant;
 use lanternpost_wire::limits::MAX_FRAME_BYTES;
 use lanternpost_wire::{
-    BINDING_LABEL, ClusterFile, DEVICE_PROTOCOL, Denial, Retired, STANDBY_PROTOCOL,
-    TLS_SERVER_NAME, UntrustedFront,
+    BINDING_LABEL, ClusterFile, DEVICE_PROTOCOL, Denial, FrontFault, Retired, STANDBY_PROTOCOL,
+    TLS_SERVER_NAME,
 };
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, ClientConfig};
@@ -52,8 +52,8 @@ struct Findings {
     certificates: BTreeMap<String, Option<CertificateError>>,
     /// Whether a node has spoken another version since the last handshake.
     other_version: bool,
-    /// What was wrong with the certificate of the front, the last time.
-    front: Option<UntrustedFront>,
+    /// What was wrong with the front, the last time.
+    front: Option<FrontFault>,
 }
 
 impl Obstacle {

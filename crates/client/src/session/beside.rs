@@ -17,9 +17,16 @@ impl<T> Session<T> {
         Self { last_link: FIRST_LINK, ..Self::new(Failover::Background, seed) }
     }
 
-    /// Takes the nodes that `first` knows, and prefers the one that serves it.
+    /// Takes the nodes that `first` knows, and prefers the one that serves it. A way in that
+    /// `first` has given up is left too.
     pub(crate) fn follow<U>(&mut self, first: &Session<U>) {
-        self.nodes.list.clone_from(&first.nodes.list);
+        if self.nodes.list != first.nodes.list {
+            let fronts = [&self.nodes, &first.nodes].map(|it| it.list.first()?.front());
+            if fronts[0] != fronts[1] {
+                self.hang_up();
+            }
+            self.nodes.list.clone_from(&first.nodes.list);
+        }
         self.nodes.home = first.active.as_ref().map(|link| link.node.id).or(first.nodes.home);
     }
 }
