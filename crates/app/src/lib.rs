@@ -49,6 +49,7 @@ mod model;
 mod names;
 #[cfg(not(target_family = "wasm"))]
 mod native;
+mod new_file;
 mod news;
 mod note;
 mod out;

@@ -67,7 +67,7 @@ fn save_kit(path: &Path, kit: &str) -> Result<(), Error> {
         let mut draft = draft_for(path)?;
         let written = draft.write_all(kit.as_bytes()).and_then(|()| draft.as_file().sync_all());
         written.map_err(disk_error(path))?;
-        draft.persist_noclobber(path).map_err(disk_error(path))?;
+        crate::new_file::persist_new(draft.into_temp_path(), path).map_err(disk_error(path))?;
     }
     for entry in fs::read_dir(folder_of(path)).into_iter().flatten().flatten() {
         let name = entry.file_name();

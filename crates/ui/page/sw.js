@@ -7,6 +7,9 @@ import { readPreviewKeys } from "./previews.js";
 
 const scope = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
 
+/** This version's content policy. An export fills it in. */
+const POLICY = "";
+
 /** @type {{version: string, files: Record<string, string>}} Each path and its hash. An export fills it in. */
 const APP = { version: "", files: {} };
 
@@ -43,8 +46,20 @@ scope.addEventListener("fetch", (event) => {
   const { origin, pathname } = new URL(event.request.url);
   if (origin !== location.origin || !(pathname in APP.files)) return;
   const held = caches.match(pathname, { cacheName: APP.version, ignoreVary: true });
-  event.respondWith(held.then((response) => response ?? fetch(event.request)));
+  const response = held.then((it) => it ?? fetch(event.request));
+  event.respondWith(["/", "/worker.js"].includes(pathname) ? response.then(withPolicy) : response);
 });
+
+/**
+ * A host's header can be that of an older export, which would shut out a front that has moved.
+ * @param {Response} response
+ */
+function withPolicy(response) {
+  if (!response.ok) return response;
+  const copy = new Response(response.body, response);
+  copy.headers.set("Content-Security-Policy", POLICY);
+  return copy;
+}
 
 scope.addEventListener("message", (event) => {
   if (event.data === "take over") event.waitUntil(scope.skipWaiting());

@@ -36,7 +36,7 @@ pub struct WebApp {
 }
 
 impl WebApp {
-    /// Only `index.html`, its hash in `sw.js` and the headers depend on `offer`.
+    /// Only `index.html`, `sw.js` and the headers depend on `offer`.
     pub fn new(offer: &Offer) -> Self {
         let (fronts, link) = match offer {
             Offer::None => (" wss: ws://localhost:* ws://127.0.0.1:*".into(), String::new()),
@@ -80,8 +80,10 @@ impl WebApp {
         );
         let kept = kept_offline(&files);
         fill_in(&mut files, SERVICE_WORKER, r#"{ version: "", files: {} }"#, &kept);
+        let policy = format!("{policy}; frame-ancestors 'none'");
+        fill_in(&mut files, SERVICE_WORKER, r#"POLICY = """#, &format!("POLICY = {policy:?}"));
         let headers = vec![
-            ("Content-Security-Policy", format!("{policy}; frame-ancestors 'none'")),
+            ("Content-Security-Policy", policy),
             ("Cross-Origin-Opener-Policy", "same-origin".into()),
             ("Referrer-Policy", "no-referrer".into()),
             ("X-Content-Type-Options", "nosniff".into()),

@@ -13,6 +13,7 @@ use tempfile::TempPath;
 
 use super::thumbnail;
 use crate::names::Purpose;
+use crate::new_file::persist_new;
 use crate::sending::next_id;
 use crate::{App, Error, Event, Line, MessageRef, Out, Outcome, Send, Sent, ShownFile, invalid};
 
@@ -137,7 +138,7 @@ impl Part {
 
     fn finish(&self) -> io::Result<()> {
         self.file.sync_all()?;
-        Ok(TempPath::try_from_path(&self.path)?.persist_noclobber(&self.target)?)
+        persist_new(TempPath::try_from_path(&self.path)?, &self.target)
     }
 }
 

@@ -270,7 +270,7 @@ impl KeyFile {
         let mut draft = tempfile::NamedTempFile::new_in(home)?;
         draft.write_all(&serde_json::to_vec_pretty(self)?)?;
         draft.as_file().sync_all()?;
-        draft.persist_noclobber(home.join(FILE))?;
+        crate::new_file::persist_new(draft.into_temp_path(), &home.join(FILE))?;
         File::open(home)?.sync_all()
     }
 }
