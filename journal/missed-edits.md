@@ -40,6 +40,6 @@ The test is `an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_c
 
 ## What is left
 
-A deletion needs no proof, so a thief and a member together can hide that account's old messages from a returned member.
+A removed device's deletion [needs the same proof](bug-0.4-thiefs-passed-on-deletion.md), so its text stays in a returned member's sight until the removal is finished.
 
 The tests are `a_deletion_reaches_a_member_who_was_out_of_the_group_for_a_time` and `an_edit_reaches_a_member_who_was_out_of_the_group_for_a_time`. In both, the author never connects again. `crates/sim/tests/chats/missed.rs` has an adder who dies, and false disclosures.

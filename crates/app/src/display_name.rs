@@ -45,11 +45,20 @@ pub(crate) fn tidy(typed: &str) -> Result<String, Error> {
         Err(too_long())
     } else if marks.map(|run| run.chars().count()).max() > Some(MAX_MARKS) {
         Err(invalid(format!("a display name has at most {MAX_MARKS} accents on one letter")))
-    } else if fold(&name).contains("VERIFIED") {
+    } else if [&name, &fold(&name)].into_iter().any(|it| looks_like_verified(it)) {
         Err(invalid("a display name can't say \"verified\""))
     } else {
         Ok(name)
     }
+}
+
+/// Unicode's list of look-alikes (UTS #39) takes a capital I for an l, and leaves most small capitals.
+fn looks_like_verified(name: &str) -> bool {
+    const LETTERS: [&str; 8] = ["v", "eᴇ", "rʀ", "il", "fꜰ", "il", "eᴇ", "dᴅ"];
+    let is_seen = |it: &char| !has::<GraphemeExtend>(*it) && !has::<DefaultIgnorableCodePoint>(*it);
+    let shapes = unicode_security::skeleton(name).filter(is_seen).flat_map(char::to_lowercase);
+    let fits = |word: &[char]| word.iter().zip(LETTERS).all(|(it, forms)| forms.contains(*it));
+    Vec::from_iter(shapes).windows(LETTERS.len()).any(fits)
 }
 
 /// A word with only those invisible characters that shape its letters.
@@ -106,6 +115,21 @@ mod tests {
             let why = tidy(&name).expect_err(&name).to_string();
             assert!(!why.contains(crate::hazards::is_hazard), "{why:?}");
         }
+    }
+
+    #[test]
+    fn no_name_spells_verified_with_letters_that_look_alike() {
+        for name in [
+            "v\u{435}r\u{456}fied",
+            "Bo \u{3bd}erified",
+            "VERlF1ED",
+            "vérified",
+            "ᴠᴇʀɪꜰɪᴇᴅ",
+            "ꓦꓰꓣꓲꓝꓲꓰꓓ",
+        ] {
+            assert!(tidy(name).expect_err(name).to_string().contains("verified"));
+        }
+        tidy("Oliver L. Fiedler").unwrap();
     }
 
     proptest! {

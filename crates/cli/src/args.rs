@@ -44,7 +44,7 @@ pub(crate) struct Options {
     /// The device's folder [default: lanternpost in your data folder]
     #[arg(long, global = true, env = "LANTERNPOST_HOME", value_name = "DIR")]
     pub home: Option<PathBuf>,
-    /// Print one JSON object a line, and never prompt
+    /// Print one JSON object a line
     #[arg(long, global = true)]
     pub json: bool,
     /// How long to wait for the cluster

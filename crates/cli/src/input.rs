@@ -158,7 +158,8 @@ pub(crate) fn shares(wanted: SharesWanted, may_prompt: bool) -> Result<String> {
         let mut terminal = Terminal::open(&stdin).context("cannot set up the terminal")?;
         let mut keyboard = BufReader::new(&mut terminal);
         let typed = typed_shares(&mut keyboard, wanted, may_prompt);
-        let may_go_on = may_prompt && keyboard.get_ref().may_be_in_unmarked_paste();
+        // Even with `--json`, since the rest of a paste would otherwise reach the shell.
+        let may_go_on = keyboard.get_ref().may_be_in_unmarked_paste();
         let ended = if may_go_on { discard_until_done(keyboard) } else { Ok(()) };
         terminal.close().and(ended).context("cannot clear the terminal's input")?;
         return typed;

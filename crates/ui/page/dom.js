@@ -28,7 +28,16 @@ export function h(tag, props, ...children) {
  * @param {...Child} children
  */
 export function fill(node, ...children) {
-  node.replaceChildren(...children.flatMap((child) => (child ? [child] : [])));
+  const shown = children.flatMap((child) => (child ? [child] : []));
+  node.replaceChildren(...shown.map((it) => (typeof it === "string" ? inOrder(it) : it)));
+}
+
+/**
+ * A text without the controls that could make it read as another.
+ * @param {string} text
+ */
+export function inOrder(text) {
+  return text.replace(/[\u202a-\u202e\u2066-\u2069]/g, "");
 }
 
 /**

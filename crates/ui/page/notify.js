@@ -1,7 +1,7 @@
 // Notifications of messages that arrive while the user is looking elsewhere.
 
 import { browser, Failed, inBrowser } from "./api.js";
-import { ask, button, coalesce, describe, h, toast } from "./dom.js";
+import { ask, button, coalesce, describe, h, inOrder, toast } from "./dom.js";
 import { linkTo, model, nameOf } from "./model.js";
 import { serviceWorker } from "./offline.js";
 import { pushEndpoint, setWakeups } from "./wakeups.js";
@@ -141,17 +141,17 @@ function closeWakeups() {
  * @type {(title: string, body: string, tag: string, link: string) => () => void}
  */
 function show(title, body, tag, link) {
-  const options = { body, tag, icon: "/icon-192.png", data: link };
+  const options = { body: inOrder(body), tag, icon: "/icon-192.png", data: link };
   // Phones show only a service worker's.
   const worker = serviceWorker();
   if (worker) {
-    inTurn(() => worker.showNotification(title, options));
+    inTurn(() => worker.showNotification(inOrder(title), options));
     return () =>
       inTurn(async () => {
         for (const notification of await worker.getNotifications({ tag })) notification.close();
       });
   }
-  const notification = new Notification(title, options);
+  const notification = new Notification(inOrder(title), options);
   notification.onclick = () => {
     window.focus();
     location.hash = link;

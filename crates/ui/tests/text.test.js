@@ -46,6 +46,12 @@ test("each line of a message runs in its own direction", async () => {
   assert(Number(h) < Number(mark));
 });
 
+test("no direction override reorders a message", async () => {
+  const page = await alone("bidi");
+  stage.run("bidi", ["send", "@bidi", "pay \u202e001\u202c \u2067now"]);
+  assert.equal(await page.locator("article .text").textContent(), "pay 001 now");
+});
+
 test("an emoji with and without its selector has one count", async () => {
   for (const name of ["cy", "di"]) stage.signUp(name);
   const { id } = JSON.parse(stage.run("cy", ["send", "@di", "hello"]));

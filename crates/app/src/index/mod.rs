@@ -43,7 +43,7 @@ use crate::{App, Quote, Shown};
 /// Begins every key. A release that folds differently changes it, and so folds everything anew.
 const PREFIX: &[u8] = b"index6";
 const FORMER_PREFIXES: [&[u8]; 3] = [b"index1", b"index4", b"index5"];
-const BATCH: usize = 1024;
+pub(crate) const BATCH: usize = 1024;
 /// How many messages may be folded in memory only: at rest, and while more are coming.
 const UNSAVED_AT_REST: usize = 256;
 const UNSAVED_AT_WORK: usize = 16 * 1024;

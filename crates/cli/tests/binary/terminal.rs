@@ -82,19 +82,21 @@ fn a_person_recovers_at_a_prompt_and_sets_a_passphrase() -> Result<()> {
 
 #[test]
 fn pasted_shares_are_not_left_for_the_shell() -> Result<()> {
-    paste_shares_between("", "")?;
-    paste_shares_between("\x1b[200~", "\x1b[201~")
+    paste_shares_between("", "", false)?;
+    paste_shares_between("", "", true)?;
+    paste_shares_between("\x1b[200~", "\x1b[201~", false)
 }
 
-fn paste_shares_between(start: &str, end: &str) -> Result<()> {
+fn paste_shares_between(start: &str, end: &str, is_json: bool) -> Result<()> {
     let World { stage, shares, .. } = world()?;
     let (recover, mut shell) = (stage.home("new").command(), std::process::Command::new("sh"));
     shell.args(["-c", r#""$@"; echo ended; read next; echo "next: $next.""#, "sh"]);
     shell.arg(recover.get_program()).args(recover.get_args());
     shell.envs(recover.get_envs().filter_map(|(name, value)| Some((name, value?))));
     shell.args(["recover", "--cluster"]).arg(stage.cluster.cluster_file());
+    shell.args(is_json.then_some("--json"));
     let mut session = spawn_command(shell, PATIENCE_MS)?;
-    session.exp_string("Share 1: ")?;
+    session.exp_string(if is_json { "\x1b[?2004h" } else { "Share 1: " })?;
     // The last line has no end, as when a selection stops at the last word.
     session.send(&[start, &[&shares[..], &shares[..1]].concat().join("\n"), end].concat())?;
     session.flush()?;
@@ -102,7 +104,11 @@ fn paste_shares_between(start: &str, end: &str) -> Result<()> {
         session.exp_string("Type done")?;
         session.send_line(&format!("\n{}done", shares[1]))?;
     }
-    assert!(session.exp_string("ended")?.contains("Recovered @alice"));
+    assert!(session.exp_string("ended")?.contains(if is_json {
+        "\"alice\""
+    } else {
+        "Recovered @alice"
+    }));
     session.send_line("ls")?;
     let printed = session.exp_eof()?;
     assert!(printed.contains("next: ls."), "{printed}");

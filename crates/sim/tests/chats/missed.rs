@@ -103,14 +103,14 @@ fn an_edit_that_is_passed_on_is_handed_out_once_as_a_repair() {
 }
 
 #[test]
-fn the_edit_of_a_device_that_has_been_removed_since_counts_if_it_leads_to_its_cut() {
-    for has_proof in [true, false] {
+fn the_edit_or_deletion_of_a_device_that_has_been_removed_since_counts_if_it_leads_to_its_cut() {
+    for (has_proof, kind) in [(true, 0), (false, 0), (true, 2), (false, 2)] {
         let (mut world, [ada, bob, cyd], chat) = club(2);
         let (old, name) = (world.link(&[bob]), chat.to_string());
         world.say(old, &name, "at 5");
         world.sync(cyd);
         world.chat(ada, remove(chat, "cyd"));
-        let last = edit(&mut world, old, chat, "at 7");
+        let last = mark(&mut world, old, chat, kind, if kind == 0 { "at 7" } else { "" });
         world.say(old, &name, "not for cyd");
         world.sync(ada);
         world.remove(&[bob], old);

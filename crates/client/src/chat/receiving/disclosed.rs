@@ -71,10 +71,8 @@ impl Receiver<'_> {
             Some(Opened { disclosure, missed, amendment, envelope, generation, arrival })
         };
         let Some(mut opened) = open() else { return Ok(None) };
-        // A deletion needs no proof, so that an unfinished removal leaves no deleted text in sight.
         if let Some(missed) = &opened.missed
             && status == AuthorStatus::Out
-            && !opened.amendment.is_deletion
             && !self.leads_to_chain_end(cx, missed, carrier)?
         {
             self.await_chain_end(cx, Author::of(&entry));
