@@ -20,6 +20,9 @@ In a vote against a device, the members that it let in, and that have never begu
 
 `two_abandoned_links_do_not_tie_the_vote` failed before, and [the search](searching-disputes.md) now has a link that was abandoned.
 
+That search then found one more way. The thief completed a link, removed a device, and signed a waiting `--revoke 2`, which the owner's last member could not meet. So while a voter is out, a change that makes removals take more signatures
+waits if it was proposed before that removal, or if its last signer let in a member that is unused and has not signed it.
+
 An erased home can still be added, since nothing tells it from one that is switched off after `link --no-wait`.
 
 **Cost.** Two barred devices can outvote one that let in all the others, if those have never sent anything and do not vote.

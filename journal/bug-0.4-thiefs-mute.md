@@ -8,10 +8,13 @@ A stolen device muted a chat. After its removal was confirmed, that chat still w
 ## The cause
 A mute is a setting, and settings count whoever made them.
 
-## The fix
-Any device that learns of a removal unmutes what the removed device had muted in its last three days. Ending all its mutes would have cost years of them at each change of phones, and a warning would have left the chat silent.
-The unmuting has the version just above the mute's, so every device writes the same one, and none undoes a later mute.
+## What we tried
+We built a rule by which every device unmuted what a removed one had muted in its last three days. It broke the promise that settings outlast their device, and two tests failed. They take the same steps as the thief's story, with an honest laptop.
+Nothing but the owner's memory tells the two apart, so we took the rule out.
 
-`a_removal_ends_the_devices_recent_mutes_and_no_others` shows it.
+## What we did
+`device remove` now warns of the mutes in force that the removed device set. `a_removal_names_the_devices_mutes_and_no_others` shows it.
 
-**Cost.** An honest device's last mutes end too. Older mutes stay, and so do those of a device that removes itself under a false date. A recovery ends none: our first draft did, and broke the promise that it brings every setting back.
+The mute itself stays. A removal that ends by `proposal sign`, by time or by the shares gives no such warning, and neither does one that can't read the settings within seconds.
+
+**Cost.** A removal reads the account's stored settings once more, if it has ever muted a chat.

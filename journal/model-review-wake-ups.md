@@ -51,7 +51,7 @@ The store now records which device sent the list. It ignores the list while that
 Having every remover send the list again would have missed bars, programs on the library, and a command that is cut short.
 `mutes_end_with_the_device_that_told_of_them_also_after_a_restore` and `a_barred_devices_mutes_do_not_count` both fail without it.
 
-The cost is that an honest device's list ends with it too, so muted chats wake a phone until another device of the app syncs. A mute that a thief saved as a setting [ends too](bug-0.4-thiefs-mute.md).
+The cost is that an honest device's list ends with it too, so muted chats wake a phone until another device of the app syncs. A mute that a thief saved as a setting comes back then, and [its removal names it](bug-0.4-thiefs-mute.md).
 
 ## What is left
 

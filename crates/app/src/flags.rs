@@ -3,8 +3,6 @@
 //! Each is a setting. The cluster hears only of mutes, so that it wakes no device for them. As with
 //! [stances](crate::stances), every device tells it what that device has not told it yet.
 
-mod removed_devices;
-
 use lanternpost_client::{ChatCommand, ChatId, Command, Error, Reply};
 use lanternpost_crypto::Hash;
 use lanternpost_wire::{MAX_MUTED_CHATS, to_bytes};
@@ -92,7 +90,6 @@ impl App {
             if told == known.0 {
                 return Ok(());
             }
-            Box::pin(self.end_removed_devices_mutes()).await?;
             let turn = self.take_turn().await?;
             // A setting that was saved after the turn was taken needs a later turn.
             if self.mutes().await? == known {

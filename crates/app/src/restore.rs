@@ -44,7 +44,7 @@ impl App {
 }
 
 /// Each part fits in a message. Only a stranger's oversized share fits in none, and is left out.
-pub(crate) fn in_parts(all: Vec<Kept>) -> Vec<Vec<Kept>> {
+fn in_parts(all: Vec<Kept>) -> Vec<Vec<Kept>> {
     let (mut parts, mut room_bytes) = (Vec::<Vec<Kept>>::new(), 0);
     for kept in all {
         let bytes = postcard::to_stdvec(&kept).map_or(usize::MAX, |encoded| encoded.len());

@@ -56,6 +56,7 @@ impl Mend {
             | Command::Echo { .. }
             | Command::ChangeGroup { .. }
             | Command::ReturnFacts { .. }
+            | Command::UndoTakeover { .. }
             | Command::CancelAttempts { .. }
             | Command::BeginSenderSession { .. }
             | Command::EndSenderSessions { .. }

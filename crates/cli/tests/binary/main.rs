@@ -9,7 +9,6 @@ mod everyday;
 mod fixtures;
 mod front;
 mod held;
-mod known_issues;
 mod library;
 mod names;
 mod page;

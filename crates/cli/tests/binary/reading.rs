@@ -301,23 +301,15 @@ fn a_removed_device_without_a_cache_refuses_each_line() -> Result<()> {
 }
 
 #[test]
-fn a_removal_ends_the_devices_recent_mutes_and_no_others() -> Result<()> {
+fn a_removal_names_the_devices_mutes_and_no_others() -> Result<()> {
     let World { stage, alice, .. } = world()?;
     let stolen = stage.link("alice", "stolen", &[&alice])?;
     alice.send("@bob", "hello")?;
     alice.run(&["group", "create", "noise"])?.done()?;
     alice.run(&["mute", "noise"])?.done()?;
-    let muted = || {
-        alice.run(&["sync"])?.done()?;
-        let chats = alice.run(&["chats"])?.done()?;
-        anyhow::Ok(chats.lines.iter().filter(|it| it["muted"] == true).count())
-    };
     stolen.run(&["sync"])?.done()?;
     stolen.run(&["mute", "@bob"])?.done()?;
-    assert_eq!(muted()?, 2);
-    alice.run(&["device", "remove", "stolen"])?.done()?;
-    assert_eq!(muted()?, 1);
-    alice.run(&["mute", "@bob"])?.done()?;
-    assert_eq!(muted()?, 2);
+    let said = format!("{:?}", alice.run(&["device", "remove", "stolen"])?.done()?);
+    assert!(said.contains("a removed device muted 1 of your chats"), "{said}");
     Ok(())
 }

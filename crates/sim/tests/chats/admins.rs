@@ -13,7 +13,7 @@ pub(super) fn appoint(chat: ChatId, name: &str) -> ChatCommand {
     ChatCommand::AppointAdmins { chat: chat.into(), people: named(name) }
 }
 
-fn demote(chat: ChatId, name: &str) -> ChatCommand {
+pub(super) fn demote(chat: ChatId, name: &str) -> ChatCommand {
     ChatCommand::DemoteAdmins { chat: chat.into(), people: named(name) }
 }
 

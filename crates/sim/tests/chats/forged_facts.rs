@@ -158,6 +158,18 @@ fn limit_a_removed_device_cannot_pass_the_post_on_by_signing_a_leaving() {
     assert!(!fools(lie).1, "the accomplice has a key");
 }
 
+/// These are also the facts of a member who vouches in good faith. So those three need no leaving.
+#[test]
+#[should_panic(expected = "the accomplice has a key")]
+fn limit_a_removed_device_and_an_earlier_member_cannot_seat_a_reader() {
+    let lie = |it: &mut Plot, add| {
+        let cyd = it.cyd.signer.account;
+        it.tale.then(&it.phone, add).then(&it.phone, Change::Appoint(cyd));
+        it.tale.then(&it.cyd, Change::Demote(cyd));
+    };
+    assert!(!fools(lie).1, "the accomplice has a key");
+}
+
 #[test]
 fn a_group_that_began_with_facts_cannot_be_passed_off_as_an_import() {
     let lie = |it: &mut Plot, _| {

@@ -31,6 +31,7 @@ mod sending;
 mod signals;
 mod starting_over;
 mod succession;
+mod takeovers;
 mod titles;
 mod versions;
 

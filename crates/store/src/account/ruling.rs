@@ -343,7 +343,7 @@ impl Ruling {
         let Holders { members, policy, .. } = &effect.before;
         let needed = usize::from(policy.grant).min(members.len().saturating_sub(1));
         let rests_on_barred = signers.len() < needed.min(effect.signers.len());
-        if rests_on_barred && self.rules >= Rules::V5 {
+        if (rests_on_barred || self.may_disarm(effect)) && self.rules >= Rules::V5 {
             return Err(Refusal::Pending);
         }
         if self.dispute.is_agreed(&signers, &[], self.scene(effect)) {
@@ -355,6 +355,19 @@ impl Ruling {
             self.dispute.add_voters(effect.joined());
         }
         Ok(())
+    }
+
+    /// Whether a grant makes removals take more signatures while a voter is out, and so can give
+    /// none. The other signers must have known of that, and the devices that the author let in must exist.
+    fn may_disarm(&self, effect: &Effect<'_>) -> bool {
+        let Effect { before, after, signers, author, .. } = effect;
+        let needed = |it: &Holders| usize::from(it.policy.revoke).min(it.members.len().max(2) - 1);
+        let has_padding = self.dispute.unused.iter().any(|(it, approvers)| {
+            before.members.contains(it) && !signers.contains(it) && approvers.contains(author)
+        });
+        needed(after) > needed(before)
+            && self.dispute.voters_out(before) > 0
+            && (has_padding || !effect.follows_removals)
     }
 
     /// The voters agree on `effect`, but a thief may be among them, and the others may have signed

@@ -15,6 +15,7 @@ pub mod outbox;
 pub mod own_ids;
 mod pump;
 pub mod settle;
+mod takeover;
 
 use lanternpost_wire::{ChatId, Limit};
 
