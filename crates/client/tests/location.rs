@@ -159,6 +159,12 @@ fn a_video_is_cleaned_alike_whole_and_by_spans() {
 }
 
 #[test]
+fn a_span_takes_all_the_whole_fragments_that_it_is_shown() {
+    let video = b"\0\0\0\x08moof\0\0\0\x0cmdat1234".repeat(100);
+    assert_eq!(VideoSpan::first(&video[..998], video.len()).bytes, 988);
+}
+
+#[test]
 fn no_cut_or_damaged_byte_makes_cleaning_panic_or_fail_without_a_reason() {
     for whole in ["heic", "jpg", "mp4", "png", "tif", "webp"].map(image) {
         for (at, byte) in (0..whole.len()).flat_map(|at| [(at, 0), (at, 1), (at, 0xff)]) {

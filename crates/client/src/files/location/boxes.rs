@@ -28,8 +28,9 @@ impl VideoSpan {
     /// The first part of the `left` bytes of a video that follow the earlier parts. `start` is
     /// at least 16 of them, or all. More make for fewer parts.
     pub fn first(start: &[u8], left: usize) -> Self {
-        let (bytes, has_records) = match (children(start, 0).last(), header(start, 0, left)) {
-            (Some(last), _) if !last.is_open => (last.body.end, true),
+        let last = children(start, 0).filter(|it| !it.is_open).last();
+        let (bytes, has_records) = match (last, header(start, 0, left)) {
+            (Some(last), _) => (last.body.end, true),
             (_, Some(first)) => (first.body.end, &first.kind != MEDIA),
             (_, None) => (left, true),
         };
