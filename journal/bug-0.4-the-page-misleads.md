@@ -17,6 +17,8 @@
 | Forward listed two groups alike. | It showed titles alone. | Namesakes show their ids and some members. |
 | Adding a present member, leaving as the only admin, choosing and removing a picture, and asking for previews under a passphrase were met with silence. | No words were written for them. | Each has some. The last is in `storage.test.js`. |
 | New shares were called another account's, and a friend was shown the dead share first. | The page did not compare or sort. | It does. |
+| A closed account's page gave the reason for 6 s, and then said that it was catching up. | Warnings were only passing notices. | The banner keeps the last warning until the device has caught up. |
+| One draft that could not be stored kept all others from being stored. | The loop ended at its first failure. | It goes on. |
 | A long unread message opened at its middle, and marks cut a name. | The message was centred, and the marks never gave way. | It opens at its start, and marks wrap. |
 
 Three things stay.

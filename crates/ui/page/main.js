@@ -4,7 +4,7 @@ import { about, all, inBrowser, takeToken, Unreachable } from "./api.js";
 import { chatPane } from "./chat.js";
 import { tellOfDroppedEdit } from "./composer.js";
 import { deviceName, devicesPane } from "./devices.js";
-import { button, coalesce, fill, h, insist, toast } from "./dom.js";
+import { button, coalesce, describe, fill, h, insist, toast } from "./dom.js";
 import { follow } from "./follow.js";
 import { followFront } from "./front.js";
 import { drawHeld } from "./held.js";
@@ -95,6 +95,8 @@ async function shell(root) {
   route();
 
   let offline = false;
+  /** The device's last warning since it fell behind, such as that the account is closed. */
+  let obstacle = "";
   let removers = "";
   const drawBanner = () => {
     root.classList.toggle("removed", model.me.removed);
@@ -104,7 +106,7 @@ async function shell(root) {
       ` If that wasn't you, remove ${removers} here and on your other devices, within three days. `,
       h("a", { href: "#/devices" }, "Answer it"),
     ];
-    const waiting = offline && "Not up to date. Connecting and catching up…";
+    const waiting = offline && `Not up to date. ${obstacle || "Connecting and catching up…"}`;
     const { removed: out, barred_by } = model.me;
     const unknown = ". This device is not told how that ends.";
     if (out) fill(banner, removed, ...(loneRemover() ? [...answer, unknown] : []));
@@ -142,7 +144,12 @@ async function shell(root) {
   /** @type {Changed | undefined} */
   let seen;
   let timer = 0;
-  return (/** @type {Changed} */ now) => {
+  return (/** @type {import("./types").Pulse} */ now) => {
+    if (now.event === "warning") {
+      if (!seen?.caught_up) obstacle = describe(now.message);
+      return offline && drawBanner();
+    }
+    if (now.caught_up) obstacle = "";
     if (now.chats !== seen?.chats) refreshChats();
     if (now.signals !== seen?.signals) pane.refreshSignals?.();
     if (now.account !== seen?.account || now.caught_up !== seen?.caught_up) refreshAccount();
@@ -184,10 +191,12 @@ async function start(root) {
     return shell(root);
   };
   await follow((pulse) => {
-    if (pulse.event === "warning") return toast(pulse.message);
-    app ??= open(pulse.member);
-    if (pulse.member) join();
-    app.then((changed) => changed(pulse), toast);
+    if (pulse.event === "warning") toast(pulse.message);
+    else {
+      app ??= open(pulse.member);
+      if (pulse.member) join();
+    }
+    app?.then((changed) => changed(pulse), toast);
   });
   throw new Unreachable("Lanternpost has stopped.");
 }

@@ -99,11 +99,16 @@ function keepCommand(chat) {
 
 function storeDrafts() {
   return inTurn(async () => {
+    /** @type {unknown[]} One that can't be stored holds up no other. */
+    const failures = [];
     for (const chat of [...changed]) {
       const draft = drafts.get(chat);
-      await all(keepCommand(chat));
-      if (drafts.get(chat) === draft) changed.delete(chat);
+      await all(keepCommand(chat)).then(
+        () => drafts.get(chat) === draft && changed.delete(chat),
+        (error) => failures.push(error),
+      );
     }
+    if (failures.length > 0) throw failures[0];
   });
 }
 

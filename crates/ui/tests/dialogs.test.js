@@ -15,6 +15,7 @@ import {
   Stage,
   say,
   type,
+  until,
 } from "./harness.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -233,5 +234,33 @@ test("a long unread message is shown from its beginning, and marks cut no name",
   await box(page).waitFor();
   await page.waitForFunction(
     () => (document.querySelector(".new")?.getBoundingClientRect().top ?? 0) > 0,
+  );
+});
+
+test("the banner goes on saying that the account is closed", async () => {
+  const { page } = await chatWithBob("ned");
+  stage.run("operator", [
+    "cluster",
+    "account",
+    "close",
+    "ned",
+    "--operator",
+    `${stage.folder}/dev/operator`,
+  ]);
+  await page.locator(".banner").getByText("has closed this account").waitFor();
+});
+
+test("a draft that can't be stored holds up no other chat's", async () => {
+  const { page } = await chatWithBob("oda");
+  await page.route("**/api/run", (route) =>
+    route.request().postDataJSON().keep_draft?.chat === "@bob" ? route.abort() : route.fallback(),
+  );
+  await box(page).fill("stuck");
+  await toList(page);
+  await fillDialog(page, "New chat", { "Their name": "oda" });
+  await page.locator(".chat h2").getByText("@oda").waitFor();
+  await box(page).fill("kept");
+  await until(() =>
+    page.evaluate('import("/api.js").then(async (it) => (await it.all("drafts")).length)'),
   );
 });

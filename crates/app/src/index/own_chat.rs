@@ -42,14 +42,21 @@ impl OwnChat {
                 continue;
             }
             let is_due = self.cursor - self.saved_cursor >= UNSAVED_AT_REST as u64;
-            if !(self.fold(early) || is_due) {
+            let is_news = self.fold(early);
+            if !(is_news || is_due) {
                 return Ok(());
             }
             self.saved_cursor = self.cursor;
-            if self.row.replace(device, &(self.cursor, &self.settings), Vec::new()).await? {
-                return Ok(());
+            let before = self.row.clone();
+            match self.row.replace(device, &(self.cursor, &self.settings), Vec::new()).await {
+                Ok(false) => *self = Self::load(device, self.me).await?,
+                // Any process can fold these again.
+                Err(Error::Disk { .. }) if !is_news => {
+                    self.row = before;
+                    return Ok(());
+                }
+                saved => return saved.map(drop),
             }
-            *self = Self::load(device, self.me).await?;
         }
     }
 

@@ -93,6 +93,7 @@ async fn what_a_full_disk_does_not_take_of_the_index_is_read_from_memory() {
             _ => Err(Error::Disk { path: "cache".into(), cause: "it is full".into() }),
         })
     });
+    OwnChat::load(&device, ME).await.unwrap().refresh(&device, &[]).await.unwrap();
     let mut index = Index::load(device, ME).await.unwrap();
     index.refresh().await.unwrap();
     for (seq, Message { chat, id, .. }) in [1, last].map(stored) {

@@ -670,3 +670,16 @@ fn a_process_that_was_seen_to_end_counts_as_stopped_only_if_it_knew_its_sends() 
     assert!(!sends_as(3, Some(1), true));
     assert!(!sends_as(4, Some(3), true));
 }
+
+#[test]
+#[should_panic(expected = "earlier messages")]
+fn known_issue_a_page_that_was_closed_long_ago_sends_while_another_shard_is_down() {
+    let (mut world, [ada, _], club) = club(1);
+    world.config(ada).lineage = Some(lanternpost_client::Lineage { this: 1, ended: None });
+    world.say(ada, "@bob", "before");
+    world.crash(ada);
+    world.config(ada).lineage = Some(lanternpost_client::Lineage { this: 2, ended: None });
+    lose_shard(&mut world, vec![ada], club);
+    world.restart(ada);
+    assert_eq!(world.send(ada, "@bob", "after").status, SendStatus::Saved);
+}
