@@ -35,7 +35,8 @@ use crate::storage::Db;
 use crate::{Ctx, Event, Lost};
 
 /// The tables in which a conversation leaves unfinished work for the next run.
-pub const UNFINISHED_WORK: [Table; 9] = [
+pub const UNFINISHED_WORK: [Table; 10] = [
+    Table::OwedRecords,
     Table::Upsets,
     Table::LostChanges,
     Table::OwedSince,
@@ -114,6 +115,9 @@ impl Conversation {
         self.unsettled.resume(&cx.db, self.chat);
         self.repair.keys.resume(cx);
         self.members.resume(cx);
+        if self.members.exchange.wants_key {
+            self.log.checkpoints.doubt();
+        }
     }
 
     /// Writes what this batch has changed.
@@ -528,6 +532,8 @@ impl Conversation {
                 self.sender(around).add_chore(cx, Task::Renew { over });
             } else if roster.awaits_seat(&me) {
                 self.sender(around).add_chore(cx, Task::Rekey { over });
+            } else {
+                cx.db.delete(Table::OwedRecords.of(self.chat));
             }
         }
         if self.members.roster.is_member(&me) && self.members.must_supply_title(cx, &mut self.keys)

@@ -296,6 +296,23 @@ fn a_lost_title_reaches_a_member_who_made_the_next_key_without_it() {
 }
 
 #[test]
+fn a_lost_title_returns_with_a_sync_although_an_earlier_process_gave_its_fact_back() {
+    let (mut world, [ada, bob], chat) = club(30);
+    let backup = world.back_up();
+    world.crash(bob);
+    world.chat(ada, rename(chat, "choir"));
+    on_appends(&mut world, ada, Verdict::Drop, |_| true);
+    restore(&mut world, &backup, &[]);
+    world.crash(ada);
+    world.filter(|_, _| Verdict::Pass);
+    world.restart(ada);
+    world.sync(ada);
+    world.crash(ada);
+    wake(&mut world, bob);
+    assert_eq!(info(&mut world, bob, chat).title, "choir");
+}
+
+#[test]
 fn no_one_is_told_to_appoint_someone_who_is_out() {
     let (mut world, [ada, bob], chat) = club(31);
     let (account, backup) = (world.keys(bob).0, world.back_up());

@@ -133,6 +133,8 @@ pub enum Table {
     LockedFirsts = 229,
     /// By chat: the changes to a group that have been undone, until the user is warned of them.
     Upsets = 237,
+    /// By chat: present from when facts are given back until a key record has followed them.
+    OwedRecords = 238,
     /// By chat: what the other members have received and read.
     Receipts = 240,
     /// By chat: this device's last receipt.

@@ -198,6 +198,7 @@ impl MemberState {
         let facts = credentials::next_offer(cx, &it.lost, kept);
         let cuts =
             it.lost_chain_ends.iter().take(it.chain_ends_with(facts.len())).cloned().collect();
+        cx.db.put(Table::OwedRecords.of(chat), &());
         let purpose = Purpose::ReturnFacts(facts.len());
         calls::call(cx, log, purpose, Request::ReturnFacts { chat, facts, cuts });
     }
@@ -308,6 +309,7 @@ impl MemberState {
 
     /// Takes up offering the facts that the store did not take in an earlier sender session.
     pub(super) fn resume_exchange(&mut self, cx: &Ctx) {
+        self.exchange.wants_key |= cx.db.get::<()>(&Table::OwedRecords.of(self.chat)).is_some();
         if cx.db.get::<()>(&Table::Unreturned.of(self.chat)).is_some() {
             self.exchange.rest = Some(Retry { tries: FIRST_REST_DOUBLINGS, due_ms: 0 });
         }
