@@ -172,7 +172,7 @@ fn a_joining_that_crosses_its_authors_leaving_is_shown_as_void_with_its_remedy()
 fn a_kill_while_a_warning_waits_for_a_name_does_not_lose_it() {
     let (mut world, [ada, bob], chat) = club(4);
     let (eve, tablet) = (world.sign_up("eve").0, world.link(&[ada]));
-    let (hers, backup) = (world.keys(eve).0, world.back_up());
+    let (hers, backup) = (world.keys(eve).0, world.back_up_as_follower());
     world.crash(tablet);
     world.chat(ada, leave(chat));
     world.sync(bob);

@@ -272,6 +272,25 @@ fn a_member_that_replaces_devices_without_pause_holds_back_no_message() {
     });
 }
 
+/// Each of ada's entries is on its way for 400 ms, in which the next member rotates.
+#[test]
+#[should_panic(expected = "the send has been outrun")]
+fn known_issue_many_members_who_rotate_in_turn_hold_back_no_message() {
+    let (mut world, [ada]) = people(8);
+    let names = Vec::from_iter((0..8).map(|nth| format!("member{nth}")));
+    let members = Vec::from_iter(names.iter().map(|name| world.sign_up(name).0));
+    world.create_group(ada, "club", &Vec::from_iter(names.iter().map(String::as_str)));
+    on_appends(&mut world, ada, Verdict::Hold, |_| true);
+    let send = world.start_send(ada, "club", "hello");
+    for &who in members.iter().cycle().take(30) {
+        on_appends(&mut world, ada, Verdict::Hold, |_| true);
+        world.start(who, Command::Rotate);
+        world.run_for(400);
+        world.release();
+    }
+    assert_eq!(world.finish_send(send).status, SendStatus::Saved, "the send has been outrun");
+}
+
 /// Bob makes one change after another. Each of ada's entries is on its way until a change has
 /// made it stale, or for 500 ms.
 fn assert_outrun_by_no_change(seed: u64, next: fn(&mut World, Who) -> Command) {
