@@ -101,8 +101,8 @@ A plain send's text stays with its caller, as after any exit 4, and its line say
 
 ## After a rollback
 
-Devices that saw the rollback give later messages a `seq` that is higher by 2^40 than other devices do, also after further restores.
-`known_issue_a_message_has_one_seq_on_devices_from_before_and_after_a_rollback` shows it. In a check from outside, 14,097 messages had two `seq`s.
+Logs now [skip the lost places](skipping-places.md), so this holds only where they skip too few. Devices that saw the rollback give later messages a `seq` that is higher by 2^40 than other devices do, also after further restores.
+`a_message_has_one_seq_on_devices_from_before_and_after_a_rollback` shows it. In a check from outside, 14,097 messages had two `seq`s.
 
 **The attempt.** Devices were made to give each message its place at the store, and to add 2^40 only if a lost message held that very place. The test above then passed, and two others
 failed: new messages sorted before lost ones, and after later ones. A bot that reads on from the last `seq` that it saw would have missed them silently, which is worse. It was undone.

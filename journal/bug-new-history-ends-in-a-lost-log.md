@@ -63,7 +63,7 @@ The first version broke another promise, and the simulator found it: the approve
 
 The old behaviour remains where no rung stands: if 256 or more entries of a conversation are lost, or a page's worth of bytes, and in the 33rd most recent conversation and beyond.
 A recovered or rebuilt device has [no rungs](#rungs-for-every-new-device) until it has found where history ends, and none for a short conversation, which it reads at once instead.
-`known_issue_history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages` shows the first.
+`history_stays_history_although_a_rollback_has_lost_a_link_and_300_messages` shows the first.
 
 **An earlier attempt.** The device was made to keep its line through a rollback, and to take an entry below it for history if the store had dated it no later than the head that the device first heard of. That test then passed, and five others
 failed, each with new messages that were never shown. In three, the device had first heard of a head after the rollback, which a time in the note would mend. In the other two the nodes' clocks had gone back, as they do with a
@@ -132,7 +132,7 @@ rollback too, before the 100, and let the approver read just what it read in the
 The approver then holds the same in both runs, and so does the store. Whatever it would tell the new device is wrong in one of them.
 
 **What is left is order.** A history of over 2,048 entries is split, and its end is read first. Of those 100 messages the last 64 were then shown before the rest
-(`known_issue_a_long_history_keeps_order_after_a_deep_rollback_and_a_restore`). We tried to do without the split whenever no rung stands. The order was then right, but after every plain restore that had lost 300 entries, the new device showed nothing
+(`a_long_history_keeps_order_after_a_deep_rollback_and_a_restore`). We tried to do without the split whenever no rung stands. The order was then right, but after every plain restore that had lost 300 entries, the new device showed nothing
 new until it had read the whole conversation, and `a_device_whose_link_a_restore_has_lost_shows_news_before_it_has_all_history` failed. That case is far more common, so the change was undone.
 A further read, for the time of the last entry below the end of history, could tell the two apart, and is not built.
 
@@ -148,3 +148,5 @@ The cost is that, between the approval and the new device's first connection, an
 
 ## With a follower
 Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.
+
+Since 0.5.0, logs also [skip the lost places](skipping-places.md), so those tests pass, and what is left needs a loss beyond that.

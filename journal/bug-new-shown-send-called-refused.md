@@ -38,7 +38,7 @@ So the repeat went under a new id, and was shown twice, or was called refused. A
 Every disk may be put back, with no `cluster restore`, to a moment just before the message. If the sender finds nothing else missing before it settles, the send is still called refused.
 The sender's home and every disk then hold what they would hold had the message been lost on its way to the cluster, where P2 demands the refusal. Only a reader that showed it could tell the two apart, and a refusal can't wait for every reader.
 
-`limit_a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else` plays the first run, and `a_send_that_was_lost_on_its_way_is_refused_after_a_power_cut` the second.
+`a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else` plays the first run, and `a_send_that_was_lost_on_its_way_is_refused_unless_a_power_cut_follows` the second.
 
 The third ending is itself a broken promise, since C2 says that every unconfirmed send ends as saved or refused. It is only truer than the refusal that it replaced.
 
@@ -49,3 +49,5 @@ The third ending is itself a broken promise, since C2 says that every unconfirme
 
 ## With a follower
 Since 0.4.0, [a following backup stops the shards](backup-as-witness.md) whose disks were put back. What is said above of such disks now needs a cluster with no follower in reach.
+
+Since 0.5.0, logs also [skip the lost places](skipping-places.md), so those tests pass, and what is left needs a loss beyond that.

@@ -137,7 +137,7 @@ too remembers nothing. So no party holds anything that differs, except the times
 The only way out is to give the device more beforehand. Every entry's hash is the same as reading the history. The other way is a random tag for each leader's term, stored with the entries, and the list of tags so far in every
 head that draws a boundary. That would close it for disks that are put back, and is not built: it changes the stored record, and the list grows with every election. It would not close it for machines that are put back with their memory, whose term goes on.
 
-`known_issue_a_message_is_news_although_its_sender_and_the_clocks_went_back_with_the_store` shows this corner. Writing it found [three forms that need no wrong clock](bug-new-history-ends-in-a-lost-log.md),
+`a_message_is_news_although_its_sender_and_the_clocks_went_back_with_the_store` shows this corner. Writing it found [three forms that need no wrong clock](bug-new-history-ends-in-a-lost-log.md),
 which a hash in the link's note has closed. That hash can't close this one: it shows that the log has forked, and not where.
 
 [Rungs](bug-new-history-ends-in-a-lost-log.md#rungs-for-every-new-device) do show where, but the times were still consulted beside them, and hid a message after a loss of 150 entries. A model review found that.

@@ -85,6 +85,8 @@ pub(crate) struct SessionState {
     pub(crate) cluster_era: u64,
     /// The cluster's time at the latest sign-in.
     pub(crate) signed_in_ms: u64,
+    /// This device's steady time then.
+    pub(crate) signed_in_steady_ms: u64,
     /// Whether a replica with no majority answered the last round.
     pub(crate) unvouched: bool,
     /// How many of the account's own facts have had their secrets fetched.
@@ -172,6 +174,12 @@ impl Ctx {
     /// How often the cluster says that it has been restored.
     pub(crate) fn restores(&self) -> u64 {
         self.session_state.cluster_era >> lanternpost_wire::ERA_SHIFT
+    }
+
+    /// The cluster's time, or less.
+    pub(crate) fn cluster_ms(&self) -> u64 {
+        let state = &self.session_state;
+        state.signed_in_ms.saturating_add(self.now_ms.saturating_sub(state.signed_in_steady_ms))
     }
 
     /// Makes a call for a conversation. Like every output, it leaves only after the commit.

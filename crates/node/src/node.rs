@@ -381,6 +381,11 @@ impl Node {
         self.backups(|it, cx| it.export(cx, shard, reader, cut))
     }
 
+    /// Has its logs skip no places, for tests of rollbacks that lose more than is skipped.
+    pub fn reuse_places(&mut self) {
+        self.shards(|set, cx| set.tell_all(cx, |it, _| it.reuse_places()));
+    }
+
     /// Adds to the running time, for tests of waits that are too long to play.
     #[doc(hidden)]
     pub fn skip(&mut self, ms: u64) {
@@ -443,14 +448,34 @@ impl Node {
     fn shards<R>(&mut self, act: impl FnOnce(&mut ShardSet, &mut shard::Context) -> R) -> R {
         let now_ms = self.now_ms();
         let Self { shards, host, time, links, outputs, .. } = self;
-        act(shards, &mut shard::Context { now_ms, running: &time.running, host, links, outputs })
+        act(
+            shards,
+            &mut shard::Context {
+                now_ms,
+                unix_ms: time.clocks.unix_ms(time.now),
+                running: &time.running,
+                host,
+                links,
+                outputs,
+            },
+        )
     }
 
     fn backups<R>(&mut self, act: impl FnOnce(&mut Backups, &mut shard::Context) -> R) -> R {
         let now_ms = self.now_ms();
         self.is_snapshot_stale = true;
         let Self { backups, host, time, links, outputs, .. } = self;
-        act(backups, &mut shard::Context { now_ms, running: &time.running, host, links, outputs })
+        act(
+            backups,
+            &mut shard::Context {
+                now_ms,
+                unix_ms: time.clocks.unix_ms(time.now),
+                running: &time.running,
+                host,
+                links,
+                outputs,
+            },
+        )
     }
 
     fn follow_era(&mut self) {

@@ -262,6 +262,9 @@ pub(crate) struct ReplicaStatus {
     /// It is known to have forgotten something.
     #[n(6)]
     pub is_old: bool,
+    /// See [`Host::unvouched_term`](crate::Host::unvouched_term).
+    #[n(7)]
+    pub unvouched_term: Option<u64>,
 }
 
 /// Part of a copy of a shard.

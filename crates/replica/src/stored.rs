@@ -51,6 +51,8 @@ pub(crate) const WENT_ALONE_KEY: u8 = b'a';
 pub(crate) const REWRITES_KEYS: std::ops::Range<u8> = 128..144;
 /// And whether a backup has shown that its shard has lost entries.
 pub(crate) const FORKED_KEY: u8 = b'f';
+/// And the latest term after which its shard went on with too few to vouch for its disks.
+pub(crate) const UNVOUCHED_KEY: u8 = b'u';
 
 /// Stands in a partial copy for its checkpoint, and decodes as damage.
 pub(crate) const NO_CHECKPOINT: &[u8] = &[FORMAT];

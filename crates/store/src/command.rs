@@ -295,6 +295,17 @@ pub enum Command {
         #[n(1)]
         recovery_id: u64,
     },
+    /// Has the logs of `shard` skip places, since it went on after `term` from disks that no one could
+    /// vouch for. Safe to repeat.
+    #[n(67)]
+    Skip {
+        #[n(0)]
+        shard: ShardId,
+        #[n(1)]
+        term: u64,
+        #[n(2)]
+        at_ms: u64,
+    },
     /// Shard `at` holds this device set of the account, and is to be told of all later ones.
     #[n(26)]
     Reconcile {
@@ -524,6 +535,7 @@ impl Command {
             Self::UndoTakeover { .. } => lanternpost_wire::Request::UNDO_TAKEOVER_SINCE,
             Self::Echo { .. } => next::VERSION,
             Self::BeginRollCall { .. } | Self::CheckIn { .. } => ROLL_CALL_VERSION,
+            Self::Skip { .. } => 5,
             _ => 4,
         }
     }
@@ -554,6 +566,7 @@ impl Placed for Command {
             | Self::UndoTakeover { chat, .. } => chat.shard(shards),
             Self::Charge { shard, .. }
             | Self::IndexJump { shard, .. }
+            | Self::Skip { shard, .. }
             | Self::Reconciled { shard, .. }
             | Self::Assured { shard, .. }
             | Self::BeginRollCall { shard, .. }

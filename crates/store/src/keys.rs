@@ -91,6 +91,8 @@ pub(crate) enum Space {
     Awaiting = 51,
     /// Nothing: how far the shard has jumped.
     IndexJump = 60,
+    /// Nothing: the places that logs skip after power cuts.
+    Skips = 67,
     /// Account: the invitation that it was made with.
     Invitation = 61,
     /// A number of commands, divided by 256: part of the running hash after each of those.

@@ -78,6 +78,7 @@ impl Mend {
             | Command::Revive { .. }
             | Command::Invited { .. }
             | Command::IndexJump { .. }
+            | Command::Skip { .. }
             | Command::Reclaim { .. }
             | Command::Tick { .. }
             | Command::Reconcile { .. }

@@ -183,6 +183,11 @@ impl Shard {
         self.has_subscribers
     }
 
+    /// Whether it has yet to take the [`Command::Skip`] of `term`.
+    pub fn must_skip(&self, term: u64) -> bool {
+        self.chats.must_skip(term, self.applied)
+    }
+
     /// How far it has jumped.
     pub fn index_jump(&self) -> IndexJump {
         self.index_jump
@@ -416,6 +421,10 @@ impl Shard {
                 self.index_jump.assured(by, kv);
                 (Answer::Done, None)
             }
+            Command::Skip { term, at_ms, .. } => {
+                chats.skip(term, (index, restores), at_ms, kv);
+                (Answer::Done, None)
+            }
             Command::IndexJump { recovery_id, .. } => {
                 self.index_jump.obey(recovery_id, kv);
                 (Answer::Done, None)
@@ -595,7 +604,8 @@ impl Shard {
                 return Ok(chats.moved(account, *cursor, backlog.as_ref(), kv));
             }
             Query::Check { account, chat, checkpoints, .. } => {
-                return Ok(Work::Job(chats.check(account, chat, checkpoints.clone(), kv)));
+                let (asked, restores) = (checkpoints.clone(), account_index >> INDEX_ERA_SHIFT);
+                return Ok(Work::Job(chats.check(account, chat, asked, restores, kv)));
             }
             Query::GroupFacts { account, chat, after, .. } => {
                 return chats.group_facts(account, chat, *after, kv).map(Work::Job);

@@ -470,6 +470,9 @@ pub struct ChatState {
     /// The current members at their published epochs, if they differ from that record's roster.
     #[cbor(n(6), with = "cbor::option")]
     pub reseat: Option<Vec<RosterEntry>>,
+    /// When the shard last went on from disks that may have been old ones, in Unix milliseconds.
+    #[n(7)]
+    pub skipped_at_ms: Option<u64>,
 }
 
 /// Every entry with `after < seq <= until` that matches the filter and that the account may read.
@@ -502,6 +505,10 @@ pub struct Checked {
     /// may read.
     #[n(1)]
     pub held: Vec<bool>,
+    /// For each checkpoint, whether the log skips its place, so that no entry has it or ever will. Where
+    /// the account may not read, it says only whether the shard has ever skipped any.
+    #[n(2)]
+    pub skipped: Option<Vec<bool>>,
 }
 
 /// Shows that the entries of an out device that a reader holds lead to its chain end.

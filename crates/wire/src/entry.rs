@@ -27,6 +27,8 @@ pub const ENTRY_CONTEXT: &str = "lanternpost 1 entry signature";
 /// The bits of an era from here up count the cluster's restores. So do those of a place, so that a
 /// restore uses none again.
 pub const ERA_SHIFT: u32 = 32;
+/// The fewest places that a log skips after a power cut, which may have been a rollback.
+pub const LEAST_SKIP: u64 = 1 << 14;
 
 /// One link of a device's hash chain in one conversation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -369,7 +371,7 @@ pub struct Position {
     /// The conversation.
     #[n(0)]
     pub chat: ChatId,
-    /// From 1, with no gaps but at a restore: see [`ERA_SHIFT`].
+    /// From 1, with no gaps but at a restore or a power cut: see [`ERA_SHIFT`] and [`LEAST_SKIP`].
     #[n(1)]
     pub seq: u64,
 }

@@ -489,6 +489,7 @@ impl Own {
 
     fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
         (self.role, cx.session_state.signed_in_ms) = (Some(welcome.role), welcome.now_ms);
+        cx.session_state.signed_in_steady_ms = cx.now_ms;
         (self.forgotten, self.due.rejoin, self.rejoins) = (false, false, 0);
         // A replica that may be behind can't say that nothing is open, so the device asks.
         let is_stale = !welcome.current;

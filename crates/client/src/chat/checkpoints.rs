@@ -43,6 +43,8 @@ pub enum Verdict {
     Forked {
         common: u64,
         lost: u64,
+        /// Whether the store skips the places of all that it lacks.
+        is_skipped: bool,
     },
 }
 
@@ -196,7 +198,11 @@ impl Checkpoints {
             };
             let stands = answers
                 .filter(|(it, held)| *held && (!self.is_loose(*it) || is_history_checkpoint(*it)));
+            let is_skipped = checked.skipped.as_ref().is_some_and(|skipped| {
+                skipped.iter().zip(&checked.held).all(|(is_skipped, is_held)| is_skipped | is_held)
+            });
             return Verdict::Forked {
+                is_skipped,
                 common: stands.map(|(it, _)| it.seq).max().unwrap_or(0),
                 lost,
             };

@@ -176,7 +176,7 @@ impl Conversation {
         self.send(cx, around);
         self.finish_additions(cx, around);
         if self.log.wants_rewind {
-            self.rewind(cx, around.shared, (u64::MAX, 0), None);
+            self.rewind(cx, around.shared, (u64::MAX, 0), None, false);
         }
         self.receiver(around).await_group_facts(cx);
         if cx.online() {
@@ -347,7 +347,7 @@ impl Conversation {
         // No checkpoint would show it, unless this device has seen the log reach that far.
         let reach = self.log.checkpoints.reach().max(head.seq);
         if self.log.rewinds == 0 && self.log.boundary > Some(reach) {
-            self.rewind(cx, shared, (0, head.seq), self.log.boundary);
+            self.rewind(cx, shared, (0, head.seq), self.log.boundary, false);
         }
         self.log.date_boundary(head.at_ms, cx.restores());
         if head.seq < seen.max(self.log.listed) {
@@ -432,8 +432,8 @@ impl Conversation {
         verdict: Verdict,
         head: Checkpoint,
     ) {
-        if let Verdict::Forked { common, lost } = verdict {
-            self.rewind(cx, around.shared, (common, head.seq), Some(lost));
+        if let Verdict::Forked { common, lost, is_skipped } = verdict {
+            self.rewind(cx, around.shared, (common, head.seq), Some(lost), is_skipped);
             self.log.checkpoints.see_head(head);
             // The rewind has dropped any push that came after that head was read.
             self.log.checkpoints.doubt();
@@ -445,19 +445,22 @@ impl Conversation {
     }
 
     /// Reads the log again from its start. It is the same up to `common` and reaches `head`, and the
-    /// store has lost it up to `lost`. Messages that are held stay, and their ids keep them from
-    /// showing twice.
+    /// store has lost it up to `lost`, which place may be skipped. Messages that are held stay, and their
+    /// ids keep them from showing twice.
     fn rewind(
         &mut self,
         cx: &mut Ctx,
         shared: &mut Shared,
         (common, head): (u64, u64),
         lost: Option<u64>,
+        is_skipped: bool,
     ) {
         let was_split = !self.log.is_read(Lane::Backfill);
-        // Only after a restore is no `seq` used again.
         let restores = lost.unwrap_or(self.log.head) >> ERA_SHIFT;
         let is_rollback = lost.is_some() && restores >= cx.restores();
+        let reuses_places = is_rollback && !is_skipped;
+        let skipped_to = lost.filter(|_| is_rollback && is_skipped);
+        self.log.skipped_to = self.log.skipped_to.max(skipped_to.unwrap_or(0));
         self.save(&mut cx.db);
         let is_line_lost = self.log.boundary > Some(common);
         let ends_at_history_checkpoint =
@@ -465,7 +468,7 @@ impl Conversation {
         self.repair.overtaken.keep(
             &mut cx.db,
             self.chat,
-            restores,
+            (restores, skipped_to),
             is_rollback,
             ends_at_history_checkpoint,
         );
@@ -475,13 +478,13 @@ impl Conversation {
         self.keys.rewind(&mut cx.db);
         self.chains.rewind(&mut cx.db);
         self.holds.rewind(&mut cx.db, self.chat);
-        self.log.rewind(&mut cx.db, is_rollback);
+        self.log.rewind(&mut cx.db, reuses_places);
         // A restore can hide a rollback. A device that first heard of the log after the restore
         // keeps its split all the same, since nearly every restore hides none.
         let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();
         if lost.is_none() {
             self.log.checkpoints.doubt();
-        } else if ends_at_history_checkpoint || is_rollback && is_line_lost {
+        } else if ends_at_history_checkpoint || reuses_places && is_line_lost {
             self.log.reset_boundary(&mut cx.db, Some(common));
         } else if is_rollback || has_time || !was_split {
             self.log.doubt_history(&mut cx.db, common);

@@ -45,7 +45,7 @@ pub struct Log {
     pub listed: u64,
     /// How often it has been rewound. An answer from before a rewind is void.
     pub rewinds: u64,
-    /// How many of those times the store announced no restore, and so used a `seq` again.
+    /// How many of those times the store used a `seq` again.
     pub rollbacks: u64,
     /// When the store took an entry that is no earlier than the end of history, or zero.
     pub boundary_ms: u64,
@@ -59,6 +59,8 @@ pub struct Log {
     pub stale_seq: u64,
     /// The latest head that it was heard to have while it was muted.
     pub muted_head: u64,
+    /// The last place that was seen of what rollbacks have lost, if the store has skipped it.
+    pub skipped_to: u64,
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
     overlap: u64,
@@ -105,7 +107,7 @@ impl Log {
     }
 
     /// Forgets every position at the store, and keeps what describes local history.
-    pub fn rewind(&mut self, db: &mut Db, is_rollback: bool) {
+    pub fn rewind(&mut self, db: &mut Db, reuses_places: bool) {
         Table::Deferred.clear_of(db, self.chat);
         let Self { chat, at_ms, boundary, attempt, last_message, answered, overlap, .. } = *self;
         *self = Self {
@@ -122,9 +124,15 @@ impl Log {
             is_boundary_old: self.is_boundary_old,
             has_lost_own: self.has_lost_own,
             rewinds: self.rewinds + 1,
-            rollbacks: self.rollbacks + u64::from(is_rollback),
+            rollbacks: self.rollbacks + u64::from(reuses_places),
+            skipped_to: self.skipped_to,
             ..Self::default()
         };
+    }
+
+    /// Rises with every rollback that has lost something which this device saw.
+    pub fn losses(&self) -> u64 {
+        self.rollbacks.saturating_add(self.skipped_to)
     }
 
     /// Replaces the end of history, which stays true only while the store uses no `seq` twice.

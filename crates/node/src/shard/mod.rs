@@ -44,6 +44,8 @@ use crate::{
 pub(crate) struct Context<'a> {
     /// On the steady clock.
     pub now_ms: u64,
+    /// The node's best guess at the date.
+    pub unix_ms: u64,
     pub running: &'a RunningTime,
     pub host: &'a mut Host,
     pub links: &'a mut Links,
@@ -187,6 +189,10 @@ impl Shards {
     /// Acts on an era that an operator has begun. Returns its word, once.
     fn follow_era(&mut self, cx: &mut Context) -> Option<u64> {
         self.reconciling.follow_era(cx)
+    }
+
+    pub fn reuse_places(&mut self) {
+        self.reconciling.reuses_places = true;
     }
 
     pub fn hold_closures(&mut self, cx: &Context, era: u64, closures: Arc<[Closure]>) {

@@ -23,6 +23,8 @@ pub(super) struct Reconciling {
     /// The decisions that came with the operator's word for an era, and the shards that have yet to be given them.
     closures: (u64, Arc<[Closure]>),
     to_close: BTreeSet<ShardId>,
+    /// Only in tests.
+    pub reuses_places: bool,
     /// When the next attempt may begin, which is never while one is under way.
     due_ms: BTreeMap<ErrandId, u64>,
 }
@@ -49,7 +51,7 @@ impl Reconciling {
         self.jump_first(cx, shard);
     }
 
-    /// A shard that this node leads jumps, and closes accounts again, before it takes any other command.
+    /// A shard that this node leads jumps, skips places and closes accounts again, before it takes any other command.
     pub fn jump_first(&mut self, cx: &mut Context, shard: ShardId) {
         if !self.to_jump.remove(&shard) || !cx.leads(shard) {
             return;
@@ -61,7 +63,9 @@ impl Reconciling {
         let must_close = IndexJump::recovery_id_of(*era) == self.recovery_id
             && (self.to_close.remove(&shard) || must_jump);
         let closures = Closure::commands(if must_close { closures } else { &[] }, shards, *era);
-        let mut commands = jump.into_iter().chain(closures.filter(|it| it.shard(shards) == shard));
+        let closures = closures.filter(|it| it.shard(shards) == shard);
+        let skip = due_skip(cx, shard).filter(|_| !self.reuses_places);
+        let mut commands = jump.into_iter().chain(skip).chain(closures);
         // They can be lost only with the leadership, and the next leader looks again.
         if commands.any(|command| cx.host.propose(shard, command.encode()).is_err()) {
             self.to_jump.insert(shard);
@@ -88,4 +92,12 @@ impl Reconciling {
     pub fn ended(&mut self, errand: ErrandId, now_ms: u64) {
         self.due_ms.insert(errand, now_ms + PAUSE_MS);
     }
+}
+
+fn due_skip(cx: &mut Context, shard: ShardId) -> Option<Command> {
+    let term = cx.host.unvouched_term(shard);
+    let is_due = term > 0
+        && cx.host.active_version() >= 5
+        && cx.host.read(shard, |machine, _| machine.must_skip(term)) != Some(false);
+    is_due.then_some(Command::Skip { shard, term, at_ms: cx.unix_ms })
 }

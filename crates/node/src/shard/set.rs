@@ -257,7 +257,7 @@ impl ShardSet {
                 inbox.since_ms = cx.host.share_clock_ms();
             }
             self.must_recall |= cx.host.share_clock_ms() >= inbox.since_ms + SHARE_PATIENCE_MS;
-            (inbox.now_ms, inbox.running) = (cx.now_ms, *cx.running);
+            (inbox.now_ms, inbox.unix_ms, inbox.running) = (cx.now_ms, cx.unix_ms, *cx.running);
             inbox.mail.append(mail);
         }
         cx.host.spread();

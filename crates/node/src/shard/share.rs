@@ -76,6 +76,7 @@ pub(super) struct Inbox {
     pub since_ms: u64,
     /// The times of the hub's last turn.
     pub now_ms: u64,
+    pub unix_ms: u64,
     pub running: RunningTime,
 }
 
@@ -121,12 +122,13 @@ impl ShardShare {
     }
 
     fn work(&self, host: &mut Host) -> Turn {
-        let (mail, now_ms, running) = {
+        let (mail, now_ms, unix_ms, running) = {
             let mut inbox = lock(&self.desk.inbox);
-            (take(&mut inbox.mail), inbox.now_ms, inbox.running)
+            (take(&mut inbox.mail), inbox.now_ms, inbox.unix_ms, inbox.running)
         };
         let (State { shards, links }, mut outputs) = (&mut *self.desk.state(), VecDeque::new());
-        let cx = &mut Context { now_ms, running: &running, host, links, outputs: &mut outputs };
+        let cx =
+            &mut Context { now_ms, unix_ms, running: &running, host, links, outputs: &mut outputs };
         mail.into_iter().for_each(|mail| mail.give(shards, cx));
         shards.server.start_barriers();
         cx.host.advance(now_ms);

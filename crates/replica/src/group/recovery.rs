@@ -14,7 +14,9 @@ use crate::control::NodeControl;
 use crate::disk::LogOp;
 use crate::frame::{Answer, Item, ReplicaStatus};
 use crate::incarnation::Incarnation;
-use crate::stored::{self, FORKED_KEY, Members, Position, ReplicaId, WHOLE_IN_KEY, node_of};
+use crate::stored::{
+    self, FORKED_KEY, Members, Position, ReplicaId, UNVOUCHED_KEY, WHOLE_IN_KEY, node_of,
+};
 use crate::{Event, Machine, NodeId};
 
 #[derive(Clone)]
@@ -26,6 +28,8 @@ pub(crate) struct Recovery {
     whole_in: Incarnation,
     /// Whether a backup has shown that the shard has lost entries.
     pub is_forked: bool,
+    /// The latest term after which the shard went on with too few to vouch for its disks, or zero.
+    pub unvouched_term: u64,
 }
 
 #[derive(Clone)]
@@ -39,7 +43,7 @@ enum State {
 impl Recovery {
     pub(super) fn new(whole_in: Incarnation, is_cleared: bool) -> Self {
         let state = if is_cleared { State::Cleared } else { State::Waiting };
-        Self { state, answers: BTreeMap::new(), whole_in, is_forked: false }
+        Self { state, answers: BTreeMap::new(), whole_in, is_forked: false, unvouched_term: 0 }
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
@@ -107,6 +111,7 @@ impl<M: Machine> Group<M> {
             proposed: self.proposed_members(),
             trusted: self.recovery.is_cleared(),
             is_old: self.is_old(cx.control),
+            unvouched_term: Some(self.recovery.unvouched_term),
         })
     }
 
@@ -221,6 +226,13 @@ impl<M: Machine> Group<M> {
                 && (cx.control.trust.is_some()
                     || self.satisfies_witness(cx, best.max(self.last())));
         if has_enough || cx.control.trust.is_some() && self.has_heard_everyone(cx) {
+            // A replica that others vouch for may lead before any of them does.
+            let heard = self.answers().filter_map(|answer| answer.unvouched_term);
+            let is_unvouched = !unvouched.is_empty() && cx.control.trust.is_none();
+            let has_served = self.recovery.is_waiting() && self.last() > stored::ORIGIN;
+            let own = (is_unvouched && has_served).then(|| self.latest_term());
+            self.recovery.unvouched_term =
+                heard.chain(own).fold(self.recovery.unvouched_term, u64::max);
             // Where no majority is left, the best learner makes itself a voter.
             let outsider = self.best_outsider(cx).filter(|_| !has_enough).map(|(_, last)| last);
             let floor = best.max(outsider.unwrap_or_default());
@@ -304,6 +316,10 @@ impl<M: Machine> Group<M> {
             FORKED_KEY,
             stored::encode(&self.recovery.is_forked),
         ));
+        if self.recovery.unvouched_term > 0 {
+            let term = stored::encode(&self.recovery.unvouched_term);
+            cx.shared.log.ops.push(LogOp::Put(self.kv.slot(), UNVOUCHED_KEY, term));
+        }
         self.save_without_promises(cx);
     }
 

@@ -198,6 +198,12 @@ impl<M: Machine> Host<M> {
         self.whole(|it| it.applied(shard))
     }
 
+    /// The latest term after which the shard went on with too few to vouch for its disks, or zero. That
+    /// was a power cut, or a rollback that looks like one.
+    pub fn unvouched_term(&self, shard: ShardId) -> u64 {
+        self.whole(|it| it.unvouched_term(shard))
+    }
+
     /// Who leads a shard, if that node is within reach. This is known on nodes with no replica too.
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.control.leader(shard)

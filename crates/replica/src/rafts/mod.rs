@@ -147,6 +147,10 @@ impl<M: Machine> RaftHost<M> {
             .map(|group| group.applied.commands)
     }
 
+    pub fn unvouched_term(&self, shard: ShardId) -> u64 {
+        self.groups.get(&shard).map_or(0, |group| group.recovery.unvouched_term)
+    }
+
     pub fn leading(&self, control: &NodeControl) -> usize {
         let is_led_elsewhere =
             |shard| control.leader(shard).is_some_and(|node| node != control.me());

@@ -72,6 +72,8 @@ struct Story {
     sends: Vec<Send>,
     past: Option<(Past, usize)>,
     losses: u64,
+    /// Whether its rollbacks are of the kind that loses more than logs skip.
+    reuses_places: bool,
     marks: Marks,
 }
 
@@ -95,6 +97,9 @@ pub(super) fn play(seed: u64) -> Checked<Passed> {
         story.check_holds_all(who)?;
         story.check_shown(who)?;
     }
+    if !story.reuses_places {
+        story.check_seqs()?;
+    }
     let devices = story.devices.iter().map(|(who, it)| (*who, story.accounts[it.person])).collect();
     Deeds::check(&story.deeds, &mut story.world, &devices, &mut story.marks)?;
     story.marks.insert("a device said \"current\", and was", story.world.current_claims());
@@ -109,8 +114,18 @@ impl Story {
         let mut world = World::with(rng.random(), setup);
         let deeds = Deeds::watch(&mut world);
         let (accounts, groups, devices, sends, marks) = Default::default();
-        let mut story =
-            Self { world, accounts, groups, deeds, devices, sends, past: None, losses: 0, marks };
+        let mut story = Self {
+            world,
+            accounts,
+            groups,
+            deeds,
+            devices,
+            sends,
+            past: None,
+            reuses_places: seed.is_multiple_of(2),
+            losses: 0,
+            marks,
+        };
         for (person, name) in NAMES.into_iter().enumerate() {
             let who = story.world.sign_up(name).0;
             story.accounts.push(story.world.keys(who).0);
@@ -201,7 +216,10 @@ impl Story {
         match past {
             Past::Disks(disks) => {
                 self.mark("the cluster was rolled back");
-                self.world.roll_back(disks);
+                match self.reuses_places {
+                    true => self.world.roll_back(disks),
+                    false => self.world.roll_back_and_skip(disks),
+                }
             }
             Past::Backup(backup) => {
                 self.mark("the cluster was restored");
@@ -373,6 +391,21 @@ impl Story {
             };
             if let Some(id) = ids.iter().find(|id| !is_readable(id)) {
                 return Err(format!("P5: d{} lacks {id:?} of {chat:?}, or can't read it", who.0));
+            }
+        }
+        Ok(())
+    }
+
+    /// C6. A message that was saved again under its key may be held at its lost place.
+    fn check_seqs(&self) -> Checked {
+        let mut seqs = BTreeMap::new();
+        for event in self.devices.keys().flat_map(|who| self.world.events(*who)) {
+            if let Event::Chat(ChatEvent::Message(message)) = event
+                && let Some(n) = super::safety::send_number(message)
+                && self.sends[n].key.is_none()
+                && *seqs.entry(n).or_insert(message.seq) != message.seq
+            {
+                return Err(format!("C6: m{n} has the seqs {} and {}", seqs[&n], message.seq));
             }
         }
         Ok(())

@@ -23,7 +23,11 @@ fn first_after_a_gap(log: &BTreeMap<u64, Stored>, new_eras: u64) -> Option<u64> 
     let (mut last, mut members) = (0, BTreeSet::new());
     for (&seq, stored) in log {
         let begins = |era: u64| seq - 1 == era << lanternpost_wire::ERA_SHIFT;
-        let follows = seq == last + 1 || (1..=new_eras).any(begins);
+        // Its hash shows that no entry lay between.
+        let before = log.get(&last).map(Stored::checkpoint).unwrap_or_default();
+        let has_skipped = seq > last + lanternpost_wire::LEAST_SKIP
+            && before.next(seq, stored.step()) == stored.checkpoint();
+        let follows = seq == last + 1 || has_skipped || (1..=new_eras).any(begins);
         if !follows && (last == 0 || !members.is_empty()) {
             return Some(seq);
         }

@@ -278,12 +278,24 @@ impl World {
 
     /// Puts every node back on its old disk, with no new era to announce it. If no follower runs, the
     /// operator retires those that the disks would wait for.
+    ///
+    /// The lost places are used again, as when more is lost than logs skip. That is the harder case for devices.
     pub fn roll_back(&mut self, disks: Vec<MemoryDisk>) {
+        self.boot_old_disks(disks, lanternpost_node::Node::reuse_places);
+    }
+
+    /// The same, but logs skip places as they do in the product.
+    pub fn roll_back_and_skip(&mut self, disks: Vec<MemoryDisk>) {
+        self.boot_old_disks(disks, |_| ());
+    }
+
+    fn boot_old_disks(&mut self, disks: Vec<MemoryDisk>, prepare: fn(&mut lanternpost_node::Node)) {
         self.currency.forget_store();
         self.node_ids().into_iter().for_each(|node| self.reboot(node));
         for (node, disk) in self.node_ids().into_iter().zip(disks) {
             *self.disk(node) = disk;
             self.start_node(node);
+            self.operate(node, prepare);
             if self.backups.running.is_empty()
                 && self.node(node).is_some_and(|it| !it.followers().is_empty())
             {

@@ -664,13 +664,12 @@ fn a_lost_removal_is_put_back_and_confirmed_although_the_admins_other_device_has
 }
 
 #[test]
-#[should_panic(expected = "two seqs after a rollback")]
-fn known_issue_a_message_has_one_seq_on_devices_from_before_and_after_a_rollback() {
+fn a_message_has_one_seq_on_devices_from_before_and_after_a_rollback() {
     let (mut world, [ada, bob], _) = club(38);
     let disks = world.copy_disks();
     world.say(ada, "club", "lost");
     world.sync(bob);
-    world.roll_back(disks);
+    world.roll_back_and_skip(disks);
     world.say(ada, "club", "after");
     let laptop = world.link(&[bob]);
     let [old, new] = [bob, laptop].map(|who| world.history(who, "club").pop().map(|it| it.seq));
@@ -831,4 +830,19 @@ fn a_message_that_was_saved_in_three_eras_follows_each_backup_in_turn() {
         }
         assert_eq!(world.shown(bob), ["before", "keyed"]);
     }
+}
+
+#[test]
+fn disks_that_are_booted_twice_give_each_message_a_seq_of_its_own() {
+    let (mut world, [ada, bob], _) = club(40);
+    let disks = world.copy_disks();
+    for text in ["first", "second", "third"] {
+        world.roll_back_and_skip(disks.iter().map(|disk| disk.copy()).collect());
+        world.say(ada, "club", text);
+        world.sync(bob);
+    }
+    let laptop = world.link(&[bob]);
+    let [old, new] = [bob, laptop].map(|who| world.history(who, "club").pop().map(|it| it.seq));
+    assert_eq!(old, new);
+    assert_eq!(world.texts(bob, "club"), ["first", "second", "third"]);
 }

@@ -238,16 +238,16 @@ fn a_receipt_covers_nothing_from_while_its_author_was_out_of_the_group() {
 
 #[test]
 fn a_receipt_covers_no_message_that_the_cluster_lost_on_its_way() {
-    for is_restore in [false, true] {
+    for loss in ["restore", "rollback", "rollback with a skip"] {
         let (mut world, ada, bo, chat) = friends(6);
         world.sync(bo);
         world.set_online(bo, false);
         let (backup, disks) = (world.back_up(), world.copy_disks());
         world.say(ada, "@bo", "lost");
-        if is_restore {
-            world.restore(&backup)
-        } else {
-            world.roll_back(disks)
+        match loss {
+            "restore" => world.restore(&backup),
+            "rollback" => world.roll_back(disks),
+            _ => world.roll_back_and_skip(disks),
         }
         world.run_for(5_000);
         ["two", "three"].into_iter().for_each(|text| _ = world.say(ada, "@bo", text));

@@ -211,7 +211,11 @@ fn end_after_a_rollback(loses_more: bool) -> Vec<SendStatus> {
     assert_eq!(world.shown(bob), ["before", "in doubt"]);
     world.crash(ada);
     world.release();
-    world.roll_back(if loses_more { earlier } else { later });
+    if loses_more {
+        world.roll_back(earlier)
+    } else {
+        world.roll_back_and_skip(later)
+    }
     world.restart(ada);
     world.run_for(30_000);
     settled(&world, ada)
@@ -223,15 +227,14 @@ fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_the_one_befor
 }
 
 #[test]
-#[should_panic(expected = "a message that was shown is called refused")]
-fn limit_a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else() {
+fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else() {
     let ends = end_after_a_rollback(false);
     assert_eq!(ends, [SendStatus::Unconfirmed], "a message that was shown is called refused");
 }
 
-/// The sender and every disk end as in the story above, and here the refusal is owed.
+/// The sender and every disk end as in the story above. Only a later send can be refused.
 #[test]
-fn a_send_that_was_lost_on_its_way_is_refused_after_a_power_cut() {
+fn a_send_that_was_lost_on_its_way_is_refused_unless_a_power_cut_follows() {
     let (mut world, [ada, bob, _], _) = club(16);
     world.say(ada, "club", "before");
     world.sync(ada);
@@ -243,8 +246,21 @@ fn a_send_that_was_lost_on_its_way_is_refused_after_a_power_cut() {
     world.node_ids().into_iter().for_each(|node| world.start_node(node));
     world.restart(ada);
     world.run_for(30_000);
-    assert!(matches!(settled(&world, ada)[..], [SendStatus::Refused(_)]));
-    assert_eq!(world.shown(bob), ["before"]);
+    assert_eq!(settled(&world, ada), [SendStatus::Unconfirmed]);
+
+    world.run_for(40_000);
+    world.say(ada, "club", "after");
+    world.sync(ada);
+    world.filter(|_, frame| match frame {
+        Frame::Up(call) if matches!(call.request, Request::Append(_)) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    assert_eq!(world.send(ada, "club", "later").status, SendStatus::Unconfirmed);
+    world.release();
+    world.run_for(30_000);
+    let ends = settled(&world, ada);
+    assert!(matches!(ends[..], [_, SendStatus::Refused(_)]), "{ends:?}");
+    assert_eq!(world.shown(bob), ["before", "after"]);
 }
 
 #[test]

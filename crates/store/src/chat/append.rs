@@ -19,6 +19,7 @@ use super::reader::Reader;
 use super::record;
 use super::requests::keep_answer;
 use super::screen::Screen;
+use super::skips::Skips;
 use super::state::{
     Access, Circle, KeyState, Log, Status, StoredCircle, Writer, fingerprint, sorted,
 };
@@ -150,7 +151,7 @@ impl Chats {
         }
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
-        let mut after = grown(before, &proposed);
+        let mut after = grown(before, &proposed, &self.skips);
         if outdates_key {
             after.key = KeyState::Stale;
         }
@@ -295,10 +296,10 @@ fn pace_entry(
 }
 
 /// `log` once an entry has been added to it.
-fn grown(log: Log, proposed: &Proposed) -> Log {
+fn grown(log: Log, proposed: &Proposed, skips: &Skips) -> Log {
     let &Proposed { index, at_ms, version, .. } = proposed;
     let entry = &proposed.append.entry;
-    let log = log.next(entry, (index, proposed.restores), at_ms);
+    let log = log.next(entry, (index, proposed.restores), at_ms, skips);
     let (log, key_record) = match version {
         1 => (Log { hash: LogHash::default(), ..log }, LogHash::default()),
         _ => (log, LogHash::of(&proposed.hash)),

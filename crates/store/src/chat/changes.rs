@@ -51,6 +51,10 @@ impl Growth {
         self.0.push_back((commit, chat));
     }
 
+    pub fn last_chat(&self) -> Option<ChatId> {
+        self.0.back().map(|(_, chat)| *chat)
+    }
+
     /// Forgets the entries after `index`.
     pub fn undo(&mut self, index: u64) {
         while self.0.pop_back_if(|(commit, _)| commit.index > index).is_some() {}

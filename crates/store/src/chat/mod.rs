@@ -21,6 +21,7 @@ mod redact;
 mod requests;
 mod screen;
 mod shelf;
+mod skips;
 mod state;
 mod succession;
 mod window;
@@ -39,9 +40,11 @@ pub(crate) use device_set::{check_reader, published};
 pub use group::NewFacts;
 pub(crate) use group::{LostSigners, Occasion, keep_lost_chain_end, lacking, last_facts};
 pub use redact::Offered;
+use skips::Skips;
 use state::{Circle, Log, Writer};
 
 use crate::cache::Cache;
+use crate::keys::Space;
 
 pub(crate) struct Chats {
     logs: Cache<Log>,
@@ -49,6 +52,9 @@ pub(crate) struct Chats {
     writers: Cache<Writer>,
     authors: Authors,
     growth: Growth,
+    skips: Skips,
+    /// As they were before the commands that can be undone, if those have changed them.
+    kept_skips: Option<Skips>,
     pub bars: Bars,
 }
 
@@ -60,10 +66,27 @@ impl Chats {
             writers: Cache::new(),
             authors: Authors::new(cache_bytes / 8),
             growth: Growth::open(kv),
+            skips: Skips::load(kv),
+            kept_skips: None,
             bars: Bars::open(kv),
         };
         chats.resize(cache_bytes);
         chats
+    }
+
+    pub(crate) fn must_skip(&self, term: u64, index: u64) -> bool {
+        self.skips.is_due(term, index)
+    }
+
+    /// Has every log skip places before its next entry. `place` is the shard's index and its restores.
+    pub(crate) fn skip(&mut self, term: u64, place: (u64, u64), at_ms: u64, kv: &mut Kv) {
+        if self.must_skip(term, place.0) {
+            let last = self.growth.last_chat().and_then(|chat| self.logs.peek(&chat, kv));
+            let written_ms = last.map(|log| log.at_ms);
+            self.kept_skips.get_or_insert_with(|| self.skips.clone());
+            self.skips.add(term, place, (written_ms, at_ms));
+            Space::Skips.key().put(kv, &self.skips);
+        }
     }
 
     pub(crate) fn resize(&mut self, cache_bytes: usize) {
@@ -85,6 +108,7 @@ impl Chats {
         self.circles.keep(kv);
         self.writers.keep(kv);
         self.bars.keep();
+        self.kept_skips = None;
     }
 
     /// Takes back the commands after the one at `index`.
@@ -93,6 +117,7 @@ impl Chats {
         self.circles.undo();
         self.writers.undo();
         self.bars.undo();
+        self.kept_skips.take().into_iter().for_each(|kept| self.skips = kept);
         self.growth.undo(index);
     }
 }

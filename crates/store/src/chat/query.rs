@@ -69,7 +69,7 @@ impl Chats {
         let circle = stale.then(|| self.circles.peek(chat, kv)).flatten();
         let reseat = circle.and_then(|circle| seats(&circle.members, kv).ok());
         let (head, tip, attempt) = (access.head(*chat, &log).1, writer.tip, writer.attempt);
-        let places: Vec<_> = writer.recent().collect();
+        let (places, skipped_at_ms) = (Vec::from_iter(writer.recent()), self.skips.at_ms);
         let mut reader = Reader::new(kv, &self.authors, *chat, log.shelf, who.account);
         ReadJob::new(move || {
             let recent = places.iter().rev().map(|seq| reader.receipt(*seq));
@@ -77,7 +77,8 @@ impl Chats {
             let may_read = access.is_member_since(log.generation_seq);
             let key = may_read.then(|| reader.entry(log.generation_seq)).transpose()?;
             let (head, head_hash) = (head.seq, head.hash);
-            let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
+            let state =
+                ChatState { head, head_hash, tip, attempt, recent, key, reseat, skipped_at_ms };
             Ok(answer(Answer::Chat(Box::new(state))))
         })
     }
@@ -104,8 +105,9 @@ impl Chats {
                 next = prev_seq;
             }
             recent.reverse();
-            let (head, head_hash, tip, attempt, key, reseat) = Default::default();
-            let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
+            let (head, head_hash, tip, attempt, key, reseat, skipped_at_ms) = Default::default();
+            let state =
+                ChatState { head, head_hash, tip, attempt, recent, key, reseat, skipped_at_ms };
             Ok(answer(Answer::Chat(Box::new(state))))
         }))
     }
@@ -204,19 +206,29 @@ impl Chats {
         account: &AccountId,
         chat: &ChatId,
         checkpoints: Vec<Checkpoint>,
+        restores: u64,
         kv: &Kv,
     ) -> ReadJob {
         let (log, access) = self.authorise(account, chat, kv).unwrap_or_default();
         let (ranges, (_, head)) = (access.ranges(&log), access.head(*chat, &log));
         let head = head.end();
         let reader = Reader::new(kv, &self.authors, *chat, log.shelf, *account);
+        let next = self.skips.place_after((log.seq, log.index), restores);
+        let (is_member, has_skipped) = (access.is_member(), self.skips.at_ms.is_some());
         ReadJob::new(move || {
-            let holds = |it: Checkpoint| {
+            let (mut held, mut skipped) = (Vec::new(), Vec::new());
+            for it in checkpoints {
                 let is_readable = ranges.iter().any(|range| range.contains(&it.seq));
-                Ok(it == head || is_readable && reader.hash(it.seq)? == Some(it.hash))
-            };
-            let held = checkpoints.into_iter().map(holds).collect::<Result<_, _>>()?;
-            Ok(answer(Answer::Checked(Checked { head, held })))
+                let found = (is_readable && it != head).then(|| reader.hash(it.seq)).transpose()?;
+                held.push(it == head || found == Some(Some(it.hash)));
+                skipped.push(match is_readable {
+                    true => found == Some(None),
+                    false if is_member && it.seq > head.seq => it.seq < next,
+                    // The truth would tell how much is written while the account is out.
+                    false => has_skipped,
+                });
+            }
+            Ok(answer(Answer::Checked(Checked { head, held, skipped: Some(skipped) })))
         })
     }
 

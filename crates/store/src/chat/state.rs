@@ -6,13 +6,12 @@ use std::sync::Arc;
 use lanternpost_crypto::Hash;
 use lanternpost_identity::{AccountId, DeviceId, EpochId};
 use lanternpost_replica::Kv;
-use lanternpost_wire::{
-    ChatId, Checkpoint, ERA_SHIFT, Entry, Head, LogHash, Member, Members, MessageId, Tip,
-};
+use lanternpost_wire::{ChatId, Checkpoint, Entry, Head, LogHash, Member, Members, MessageId, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::screen::{Screen, Wishes};
 use super::shelf::Shelf;
+use super::skips::Skips;
 use super::window::Window;
 use crate::cache::Cached;
 use crate::keys::{Key, Space};
@@ -84,10 +83,15 @@ impl Log {
     }
 
     /// With `entry` at its end, at the shard's `index` and after so many `restores`.
-    pub fn next(self, entry: &Entry, (index, restores): (u64, u64), at_ms: u64) -> Self {
+    pub fn next(
+        self,
+        entry: &Entry,
+        (index, restores): (u64, u64),
+        at_ms: u64,
+        skips: &Skips,
+    ) -> Self {
         let shelf = if self.seq == 0 { Shelf(index) } else { self.shelf };
-        // Devices may hold entries that a restore lost, so their places are skipped.
-        let seq = self.seq.max(restores << ERA_SHIFT) + 1;
+        let seq = skips.place_after((self.seq, self.index), restores);
         let hash = self.end().next(seq, LogHash::step(at_ms, &entry.signature)).hash;
         Self { shelf, seq, at_ms, index, hash, ..self }
     }

@@ -89,9 +89,15 @@ fn a_reader_can_check_only_what_it_may_read() {
     let left = end(w, &a);
     a.rekey(w, &[], &[]);
     let seen = [left, end(w, &a)];
-    assert_eq!(check(w, &b, &seen), Checked { head: left, held: vec![true, false] });
+    assert_eq!(
+        check(w, &b, &seen),
+        Checked { head: left, held: vec![true, false], skipped: Some(vec![false; 2]) }
+    );
     let stranger = eve.pen(w, 0, a.chat);
-    assert_eq!(check(w, &stranger, &seen), Checked { held: vec![false; 2], ..Checked::default() });
+    assert_eq!(
+        check(w, &stranger, &seen),
+        Checked { held: vec![false; 2], skipped: Some(vec![false; 2]), ..Checked::default() }
+    );
 }
 
 #[test]

@@ -104,7 +104,8 @@ fn find_in_other_era(
     let (era, keeps_all) = (stored.seq >> ERA_SHIFT, cx.config.keep_messages.is_none());
     find(&mut cx.db, log, stored).filter(|(was, _)| {
         let held_era = (was.seq % (1 << SHIFT)) >> ERA_SHIFT;
-        if was.seq < at.seq { held_era < era } else { held_era > era && keeps_all }
+        let was_skipped = was.seq % (1 << SHIFT) <= log.skipped_to && log.skipped_to < stored.seq;
+        if was.seq < at.seq { held_era < era || was_skipped } else { held_era > era && keeps_all }
     })
 }
 

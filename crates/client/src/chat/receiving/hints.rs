@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanternpost_identity::DeviceId;
-use lanternpost_wire::{Answer, ChatId, ERA_SHIFT, LogHash, Read, Request, Stored, Target};
+use lanternpost_wire::{Answer, ChatId, LEAST_SKIP, LogHash, Read, Request, Stored, Target};
 
 use super::Receiver;
 use super::fetch::newest;
@@ -201,7 +201,7 @@ impl Receiver<'_> {
         true
     }
 
-    /// It is void too if another entry has that place, or a restore lost it.
+    /// It is void too if another entry has that place, or the store has lost and skipped it.
     /// Says whether the store has answered.
     pub fn on_hinted_entry(
         &mut self,
@@ -211,7 +211,8 @@ impl Receiver<'_> {
         answer: Result<Answer, Lost>,
     ) -> bool {
         let Ok(Answer::Page(page)) = answer else { return calls::denial(&answer).is_some() };
-        let is_lost = page.entries.is_empty() && target.seq >> ERA_SHIFT < page.head >> ERA_SHIFT;
+        let may_be_skipped = target.seq.max(LEAST_SKIP) < page.head;
+        let is_lost = page.entries.is_empty() && may_be_skipped;
         let is_another = |it: &Stored| {
             it.seq == target.seq
                 && (it.entry.device != device || target.differs_from(&it.entry.hash()))

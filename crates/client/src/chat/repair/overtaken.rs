@@ -44,6 +44,8 @@ struct Before {
     began_ms: BTreeMap<DeviceId, u64>,
     /// The hash of the last entry of each of those.
     ends: BTreeMap<DeviceId, Hash>,
+    /// A lost place that the store has skipped. A higher `seq` is new too.
+    skipped_to: Option<u64>,
 }
 
 /// The first entry of a live chain that begins in the middle.
@@ -91,7 +93,7 @@ impl Overtaken {
         &mut self,
         db: &mut Db,
         chat: ChatId,
-        restores: u64,
+        (restores, skipped_to): (u64, Option<u64>),
         is_rollback: bool,
         ends_at_history_checkpoint: bool,
     ) {
@@ -123,7 +125,8 @@ impl Overtaken {
             let next = |(generation, _): &(u64, _)| Generation::after(db, chat, *generation);
             let rows = std::iter::successors(Generation::after(db, chat, 0), next);
             let keys = rows.map(|(generation, row)| (generation, row.hash)).collect();
-            let before = Before { chat, restores, is_rollback, keys, skipped, began_ms, ends };
+            let before =
+                Before { chat, restores, is_rollback, keys, skipped, began_ms, ends, skipped_to };
             db.put(Table::Overtaken.of(chat).u64(self.0.len() as u64), &before);
             self.0.push(before);
         }
@@ -136,6 +139,7 @@ impl Overtaken {
             let covers = |it: &Skipped| entry.n <= it.n && generation <= it.generation;
             before.skipped.get(&entry.device).is_some_and(covers)
                 && seq >> ERA_SHIFT <= before.restores
+                && before.skipped_to.is_none_or(|skipped| *seq < skipped)
                 && (before.began_ms.get(&entry.device).is_none_or(|began_ms| at_ms <= began_ms)
                     || before.ends.get(&entry.device).is_some_and(|end| *end == entry.hash()))
                 && before.had(db, generation)

@@ -27,6 +27,8 @@ use crate::storage::{Db, Key};
 use crate::{Ctx, Error, Event, Lost};
 
 const MAX_RETRY_MS: u64 = 2_000;
+/// How far behind the clock of a node that has just booted may be.
+const CLOCK_SLACK_MS: u64 = 60_000;
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -46,6 +48,8 @@ struct Note {
     copies: Vec<Hash>,
     /// The cluster's restores and the log's rollbacks before the first copy left.
     losses: (u64, u64),
+    /// The cluster's time then.
+    left_ms: u64,
 }
 
 /// What became of an unconfirmed send.
@@ -76,7 +80,8 @@ impl Note {
             former: None,
             is_change,
             copies: Vec::new(),
-            losses: (cx.restores(), log.rollbacks),
+            losses: (cx.restores(), log.losses()),
+            left_ms: cx.cluster_ms(),
         }
     }
 }
@@ -183,6 +188,7 @@ pub fn note(cx: &mut Ctx, log: &Log, job: &Job) {
     let mut note = Note::new(cx, log, job.id, &job.task, log.tip.n);
     if let Some(earlier) = job.noted.and_then(|_| cx.db.get::<Note>(&key(log.chat, job.id))) {
         (note.after_n, note.losses) = (earlier.after_n.min(log.tip.n), earlier.losses);
+        note.left_ms = earlier.left_ms;
     }
     if note.text.is_some() {
         note.copies = job.drafts.iter().map(|draft| draft.tip.hash).collect();
@@ -236,7 +242,7 @@ impl Sender<'_> {
     /// Stops the message at `index` if a copy of it may have had a place in a log that is lost.
     pub(super) fn check_not_lost(&self, cx: &Ctx, index: usize) -> Result<(), Stop> {
         let job = &self.outbox.jobs[index];
-        let has_crossed = |note: Note| note.losses < (cx.restores(), self.log.rollbacks);
+        let has_crossed = |note: Note| note.losses < (cx.restores(), self.log.losses());
         let may_be_lost = matches!(job.task, Task::Message { is_named: false, .. })
             && (job.maybe && cx.db.get(&key(self.chat, job.id)).is_some_and(has_crossed)
                 || is_unknowable(&cx.db, self.chat, job.id));
@@ -338,7 +344,7 @@ impl Sender<'_> {
     pub fn settle_ended(
         &mut self,
         cx: &mut Ctx,
-        ChatState { tip, attempt, recent, .. }: &ChatState,
+        ChatState { tip, attempt, recent, skipped_at_ms, .. }: &ChatState,
     ) {
         let ended = self.unsettled.uncancelled.extract_if(.., |_, note| note.attempt < *attempt);
         let forgotten_n = tip.n.saturating_sub(recent.len() as u64);
@@ -348,7 +354,13 @@ impl Sender<'_> {
                 cx.removed() && forgotten_n == 0 && recent.iter().all(|(it, _)| *it != former)
             };
             let has_one_id = note.former.is_none_or(is_ruled_out);
-            match recent.iter().find(|(other, _)| *other == id) {
+            let found = recent.iter().find(|(other, _)| *other == id);
+            let may_be_rolled_back = skipped_at_ms
+                .is_some_and(|at_ms| at_ms.saturating_add(CLOCK_SLACK_MS) >= note.left_ms);
+            if may_be_rolled_back && found.is_none() && !note.is_change {
+                cx.db.put(Table::Unknowable.of(self.chat).bytes(&id.0), &());
+            }
+            match found {
                 _ if note.is_change => cx.db.delete(key(self.chat, id)),
                 Some((_, saved)) => self.settle_saved(cx, id, saved),
                 // The store has lost the entry before it.
@@ -409,7 +421,7 @@ impl Sender<'_> {
             Some(known) => text.is_none() || known.digest == text,
             None => {
                 restores < cx.restores()
-                    || rollbacks < self.log.rollbacks
+                    || rollbacks < self.log.losses()
                     || is_unknowable(&cx.db, self.chat, id)
             }
         }

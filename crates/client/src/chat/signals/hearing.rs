@@ -222,6 +222,8 @@ impl Watch {
                 let (delivered, read) = (find(delivered)?, read.map_or(Some(0), find)?);
                 // This device may hold messages that the cluster has lost, and the other never had.
                 let first = (rollbacks | first & PLACE).max(delivered >> ERA_SHIFT << ERA_SHIFT);
+                let skipped = Some(rollbacks | it.log.skipped_to).filter(|it| *it < delivered);
+                let first = first.max(skipped.filter(|it| it & PLACE > 0).map_or(0, |it| it + 1));
                 let read = if read < first { 0 } else { read.min(delivered) };
                 self.has_news |=
                     keep(cx, it.chat, MessageReceipt { account, first, delivered, read });

@@ -110,21 +110,23 @@ pub(crate) fn backed_up(shard: ShardId) -> Planned {
 /// Tells a device that is out which of its last entries were saved, and nothing else. That is final
 /// once its removal is confirmed, since every shard then refuses it. Until then no attempt has ended.
 pub(crate) fn last_entries(chat: ChatId, caller: Caller) -> Planned {
-    let tell = |attempt, tip, recent| {
+    let tell = |attempt, tip, recent, skipped_at_ms| {
         let (head, head_hash, key, reseat) = Default::default();
-        let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat };
+        let state = ChatState { head, head_hash, tip, attempt, recent, key, reseat, skipped_at_ms };
         Ok(Plan::Answer(Answer::Chat(Box::new(state))))
     };
     Step::current(Query::Progress { account: caller.account }).then(move |outcome| {
         let Outcome::Progress(progress) = outcome else { return unexpected() };
         if progress.removing {
-            return tell(0, Default::default(), Vec::new());
+            return tell(0, Default::default(), Vec::new(), None);
         }
         let open = Step::current(Query::Open { chat, caller, asker: Asker::default() });
         open.with_result(move |opened| match opened {
-            Ok(Outcome::Answer(Answer::Chat(state))) => tell(u32::MAX, state.tip, state.recent),
+            Ok(Outcome::Answer(Answer::Chat(state))) => {
+                tell(u32::MAX, state.tip, state.recent, state.skipped_at_ms)
+            }
             Err(Failure::Denied(Denial::NoSuchChat | Denial::NotInChat)) => {
-                tell(u32::MAX, Default::default(), Vec::new())
+                tell(u32::MAX, Default::default(), Vec::new(), None)
             }
             opened => opened.and_then(|_| unexpected()),
         })

@@ -145,7 +145,7 @@ impl Chats {
             let audience = circle.map(|circle| circle.sorted.clone());
             let Some((before, audience)) = before.zip(audience) else { continue };
             let entry = Arc::new(Entry::marker(chat, Vec::new()));
-            let log = before.next(&entry, place, before.at_ms);
+            let log = before.next(&entry, place, before.at_ms, &self.skips);
             self.logs.insert(chat, log);
             marked.push((self.write_marker(entry, &log, audience, kv), chat));
         }
@@ -187,7 +187,7 @@ impl Chats {
         let entry = Arc::new(Entry::marker(chat, state.heads().to_vec()));
         let before = self.logs.load(&chat, kv).map_or_else(Log::default, |log| **log);
         let at_ms = at_ms.max(before.at_ms);
-        let mut log = before.next(&entry, (index, restores), at_ms);
+        let mut log = before.next(&entry, (index, restores), at_ms, &self.skips);
         if step.outdates_key(circle.as_ref()) {
             log.key = KeyState::Stale;
         }
