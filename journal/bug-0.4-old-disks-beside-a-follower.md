@@ -14,7 +14,8 @@ follower was over 8 s late, or if the snapshots were from before a restore.
 - *Knowing it by `Reader::folder`.* That changes when its machine reboots, so a power cut would never heal. The catalog's number alone lets a stale copy speak for its original, and inode numbers
   are not stable on every file system. The number and the path are used together.
 - *Retiring only by command.* A model that tested the fix emptied a follower's folder and ran it again, and the next power cut waited for the folder that was gone. A new folder's first cut now retires
-  others at its path.
+  others at its path. Another found that this missed a folder which a single backup had begun, since it was listed before its run's first cut. Each node now does it once for each folder that it hears, when all shards
+  have leaders: `a_folder_that_a_single_backup_began_retires_the_one_at_its_path`.
 
 **Tests.** The last two of `witness.rs` in the simulator, and `a_backup_of_a_restored_cluster_stops_a_node_from_before_it`.
 

@@ -135,6 +135,18 @@ pub(crate) fn commands(batch: &Bytes) -> impl Iterator<Item = Bytes> {
     })
 }
 
+/// Shows `visit` each row of a shard's copy, and each deletion of one, in the order of loading.
+pub fn visit_rows(
+    mut chunks: Chunks,
+    mut visit: impl FnMut(&[u8], Option<&[u8]>),
+) -> Result<(), DiskError> {
+    let _header = chunks.next().transpose()?;
+    for chunk in chunks {
+        unpack(0, &chunk?)?.keys.iter().for_each(|(key, value)| visit(key, value.as_deref()));
+    }
+    Ok(())
+}
+
 /// The slot that a restore puts a shard in.
 pub(crate) fn restored_slot(shard: ShardId) -> Slot {
     Slot::from(shard) + 1

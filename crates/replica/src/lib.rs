@@ -67,7 +67,9 @@ pub mod fuzzing {
 }
 
 pub use api::{Event, Fate, Liveness, Machine, Priority, Refusal, Token};
-pub use backup::{Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Restore};
+pub use backup::{
+    Chunks, Commit, Entries, Export, INDEX_ERA_SHIFT, Inventory, LogRead, Restore, visit_rows,
+};
 pub use config::{Config, Tuning};
 pub use disk::{Disk, MemoryDisk, sync_path};
 pub use error::DiskError;

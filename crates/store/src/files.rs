@@ -107,6 +107,11 @@ impl File {
         Outcome::File(self.upload, stage, clearance.map(Box::new))
     }
 
+    /// Its upload, when that became whole, and whether a message carries it.
+    pub fn into_parts(self) -> (Upload, Option<u64>, bool) {
+        (self.upload, self.logged.map(|_| self.expiry_ms - UPLOAD_LIFE_MS), !self.seqs.is_empty())
+    }
+
     fn hold(&self, kv: &Kv) -> Option<Hold> {
         Space::FileHold.of(self.charge.file).get(kv)
     }

@@ -18,6 +18,7 @@ mod copy;
 mod duplicate;
 mod log;
 mod migrate;
+mod needed;
 mod pieces;
 mod writer;
 
@@ -242,9 +243,18 @@ impl Backup {
         }
     }
 
-    /// Reads every listed piece, and adds their sizes to a summary.
+    /// Reads every listed piece, checks the lists against the messages, and adds their sizes to a summary.
     pub fn verify_pieces(&self, summary: BackupSummary) -> Result<BackupSummary> {
-        self.add_pieces(summary, |pieces, name| Ok(pieces.read(name)?.len() as u64))
+        let summary =
+            self.add_pieces(summary, |pieces, name| Ok(pieces.read(name)?.len() as u64))?;
+        loop {
+            let now = Self::open(&self.dir)?;
+            match now.check_sent_files() {
+                // The files of a shard that has been copied again are deleted.
+                Err(_) if Self::open(&self.dir)?.copies().ne(now.copies()) => {}
+                verdict => return verdict.map(|()| summary),
+            }
+        }
     }
 
     /// Adds each listed piece's `size` to a summary.

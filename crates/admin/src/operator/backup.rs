@@ -158,14 +158,18 @@ impl Operator {
         if !copies_files {
             writer.skip_files();
         }
+        let inherited_s = match has_files {
+            true => Some(writer.inherits_files_until_s(has_bucket)),
+            // A shard that does not serve can't say whether it has any.
+            false => (!status.is_healthy()).then(|| writer.has_files_until_s()),
+        };
         let copier = (goal == Goal::Follow).then(|| follower.copier());
         let mut driver = Driver {
             pieces: copies_files
                 .then(|| PieceCopier::start(dir, self.tls.clone(), copier))
                 .transpose()?,
             awaits_files: None,
-            inherited_s: (copies_files && has_files)
-                .then(|| writer.inherits_files_until_s(has_bucket)),
+            inherited_s: inherited_s.filter(|_| copies_files),
             lacks_files: false,
             resumed: None,
             gap: None,

@@ -103,3 +103,52 @@ fn a_backup_gets_past_a_lost_piece_while_a_node_is_down() {
     assert_eq!(back_up(&cluster).unwrap().lost_pieces, 2);
     assert_eq!(pieces_in(&cluster.backup_dir()).len(), 2);
 }
+
+#[test]
+fn a_follower_that_ends_a_power_cut_claims_no_files_that_it_missed() {
+    let mut cluster = Cluster::new(1);
+    let (mut uploader, dir) = (Uploader::sign_up(&cluster), cluster.backup_dir());
+    cluster.follow(PATIENCE).unwrap();
+    uploader.send(&cluster, 0).unwrap();
+    cluster.kill_follower().unwrap();
+    let stopped_s = verify_backup(&dir).unwrap().taken_at_s;
+    uploader.send(&cluster, 0).unwrap();
+    // A folder in each piece's place keeps it from being copied.
+    let data = cluster.nodes()[0].data.clone();
+    for piece in pieces_in(&data) {
+        fs::create_dir_all(dir.join(piece.strip_prefix(&data).unwrap())).ok();
+    }
+    cluster.reboot(0).unwrap();
+    cluster.restart(0).unwrap();
+    wait_until("it answers", || cluster.status().is_ok());
+    let operator = lanternpost_admin::Operator::open(&cluster.dir().join("operator")).unwrap();
+    let folder = dir.clone();
+    std::thread::spawn(move || operator.follow(&folder, &mut |_| Ok(())));
+    wait_until("it has a new cut", || verify_backup(&dir).unwrap().taken_at_s > stopped_s);
+    let summary = verify_backup(&dir).unwrap();
+    assert!(summary.taken_at_s - summary.files_behind_s.unwrap() <= stopped_s, "{summary:?}");
+}
+
+#[test]
+fn a_backup_whose_lists_miss_a_sent_file_is_not_whole() {
+    for is_in_the_log in [false, true] {
+        let mut cluster = Cluster::with(1, |options| options.shards = 1);
+        let (mut uploader, dir) = (Uploader::sign_up(&cluster), cluster.backup_dir());
+        if is_in_the_log {
+            back_up(&cluster).unwrap();
+        }
+        uploader.send(&cluster, 0).unwrap();
+        back_up(&cluster).unwrap();
+        verify_backup(&dir).unwrap();
+        // The list keeps its position, as when 0.4.0 passed over a piece after a rollback.
+        let (path, is_position) = (dir.join("files/list-0"), |it: &&[u8]| it[8..40] == [0; 32]);
+        let list = fs::read(&path).unwrap();
+        fs::write(path, Vec::from_iter(list.chunks(48).filter(is_position)).concat()).unwrap();
+        cluster.kill(0).unwrap();
+        let sites = [crate::founding::site("a", &cluster.nodes()[0].addr)];
+        let restored = cluster.operator().restore(&dir, &sites).map(drop);
+        for error in [verify_backup(&dir).map(drop), restored].map(Result::unwrap_err) {
+            assert!(format!("{error:#}").contains("2 pieces that its messages need"), "{error:#}");
+        }
+    }
+}

@@ -36,3 +36,19 @@ fn a_followers_folder_is_copied_with_its_files() {
     assert_eq!(pieces_in(&shell.path("copied")).len(), 2);
     shell.fails(&copy, "can't create");
 }
+
+#[test]
+fn a_folder_that_a_single_backup_began_retires_the_one_at_its_path() {
+    let mut cluster = Cluster::new(1);
+    let listed = |cluster: &Cluster| {
+        Vec::from_iter(cluster.status().unwrap().followers.iter().map(|it| it.folder.number))
+    };
+    cluster.follow(PATIENCE).unwrap();
+    wait_until("it is listed", || listed(&cluster).len() == 1);
+    let first = listed(&cluster)[0];
+    cluster.kill_follower().unwrap();
+    fs::remove_dir_all(cluster.backup_dir()).unwrap();
+    crate::founding::back_up(&cluster, &cluster.backup_dir());
+    cluster.follow(PATIENCE).unwrap();
+    wait_until("it is retired", || matches!(listed(&cluster)[..], [only] if only != first));
+}

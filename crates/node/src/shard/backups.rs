@@ -26,6 +26,8 @@ const ROUNDS: usize = 16;
 pub(crate) struct Source {
     pub coverage: Coverage,
     runs: BTreeMap<u64, Run>,
+    /// The folders that have retired the others at their paths.
+    has_replaced: Vec<BackupFolder>,
     /// When each follower last spoke here.
     spoke_ms: BTreeMap<BackupFolder, u64>,
     /// By folder. After a start, `None` stands for a follower that has yet to speak.
@@ -194,11 +196,15 @@ impl Source {
             cx.host.hear_backup(reader.folder, name.as_ref(), &cut);
             cx.host.expect_backup(UNLISTED_MS);
             if let Some(name) = name.filter(|_| cx.host.active_version() >= LISTS_FOLLOWERS) {
-                let replaced = cx.host.followers().replaced_by(&name);
                 self.list(cx, &name, true);
-                // With a cut from this run, it has all that they had.
-                if self.runs[&run].marker.saved.is_some() {
+                // With a cut from this run, and no shard that waits for them, it has all that they had.
+                if self.runs[&run].marker.saved.is_some()
+                    && !self.has_replaced.contains(&name)
+                    && (0..cx.shards()).all(|shard| cx.host.leader(shard).is_some())
+                {
+                    let replaced = cx.host.followers().replaced_by(&name);
                     replaced.iter().for_each(|old| self.list(cx, old, false));
+                    self.has_replaced.push(name.clone());
                 }
                 self.spoke_ms.insert(name, cx.now_ms);
             }

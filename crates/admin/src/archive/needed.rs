@@ -1,0 +1,50 @@
+//! Whether a backup lists the pieces that its messages need.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use lanternpost_files::PieceName;
+use lanternpost_replica::visit_rows;
+use lanternpost_store::SentFiles;
+
+use super::{Backup, Pieces};
+
+/// How far the clocks of the nodes and of the backup's machine may differ.
+const CLOCK_SLACK_S: u64 = 60;
+
+impl Backup {
+    /// Fails if it lacks a piece of a sent file, and does not admit that as left out, lost or yet to come.
+    pub(super) fn check_sent_files(&self) -> Result<()> {
+        let coverage = &self.manifest.files;
+        if coverage.is_empty() {
+            return Ok(());
+        }
+        let covered_s = coverage.behind_since_s.unwrap_or(u64::MAX).saturating_sub(CLOCK_SLACK_S);
+        let mut shards = Vec::from_iter(self.cut.points.iter().map(|_| SentFiles::default()));
+        for (shard, files) in (0..).zip(&mut shards) {
+            visit_rows(self.chunks(shard), |key, value| files.see_row(key, value))?;
+        }
+        self.cut.walk(self.log(), |stretch, _| {
+            let files = &mut shards[usize::from(stretch.shard)];
+            stretch.entries.commands.iter().for_each(|command| files.see_command(command));
+            Ok(())
+        })?;
+        let (pieces, mut missing) = (Pieces::of(&self.dir), 0);
+        // A note goes only after its piece is listed, so the notes are read first.
+        let lost = BTreeSet::from_iter(pieces.lost());
+        for (shard, files) in (0..).zip(shards) {
+            let uploads = files.whole_before(covered_s.saturating_mul(1_000));
+            let mut needed = BTreeSet::from_iter(uploads.flat_map(|upload| {
+                let name = move |hash| PieceName { shard, upload: upload.number, hash };
+                upload.pieces.iter().map(move |piece| name(piece.hash))
+            }));
+            pieces.walk(shard, |name| name.map(|name| _ = needed.remove(&name)))?;
+            missing += needed.difference(&lost).count();
+        }
+        ensure!(
+            missing == 0,
+            "the backup never copied {missing} pieces that its messages need; back up to a new folder"
+        );
+        Ok(())
+    }
+}

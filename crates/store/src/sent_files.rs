@@ -1,0 +1,75 @@
+//! Which files a shard's messages carry, read from a backup without loading it.
+
+use std::collections::BTreeMap;
+
+use lanternpost_wire::limits::UPLOAD_LIFE_MS;
+use lanternpost_wire::{FileId, Piece};
+
+use crate::files::File;
+use crate::keys::{Space, decode};
+use crate::{Command, FileCommand, Upload};
+
+/// One shard's files. It is given the rows of a copy, and then the commands since.
+#[derive(Default)]
+pub struct SentFiles {
+    unsent: BTreeMap<FileId, Found>,
+    sent: BTreeMap<FileId, Found>,
+}
+
+struct Found {
+    upload: Upload,
+    /// When it became whole, in Unix time.
+    whole_ms: Option<u64>,
+}
+
+impl SentFiles {
+    /// Takes a row, or its deletion.
+    pub fn see_row(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let id = key.strip_prefix(Space::File.key().bytes()).and_then(|id| id.try_into().ok());
+        let Some(id) = id.map(FileId) else { return };
+        self.unsent.remove(&id);
+        self.sent.remove(&id);
+        if let Some((upload, whole_ms, is_sent)) = value.map(|it| decode::<File>(it).into_parts()) {
+            let files = if is_sent { &mut self.sent } else { &mut self.unsent };
+            files.insert(id, Found { upload, whole_ms });
+        }
+    }
+
+    /// Takes a command. A message counts once it is logged for a whole file, even if it was then refused.
+    pub fn see_command(&mut self, bytes: &[u8]) {
+        match Command::decode(bytes).map(|(_, command)| command) {
+            Ok(Command::File(FileCommand::Reserve { charge, pieces, .. })) => {
+                self.reserve(charge.file, pieces)
+            }
+            Ok(Command::File(FileCommand::Complete { file, number, at_ms, .. })) => {
+                if let Some(found) = self.unsent.get_mut(&file) {
+                    found.upload.number = number.max(found.upload.number);
+                    found.whole_ms = Some(at_ms);
+                }
+            }
+            Ok(Command::File(FileCommand::Expire { at_ms, .. })) => {
+                let is_due = |whole_ms: u64| whole_ms.saturating_add(UPLOAD_LIFE_MS) <= at_ms;
+                self.unsent.retain(|_, found| !found.whole_ms.is_some_and(is_due));
+            }
+            Ok(Command::Append { append, .. }) => {
+                let is_whole =
+                    |id: &FileId| self.unsent.get(id).is_some_and(|it| it.whole_ms.is_some());
+                let file = append.file.filter(is_whole);
+                self.sent.extend(file.and_then(|id| self.unsent.remove_entry(&id)));
+            }
+            _ => {}
+        }
+    }
+
+    fn reserve(&mut self, id: FileId, pieces: Vec<Piece>) {
+        if !self.sent.contains_key(&id) {
+            let found = Found { upload: Upload { number: 0, pieces }, whole_ms: None };
+            self.unsent.entry(id).or_insert(found);
+        }
+    }
+
+    /// The sent files that were whole before this Unix time.
+    pub fn whole_before(&self, time_ms: u64) -> impl Iterator<Item = &Upload> {
+        self.sent.values().filter(move |it| it.whole_ms < Some(time_ms)).map(|it| &it.upload)
+    }
+}
