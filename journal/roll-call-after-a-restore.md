@@ -13,7 +13,7 @@ But waiting is right in both cases. The rule is [S10](../crates/identity/README.
 | What waits for an account? | Its reading and its sending | Others' sends to it: one sleeper would stop every group that it is in. |
 | What waits in a group? | Sends | Reading: devices read the log in order to give its facts back. |
 | Who vouches for a group? | Its admins, or most members | Only the admins: one sleeper would stop the group. |
-| Which restores? | Those whose last cut no ready follower made | All: a follower's backup has every confirmed change. |
+| Which restores? | Those whose last cut no ready follower made, and `trust-disk` | All: a follower's backup has every confirmed change. |
 | A replacement of the shares | It is refused until the account is vouched for | A provisional one. Two replacements void each other (J4), so the store would have to take a fact out of a journal, and a contact who had fetched it could never write to that account again. |
 
 The rejected options were reasoned through, and not built.
@@ -37,8 +37,10 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 - Retired shares recover, and so read new messages, until a device gives their replacement back. Holding them would lock out an owner who has nothing else.
 - An owner who has only leaked shares can't replace them in the three days.
 - Whoever stays away for three days is not protected.
+- A follower's folder begins no quarantine even if the follower had stopped, or the folder is an old copy.
+- In the moment of `trust-disk`, a replica that has not heard of it can still answer a sign-in.
 - A backup of version 4 is restored without a roll call, since nodes of 0.4.0 must be able to serve it.
 
 ## What it costs
 
-After a restore from a single backup, someone with two devices of which one stays off gets no new messages for three days, unless they recover with the shares. Each account adds one small entry to each shard, once. Outside a roll call, nothing more is read or written.
+After `trust-disk` or a restore from a single backup, someone with two devices of which one stays off gets no new messages for three days, unless they recover with the shares. Each account adds one small entry to each shard, once. Outside a roll call, nothing more is read or written.

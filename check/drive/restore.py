@@ -72,10 +72,18 @@ class Circle:
     def come_back(self) -> None:
         ann, bob, cat, dan, _ = self._people
         old = self._groups[0]
-        # No admin has connected, so this device must bring the lost changes back itself.
+        # No admin has connected, so these bring the lost changes back, and end the quarantine.
+        for person in (bob, dan):
+            for device in (*person.live, person.live[0]):
+                person.insist(device, "sync")
         early = bob.say(old)[0]
+        for device in cat.live:
+            cat.insist(device, "status")
         leaked = [self._find(cat, device, old, early) for device in cat.live]
         bob.expect("who saw a removal sends nothing to its target", leaked, [{}, {}])
+        for person in self._people:
+            for device in person.live:
+                person.insist(device, "status")
         self._only_reaches(early, old, [ann, bob, dan])
         for person in (ann, dan):
             self._before[person.name]["unread counts"]["old"] = 1

@@ -63,17 +63,17 @@ def shares_win(ann: Bystander, bob: Bystander, _cluster: Cluster) -> None:
 
 
 def second_voter(ann: Bystander, _bob: Bystander, cluster: Cluster) -> None:
-    """After a restore, a thief with one of two devices links another, and has both vote."""
+    """After a restore, a thief with one of two devices tries to link another, and to have both vote."""
     thief, backup = ann.live[0], cluster.folder / f"backup of {ann.name}"
     phone = ann.link(thief)
     cluster.operate("backup", str(backup)).check_returncode()
     cluster.lose()
     cluster.restore(backup, now())
     ann.live = [thief]
-    accomplice = ann.link(thief)
-    codes = [voter.run("device", "remove", phone.id).code for voter in (thief, accomplice)]
+    code = ann.insist(ann.new_device(), "link", ann.name, *ann.cluster(), "--no-wait")["code"]
+    codes = [thief.run("device", *args).code for args in (("approve", code), ("remove", phone.id))]
     stays = phone.id in ann.insist(thief, "status")["members"]
-    ann.expect("a device that one other links alone has no vote", (codes, stays), ([5, 5], True))
+    ann.expect("a device that one other links alone is kept out", (codes, stays), ([3, 5], True))
 
 
 def lone_survivor(ann: Bystander, bob: Bystander, _cluster: Cluster) -> None:

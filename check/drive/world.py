@@ -64,6 +64,10 @@ class World:
         self._each(self._settle)
         began = now()
         yield
+        # The manual asks users to connect all their devices. These run only for a command.
+        for person in self._pair:
+            for device in person.live:
+                person.insist(device, "status")
         for account in self._accounts:
             for device in account.live:
                 device.talk()

@@ -210,6 +210,11 @@ impl Shard {
         }
     }
 
+    fn begin_roll_call(&mut self, era: u64, may_lack_changes: bool, kv: &mut Kv) {
+        let call = RollCall::begin(self.roll_call, era, may_lack_changes, kv);
+        self.roll_call = call.at(self.watch.seen());
+    }
+
     fn note_time(&mut self, times: Times, until_ms: u64, rules: Rules, kv: &mut Kv) {
         self.watch = Served::note(times, until_ms, rules, kv);
         if let Some(call) = self.roll_call {
@@ -365,8 +370,7 @@ impl Shard {
                 done(accounts.hold_facts(&caller, own(times), kv)?)
             }
             Command::BeginRollCall { era, may_lack_changes, .. } => {
-                let call = RollCall::begin(self.roll_call, era, may_lack_changes, kv);
-                self.roll_call = call.at(watch.seen());
+                self.begin_roll_call(era, may_lack_changes, kv);
                 (Answer::Done, None)
             }
             Command::CheckIn { caller, subject, is_silent, .. } => {
@@ -426,6 +430,10 @@ impl Shard {
                 (Answer::Done, None)
             }
             Command::IndexJump { recovery_id, .. } => {
+                let is_new = rules >= Rules::V5 && recovery_id > self.index_jump.recovery_id;
+                if let Some(era) = IndexJump::era_of(recovery_id).filter(|_| is_new) {
+                    self.begin_roll_call(era, true, kv);
+                }
                 self.index_jump.obey(recovery_id, kv);
                 (Answer::Done, None)
             }

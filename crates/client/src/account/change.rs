@@ -16,7 +16,7 @@ use super::flow::{
     Env, Flow, call, call_each, done, sleep, synced, synced_facts, try_call, unexpected, when,
 };
 use super::submit::{Verdict, changed, conclude, submit};
-use super::{ballots, describe, link_note, pending};
+use super::{ballots, describe, link_note, pending, roll_call};
 use crate::storage::Table;
 use crate::{ChangeStatus, Error, ProposalInfo, RemovalPreview, Reply};
 
@@ -102,7 +102,7 @@ pub(super) fn set_policy(grant: Option<u8>, revoke: Option<u8>) -> Flow {
         };
         let mut signed = proposals.into_iter().filter(|it| it.signers().any(|by| by == me));
         let Some(regretted) = signed.find(|it| it.change.policy().is_some_and(contradicts)) else {
-            return amend_policy(amend);
+            return roll_call::mended(env, move |_| amend_policy(amend));
         };
         amend(old).check()?;
         decline::proposal(env, &pending, regretted, move |_| set_policy(grant, revoke))
@@ -138,7 +138,7 @@ fn amend_policy(amend: impl FnOnce(Policy) -> Policy + Send + 'static) -> Flow {
                 || cx.db.scan(&Table::WholeFacts.key(), &[], usize::MAX).iter().any(may_arrive);
             match is_written {
                 true => make(env, change, String::new(), 0),
-                false => changed(ChangeStatus::Done),
+                false => conclude_held(env, false),
             }
         })
     })
@@ -162,13 +162,24 @@ pub(super) fn sign(id: ProposalId) -> Flow {
             }
             Some(proposal) => advance(env, proposal, None),
             None => synced(move |env| match completion(env, id)? {
-                Some(removes) => conclude(env, removes),
+                Some(removes) => conclude_held(env, removes),
                 None => {
                     let devices = pending::regrouped(env, &pending, id);
                     remove_known(env, devices.ok_or_else(|| not_waiting(env, id))?)
                 }
             }),
         }
+    })
+}
+
+/// Answers for a change that was in the journal already, and that the cluster may have lost since.
+fn conclude_held(env: &mut Env<'_>, removes: bool) -> Flow {
+    if removes {
+        return conclude(env, true);
+    }
+    roll_call::mended(env, |env| match env.own.holds_lost_facts(env.cx) {
+        true => Err(Error::NotCurrent),
+        false => conclude(env, false),
     })
 }
 
@@ -218,7 +229,7 @@ fn is_spent(env: &Env<'_>, proposal: &Proposal) -> bool {
 }
 
 pub(super) fn list_proposals(env: &mut Env<'_>) -> Flow {
-    let reply = |_: &mut Env<'_>, waiting| done(Reply::Proposals(waiting));
+    let reply = |env: &mut Env<'_>, waiting| roll_call::reply(env, Reply::Proposals(waiting));
     let both = vec![Request::Pending, Request::Proposals];
     let can_ask = !env.cx.session_state.out && both.iter().all(|it| env.own.can_ask(env.cx, it));
     if !can_ask || super::given_up::next_lost(env.cx).is_some() {
@@ -335,7 +346,7 @@ pub(super) fn make(env: &mut Env<'_>, mut change: Change, label: String, remakes
         return Err(Error::Upgrade);
     }
     match &mut change {
-        Change::DeviceAdded(new) if journal.is_member(new.id) => return conclude(env, false),
+        Change::DeviceAdded(new) if journal.is_member(new.id) => return conclude_held(env, false),
         Change::DevicesRemoved(devices) => {
             devices.retain(|device| journal.is_member(*device));
             if devices.is_empty() {
@@ -390,7 +401,7 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
     cast_approval(proposal.clone(), move |_, cast| match cast {
         Ok(_) => complete_if_signed(proposal, too_few),
         Err(denial) => synced_facts(move |env| match completion(env, proposal.id())? {
-            Some(removes) => conclude(env, removes),
+            Some(removes) => conclude_held(env, removes),
             None => Err(env.denied(denial)),
         }),
     })

@@ -420,10 +420,10 @@ fn begin(env: &mut Env<'_>, command: Command) -> Flow {
         Command::LocalStatus => status(env),
         Command::Status => syncing::status(env),
         Command::Devices => synced_if_possible(|env| {
-            done(Reply::Devices(describe::devices(env.cx, env.journal()?)))
+            roll_call::reply(env, Reply::Devices(describe::devices(env.cx, env.journal()?)))
         }),
         Command::Notices => synced_if_possible(|env| {
-            done(Reply::Notices(describe::notices(env.cx, env.journal()?, None)))
+            roll_call::reply(env, Reply::Notices(describe::notices(env.cx, env.journal()?, None)))
         }),
         Command::NoticesBefore(fact) => {
             done(Reply::Notices(describe::notices(env.cx, env.journal()?, Some(fact))))

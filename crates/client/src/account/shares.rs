@@ -9,6 +9,7 @@ use super::change::MAX_REMAKES;
 use super::code::{Details, Note};
 use super::flow::{Env, Flow, done, synced, when};
 use super::reopen;
+use super::roll_call::mended;
 use super::submit::{Verdict, confirm_removals, submit};
 use crate::signal::Signal;
 use crate::storage::Table;
@@ -18,13 +19,15 @@ use crate::{Error, Quorum, Reply, SharesInfo};
 pub(super) fn install(old: &[String], new: &[String]) -> Flow {
     let (old, secret, quorum) = (recovery_keys(old)?, secret_of(new)?, quorum_of(new)?);
     reopen::synced_with(old.clone(), move |env| {
-        let (journal, new) = (env.journal()?, HolderKeys::recovery(&secret).id());
-        if journal.recovery_key() == Some(new) && journal.is_out(old.id()) {
-            return confirm(env);
-        }
-        let old = Keyring::new(env.cx.me().account, old);
-        check_holder(env, &old)?;
-        hand_over(env, old, secret, quorum, 0)
+        mended(env, move |env| {
+            let (journal, new) = (env.journal()?, HolderKeys::recovery(&secret).id());
+            if journal.recovery_key() == Some(new) && journal.is_out(old.id()) {
+                return confirm(env);
+            }
+            let old = Keyring::new(env.cx.me().account, old);
+            check_holder(env, &old)?;
+            hand_over(env, old, secret, quorum, 0)
+        })
     })
 }
 
@@ -106,17 +109,21 @@ pub(super) fn check_not_out(env: &Env<'_>) -> Result<(), Error> {
 pub(super) fn check(share: &str) -> Flow {
     if let Ok(keys) = recovery_keys(&[share.to_owned()]) {
         return synced(|env| {
-            check_not_out(env)?;
-            check_holder(env, &Keyring::new(env.cx.me().account, keys))?;
-            done(Reply::ShareChecked(true))
+            mended(env, |env| {
+                check_not_out(env)?;
+                check_holder(env, &Keyring::new(env.cx.me().account, keys))?;
+                done(Reply::ShareChecked(true))
+            })
         });
     }
     let set = RecoverySecret::header_of(share).map_err(Error::invalid)?.set;
-    synced(move |env| match noted(env)?.set {
-        Some(in_force) if in_force != set => Err(Error::refused(
-            "that share is another account's, or has been replaced; use one of this account's newest shares",
-        )),
-        noted => done(Reply::ShareChecked(noted.is_some())),
+    synced(move |env| {
+        mended(env, move |env| match noted(env)?.set {
+            Some(in_force) if in_force != set => Err(Error::refused(
+                "that share is another account's, or has been replaced; use one of this account's newest shares",
+            )),
+            noted => done(Reply::ShareChecked(noted.is_some())),
+        })
     })
 }
 

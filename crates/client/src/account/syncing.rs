@@ -1,6 +1,6 @@
 //! The two commands that ask whether the device is current.
 
-use lanternpost_wire::{Answer, Attendance, Denial, Limit, Request};
+use lanternpost_wire::{Answer, Denial, Limit, Request};
 
 use super::flow::{
     Env, Flow, after, done, sleep, synced, synced_if_possible, try_call, when, when_if_soon,
@@ -31,18 +31,8 @@ fn catch_up(env: &mut Env<'_>) -> Flow {
         false => finish_changes(env),
     };
     when(has_caught_up, move |_| {
-        when_if_soon(|env| !is_checking_in(env), move |_| when(has_caught_up, finish))
+        when_if_soon(|env| !roll_call::is_under_way(env), move |_| when(has_caught_up, finish))
     })
-}
-
-/// A process may end with its command, and others may be waiting for its check-in.
-fn is_checking_in(env: &Env<'_>) -> bool {
-    let Attendance { owes_account, owes_groups, .. } = env.own.attendance;
-    (owes_account || owes_groups)
-        && env.cx.online()
-        && env.cx.shut_out().is_none()
-        && !env.cx.session.is_suspended
-        && !env.own.holds_lost_facts(env.cx)
 }
 
 /// A device that is out is refused once it has no vote, and then has nothing to review.
@@ -87,8 +77,13 @@ fn warn_of_lost_facts(env: &mut Env<'_>) {
 /// It does not wait for a long backlog, and then says that the device is not current.
 pub(super) fn status(env: &mut Env<'_>) -> Flow {
     refresh_chats(env);
-    synced_if_possible(|_| {
-        when_if_soon(|env| !env.own.is_current(env.cx) || has_caught_up(env), report_status)
+    synced_if_possible(|env| {
+        let held = super::status::status(env)?;
+        *env.at_deadline =
+            Ok(Reply::Status(Status { current: false, account_current: false, ..held }));
+        roll_call::mended(env, |_| {
+            when_if_soon(|env| !env.own.is_current(env.cx) || has_caught_up(env), report_status)
+        })
     })
 }
 

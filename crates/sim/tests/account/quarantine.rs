@@ -192,3 +192,59 @@ fn devices_of_0_4_0_end_a_quarantine_by_signing_in() {
     world.run_for(180_000);
     world.say(bob, "club", "after");
 }
+
+#[test]
+fn a_device_whose_removal_trusted_disks_lack_gets_nothing() {
+    let (mut world, [phone, stolen], _) = ada_with(7);
+    let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
+    world.crash(stolen);
+    let disks = world.copy_disks();
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    world.crash(phone);
+    world.roll_back(disks);
+    world.restart(stolen);
+    world.sync(stolen);
+    world.trust_disks(&[]);
+    world.run_for(20_000);
+    world.say(bob, "@ada", "secret");
+    assert!(!has_read(&mut world, stolen, "secret") && !is_saved(&mut world, stolen, "@bob", "hi"));
+    world.restart(phone);
+    world.run_for(10_000);
+    assert!(has_read(&mut world, phone, "secret") && !has_read(&mut world, stolen, "secret"));
+}
+
+#[test]
+fn a_command_that_only_reads_gives_a_lost_removal_back_before_it_ends() {
+    for command in [Command::Status, Command::Proposals, Command::Notices, Command::Devices] {
+        let (mut world, [phone, stolen], _) = ada_with(8);
+        let remove = removal(&mut world, stolen);
+        (0..12).for_each(|_| _ = world.change(&[phone], Command::Rotate));
+        world.crash(stolen);
+        let backup = world.back_up();
+        world.change(&[phone], remove);
+        world.crash(phone);
+        restore(&mut world, &backup);
+        world.restart(phone);
+        assert!(world.call(phone, command).is_ok());
+        world.crash(phone);
+        world.restart(stolen);
+        assert!(world.status(stolen).removed);
+    }
+}
+
+#[test]
+fn a_repeated_approval_is_done_only_once_the_lost_link_is_back() {
+    let (mut world, [phone], _) = ada_with(9);
+    (0..12).for_each(|_| _ = world.change(&[phone], Command::Rotate));
+    let (laptop, code) = world.offer("ada");
+    world.crash(laptop);
+    let (backup, approve) = (world.back_up(), Command::Approve { code });
+    world.change(&[phone], approve.clone());
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.restart(phone);
+    assert_eq!(world.change(&[phone], approve), ChangeStatus::Done);
+    world.crash(phone);
+    world.restart(laptop);
+    assert!(world.call(laptop, Command::Joined).is_ok());
+}

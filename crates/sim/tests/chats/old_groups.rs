@@ -318,3 +318,38 @@ fn an_old_removal_that_a_restore_has_lost_is_made_again_although_old_records_hav
     world.say(bob, "club", "after");
     assert!(reads(&mut world, ada, "after") && !reads(&mut world, cyd, "after"));
 }
+
+#[test]
+fn someone_whose_old_stay_was_lost_leaves_again_when_its_addition_is_repeated() {
+    let (mut world, [ada, bob], old @ OldGroup(chat)) = OldGroup::club(21);
+    let cyd = world.sign_up("cyd").0;
+    let backup = world.back_up();
+    old.add(&mut world, ada, cyd);
+    [ada, bob, cyd].into_iter().for_each(|who| world.sync(who));
+    [ada, bob].into_iter().for_each(|who| world.set_online(who, false));
+    old.leave(&mut world, cyd);
+    world.sync(cyd);
+    restore(&mut world, &backup, &[cyd]);
+    [ada, bob].into_iter().for_each(|who| world.set_online(who, true));
+    world.run_for(10_000);
+    wake(&mut world, cyd);
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
+}
+
+#[test]
+#[should_panic = "her return is lost"]
+fn known_issue_an_old_return_outlasts_a_restore_and_an_admins_device_that_saw_only_the_removal() {
+    let (mut world, [ada, bob, cyd], old @ OldGroup(chat)) = OldGroup::club(22);
+    let tablet = world.link(&[ada]);
+    let backup = world.back_up_as_follower();
+    old.remove(&mut world, ada, cyd);
+    world.sync(tablet);
+    world.crash(tablet);
+    old.add(&mut world, ada, cyd);
+    [ada, bob, cyd].into_iter().for_each(|who| world.sync(who));
+    restore(&mut world, &backup, &[ada, bob, cyd]);
+    [tablet, ada, bob, cyd].into_iter().for_each(|who| wake(&mut world, who));
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob cyd", "her return is lost");
+}

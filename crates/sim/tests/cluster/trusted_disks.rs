@@ -251,6 +251,7 @@ fn a_bar_that_its_accounts_shard_has_lost_is_lifted_on_other_shards() {
             assert!(matches!(world.change(&[bob], remove), ChangeStatus::Pending(_)));
             world.crash(bob);
         });
+        world.skip(lanternpost_wire::limits::REMOVAL_WAIT_MS);
         world.restart(phone);
         world.run_for(5_000);
         assert_eq!(world.send(phone, &club, "afterwards").status, SendStatus::Saved, "seed {seed}");

@@ -288,11 +288,11 @@ impl MemberState {
     /// What this account should make again, and may.
     pub fn repeats(&mut self, db: &Db, me: &AccountId) -> Vec<Repeat> {
         let Some((known, present)) = self.loss(db) else { return Vec::new() };
+        let mut changes = known.differences(&present, me);
         if known.seq != IMPORTED && !known.members.contains(me) && !present.is_imported(me) {
             // Anyone may have come or gone between this account's leaving and the import.
-            return Vec::new();
+            changes.retain(|change| *change == Change::Leave);
         }
-        let mut changes = known.differences(&present, me);
         changes.retain(|change| known.root != present.root() || change.is_departure());
         changes.retain(|change| present.state.check(me, change).is_ok());
         // It comes first, since the store takes none once the group has a fact.

@@ -1,0 +1,11 @@
+# A restore brought back half of an old group's changes
+
+**Found by** a model that checked a record of requests against the promises. Under 0.3.0 someone was added to a group and left it, and a restore lost both. The admin had seen only the addition and repeated it, so she was back for good.
+
+**Cause.** A device that had left repeated nothing, since it can't know who came or went afterwards. That covered its own leaving too.
+
+**Fix.** It repeats its own leaving. **Test.** `someone_whose_old_stay_was_lost_leaves_again_when_its_addition_is_repeated`.
+
+**Cost.** If she had been added once more without her device seeing it, she is now out until an admin adds her again.
+
+**Left open.** A lost removal and a lost return still end with the person out, if a device saw only the removal. Repeats carry no date, so the departure wins. An admin can add the person again. No fix was tried.
