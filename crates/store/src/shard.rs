@@ -598,7 +598,11 @@ impl Shard {
             Query::Secrets { account, key, epochs } => {
                 Outcome::Answer(accounts.secrets(account, key, epochs, kv)?)
             }
-            Query::Proposals { account } => Outcome::Answer(Accounts::proposals(account, kv)),
+            Query::Proposals { account } => Outcome::Answer(Accounts::proposals(
+                account,
+                account_index >> INDEX_ERA_SHIFT > 0,
+                kv,
+            )),
             Query::Pending { caller, times } => {
                 Outcome::Answer(accounts.pending(caller, self.watch.date(*times, Rules::V5), kv)?)
             }

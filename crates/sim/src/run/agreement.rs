@@ -138,7 +138,8 @@ impl Run {
         // After a new era, the shares wait for the earlier devices, and for three days at most (S10).
         for wait_ms in [0, lanternpost_wire::limits::REMOVAL_WAIT_MS] {
             let why = lanternpost_identity::Refusal::SharesInQuarantine.to_string();
-            if self.new_eras > 0 && matches!(&outcome, Err(Error::Refused(it)) if it.contains(&why)) {
+            if self.new_eras > 0 && matches!(&outcome, Err(Error::Refused(it)) if it.contains(&why))
+            {
                 self.world.skip(wait_ms);
                 self.world.run_for(5_000);
                 outcome = self.world.call(who, replace.clone());

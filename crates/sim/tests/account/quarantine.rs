@@ -248,3 +248,20 @@ fn a_repeated_approval_is_done_only_once_the_lost_link_is_back() {
     world.restart(laptop);
     assert!(world.call(laptop, Command::Joined).is_ok());
 }
+
+#[test]
+#[should_panic = "the stranger is shown under her name"]
+fn known_issue_a_stranger_loses_a_name_that_its_owner_has_taken_back() {
+    let mut world = World::new(10, 3);
+    let (bob, backup) = (world.sign_up("bob").0, world.back_up());
+    let ada = world.sign_up("ada").0;
+    world.sync(ada);
+    world.crash(ada);
+    restore(&mut world, &backup);
+    let stranger = world.sign_up("ada").0;
+    world.restart(ada);
+    world.run_for(10_000);
+    world.sync(ada);
+    let chat = world.say(stranger, "@bob", "it's me").chat.to_string();
+    assert_ne!(world.history(bob, &chat)[0].from, "ada", "the stranger is shown under her name");
+}

@@ -150,8 +150,21 @@ impl Accounts {
         Ok(Progress { index, facts, out, removing, unsettled, untold, shards: account.shards })
     }
 
-    pub(crate) fn proposals(id: &AccountId, kv: &Kv) -> Answer {
-        Answer::Proposals(Proposals::load(id, kv).into_list())
+    /// No device can give back a decline from before there were ballots. So once the shard `is_restored`,
+    /// a signature is listed only if a ballot has it.
+    pub(crate) fn proposals(id: &AccountId, is_restored: bool, kv: &Kv) -> Answer {
+        let mut all = Proposals::load(id, kv).into_list();
+        if is_restored {
+            let ballots = dispute::load_ballots(id, kv);
+            all.retain_mut(|proposal| {
+                let id = proposal.id();
+                proposal
+                    .attestations
+                    .retain(|it| ballots.of(it.signer).is_some_and(|it| it.approval(id).is_some()));
+                !proposal.attestations.is_empty()
+            });
+        }
+        Answer::Proposals(all)
     }
 
     /// A device that is out is told only while it has a vote.

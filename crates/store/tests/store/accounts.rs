@@ -246,3 +246,19 @@ fn a_thief_can_neither_withdraw_nor_crowd_out_the_proposal_that_removes_it() {
         assert!(propose(w, &stolen, &junk).unwrap().iter().any(|held| held.id() == ours.id()));
     }
 }
+
+#[test]
+fn a_proposal_of_0_3_0_is_not_listed_after_a_loss_that_may_have_undone_its_decline() {
+    let w = &mut World::new(41);
+    let ada = Person::new(w, 3);
+    let (account, keys) = (ada.id, ada.devices[0].clone());
+    let mut proposal = ada.propose(w, &keys, Change::remove([ada.device(2)]));
+    proposal.attest(&keys);
+    w.run(Command::Propose { account, by: keys.id().key(), proposal: proposal.clone().into() })
+        .unwrap();
+    assert_eq!(w.ask(Query::Proposals { account }), Ok(Answer::Proposals(vec![proposal])));
+    let shard = store::Placed::shard(&account, crate::world::SHARDS);
+    let recovery_id = store::IndexJump::recovery_id_of(1 << 32 | 1);
+    w.run(Command::IndexJump { shard, recovery_id }).unwrap();
+    assert_eq!(w.ask(Query::Proposals { account }), Ok(Answer::Proposals(Vec::new())));
+}
