@@ -77,7 +77,7 @@ At `84a3e8d` time ran out after 385,050 of the 400,000 seeds, on 27 machines for
 | Seed | Cause |
 |---|---|
 | `rollbacks` 10837 | A [held message that the store had lost](log-hashes.md#a-held-message-that-was-lost) was shown after a later one. |
-| `devices` 9167, 13399 | The story's users signed in a circle. One removal had two ids, a pending removal's and a proposal's, and signing either answered with the other. Each answer was true, so the users now sign each id once. The two ids remain. |
+| `devices` 9167, 13399 | The story's users signed in a circle. One removal had two ids, a pending removal's and a proposal's, and signing either answered with the other. Each answer was true, so the users now sign each id once. It [now has one](bug-0.4-removal-with-two-ids.md). |
 | `follows` 39288 | A restored shard lacked a conversation, which looked like a fault in increments. A restarted follower had used a copy's number again, and the simulator's folder built on what was by then another shard's copy. The real folder drops unsaved copies when it is opened, and now so does this one. |
 | `cluster` 49769 | The wait before asking for a key again was the time since the first request. A clock that leapt two years made it two years, and a month's sleep would have made it a month. It now doubles by count. |
 | `liar` 14790 | The store offered an old epoch to a member who had not heard of a removal. That member's record seated it, and linked the last key, which had been made after the removal. So the removed device read a message from a sender that knew of it. |

@@ -268,8 +268,18 @@ fn describe_waiting(
 ) -> Flow {
     let journal = env.journal()?;
     let mut all = pending::describe(journal.account(), pending);
-    let open = proposals.iter().filter(|it| !is_spent(env, it));
-    all.extend(open.filter_map(|it| describe::proposal(env.cx, journal, it)));
+    let voted = all.len();
+    for proposal in proposals.iter().filter(|it| !is_spent(env, it)) {
+        let Some(info) = describe::proposal(env.cx, journal, proposal) else { continue };
+        let id = pending::id_of(journal.account(), proposal.change.removed());
+        if let Some(same) = all[..voted].iter_mut().find(|it| it.proposal == id) {
+            same.signed_by.extend(info.signed_by);
+            same.signed_by.sort();
+            same.signed_by.dedup();
+        } else {
+            all.push(info);
+        }
+    }
     let members = journal.members();
     all.iter_mut().for_each(|info| pending::note_non_voters(info, pending, &members));
     then(env, all)
@@ -398,8 +408,12 @@ fn advance(env: &mut Env<'_>, proposal: Proposal, remakes: Option<u32>) -> Flow 
 /// Leaves `proposal` with this device's signature. The cluster has found `too_few` signers wanting.
 fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
     proposal.attest(env.cx.keyring().keys());
-    cast_approval(proposal.clone(), move |_, cast| match cast {
-        Ok(_) => complete_if_signed(proposal, too_few),
+    cast_approval(proposal.clone(), move |env, cast| match cast {
+        Ok(pending) => {
+            let voted = pending::id_of(proposal.account, proposal.change.removed());
+            let shown = pending::targets(env, &pending, voted).map_or(proposal.id(), |_| voted);
+            complete_if_signed(proposal, shown, too_few)
+        }
         Err(denial) => synced_facts(move |env| match completion(env, proposal.id())? {
             Some(removes) => conclude_held(env, removes),
             None => Err(env.denied(denial)),
@@ -407,7 +421,8 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
     })
 }
 
-fn complete_if_signed(mut proposal: Proposal, too_few: usize) -> Flow {
+/// A removal that also has votes is `shown` under their id.
+fn complete_if_signed(mut proposal: Proposal, shown: ProposalId, too_few: usize) -> Flow {
     call(Request::Proposals, move |env, answer| {
         let Answer::Proposals(stored) = answer else { return Err(unexpected()) };
         let me = env.cx.me().device;
@@ -415,7 +430,7 @@ fn complete_if_signed(mut proposal: Proposal, too_few: usize) -> Flow {
         stored.iter().filter(|other| other.check().is_ok()).for_each(|other| proposal.merge(other));
         match env.journal()?.signatures_missing(&proposal, Some(me))? {
             0 if proposal.attestations.len() > too_few => complete(env, proposal, None),
-            _ => changed(ChangeStatus::Pending(proposal.id())),
+            _ => changed(ChangeStatus::Pending(shown)),
         }
     })
 }

@@ -354,6 +354,23 @@ fn the_other_devices_can_outvote_one_that_brings_a_kept_removal_where_removals_t
     assert_agree(&mut world, &[old, tablet, laptop]);
 }
 
+#[test]
+fn a_removal_that_has_both_votes_and_signatures_has_one_id() {
+    let (mut world, [_, old, tablet, laptop]) = bring_back_where_removals_take_two();
+    let listed = |world: &mut World| {
+        let all = world.call(laptop, Command::Proposals);
+        let Ok(lanternpost_client::Reply::Proposals(all)) = all else { panic!("no list") };
+        Vec::from_iter(all.iter().map(|it| (it.proposal, it.signed_by.len())))
+    };
+    let one = listed(&mut world)[0].0;
+    assert_eq!(world.change(&[tablet], Command::Sign(one)), ChangeStatus::Pending(one));
+    assert_eq!(listed(&mut world), [(one, 2)]);
+    assert_eq!(world.change(&[tablet], Command::Decline(one)), ChangeStatus::Done);
+    assert_eq!(listed(&mut world), [(one, 1)]);
+    assert!(world.change(&[tablet, laptop], Command::Sign(one)).is_confirmed());
+    assert!(world.status(old).removed);
+}
+
 /// The sleeper's word bars the old device at once, and does not put it out.
 fn bring_back_where_removals_take_two() -> (World, [Who; 4]) {
     let (mut world, all @ [sleeper, old, tablet, laptop]) = remove_the_author_of_a_lost_removal(21);

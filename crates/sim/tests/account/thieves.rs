@@ -696,3 +696,15 @@ fn two_abandoned_links_do_not_tie_the_vote() {
     }
     outvote(&mut world, stolen, [a, b]);
 }
+
+#[test]
+fn declining_a_removal_also_ends_the_one_that_was_asked_for_afresh() {
+    let (mut world, [a, b, c, d], _) = ada_with(53);
+    world.change(&[a, b], Command::SetPolicy { grant: None, revoke: Some(2) });
+    let first = pending(&mut world, a, &[d]);
+    world.link(&[a, d]);
+    let afresh = world.change(&[b], Command::Sign(first));
+    assert!(matches!(afresh, ChangeStatus::Pending(it) if it != first));
+    assert_eq!(world.change(&[b], Command::Decline(first)), ChangeStatus::Done);
+    assert_eq!(waiting(&mut world, c), []);
+}

@@ -90,3 +90,16 @@ fn a_member_gives_the_undoing_back_after_a_restore() {
     assert!(is_refused(&mut world, mal, remove(chat, "bob")));
     assert_eq!(roles(&mut world, bob, chat), "ada bob*");
 }
+
+#[test]
+fn an_accomplice_who_has_removed_everyone_goes_too() {
+    let (mut world, [ada, _, phone, mal, _], chat) = taken();
+    for name in ["ada", "bob"] {
+        world.chat(mal, remove(chat, name));
+    }
+    remove_in_absence(&mut world, ada, phone);
+    for _ in 0..2 {
+        world.chat(ada, remove(chat, "mal"));
+    }
+    assert!(is_refused(&mut world, mal, add(chat, "bob")));
+}

@@ -1,6 +1,6 @@
 //! Turning a proposal down, in a way that can be repeated until it has been answered.
 
-use lanternpost_identity::{Change, Fact, Proposal, ProposalId};
+use lanternpost_identity::{Change, Fact, Journal, Proposal, ProposalId};
 use lanternpost_wire::{Ballot, Pending, Round};
 use serde::{Deserialize, Serialize};
 
@@ -25,22 +25,26 @@ struct Declining {
 pub(in crate::account) fn decline(id: ProposalId) -> Flow {
     all_waiting(move |env, proposals, pending| {
         let (facts, end) = (env.journal()?.len(), |_: &mut Env<'_>| changed(ChangeStatus::Done));
-        if let Some(listed) = proposals.iter().find(|it| it.id() == id) {
-            // A policy that was asked for afresh has several ids. This one goes last, so that a
-            // decline that is cut short can be repeated.
-            let mut others = proposals.iter().filter(|it| it.id() != id);
-            return match others
-                .find(|it| it.change.policy().is_some() && it.change == listed.change)
-            {
-                Some(twin) => proposal(env, &pending, twin.clone(), move |_| decline(id)),
-                None => proposal(env, &pending, listed.clone(), end),
-            };
+        let listed = proposals.iter().find(|it| it.id() == id);
+        let voted = pending::targets(env, &pending, id);
+        let change = listed.map(|it| it.change.clone()).or(voted.clone().map(Change::remove));
+        let (journal, me) = (env.journal()?, env.cx.me().device);
+        // A change that was asked for afresh has several ids. This one goes last, so that a decline
+        // that is cut short can be repeated.
+        let mut twins = proposals.clone();
+        twins.retain(|it| {
+            change.as_ref().is_some_and(|change| is_same(journal, change, &it.change))
+        });
+        twins.retain(|it| listed.is_some() || it.signers().any(|it| it == me));
+        twins.sort_by_key(|it| it.id() != id);
+        let has_voted = voted.as_ref().is_some_and(|it| ballots::has_voted(env, &pending, it));
+        if !twins.is_empty() && !has_voted {
+            return each(env, pending, twins);
         }
-        let listed = pending::targets(env, &pending, id);
-        listed.iter().try_for_each(|devices| pending::check_own_vote(env, &pending, devices))?;
-        if let Some(devices) = listed.or_else(|| pending::among_own_votes(env, &pending, id)) {
-            let change = Change::remove(devices);
-            return cast(env, &pending, id, Declining { facts, change, is_vote: true }, end);
+        voted.iter().try_for_each(|devices| pending::check_own_vote(env, &pending, devices))?;
+        if let Some(devices) = voted.or_else(|| pending::among_own_votes(env, &pending, id)) {
+            let vote = Declining { facts, change: Change::remove(devices), is_vote: true };
+            return cast(env, &pending, id, vote, |_| rest(twins));
         }
         let earlier = env.cx.db.get(&key(id)).ok_or_else(|| not_waiting(env, id))?;
         synced_facts(move |env| {
@@ -48,6 +52,27 @@ pub(in crate::account) fn decline(id: ProposalId) -> Flow {
             cast(env, &pending, id, earlier, end)
         })
     })
+}
+
+/// Whether two changes would do the same today.
+fn is_same(journal: &Journal, one: &Change, other: &Change) -> bool {
+    let targets = |it: &Change| {
+        Vec::from_iter(it.removed().iter().copied().filter(|it| !journal.is_out(*it)))
+    };
+    one == other || !targets(one).is_empty() && targets(one) == targets(other)
+}
+
+/// Declines `proposals`, from the last to the first.
+fn each(env: &mut Env<'_>, pending: Pending, mut proposals: Vec<Proposal>) -> Flow {
+    let Some(next) = proposals.pop() else { return changed(ChangeStatus::Done) };
+    proposal(env, &pending, next, |_| rest(proposals))
+}
+
+fn rest(proposals: Vec<Proposal>) -> Flow {
+    match proposals.is_empty() {
+        true => changed(ChangeStatus::Done),
+        false => ballots::fetch(|env, pending| each(env, pending, proposals)),
+    }
 }
 
 pub(super) fn proposal(
