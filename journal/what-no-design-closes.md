@@ -1,7 +1,7 @@
 # What no design closes
 
 A model review listed known issues in which two runs look alike to everyone, while the right answers differ. A second model checked each argument, by looking for a party that
-could tell the runs apart. A third also asked whether one answer would be right in both runs, and so found seven arguments too wide. Those that hold are [limits](../docs/promises.md#what-no-design-can-promise), and their tests begin with `limit_`. Each such test asks for what can't be had, and is expected to fail.
+could tell the runs apart. A third also asked whether one answer would be right in both runs, and so found seven arguments too wide. Those that hold are [limits](../docs/promises.md#what-no-design-can-promise), and their tests begin with `limit_`. Each such test asks for what can't be had, and is expected to fail. [A later reading](limits-read-again.md) overturned some of these verdicts.
 
 | Case | The other run | Verdict |
 |---|---|---|

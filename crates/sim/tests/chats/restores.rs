@@ -846,3 +846,21 @@ fn disks_that_are_booted_twice_give_each_message_a_seq_of_its_own() {
     assert_eq!(old, new);
     assert_eq!(world.texts(bob, "club"), ["first", "second", "third"]);
 }
+
+#[test]
+#[should_panic(expected = "two seqs after a rollback")]
+fn known_issue_a_message_has_one_seq_after_a_rollback_that_loses_several_power_cuts() {
+    let (mut world, [ada, bob], _) = club(41);
+    let disks = world.copy_disks();
+    for _ in 0..3 {
+        let current = world.copy_disks();
+        world.roll_back_and_skip(current);
+    }
+    world.say(ada, "club", "lost");
+    world.sync(bob);
+    world.roll_back_and_skip(disks);
+    world.say(ada, "club", "after");
+    let laptop = world.link(&[bob]);
+    let [old, new] = [bob, laptop].map(|who| world.history(who, "club").pop().map(|it| it.seq));
+    assert_eq!(old, new, "two seqs after a rollback");
+}
