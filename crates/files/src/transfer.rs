@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use lanternpost_replica::{NodeId, ShardId};
 use lanternpost_store::FileStage;
-use lanternpost_wire::{Answer, Denial, Failure, Outage};
+use lanternpost_wire::{Answer, Denial, Failure, Outage, Piece};
 
 use crate::service::Proof;
 use crate::{Bucket, Call, FileService, PieceName, Reply};
@@ -23,6 +23,9 @@ const BUCKET_QUESTIONS: usize = 16;
 /// How often a listed object must fail to be read before it counts as damaged, and within what time.
 const FAILED_READS: usize = 3;
 const FAILED_READS_MS: u64 = 5_000;
+/// What is stored and read back to see whether a bucket serves reads. A store may keep smaller objects
+/// with its metadata.
+static PROBE: [u8; 8 << 10] = [0; 8 << 10];
 
 /// What a gateway asks for.
 #[derive(Clone, Debug)]
@@ -196,13 +199,14 @@ impl FileService {
     }
 
     /// Whether operators are to be told of a loss, after a search has failed so. A store that finds damage
-    /// for itself goes on listing the object, and fails each read. An outage of a part of the store may look the
-    /// same, so readers are not told that it is lost.
+    /// for itself goes on listing the object, and fails each read. That shows damage only while it serves another.
+    /// An outage of a part of the store may still look the same, so readers are not told that it is lost.
     async fn counts_as_lost(&self, name: PieceName, failure: &Failure) -> bool {
         let is_unreadable = async {
             let bucket = self.config.bucket.as_ref()?;
             for _ in 0..FAILED_READS {
                 (bucket.has(name).await.ok()? && bucket.get(name).await.is_err()).then_some(())?;
+                serves_reads(&**bucket).await.then_some(())?;
             }
             Some(())
         };
@@ -250,4 +254,11 @@ async fn is_in_bucket(bucket: &dyn Bucket, name: PieceName, proof: Proof) -> io:
     // A store that finds damage for itself fails the read.
     let is_sound = async { matches!(bucket.get(name).await, Ok(Some(bytes)) if name.fits(&bytes)) };
     Ok(bucket.has(name).await? && (proof == Proof::Name || is_sound.await))
+}
+
+async fn serves_reads(bucket: &dyn Bucket) -> bool {
+    let name = PieceName { shard: 0, upload: 0, hash: Piece::of(&PROBE).hash };
+    // A store that is full may have it from an earlier time.
+    bucket.put(name, Bytes::from_static(&PROBE)).await.ok();
+    matches!(bucket.get(name).await, Ok(Some(_)))
 }

@@ -24,6 +24,8 @@ pub struct BucketState {
     pub is_throttled: bool,
     /// The objects that it lists, but fails to read.
     pub damaged: BTreeSet<PieceName>,
+    /// Whether it fails every read, while it lists and takes objects.
+    pub fails_reads: bool,
     requests: u64,
 }
 
@@ -60,7 +62,8 @@ impl Bucket for Path {
     }
 
     fn get(&self, name: PieceName) -> BoxFuture<'_, io::Result<Option<Bytes>>> {
-        if self.0.state().damaged.contains(&name) {
+        let fails_reads = self.0.state().fails_reads;
+        if fails_reads || self.0.state().damaged.contains(&name) {
             return ready(Err(io::ErrorKind::UnexpectedEof.into())).boxed();
         }
         self.serve(|objects| objects.get(&name).cloned())

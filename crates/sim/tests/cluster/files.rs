@@ -524,3 +524,14 @@ fn known_issue_a_damaged_object_is_counted_before_anyone_reads_it() {
         |world: &mut World| (1..=3).any(|id| world.file_status(id).is_some_and(|it| it.lost > 0));
     assert!(world.run_until(70_000, is_counted), "the damage is not counted");
 }
+
+#[test]
+fn a_bucket_that_fails_every_read_has_lost_nothing() {
+    let (mut world, upload, bucket) = scene_with_a_bucket();
+    save(&mut world, &upload);
+    world.run_for(3_000);
+    bucket.state().fails_reads = true;
+    assert_eq!(outage(upload.ask(&mut world, 1, upload.get(0))), Some(Outage::Bucket));
+    world.run_for(1_000);
+    assert_eq!(world.file_status(2).map(|it| it.lost), Some(0));
+}

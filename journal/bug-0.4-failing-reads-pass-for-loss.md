@@ -1,0 +1,15 @@
+# A bucket's outage passed for a loss, and a backup ended without files
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A mock store failed every `GET` for 5 s while `HEAD` worked. A backup exited 0 without three of six files.
+
+**Cause.** [Three failed reads of a listed object](bug-0.4-damaged-object-is-not-counted.md) counted as damage, with nothing to compare them with.
+
+**Fix.** After each failed read the node stores and reads a probe, and the failure counts only if that works. A longer wait would only move the limit. Never counting such an object would let one damaged object stop every backup.
+
+**Test.** `a_bucket_that_fails_every_read_has_lost_nothing`, in the simulator.
+
+**Cost.** One object of 8 KiB stays in the bucket, and a read of a damaged object takes six more requests.
+
+**What is left.** An outage of only some objects, which spares the probe, still looks like damage. The backup counts those in `lost_pieces`, and its next run asks again.
