@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -192,13 +192,23 @@ impl Operator {
         let (mut has_cut, mut is_behind) = (false, false);
         let mut listed = self.roster()?;
         let keeper = start_roster_keeper(Self::open(&self.dir)?);
+        let mut watcher = (!copies_files && goal == Goal::Follow)
+            .then(|| Self::open(&self.dir).map(start_settings_watcher))
+            .transpose()?;
+        let mut is_ready = false;
         loop {
+            if is_ready && watcher.take_if(|it| it.try_recv() == Ok(true)).is_some() {
+                driver.pieces = Some(PieceCopier::start(dir, self.tls.clone(), copier)?);
+                driver.inherited_s = Some(0);
+                driver.act(Action::Ready)?;
+            }
             let limit = driver.resumed.map_or(FILES_LATE, |at| at.elapsed().min(FILES_LATE));
             let is_late = driver.pieces.as_ref().and_then(PieceCopier::lag) >= Some(limit);
             driver.lacks_files = goal == Goal::Follow && (is_late || driver.inherited_s.is_some());
             while let Some(action) = driver.follower.next_action(now_ms()) {
                 has_cut |= matches!(action, Action::Save { is_current: true, .. });
-                if matches!(action, Action::Ready) && goal == Goal::Once {
+                is_ready |= matches!(action, Action::Ready);
+                if is_ready && goal == Goal::Once {
                     driver.pieces.iter().try_for_each(|it| it.finish(driver.shards(), STUCK))?;
                     return driver.note_files_caught_up();
                 }
@@ -466,6 +476,23 @@ fn start_roster_keeper(operator: Operator) -> SyncSender<Vec<String>> {
         }
     });
     keeper
+}
+
+/// Keeps saying whether any node wants its bucket backed up. The thread ends with the receiver.
+fn start_settings_watcher(operator: Operator) -> Receiver<bool> {
+    let (answers, watcher) = mpsc::sync_channel(0);
+    let is_wanted = move || {
+        operator.status().is_ok_and(|status| {
+            let mut reports = status.nodes.iter().flat_map(|node| &node.report);
+            reports.any(|it| it.files.has_bucket && !it.backups_skip_bucket)
+        })
+    };
+    std::thread::spawn(move || {
+        while answers.send(is_wanted()).is_ok() {
+            std::thread::sleep(Duration::from_secs(2));
+        }
+    });
+    watcher
 }
 
 /// The thread ends with the sender.

@@ -209,3 +209,15 @@ fn a_backup_brings_back_files_that_were_lost_with_their_bucket() {
     cluster.wait_ready(PATIENCE).unwrap();
     uploader.check(&cluster, new[0]).unwrap();
 }
+
+#[test]
+#[ignore = "it needs the program `garage`, which .ci/run installs"]
+fn a_running_follower_copies_the_bucket_once_it_is_no_longer_skipped() {
+    let (garage, mut cluster) = (Garage::new(), Cluster::new(1));
+    restart_with(&mut cluster, &[0], &S3Settings { skip_backups: true, ..garage.s3.clone() });
+    Uploader::sign_up(&cluster).send(&cluster, 0).unwrap();
+    cluster.follow(PATIENCE).unwrap();
+    assert_eq!(pieces_in(&cluster.backup_dir()), Vec::<PathBuf>::new());
+    restart_with(&mut cluster, &[0], &garage.s3);
+    wait_until("the follower has the pieces", || pieces_in(&cluster.backup_dir()).len() == 2);
+}
