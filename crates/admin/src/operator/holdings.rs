@@ -74,8 +74,29 @@ impl ClusterStatus {
         words.any(|(shard, end)| Some(&end) < ends.get(&shard)).then_some(ends)
     }
 
-    /// A silent node may have left a shard, and have yet to hand over pieces that no home has.
+    /// Why files may be lost with these nodes, or with any if none is named.
     pub(crate) fn stranded_files(&self, leaving: &[NodeId]) -> Option<String> {
+        self.stranded_on_disk(leaving).or_else(|| self.stranded_in_bucket(leaving))
+    }
+
+    /// A node with a bucket hands nothing over, so those that stay must have the bucket too.
+    fn stranded_in_bucket(&self, leaving: &[NodeId]) -> Option<String> {
+        let with = |has_bucket| {
+            self.nodes.iter().filter(move |node| {
+                node.is_in_cluster()
+                    && node.report.as_ref().is_some_and(|it| it.files.has_bucket == has_bucket)
+            })
+        };
+        let leaver = with(true).find(|it| leaving.is_empty() || leaving.contains(&it.info.id))?;
+        let stayer = with(false).find(|it| !leaving.contains(&it.info.id))?;
+        Some(format!(
+            "{} keeps files in a bucket, so give {} the same [files.s3] settings and restart it",
+            leaver.info.name, stayer.info.name
+        ))
+    }
+
+    /// A silent node may have left a shard, and have yet to hand over pieces that no home has.
+    fn stranded_on_disk(&self, leaving: &[NodeId]) -> Option<String> {
         let is_meant = |node: &&NodeStatus| leaving.is_empty() || leaving.contains(&node.info.id);
         let mut members = self.nodes.iter().filter(|node| node.is_in_cluster()).filter(is_meant);
         let silent = members.find(|node| !node.can_hand_over())?;
@@ -125,6 +146,20 @@ mod tests {
         }
         let only_first = status([Some((9, true)), Some((9, false))]);
         assert!(only_first.stranded_files(&[1, 3]).is_some(), "the one that holds it leaves too");
+    }
+
+    #[test]
+    fn a_node_with_a_bucket_may_go_only_if_those_that_stay_have_one() {
+        for (buckets, may_go) in
+            [([true; 3], true), ([true, false, true], false), ([true, true, false], true)]
+        {
+            let mut status = status([None; 2]);
+            for (node, has_bucket) in status.nodes.iter_mut().zip(buckets) {
+                let files = FileStatus { has_bucket, ..Default::default() };
+                node.report = Some(Report { files, ..Default::default() });
+            }
+            assert_eq!(status.stranded_files(&[3]).is_none(), may_go, "{buckets:?}");
+        }
     }
 
     #[test]

@@ -1,0 +1,15 @@
+# `cluster remove` let the last nodes with a bucket go
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** Three nodes joined without `[files.s3]`, and the old three were removed. Downloads said that files were lost.
+
+**Cause.** The removal waited for a hand-over, and a node with a bucket hands nothing over.
+
+**Fix.** The removal of a node with a bucket waits while a node that stays has none, and names that node. `--give-up-files` ends the wait.
+
+**Test.** `a_node_with_a_bucket_may_go_only_if_those_that_stay_have_one`.
+
+**Cost.** Halfway through a switch to a bucket, a node that has switched can't be removed.
+
+**What is left.** Nodes report only whether they have a bucket, so two different buckets are not noticed, nor is the bucket of a silent node.
