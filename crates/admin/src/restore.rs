@@ -18,6 +18,7 @@ const LOADED_FOR: &str = "loaded-for";
 pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path) -> Result<()> {
     let (from, backup, mut unreadable) = (backup, Backup::open(backup)?, 0);
     ensure!(backup.id == restore.backup, "this token was made for another backup");
+    Pieces::of(from).check_link()?;
     let data = dir.join(&settings.data);
     let note = data.join(LOADED_FOR);
     let purpose = format!("{} {} {}", restore.backup, restore.era, settings.node.id);

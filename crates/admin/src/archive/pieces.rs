@@ -247,6 +247,17 @@ impl Pieces {
         Ok(copy_notes()?)
     }
 
+    /// Fails for a plain copy of a backup that [shares](Self::share_with) its pieces.
+    pub fn check_link(&self) -> Result<()> {
+        ensure!(
+            !self.root.is_symlink() || self.root.exists(),
+            "{} is a link to a folder that is missing, so this copy has no files; copy the backup \
+             with `cluster copy-backup`, or delete the link to go on without them",
+            self.root.display()
+        );
+        Ok(())
+    }
+
     /// Has the backup in `dir`, which is inside this one's folder, use the same pieces.
     pub fn share_with(dir: &Path) -> io::Result<()> {
         std::os::unix::fs::symlink(Path::new("..").join(FOLDER), dir.join(FOLDER))

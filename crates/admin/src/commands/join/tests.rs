@@ -252,3 +252,13 @@ fn settings_with_no_shards_are_refused() {
     Token { plan, ..token }.settings("data".into()).save(root.path()).unwrap();
     assert_fails(Settings::load(root.path()), "from 1 to");
 }
+
+#[test]
+fn a_copy_with_a_broken_link_to_its_files_is_refused_until_the_link_is_deleted() {
+    let (_root, node, token, options) = restored_and_emptied();
+    let backup = options.backup.as_ref().unwrap();
+    crate::archive::Pieces::share_with(backup).unwrap();
+    assert_fails(join(&node, &token, &options), "this copy has no files");
+    fs::remove_file(backup.join("files")).unwrap();
+    join(&node, &token, &options).unwrap();
+}
