@@ -150,7 +150,9 @@ pub struct BackupSummary {
     pub bytes: u64,
     /// When its cut was saved, in Unix time by the clock of the machine that took it.
     pub taken_at_s: u64,
-    /// How many entries of the shards' logs its cut covers. This orders two backups without a clock.
+    /// The latest era that it holds. Each restore and each `trust-disk` begins a higher one.
+    pub era: u64,
+    /// How many entries of the shards' logs its cut covers. This orders two backups of one era.
     pub entries: u64,
     /// Shards that had no leader then, so that their last entries may be missing.
     pub shards_behind: Vec<ShardId>,
@@ -214,9 +216,13 @@ impl Backup {
         self.manifest.catalog.era
     }
 
+    fn held_era(&self) -> u64 {
+        self.manifest.catalog.trusted_era.unwrap_or(self.era())
+    }
+
     /// The latest era that it holds, with the count of the last restore that has been noted in its folder.
     pub fn latest_era(&self) -> u64 {
-        let held = self.manifest.catalog.trusted_era.unwrap_or(self.era());
+        let held = self.held_era();
         let eras = (1..=MOST_NOTED).map(|later| held.saturating_add(later << ERA_SHIFT));
         eras.rev().find(|era| self.note_of(*era).exists()).unwrap_or(held)
     }
@@ -235,6 +241,7 @@ impl Backup {
         BackupSummary {
             bytes: copied + self.manifest.log.bytes_from(&self.dir, self.first_log()),
             taken_at_s: self.manifest.taken_at_s,
+            era: self.held_era(),
             entries: self.cut.points.iter().map(|point| point.until).sum(),
             shards_behind: self.cut.behind.clone(),
             files_behind_s: (self.manifest.files.behind_since_s)

@@ -309,3 +309,14 @@ fn a_run_inherits_no_files_from_one_that_may_have_skipped_them() {
     writer.skip_files();
     assert_eq!(save(&mut writer, Some(5)), [false, false]);
 }
+
+#[test]
+fn a_folder_from_after_trust_disk_has_the_higher_era_although_it_has_fewer_entries() {
+    let (old, new) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    written(old.path());
+    let mut catalog = cut_at(5);
+    catalog.trusted_era = Some(1);
+    written(new.path()).save(catalog, true).unwrap();
+    let [old, new] = [old, new].map(|dir| verify_backup(dir.path()).unwrap());
+    assert!(new.entries < old.entries && new.era > old.era);
+}

@@ -98,11 +98,18 @@ fn printer(place: String, json: bool) -> impl FnMut(BackupEvent) -> Result<()> {
 
 pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
     let now_s = UNIX_EPOCH.elapsed()?.as_secs();
-    let BackupSummary { bytes, taken_at_s, entries, shards_behind, files_behind_s, lost_pieces } =
-        verify_backup(dir)?;
+    let BackupSummary {
+        bytes,
+        taken_at_s,
+        era,
+        entries,
+        shards_behind,
+        files_behind_s,
+        lost_pieces,
+    } = verify_backup(dir)?;
     let (mib, age_s) = (bytes.div_ceil(1 << 20), now_s.saturating_sub(taken_at_s));
     let mut text = format!("{} is whole: {mib} MiB, as of {age_s} s ago.", dir.display());
-    text += &format!(" It covers {entries} log entries.");
+    text += &format!(" It covers {entries} log entries. Its era is {era}.");
     if !shards_behind.is_empty() {
         text += &format!(" Shards {shards_behind:?} had no leader then, and may be older.");
     }
@@ -113,7 +120,7 @@ pub(super) fn verify(dir: &Path, json: bool) -> Result<()> {
     let line = json!({
         "status": "done", "bytes": bytes, "taken_at_s": taken_at_s, "entries": entries,
         "shards_behind": shards_behind, "files_behind_s": files_behind_s,
-        "lost_pieces": lost_pieces
+        "lost_pieces": lost_pieces, "era": era
     });
     say(json, line, text)
 }
