@@ -79,6 +79,7 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [Coming back with a disk that may be an old one](old-disks.md)
 - [Proving that a disk is current](incarnations.md)
 - [The operator's word begins an era](eras.md)
+- [Skipping places after a power cut](skipping-places.md)
 - [A log that lost writes](a-log-that-lost-writes.md)
 - [No answer rests on one clock](clocks.md)
 - [Moving devices off a silent node](moving-off-a-silent-node.md)
@@ -98,6 +99,8 @@ One file for each design decision, and one for each [bug](#bugs): the problem, w
 - [A backup that follows](following-backup.md)
 - [The backup as a witness](backup-as-witness.md)
 - [What no design closes](what-no-design-closes.md)
+- [The limits, read again](limits-read-again.md)
+- [A roll call after a restore](roll-call-after-a-restore.md)
 - [Facts after a restore](facts-after-a-restore.md)
 - [Groups as signed facts, and closing an account](groups-as-facts.md)
 - [Groups and places after a restore](groups-after-a-restore.md)

@@ -30,6 +30,7 @@
 - [A device that had been outvoted put the others out](bug-new-outvoted-device-wins.md)
 - [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md)
 - [Two shares went to one friend](bug-new-two-shares-to-one-friend.md)
+- [A slow approval sealed today's epoch to a device that was out](bug-new-slow-approval-seals-to-an-out-device.md)
 - [A command said that nothing was changed after it had made its change](bug-new-unreachable-after-a-change.md)
 
 ## Names, contacts and blocks
@@ -202,6 +203,7 @@
 - 65: [A damaged replica never got its vote back](bug-65-damaged-replica-gets-no-vote.md)
 - 66: [Nodes whose log was not being read stopped the cluster](bug-66-stalled-log-stops-a-node.md)
 - 69: [A hand-over or a drain never ended](bug-69-hand-over-never-ends.md)
+- [A shard on another thread missed the end of its write](bug-new-share-misses-a-write.md)
 - 71: [A copy started again at each pause, so a large rebuild might never end](bug-71-copies-start-again.md)
 - [A node that could take no copy held up the copies to others](bug-new-copy-held-up-by-another.md)
 - [Damaged replicas waited for each other for ever](bug-new-damaged-replicas-wait-for-each-other.md)
@@ -296,10 +298,13 @@
 - [The thieves' story counted the owner's devices too early](bug-new-thieves-story-counted-too-early.md)
 
 ## Found after 0.4.0
+- [A full quota shut the app](bug-0.4-a-full-browser.md)
+- [A page made a change twice](bug-0.4-a-page-repeats-a-change.md)
 - [A browser test's click on Approve did nothing](bug-0.4-a-tests-click-misses-approve.md)
 - [An abandoned link tied the vote](bug-0.4-abandoned-link.md)
 - [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md)
 - [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md)
+- [A background job locked its home](bug-0.4-background-job-locks-its-home.md)
 - [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md)
 - [An old copy of a barred or removed home refused a key that was saved](bug-0.4-barred-copy-refuses-a-saved-key.md)
 - [A barred device declined the owner's link](bug-0.4-barred-device-declines.md)
@@ -310,10 +315,15 @@
 - [The chat list hid a chat, or a mention](bug-0.4-chat-list-hides-a-chat-or-a-mention.md)
 - [Checks approved the step that lost a file](bug-0.4-checks-approve-losing-a-file.md)
 - [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md)
+- [A page that had been closed sent a waiting text to a blocked account](bug-0.4-closed-page-writes-to-a-blocked-account.md)
+- [Short commands ended before they gave lost changes back](bug-0.4-commands-end-before-giving-back.md)
 - [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md)
+- [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md)
+- [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md)
 - [One damaged record made the app erase its device](bug-0.4-damaged-key-record-wipes-the-browser.md)
 - [An object that Garage had damaged was not counted](bug-0.4-damaged-object-is-not-counted.md)
 - [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md)
+- [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md)
 - [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md)
 - [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md)
 - [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md)
@@ -323,12 +333,17 @@
 - [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md)
 - [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md)
 - [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md)
+- [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md)
 - [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md)
+- [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md)
 - [`forward` spread a deleted message](bug-0.4-forward-spreads-a-deleted-message.md)
+- [The page took 20 s for a fragmented video of 9 MB](bug-0.4-fragmented-video-is-slow.md)
 - [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md)
 - [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md)
 - [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md)
 - [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md)
+- [A stolen device gave a group away for good](bug-0.4-group-given-away.md)
+- [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md)
 - [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md)
 - [An interrupted first sync hid all mail since the link](bug-0.4-interrupted-first-sync-hides-news.md)
 - [Mail after an interrupted recovery was announced on no device](bug-0.4-interrupted-recovery-hides-mail.md)
@@ -341,6 +356,7 @@
 - [A late bar became final within hours](bug-0.4-late-bar.md)
 - [Signing one removal put out a new device too](bug-0.4-late-signature-voids.md)
 - [A send on the library overtook an earlier call](bug-0.4-library-send-overtakes.md)
+- [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md)
 - [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md)
 - [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md)
 - [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md)
@@ -350,6 +366,7 @@
 - [A lost file that was sent again did not wait for the backup](bug-0.4-mended-file-skips-the-backup.md)
 - [A message waited, unreported, for one that was already shown](bug-0.4-message-waits-for-one-already-shown.md)
 - [A name reached the older of two namesakes](bug-0.4-name-reaches-the-older-namesake.md)
+- [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md)
 - [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md)
 - [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md)
 - [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md)
@@ -357,17 +374,25 @@
 - [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md)
 - [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md)
 - [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md)
+- [Commands assumed what only the operator can know](bug-0.4-operators-word.md)
 - [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md)
+- [Messages were out of order after an update](bug-0.4-out-of-order-after-an-update.md)
 - [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md)
 - [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md)
+- [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md)
 - [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md)
+- [Printed messages stayed unread after an unblock](bug-0.4-printed-mail-stays-unread.md)
+- [A profile went to the wrong people, or stayed with them](bug-0.4-profile-goes-to-the-wrong-people.md)
 - [A proxy's 404 made a whole file lost](bug-0.4-proxys-404-is-a-lost-file.md)
 - [Push services were not treated as their documents ask](bug-0.4-push-services-rules.md)
 - [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md)
 - [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md)
 - [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md)
 - [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md)
+- [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md)
+- [A removal did not return after a rollback](bug-0.4-removal-does-not-return-after-a-rollback.md)
 - [A removed device was told that a name does not exist](bug-0.4-removal-makes-a-name-look-free.md)
+- [One waiting removal had two ids](bug-0.4-removal-with-two-ids.md)
 - [A removed device answered no line of `send --lines`](bug-0.4-removed-device-answers-no-line.md)
 - [A repeated closing lost to an earlier reopening](bug-0.4-repeated-closing.md)
 - [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md)
@@ -378,6 +403,8 @@
 - [`restore` approved a backup that lacked its files](bug-0.4-restore-approves-a-backup-without-files.md)
 - [A restore lets a removed member back into an old group](bug-0.4-restore-readmits-to-an-old-group.md)
 - [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md)
+- [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md)
+- [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md)
 - [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md)
 - [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md)
 - [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md)
@@ -386,18 +413,25 @@
 - [The faster of two followers spoke for both](bug-0.4-second-follower-lacks-a-saved-file.md)
 - [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md)
 - [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md)
+- [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md)
 - [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md)
 - [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md)
 - [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md)
 - [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md)
+- [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md)
 - [Strangers use up an account's burst of changes](bug-0.4-strangers-use-up-an-accounts-burst.md)
 - [The switch to a bucket failed sends](bug-0.4-switch-to-s3-fails-sends.md)
+- [The app did not open offline](bug-0.4-the-app-is-not-kept.md)
+- [The page said or did what was not so](bug-0.4-the-page-misleads.md)
+- [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md)
+- [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md)
 - [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md)
 - [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md)
 - [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md)
 - [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md)
 - [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md)
 - [An upgraded backup claimed the bucket's files before it had them](bug-0.4-upgraded-backup-claims-files.md)
+- [`verify` took the backup's word for which files it needs](bug-0.4-verify-trusts-the-lists.md)
 - [`verify` understated how far back files were missing](bug-0.4-verify-understates-missing-files.md)
 - [`cluster wait` called a dead cluster whole](bug-0.4-wait-calls-a-dead-cluster-whole.md)
 - [A waiting proposal handed a thief the account](bug-0.4-waiting-proposal.md)

@@ -1,9 +1,9 @@
 # Where each bug stands
 
-This page covers the bugs that were found before 0.4.0 was released. Of the later ones, each fix has a file named `bug-0.4-*`, and [the README](../README.md#known-issues) lists the open kinds.
+This page gives a verdict, as of 0.5.0, on each bug that has a file in the journal. Open bugs that have no file yet are only in the [known issues](../docs/known-issues.md).
 
 A model that wrote none of the fixes judged each bug from its journal file, the [known issues](../docs/known-issues.md) and the `known_issue_*` tests.
-It read those, and did not run the first cases again. For 0.4.0, each fix's author changed its rows, and another model compared those with the tests' names and the open forms in the bugs' files. [The checks of the promises](promise-checks.md) have the runs.
+It read those, and did not run the first cases again. For 0.4.0, each fix's author changed its rows, and another model compared those with the tests' names and the open forms in the bugs' files. For 0.5.0, a model that wrote none of the fixes went by their authors' reports, the tests' names and the open forms in the files, and ran nothing. [The checks of the promises](promise-checks.md) have the runs.
 
 | Verdict | Meaning |
 |---|---|
@@ -20,20 +20,21 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Rows | fixed | partly fixed | tried and failed | impossible | not reached | All |
 |---|---|---|---|---|---|---|
 | Known before | 6 | 3 | 0 | 0 | 0 | 9 |
-| Bugs 1 to 79 | 52 | 25 | 0 | 0 | 1 | 78 |
-| Found since | 122 | 25 | 0 | 0 | 0 | 147 |
-| Reviews of 0.3.0 and tests of 0.4.0 | 6 | 3 | 0 | 0 | 0 | 9 |
-| All faults of the product | 186 | 56 | 0 | 0 | 1 | 243 |
-| Faults of tests and tools, not counted above | 8 | 1 | 0 | 0 | 0 | 9 |
+| Bugs 1 to 79 | 53 | 24 | 0 | 0 | 1 | 78 |
+| Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
+| Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
+| Found after 0.4.0 | 109 | 28 | 1 | 0 | 1 | 139 |
+| All faults of the product | 305 | 82 | 1 | 0 | 3 | 391 |
+| Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
 
 | Kind | Files | Verdict | What stays open |
 |---|---|---|---|
 | Twins, old disks and logs | [One node's identity ran twice, or on another's data](bug-00-twins-and-swapped-folders.md). [One old disk and one partition lost a saved message](bug-00-one-old-disk.md). [Empty data folders founded a new cluster](bug-00-empty-folders-found-a-cluster.md). [A flipped bit or a failed fsync silently took back votes and entries](bug-00-log-takes-back-votes.md) | partly fixed | With no [follower](backup-as-witness.md), [three cases](incarnations.md) look just like a power cut, a pause or a first day: *impossible*. No test makes a real disk fail an fsync. |
-| Backups and restores | [A restore undoes removals, and a backup dies with one node](bug-00-restore-undoes-removals.md) | partly fixed | A backup that does not follow lacks later removals until a device that knows connects: *impossible*. |
+| Backups and restores | [A restore undoes removals, and a backup dies with one node](bug-00-restore-undoes-removals.md) | partly fixed | A [quarantine](roll-call-after-a-restore.md) now covers up to three days. From its end, a lost removal is missing until a device that knows connects: *impossible*. |
 | Serving and status | [A majority with sound disks did not serve](bug-00-sound-majority-does-not-serve.md). [Status invited a step that stopped shards, and raised false alarms](bug-00-untrue-status.md). [A removed node was never told so, and slowed devices](bug-00-removed-node-is-not-told.md). [A host name worked only if its first address did](bug-00-one-address-family.md) | fixed |  |
-| "Current" and "saved" | ["Current" is said while a saved message is held back](bug-00-current-while-holding.md). ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md). [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md). [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md) | partly fixed | After a deep rollback that takes the clocks and the sender back too, [a new message can be filed as history](log-hashes.md#history-that-a-device-never-saw): *tried and failed*. The two `seq`s are bug 38. |
+| "Current" and "saved" | ["Current" is said while a saved message is held back](bug-00-current-while-holding.md). ["Saved" is said of a text that the cluster does not hold](bug-00-saved-said-of-another-text.md). [After a rollback, a reader silently misses messages](bug-00-rollback-hides-messages.md). [A rewound home overtakes its own messages](bug-00-rewound-home-overtakes-itself.md) | partly fixed | After a rollback that loses more than [the logs skip](skipping-places.md), and takes the clocks and the sender back too, [a new message can be filed as history](log-hashes.md#history-that-a-device-never-saw): *tried and failed*. The two `seq`s are bug 38. |
 | Names, thieves and the page | [A name sent text to a stranger's group](bug-00-name-means-a-strangers-group.md). [One stolen device took the account](bug-00-one-thief-takes-the-account.md). [The only device removed itself, and a link that lost the last place was told nothing](bug-00-last-device-and-twelfth-place.md). [The page lost shares, unsent texts and drafts](bug-00-page-loses-shares-and-texts.md) | fixed |  |
 | What was kept for 0.1 | [A removed member could borrow a key that version 0.1 had made](bug-00-weaker-key-commitment.md) | fixed |  |
 | Limits | [One account could stop another, or fill the disks](bug-00-limits-for-accounts-and-input.md) | fixed | A full node makes room at the cost of the busiest address. |
@@ -49,14 +50,14 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 2 | [A leader removed a voter that it needed](bug-02-needed-voter-removed.md) | partly fixed | A shard waits if its third voter dies while a damaged one is being replaced: *tried and failed*. |
 | 3 | [One start without `data/log` erased the node's history](bug-03-state-without-its-log.md) | fixed |  |
 | 4 | [One passing I/O error made a node set all its data aside](bug-04-passing-write-error.md) | fixed |  |
-| 5 | [Old nodes that outlived a restore went on saying `saved`](bug-05-old-nodes-outlive-a-restore.md) | partly fixed | An old majority that reaches no new node goes on saving: *impossible*. |
+| 5 | [Old nodes that outlived a restore went on saying `saved`](bug-05-old-nodes-outlive-a-restore.md) | partly fixed | An old majority that was [falsely declared off](bug-0.4-operators-word.md), and reaches no new node, goes on saving: *impossible*. |
 | 6 | [A repeated restore founded a healthy, empty cluster](bug-06-repeated-restore-founds-an-empty-cluster.md) | fixed |  |
-| 7 | [A new disk in the only founder founded a second cluster](bug-07-second-founding.md) | partly fixed | A copy of the operator's folder from before the founding founds again: *impossible*. |
+| 7 | [A new disk in the only founder founded a second cluster](bug-07-second-founding.md) | partly fixed | An operator's folder from before the founding founds again if it [does not look like a copy](bug-0.4-operators-word.md): *impossible*. |
 | 8 | [Tokens that were made at the same time shared one node number](bug-08-tokens-share-a-number.md) | fixed |  |
 | 9 | [A restart made a node forget that its disk was old](bug-09-restart-forgets-old-disk.md) | fixed |  |
 | 10 | [Shares were erased, or the old ones died, before the owner had the new ones](bug-10-shares-lost-before-shown.md) | fixed |  |
 | 11 | [A thief could overwrite the shares that friends keep](bug-11-entrusted-shares-overwritten.md) | fixed |  |
-| 12 | [After a restore, retired shares took the account for good](bug-12-retired-shares-after-a-restore.md) | partly fixed | Whoever replaces the revived shares first keeps the account: *tried and failed*. They read the history until the lost replacement is back: *impossible*. |
+| 12 | [After a restore, retired shares took the account for good](bug-12-retired-shares-after-a-restore.md) | partly fixed | Once [the quarantine](bug-0.4-retired-shares-keep-the-account.md) has ended, whoever replaces the revived shares first keeps the account: *impossible*. They read the history until the lost replacement is back: *impossible*. |
 | 13 | [A device that rejoins after a restore can't read what was saved meanwhile](bug-13-rejoin-strands-messages.md) | partly fixed | The device shows placeholders until a holder of that key connects, or the shares are used: *impossible*. |
 | 14 | [After a restore, a sender that lost its cache is never shown again](bug-14-rebuilt-sender-hidden.md) | fixed |  |
 | 15 | [A past member's new device could not read a long group](bug-15-long-proof.md) | fixed |  |
@@ -68,10 +69,10 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 21 | [After a restore, a lost removal never comes back](bug-21-lost-facts-stay-lost.md) | partly fixed | A removal from 0.2.0 stays lost if it misses today's threshold, and waits if only its author has it: *impossible*. A late removal that would only void a policy stays lost, and stops no one: *impossible*. |
 | 22 | [A group change that was given up landed later, and a saved one was called refused](bug-22-late-group-change.md) | fixed |  |
 | 23 | [The page said what was not so, and kept quiet about failures](bug-23-page-says-what-is-not-so.md) | fixed |  |
-| 24 | [A send was called refused, and was saved](bug-24-refused-but-saved.md) | partly fixed | In an outage, one of two running copies of a home refuses a key that the other has saved: *impossible*. |
+| 24 | [A send was called refused, and was saved](bug-24-refused-but-saved.md) | partly fixed | In an outage, one of two running copies of a home refuses a key that the other has saved: *tried and failed*. |
 | 25 | [A send behind a stalled owner never settled, and was overtaken](bug-25-stalled-owner.md) | fixed |  |
 | 26 | [A device that is signing in misses a change to its own account](bug-26-change-during-sign-in.md) | fixed |  |
-| 27 | [`sync` judged messages by an old block list](bug-27-old-block-list.md) | partly fixed | A store that lies can hide a block: *impossible*. |
+| 27 | [`sync` judged messages by an old block list](bug-27-old-block-list.md) | partly fixed | A store that lies can hide a block: *impossible* if all nodes lie, and [otherwise](limits-read-again.md#the-rest) *not reached*. |
 | 28 | [A link that is approved while one shard is down hides later mail](bug-28-link-during-an-outage.md) | fixed |  |
 | 29 | [`sync` counted messages as shown that it had never written](bug-29-lines-that-were-never-written.md) | fixed | A kill still loses one line, as the manual has always said. After a restart of the computer, the lines in doubt are named and not printed. |
 | 30 | [The news that a device was added was lost](bug-30-lost-account-news.md) | fixed |  |
@@ -79,10 +80,10 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 32 | [Send order broke once a device had written in 1,024 conversations](bug-32-order-past-1024-chats.md) | fixed |  |
 | 33 | [One key in two chats gave two messages one id](bug-33-one-key-two-chats.md) | fixed |  |
 | 34 | [A restarted node was called caught up while it lacked the data](bug-34-wait-returns-early.md) | fixed |  |
-| 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it: *impossible* if the clock is wrong too, and otherwise *tried and failed*. |
+| 35 | [The operator's folder lost its live cluster](bug-35-operator-loses-its-cluster.md) | partly fixed | A restore uses `seq`s again if neither folder has seen the one before it, and [the operator is not asked, or answers wrongly](bug-0.4-operators-word.md): *impossible* if the clock is wrong too, and otherwise *tried and failed*. |
 | 36 | [`block` said "blocked" from an old view, and `export` exited 0 with part of the history](bug-36-done-from-an-old-view.md) | fixed |  |
 | 37 | [One flipped bit in the cache silently dropped messages](bug-37-flipped-bit-in-cache.md) | fixed |  |
-| 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback, devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and that its caller has saved again under its key or id, was printed under its old `seq`: *impossible*. |
+| 38 | [One message has two `seq`s](bug-38-two-seqs.md) | partly fixed | After a rollback that loses more than [the logs skip](skipping-places.md), devices differ in `seq`: *tried and failed*. A message that was printed before a restore, and that its caller has saved again under its key or id, was printed under its old `seq`: *impossible*. |
 | 39 | [A free name was called taken, for good](bug-39-free-name-called-taken.md) | fixed |  |
 | 40 | [Text that was edited away or deleted stayed on the screen](bug-40-page-shows-deleted-text.md). [`sync` printed text that had been edited away](bug-40-replaced-edit-printed.md) | fixed |  |
 | 41 | [A UTF-16 file was saved as garbage](bug-41-utf-16-saved-as-garbage.md) | fixed | |
@@ -94,7 +95,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 47 | [Replaced shares decrypted later messages](bug-47-replaced-shares-read-on.md) | partly fixed | Nodes see a message that crosses the change: *impossible*. |
 | 48 | [Removed nodes got back in, and devices trusted them for ever](bug-48-removed-nodes-get-back-in.md) | partly fixed | A node's key can change the list of nodes: *tried and failed*, and *impossible* with three replicas under Raft. A device that has not connected since a removal trusts that node: *impossible*. |
 | 49 | [A home was called encrypted, or was given a key, and opened without it](bug-49-home-opens-without-its-key.md) | fixed |  |
-| 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | partly fixed | In a terminal that marks no pastes, a stall looks like the end of one: *impossible*. |
+| 50 | [Pasted shares ended up in the shell's history](bug-50-pasted-shares-reach-the-shell.md) | fixed | In a terminal that marks no pastes, [the prompt waits for a word](bug-0.4-stalled-paste.md). |
 | 51 | [A thief held off recovery, or kept its own removal from being confirmed](bug-51-thief-holds-off-its-removal.md) | fixed | |
 | 52 | [A thief's block outlasted recovery](bug-52-thiefs-block-outlasts-recovery.md) | fixed | |
 | 53 | [A blocked stranger's edits stopped all of an account's reading](bug-53-edits-of-nothing.md) | fixed |  |
@@ -105,7 +106,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 58 | [A group's name could forge another person's line](bug-58-title-forges-a-line.md) | fixed |  |
 | 59 | [Idle connections locked commands out of a home, and stalled a node's health check](bug-59-idle-connections.md) | fixed |  |
 | 60 | [After a restore, an admin who had gone is the admin again](bug-60-departed-admin-returns.md) | partly fixed | A departed admin's addition is undone: *impossible*. A group waits for an admin whose lost leaving is from before 0.4.0, if members can't give it back: *not reached*. |
-| 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The last log file of a 0.2.0 that crashed is still open to it: *impossible*. |
+| 61 | [A message in a reused log file could be taken for a Raft batch](bug-61-planted-batch.md) | partly fixed | The last log file of a 0.2.0 that crashed is still open to it: *not reached*, since [a node could refuse it](limits-read-again.md). |
 | 62 | [What a lying store can do with old keys](bug-62-a-store-that-lies.md) | partly fixed | Replaced shares void the new ones: *impossible*. A removed device stops sending for as long as the store lies: *impossible*. A past member posts to a device that has not seen it go: *tried and failed*. |
 | 63 | [Two sound nodes of three had no majority](bug-63-sound-majority-waits.md) | fixed |  |
 | 64 | [Full disks could not be cured by adding nodes](bug-64-full-disks-cannot-be-cured.md) | partly fixed | With one node dead and one full and far behind, a busy shard serves no reads: *impossible*. |
@@ -119,7 +120,7 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | 72 | [One bit in a finished log file failed every start](bug-72-bad-bit-in-a-finished-log-file.md) | fixed |  |
 | 73 | [A backup needed the operator close to every node](bug-73-distant-backup.md) | partly fixed | A node that takes over 25 s to answer, or 3 s for a handshake, can't be backed up from: *not reached*. |
 | 74 | [A dead stand-in held back pushes, and one bad message took its frame with it](bug-74-dead-stand-ins-and-bad-frames.md) | partly fixed | [Returns now take turns](returns-take-turns.md), and [an overload ends once a lost zone is back](overload-after-a-lost-zone.md). Since 0.4.0, a message of an unknown kind is skipped, but a malformed one takes its frame with it. |
-| 75 | [SIGTERM did not end `watch` or `sync` behind a stalled reader](bug-75-stalled-reader-ignores-sigterm.md) | partly fixed | SIGSTOP on a home's owner holds up its other commands: *impossible*. So does a job in the background that is stopped for reading its terminal: *not reached*. |
+| 75 | [SIGTERM did not end `watch` or `sync` behind a stalled reader](bug-75-stalled-reader-ignores-sigterm.md) | partly fixed | SIGSTOP on a home's owner holds up its other commands: *impossible*. |
 | 76 | [A sixth tab hung the page, typed text was wiped, and states went stale](bug-76-page-hangs-and-goes-stale.md) | fixed |  |
 | 77 | [A silent keyring hung sign-up, and a dangling `key.json` overflowed the stack](bug-77-silent-keyring-and-dangling-key.md) | fixed |  |
 | 78 | [Operator commands panicked, and `dev` never started after a node was removed](bug-78-operator-commands-panic.md) | fixed |  |
@@ -170,10 +171,10 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A key that had been saved was refused on a device that may not read](bug-new-forgotten-key-refused-when-shut-out.md) | fixed |  |
 | [A backup dropped what only it had, after a fork in a trimmed log](bug-new-fork-in-a-trimmed-log.md) | fixed |  |
 | [A node that `trust-disk` gave up could replace the shard's history](bug-new-given-up-history-returns.md) | fixed |  |
-| [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was given up, and reaches no node that was left, goes on saving: *impossible*. |
+| [Nodes that had been given up served for two seconds](bug-new-given-up-majority-serves.md) | partly fixed | A majority that was [falsely declared off](bug-0.4-operators-word.md), and reaches no node that was left, goes on saving: *impossible*. |
 | [Guests could hold up a device's own changes](bug-new-guests-spend-a-holders-rate.md) | fixed |  |
 | [An operator's command that was held up undid a later one](bug-new-held-up-order-undoes-a-later-one.md) | fixed |  |
-| [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md) | partly fixed | Where no rung stands, history is shown as new: *tried and failed*. After a deep rollback and a restore, a long history is shown out of order: *tried and failed*. A link that 0.2.0 approved can take for history what older programs wrote after a rollback: *impossible*. |
+| [A new device goes by an end of history that the store has lost](bug-new-history-ends-in-a-lost-log.md) | partly fixed | After a rollback that loses more than [the logs skip](skipping-places.md), history can be shown as new, or out of order: *tried and failed*. A link that 0.2.0 approved can take for history what older programs wrote after a rollback: *not reached*, by [a second reading](limits-read-again.md). |
 | [After a restore, one invitation can make a second account](bug-new-invitation-open-after-a-restore.md) | partly fixed | After a rollback, an invitation that was used since is open until its account returns: *impossible*. |
 | [After a rollback, a new admin forgot a member whom it had added](bug-new-joiner-forgets-after-a-rollback.md) | fixed |  |
 | [A rollback lost a joining for good](bug-new-joining-lost-in-a-rollback.md) | partly fixed | A return that two rollbacks leave in no order with a removal is void: *impossible*. Someone whose removal was lost is seated until a device that holds it connects: *impossible*. |
@@ -181,7 +182,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [The lab waited for ever for a send that had ended as unconfirmed](bug-new-lab-waits-for-an-unknowable-send.md) | fixed † |  |
 | [A fellow that was behind made the only current replicas give themselves up](bug-new-lagging-fellow-costs-replicas.md) | fixed |  |
 | [A backup took a lagging replica for a fork](bug-new-lagging-replica-taken-for-a-fork.md) | fixed |  |
-| [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one if a signer's clock was wrong, or if the later one changed nothing and was not written: *impossible*. |
+| [A change of policy that was given up undid a later one](bug-new-late-policy-undoes-a-later-one.md) | partly fixed | A policy that a rollback lost can undo a later one if a signer's clock was wrong: *impossible*. It also can if the later one changed nothing and [was not written](limits-read-again.md): *not reached*. |
 | [A vote or a decline that came late undid a later one](bug-new-late-vote-undoes-a-later-one.md) | fixed | |
 | [A device that removed itself lifted its bars](bug-new-leaving-lifts-the-bars.md) | fixed |  |
 | [An account passes its limit while its shard is slow](bug-new-limit-passed-behind-a-slow-shard.md) | fixed |  |
@@ -245,13 +246,13 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [A repeated decline was done although the change had been made](bug-new-repeated-decline-misses-the-change.md) | fixed |  |
 | [A leaving that was replayed after an upgrade stored other bytes](bug-new-replayed-leaving-differs.md) | fixed |  |
 | [Reply or Edit dropped an edit that was being typed](bug-new-reply-drops-a-typed-edit.md) | fixed |  |
-| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | The targets are free until a device that cast or saw the vote connects: *impossible*. |
+| [A restore dropped a pending removal and its bars](bug-new-restore-drops-a-pending-removal.md) | partly fixed | Where no [quarantine](roll-call-after-a-restore.md) holds, the targets are free until a device that cast or saw the vote connects: *impossible*. |
 | [An admin who had left and returned was the admin again after a restore](bug-new-returned-admin-keeps-the-post.md) | fixed | |
 | [After a restore, `invitation revoke` said `revoked` and did nothing](bug-new-revoke-after-a-restore.md) | fixed | After a rollback, [a used invitation counts as unused](bug-new-invitation-open-after-a-restore.md), which has its own row. |
 | [An invitation was called revoked although no node had heard of it](bug-new-revoked-without-a-node.md) | fixed |  |
 | [`safe-to-stop` said 200 while another node was stopping](bug-new-safe-to-stop-while-another-stops.md) | fixed |  |
 | [A send by name outlasts its timeout behind another conversation's backlog](bug-new-send-by-name-waits-for-the-index.md) | fixed | |
-| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback that leaves no trace, a send that was shown is called refused: *impossible*. After a restore, a send stays unconfirmed for good: *impossible*, unless it may have two `seq`s. |
+| [After a restore, a send that others had seen ended as refused](bug-new-shown-send-called-refused.md) | partly fixed | After a rollback, a send that was shown is called refused if [nothing was skipped, or the clocks are over a minute behind](skipping-places.md#what-is-left): *not reached*. After a restore, a send stays unconfirmed for good: *impossible*, unless it may have two `seq`s. |
 | [A cluster's only founder serves alone on a disk from before the cluster grew](bug-new-sole-founder-on-an-old-disk.md) | partly fixed | If the whole machine is put back, and no follower reaches it, it serves alone until a peer calls, and what it saves is lost: *impossible*. |
 | [Disks from before the founding passed for whole](bug-new-disk-from-before-the-founding.md) | fixed |  |
 | [A start on an empty folder hid that a disk was old](bug-new-empty-folder-hides-an-old-disk.md) | fixed |  |
@@ -276,7 +277,7 @@ And at 5 TB on a node, compaction would stall flushes and memory would outgrow i
 | [`trust-disk` let a replica that had been replaced go on alone](bug-new-trust-disk-picks-a-replaced-replica.md) | fixed |  |
 | [After `trust-disk`, what was saved later went astray](bug-new-trust-disk-takes-an-index-back.md) | fixed |  |
 | [Tuning in the wrong unit stopped rebuilds, with no word of the cause](bug-new-tuning-in-the-wrong-unit.md) | fixed |  |
-| [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md) | partly fixed | In an outage, one copy refuses a key that the other has saved: *impossible*. |
+| [Two running copies of one home could be shown out of order](bug-new-two-copies-cross.md) | partly fixed | In an outage, one copy refuses a key that the other has saved: *tried and failed*. |
 | [A message that was saved again from far back had two `seq`s](bug-new-two-seqs-from-far-back.md) | fixed |  |
 | [Two shares went to one friend](bug-new-two-shares-to-one-friend.md) | fixed |  |
 | [An unblock that was cut short never reached the cluster](bug-new-unblock-never-told.md) | fixed |  |
@@ -301,7 +302,7 @@ These are told in the files of the designs that mended them. Those with a file o
 | [Standbys, vanished devices and silent addresses kept devices out](connections-that-give-way.md) | partly fixed | A thousand addresses together can still delay new connections: *not reached*. |
 | [Busy leaders kept their shards, and sound nodes were demoted or replaced](moving-leaders-gently.md) | partly fixed | A node can be demoted while it catches up, and keepers of the map that reach only each other give up the rest: *not reached*. |
 | [Followers, removals, rebuilds and updates](backups-ballots-and-upgrades-tested.md) | fixed |  |
-| [Groups after closings, renamings and lost accounts](what-proves-a-signer.md) | partly fixed | An admin's stolen device can give the group away, and a lost addition stays in doubt if its device was removed before it came back: *impossible*. A lost signer at the end of a line of 257 devices, and a closing none of whose named facts comes back: *tried and failed*, although both are now far rarer. A member waits for a lost cut after 18 replacements of its device, where it took two: *tried and failed*. |
+| [Groups after closings, renamings and lost accounts](what-proves-a-signer.md) | partly fixed | A post that an admin's stolen device [gave away](bug-0.4-group-given-away.md) does not return, and a lost addition stays in doubt if its device was removed before it came back: *impossible*. A lost signer at the end of a line of 257 devices, and a closing none of whose named facts comes back: *tried and failed*, although both are now far rarer. A member waits for a lost cut after 18 replacements of its device, where it took two: *tried and failed*. |
 | [A browser kept notifications' names and text](model-review-phones.md#notifications-that-outlast-the-device). [A refused sign-up changed a device's front](model-review-phones.md#a-refused-sign-up-changed-the-way-in) | fixed |  |
 | [A slow approval sealed today's epoch to a device that was out](bug-new-slow-approval-seals-to-an-out-device.md) | fixed |  |
 | [A shard on another thread missed the end of its write](bug-new-share-misses-a-write.md) | fixed |  |
@@ -325,3 +326,150 @@ These are not counted above. A model that had written none of the first fixes ch
 | [Distant nodes defeated backups](bug-73-distant-backup.md). | partly fixed | A handshake still has 3 s: *not reached*. A longer wait would also delay a follower's return to a rebooted node, which waits only 8 s for it. |
 | [A copy of a killed `dev` cluster waits](bug-new-dev-counts-its-end-as-a-reboot.md). | not reached | Keeping the counters in its folder would mend it. But a copy that was made while the nodes ran could then pass for whole, and a twin in another folder would not meet their lock. |
 | In the page: search results, the reply bar at 390 px, stale details and quotes, missing words of success, wrong words for codes, shares and links, a removed device's controls, an outvoted device's, and a request that could not be put away | partly fixed | Most were tried in Chromium, and the rest were read. A removed device's banner outlasts the thief's removal, and now says that the device is not told of that. An approver hears only that a dropped link no longer waits, and not why. Both are *not reached*. |
+
+## Found after 0.4.0
+
+Some of these were caused by other fixes, and were never released. [The changelog](../CHANGELOG.md) says which fixes wait for `cluster upgrade`.
+
+| File | Verdict | What stays open |
+|---|---|---|
+| [A full quota shut the app](bug-0.4-a-full-browser.md) | fixed | Under `lanternpost ui`, the pieces from a closed tab stay for a day. |
+| [A page made a change twice](bug-0.4-a-page-repeats-a-change.md) | partly fixed | A forward that is tried again after a reload is a new one: *not reached*. |
+| [A browser test's click on Approve did nothing](bug-0.4-a-tests-click-misses-approve.md) | fixed † | The cause is likely, and not shown. |
+| [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | An erased home can still be added: *impossible* while `link --no-wait` exists. |
+| [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md) | fixed |  |
+| [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md) | fixed |  |
+| [A background job locked its home](bug-0.4-background-job-locks-its-home.md) | fixed |  |
+| [After a fork, backups skipped files for good](bug-0.4-backup-skips-files-after-a-fork.md) | fixed |  |
+| [An old copy of a barred or removed home refused a key that was saved](bug-0.4-barred-copy-refuses-a-saved-key.md) | fixed |  |
+| [A barred device declined the owner's link](bug-0.4-barred-device-declines.md) | fixed |  |
+| [A blocked sender's message held back everyone](bug-0.4-blocked-sender-holds-back-everyone.md) | fixed |  |
+| [A browser kept files that should have gone](bug-0.4-browser-keeps-files-that-should-go.md) | partly fixed | A browser that is killed while a passphrase is set keeps an open copy until its next start: *not reached*. |
+| [Files in a bucket had no backup](bug-0.4-bucket-has-no-backup.md) | fixed |  |
+| [A restart forgot a loss in the bucket](bug-0.4-bucket-loss-is-forgotten.md) | fixed |  |
+| [The chat list hid a chat, or a mention](bug-0.4-chat-list-hides-a-chat-or-a-mention.md) | fixed |  |
+| [Checks approved the step that lost a file](bug-0.4-checks-approve-losing-a-file.md) | fixed |  |
+| [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md) | partly fixed | A node that restarts within the command can serve that account until its last step: *not reached*. |
+| [A page that had been closed sent a waiting text to a blocked account](bug-0.4-closed-page-writes-to-a-blocked-account.md) | fixed |  |
+| [Short commands ended before they gave lost changes back](bug-0.4-commands-end-before-giving-back.md) | fixed |  |
+| [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md) | fixed |  |
+| [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md) | fixed |  |
+| [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md) | fixed | The word can be wrong for some seconds, and a device of 0.4.0 is not told. |
+| [One damaged record made the app erase its device](bug-0.4-damaged-key-record-wipes-the-browser.md) | fixed |  |
+| [An object that Garage had damaged was not counted](bug-0.4-damaged-object-is-not-counted.md) | partly fixed | Damage is counted only once a read meets it: *not reached*. |
+| [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md) | fixed |  |
+| [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md) | fixed |  |
+| [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md) | fixed |  |
+| [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md) | fixed |  |
+| [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md) | partly fixed | The pieces of ended uploads are never deleted: *not reached*. |
+| [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md) | fixed |  |
+| [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md) | fixed |  |
+| [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md) | fixed |  |
+| [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md) | fixed |  |
+| [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md) | fixed |  |
+| [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md) | fixed |  |
+| [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md) | not reached | A check was weighed and not built, since the same three parties can seat a reader without a leaving. |
+| [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md) | partly fixed | A contact who was removed before `cluster upgrade` still escapes it: *not reached*. |
+| [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md) | fixed |  |
+| [`forward` spread a deleted message](bug-0.4-forward-spreads-a-deleted-message.md) | fixed |  |
+| [The page took 20 s for a fragmented video of 9 MB](bug-0.4-fragmented-video-is-slow.md) | fixed |  |
+| [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md) | fixed |  |
+| [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md) | fixed |  |
+| [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md) | fixed |  |
+| [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md) | fixed |  |
+| [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | partly fixed | The post does not return: *impossible*. A resignation that a restore lost can't be undone: *not reached*. |
+| [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | partly fixed | A lost removal and return end with the person out, or with a witness that can't send: *not reached*. |
+| [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md) | fixed |  |
+| [An interrupted first sync hid all mail since the link](bug-0.4-interrupted-first-sync-hides-news.md) | fixed |  |
+| [Mail after an interrupted recovery was announced on no device](bug-0.4-interrupted-recovery-hides-mail.md) | fixed |  |
+| [One account's reads exhausted nodes' memory](bug-0.4-journal-reads-exhaust-memory.md) | fixed | The bound is for each account. Many together are bounded only by the node's count of open calls. |
+| [A keeper's device denied a share that it keeps](bug-0.4-keeper-denies-a-share.md) | fixed |  |
+| [Log that was kept for a dead node filled the other disks for good](bug-0.4-kept-log-fills-the-disks.md) | fixed |  |
+| [A file whose upload had failed was sent all the same](bug-0.4-keyed-file-skips-the-backup.md) | fixed |  |
+| [A killed sync lost the warning of a restore](bug-0.4-killed-sync-loses-a-warning.md) | fixed |  |
+| [A killed sync skipped a message in silence](bug-0.4-killed-sync-skips-a-line.md) | fixed |  |
+| [A late bar became final within hours](bug-0.4-late-bar.md) | fixed |  |
+| [Signing one removal put out a new device too](bug-0.4-late-signature-voids.md) | fixed |  |
+| [A send on the library overtook an earlier call](bug-0.4-library-send-overtakes.md) | fixed |  |
+| [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none if it is linked before a second device has connected, or if the backup is of version 4: *not reached*. |
+| [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md) | fixed |  |
+| [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
+| [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
+| [One lost piece and one dead node failed every new backup](bug-0.4-lost-piece-and-dead-node-fail-backups.md) | fixed |  |
+| [An unblock that a restore had lost hid later messages from `sync`](bug-0.4-lost-unblock-hides-later-mail.md) | fixed |  |
+| [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md) | fixed |  |
+| [A lost file that was sent again did not wait for the backup](bug-0.4-mended-file-skips-the-backup.md) | fixed |  |
+| [A message waited, unreported, for one that was already shown](bug-0.4-message-waits-for-one-already-shown.md) | fixed |  |
+| [A name reached the older of two namesakes](bug-0.4-name-reaches-the-older-namesake.md) | fixed |  |
+| [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md) | fixed |  |
+| [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md) | partly fixed | The stranger is shown under that name until it is closed: *not reached*. |
+| [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md) | fixed |  |
+| [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md) | fixed |  |
+| [Replacing the shares dropped a pending policy](bug-0.4-new-shares-drop-a-policy.md) | fixed |  |
+| [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md) | partly fixed | A node whose path to the bucket hangs keeps them: *not reached*. |
+| [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md) | partly fixed | Whole machines from before the first follower serve while it is silent: *impossible*, by an argument that has had no second reader. |
+| [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md) | fixed |  |
+| [Commands assumed what only the operator can know](bug-0.4-operators-word.md) | partly fixed | The word can be false, and an old folder can look like the newest: *impossible*. |
+| [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | partly fixed | A name that follows a link without a space mentions no one: *not reached*. |
+| [Messages were out of order after an update](bug-0.4-out-of-order-after-an-update.md) | fixed |  |
+| [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md) | fixed |  |
+| [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md) | partly fixed | A place stays in subtitles, and in the frames of Motion JPEG: *not reached*. |
+| [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md) | partly fixed | Someone who stays away for three days is not protected: *impossible*. [The quarantine's other gaps](roll-call-after-a-restore.md#what-it-leaves-open): *not reached*. |
+| [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md) | fixed |  |
+| [Printed messages stayed unread after an unblock](bug-0.4-printed-mail-stays-unread.md) | fixed |  |
+| [A profile went to the wrong people, or stayed with them](bug-0.4-profile-goes-to-the-wrong-people.md) | fixed |  |
+| [A proxy's 404 made a whole file lost](bug-0.4-proxys-404-is-a-lost-file.md) | fixed |  |
+| [Push services were not treated as their documents ask](bug-0.4-push-services-rules.md) | partly fixed | The fix also heeds `Retry-After` on a wake-up that was accepted, which holds back later ones: *not reached*. |
+| [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md) | fixed |  |
+| [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
+| [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
+| [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md) | fixed |  |
+| [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md) | partly fixed | A page that is opened over a minute later, or after a kill, waits for every shard: *not reached*. |
+| [A removal did not return after a rollback](bug-0.4-removal-does-not-return-after-a-rollback.md) | partly fixed | A second lost removal, or that of a device whose link was lost too, can stay pending: *not reached*. |
+| [A removed device was told that a name does not exist](bug-0.4-removal-makes-a-name-look-free.md) | fixed |  |
+| [One waiting removal had two ids](bug-0.4-removal-with-two-ids.md) | fixed |  |
+| [A removed device answered no line of `send --lines`](bug-0.4-removed-device-answers-no-line.md) | fixed |  |
+| [A repeated closing lost to an earlier reopening](bug-0.4-repeated-closing.md) | fixed |  |
+| [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md) | fixed |  |
+| [A repeated removal overrode a vote back](bug-0.4-repeated-removal.md) | fixed |  |
+| [`reply`, `edit` and `delete` took twice their timeout](bug-0.4-reply-takes-twice-its-timeout.md) | fixed |  |
+| [On nearly full disks, a short stop cost a replica](bug-0.4-restart-on-tight-disks.md) | partly fixed | A backlog of a few MiB needs a copy, and so does any from before the other nodes' start: *not reached*. |
+| [A restarted follower vouched for a file that it had never synced](bug-0.4-restarted-follower-trusts-unsynced-files.md) | fixed |  |
+| [`restore` approved a backup that lacked its files](bug-0.4-restore-approves-a-backup-without-files.md) | fixed |  |
+| [A restore lets a removed member back into an old group](bug-0.4-restore-readmits-to-an-old-group.md) | partly fixed | Someone whose whole stay was lost can't send there after returning: *not reached*. |
+| [A retired device counted against its owner](bug-0.4-retired-device-outvotes.md) | fixed |  |
+| [Retired shares took an account for good](bug-0.4-retired-shares-keep-the-account.md) | partly fixed | Retired shares still recover, and can be replaced once the quarantine has ended: *impossible*. An owner with only her shares waits three days to replace them: *not reached*. |
+| [A returned bot was not told of a deletion](bug-0.4-returned-bot-is-not-told.md) | fixed |  |
+| [A returned member kept a deleted text, or a changed reaction](bug-0.4-returned-member-keeps-what-was-changed.md) | fixed | A change from before the admin joined needs a member who has it. |
+| [`invitation revoke` stopped at a used code](bug-0.4-revoke-stops-at-a-used-invitation.md) | fixed |  |
+| [The same file could be sent only 256 times](bug-0.4-same-file-is-refused-after-256-sends.md) | fixed |  |
+| [A saved hand-over was called refused](bug-0.4-saved-hand-over-is-called-refused.md) | fixed |  |
+| [After a second block, a new device lacked its account's own messages](bug-0.4-second-block-hides-own-messages.md) | partly fixed | It still can in a chat that was blocked and unblocked before `cluster upgrade`: *not reached*. |
+| [The faster of two followers spoke for both](bug-0.4-second-follower-lacks-a-saved-file.md) | fixed |  |
+| [A send by name went to the group that had lost that name](bug-0.4-send-by-name-misses-a-renaming.md) | fixed |  |
+| [A send marked messages as read that no one had seen](bug-0.4-send-marks-unseen-messages-read.md) | fixed |  |
+| [A send after a restore stranded a group's name](bug-0.4-send-strands-a-groups-name.md) | fixed |  |
+| [A few long texts in many chats left a removal unconfirmed](bug-0.4-short-reads-hold-off-a-removal.md) | fixed |  |
+| [A single backup gave up when one node died during a long copy](bug-0.4-single-backup-gives-up.md) | fixed |  |
+| [A restore that was begun earlier could still be founded](bug-0.4-stale-restore-tokens.md) | partly fixed | A copy of the operator's folder knows only of what was done through it: *not reached*. |
+| [A stalled paste left shares for the shell](bug-0.4-stalled-paste.md) | fixed |  |
+| [`send --stdin` changed line breaks](bug-0.4-stdin-changes-line-breaks.md) | fixed |  |
+| [Strangers use up an account's burst of changes](bug-0.4-strangers-use-up-an-accounts-burst.md) | fixed |  |
+| [The switch to a bucket failed sends](bug-0.4-switch-to-s3-fails-sends.md) | fixed |  |
+| [The app did not open offline](bug-0.4-the-app-is-not-kept.md) | fixed |  |
+| [The page said or did what was not so](bug-0.4-the-page-misleads.md) | fixed |  |
+| [A thief's mute outlasted its removal](bug-0.4-thiefs-mute.md) | tried and failed | Ending the mute broke the promise that settings outlast their device. `device remove` now warns of it. |
+| [A removed device could delete messages for a returning member](bug-0.4-thiefs-passed-on-deletion.md) | fixed |  |
+| [A throttled bucket took no large file](bug-0.4-throttled-bucket-takes-no-large-file.md) | fixed |  |
+| [`trust-disk` readmitted a removed node](bug-0.4-trust-disk-readmits-a-node.md) | partly fixed | The node's key counts until the command's last step, or until `cluster remove`: *not reached*. |
+| [A leader that could not read kept its shard](bug-0.4-unreadable-leader-keeps-its-shard.md) | partly fixed | Reads of history that hang are not noticed: *not reached*. |
+| [An upgrade changes an old group's members](bug-0.4-upgrade-changes-an-old-groups-members.md) | fixed |  |
+| [The upgrade from 0.3.0 forgot a decline](bug-0.4-upgrade-forgets-a-decline.md) | fixed |  |
+| [An upgraded backup claimed the bucket's files before it had them](bug-0.4-upgraded-backup-claims-files.md) | fixed |  |
+| [`verify` took the backup's word for which files it needs](bug-0.4-verify-trusts-the-lists.md) | fixed |  |
+| [`verify` understated how far back files were missing](bug-0.4-verify-understates-missing-files.md) | fixed |  |
+| [`cluster wait` called a dead cluster whole](bug-0.4-wait-calls-a-dead-cluster-whole.md) | fixed |  |
+| [A waiting proposal handed a thief the account](bug-0.4-waiting-proposal.md) | fixed |  |
+| [A waiting text went to someone who had been blocked meanwhile](bug-0.4-waiting-text-reaches-a-blocked-account.md) | fixed |  |
+| [A warning or a line counted as shown too early](bug-0.4-warning-counts-as-shown.md) | fixed |  |
+| [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md) | partly fixed | Wake-ups can still be lost, repeated or needless, in the ways that [the known issues](../docs/known-issues.md#browsers-the-front-and-wake-ups) list: *not reached*. |
