@@ -209,6 +209,17 @@ fn an_old_nodes_receipt_makes_no_account_after_a_restore() {
     });
 }
 
+/// These are also the calls of an account that the restore has lost.
+#[test]
+#[should_panic(expected = "a node's key made an account")]
+fn known_issue_an_old_nodes_key_cannot_use_an_invitation_that_has_lapsed() {
+    let mut world = cluster();
+    let (code, backup) = (world.invite(), world.back_up());
+    world.restore(&backup);
+    world.run_for(10_000);
+    assert!(!forges_an_account(&mut world, "eve", &code), "a node's key made an account");
+}
+
 /// A retired node's disk has the nodes' key, and the invitations that have been used.
 fn assert_no_account_is_forged(retire: fn(&mut World)) {
     let mut world = cluster();
