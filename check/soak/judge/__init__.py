@@ -7,14 +7,14 @@ from collections import Counter
 from collections.abc import Callable
 
 from check.record import Line
-from check.soak.judge import admins, files, history, sends, signals, state, streams
+from check.soak.judge import admins, files, history, revisions, sends, signals, state, streams
 from check.soak.judge.calls import NEVER, Record
 from check.soak.judge.model import Model, is_message
 from check.soak.judge.verdicts import TITLES, Verdicts
 
 CHECKS: list[Callable[[Model, Verdicts], None]]
 CHECKS = [*sends.CHECKS, *streams.CHECKS, *history.CHECKS, *state.CHECKS]
-CHECKS += [*admins.CHECKS, *files.CHECKS, *signals.CHECKS]
+CHECKS += [*admins.CHECKS, *files.CHECKS, *revisions.CHECKS, *signals.CHECKS]
 
 
 def judge(model: Model) -> Verdicts:

@@ -6,6 +6,7 @@ from collections import defaultdict
 
 from check.soak.judge.calls import NEVER, Call
 from check.soak.judge.model import TOKEN, Model, Send, Sighting, claims_current, is_message
+from check.soak.judge.returns import Returns
 from check.soak.judge.streams import Order, explain_sender
 from check.soak.judge.verdicts import Verdicts
 
@@ -157,28 +158,17 @@ def in_order(v: Verdicts, call: Call, seen: list[Sighting]) -> None:
         listed.add(send)
 
 
-def outcomes(model: Model, changes: list[Send], account: str, call: Call) -> list[Send | None]:
+def outcomes(returns: Returns, changes: list[Send], account: str, call: Call) -> list[Send | None]:
     """The changes that may be the latest one that a reader has. None stands for no change."""
-    possible = [s for s in changes if not s.refused and s.begin < call.end]
-
-    def may_have(s: Send) -> bool:
-        """A member who returns is given the edits and deletions that it missed."""
-        until = max(call.end, s.last_saved) if s.verb in ("edit", "delete") else s.last_saved
-        return model.is_member(account, s.chat, s.begin, until) is not False
-
-    possible = [s for s in possible if s.saved == NEVER or may_have(s)]
-    sure = [
-        s for s in possible if s.saved < call.start and not s.lossy and model.entitled(account, s)
-    ]
+    possible = [s for s in changes if returns.may_have(account, s, call.end)]
+    sure = [s for s in possible if returns.must_have(account, s, call)]
     latest = max((send.begin for send in sure), default=-NEVER)
     return [*(s for s in possible if s.saved >= latest), *([] if sure else [None])]
 
 
 def edits_and_reactions(model: Model, v: Verdicts) -> None:
-    changes: dict[str, list[Send]] = defaultdict(list)
-    for send in model.sends.values():
-        if send.target and send.verb != "reply":
-            changes[send.target].append(send)
+    returns = Returns(model)
+    changes = returns.changes
     for call in model.calls:
         device = model.devices[call.home]
         if call.verb not in ("history", "export", "search") or call.end > device.asked_out:
@@ -187,13 +177,13 @@ def edits_and_reactions(model: Model, v: Verdicts) -> None:
             row, quote = seen.row, seen.row.get("reply_to") or {}
             if row["id"] in changes or row.get("edited") or "text" not in row or "reactions" in row:
                 state(
-                    model, v, call, seen.send, changes[row["id"]], row.get("text") or row["event"]
+                    returns, v, call, seen.send, changes[row["id"]], row.get("text") or row["event"]
                 )
                 if call.verb == "export" and "text" in row:
-                    reactions(model, v, seen, changes[row["id"]])
+                    reactions(returns, v, seen, changes[row["id"]])
             if (quoted := model.by_id.get(quote.get("id", ""))) and quote.get("excerpt"):
                 if TOKEN.search(quote["excerpt"]):
-                    state(model, v, call, quoted, changes[quoted.id], quote["excerpt"])
+                    state(returns, v, call, quoted, changes[quoted.id], quote["excerpt"])
         wanted = model.sends.get(call.about.get("word", ""))
         if wanted and claims_current(call) and wanted.saved < call.start and not wanted.lossy:
             untouched = not any(
@@ -207,30 +197,30 @@ def edits_and_reactions(model: Model, v: Verdicts) -> None:
 
 
 def state(
-    model: Model, v: Verdicts, call: Call, send: Send, changes: list[Send], text: str
+    returns: Returns, v: Verdicts, call: Call, send: Send, changes: list[Send], text: str
 ) -> None:
     """A1: the text is that of the latest edit by the author, or gone if the author deleted it."""
-    account = model.devices[call.home].account
+    account = returns.model.devices[call.home].account
     own = [change for change in changes if change.account == send.account]
-    deletions = outcomes(model, [s for s in own if s.verb == "delete"], account, call)
-    edits = outcomes(model, [s for s in own if s.verb == "edit"], account, call)
+    deletions = outcomes(returns, [s for s in own if s.verb == "delete"], account, call)
+    edits = outcomes(returns, [s for s in own if s.verb == "edit"], account, call)
     allowed = {"deleted"} if any(deletions) else set()
     allowed |= {(edit or send).name for edit in edits} if None in deletions else set()
     token = TOKEN.search(text)
     if not v.holds("A1", (got := token.group() if token else text) in allowed):
         story = "; ".join(str(change) for change in changes if change.verb != "react")[:300]
-        why = "".join({explain_sender(model, change, call.end) for change in own})
+        why = "".join({explain_sender(returns.model, change, call.end) for change in own})
         v.broken(
             "A1", f"{call} has {send.name} as {got}, not {sorted(allowed)}, after {story}{why}"
         )
 
 
-def reactions(model: Model, v: Verdicts, seen: Sighting, changes: list[Send]) -> None:
-    account = model.devices[seen.call.home].account
+def reactions(returns: Returns, v: Verdicts, seen: Sighting, changes: list[Send]) -> None:
+    account = returns.model.devices[seen.call.home].account
     got = [(item["from"], item["emoji"]) for item in seen.row.get("reactions", [])]
     for name in {name for name, _ in got} | {s.account for s in changes if s.verb == "react"}:
         theirs = [send for send in changes if send.verb == "react" and send.account == name]
-        allowed = [[s.text] if s else [] for s in outcomes(model, theirs, account, seen.call)]
+        allowed = [[s.text] if s else [] for s in outcomes(returns, theirs, account, seen.call)]
         if not v.holds("A2", [emoji for who, emoji in got if who == name] in allowed):
             v.broken("A2", f"{seen.call} has {got} on {seen.send.name}; {name} may have {allowed}")
 
