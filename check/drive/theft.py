@@ -63,7 +63,7 @@ def shares_win(ann: Bystander, bob: Bystander, _cluster: Cluster) -> None:
 
 
 def second_voter(ann: Bystander, _bob: Bystander, cluster: Cluster) -> None:
-    """After a restore, a thief with one of two devices tries to link another, and to have both vote."""
+    """After a restore, a thief with one of two devices tries to link a second voter."""
     thief, backup = ann.live[0], cluster.folder / f"backup of {ann.name}"
     phone = ann.link(thief)
     cluster.operate("backup", str(backup)).check_returncode()
