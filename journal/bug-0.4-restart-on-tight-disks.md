@@ -12,5 +12,5 @@ less as the free space nears the reserve.
 
 **Test.** `a_node_that_missed_little_catches_up_on_disks_with_no_room_for_a_copy`, in `crates/replica/tests/sim/full.rs`.
 
-**Cost.** 16 bytes of memory for each 16 KiB of log. A spared entry can delay the purge of its file. A replica does not
-know the size of what it flushed before its own start, so it does not spare that.
+**Cost.** 16 bytes of memory for each 16 KiB of log. A spared entry can delay the purge of its file. What a replica flushed
+before its own start needed [another fix](bug-0.4-full-stop-on-tight-disks.md).

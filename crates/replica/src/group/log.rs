@@ -7,8 +7,9 @@ use std::sync::Arc;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::disk::{LogStore, Slot};
+use crate::disk::{LogStore, Slot, Space};
 use crate::old_entries::OldEntries;
+use crate::room::Room;
 use crate::stored::{Position, ReplicaId};
 
 /// Applied entries stay in memory for slow followers up to this size.
@@ -80,6 +81,24 @@ impl Log {
             self.term_ends.push_back(end);
             start = next;
         }
+    }
+
+    /// Finds the size of the entries that are only on the disk. That takes reading them, so they count as
+    /// endless unless space is short and they are small enough to be spared.
+    pub(super) fn find_size(&mut self, reserve_bytes: u64) {
+        let (after, last) = (self.trimmed.index, self.before.index);
+        let read = || {
+            let Space { free_bytes, log_bytes } =
+                (after < last).then(|| self.store.space())?.ok()?;
+            let room = Room { free_bytes, unflushed_bytes: 0, reserve_bytes };
+            (log_bytes > room.most_log_bytes() / 2).then_some(())?;
+            let most_bytes = room.least_kept_bytes() as usize;
+            self.store.entries(self.slot, after + 1..last + 1, most_bytes).ok()
+        };
+        let bytes = read()
+            .filter(|entries| entries.last().is_some_and(|it| it.index == last))
+            .map_or(u64::MAX, |entries| entries.iter().map(|it| it.data.len() as u64).sum());
+        self.runs.push_back((last, bytes));
     }
 
     /// The last entry with the term of `from`, and the one after it.

@@ -256,6 +256,15 @@ fn disks_that_fill_in_turn_under_a_long_backlog_take_a_new_node() {
 
 #[test]
 fn a_node_that_missed_little_catches_up_on_disks_with_no_room_for_a_copy() {
+    catch_up_on_tight_disks(&[]);
+}
+
+#[test]
+fn a_node_that_missed_little_catches_up_on_tight_disks_after_the_others_restart() {
+    catch_up_on_tight_disks(&[1, 2]);
+}
+
+fn catch_up_on_tight_disks(restarted: &[lanternpost_replica::NodeId]) {
     let mut world = with_large_commands(1, 3, 1);
     world.config.tuning.replace_after_ms = 600_000;
     (1..=3).for_each(|id| world.start(id));
@@ -269,6 +278,11 @@ fn a_node_that_missed_little_catches_up_on_disks_with_no_room_for_a_copy() {
     world.kill(3);
     save(&mut world, 8);
     world.run(3_000);
+    for &id in restarted {
+        world.kill(id);
+        world.start(id);
+        world.run(3_000);
+    }
     world.start(3);
     world.settle();
 }
