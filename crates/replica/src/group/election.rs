@@ -35,9 +35,11 @@ pub(crate) struct Election {
     stood_ms: Option<u64>,
     /// A pre-vote that came while the leader was still heard here, and when it goes stale.
     early: Option<(Box<Message>, u64)>,
-    /// The term last seen, and how many terms have begun since there was a leader.
+    /// The term last seen, and how many terms have begun since a leader lasted.
     term: u64,
     fruitless_terms: u32,
+    /// Since when there has been a leader.
+    led_since_ms: Option<u64>,
     won_term: u64,
     /// When the hand-over under way is given up, or the next one may start.
     hand_over_ms: u64,
@@ -212,8 +214,14 @@ impl<M: Machine> Group<M> {
         if term_is_new || self.claimant(cx).is_some() {
             self.election.stood_ms = None;
         }
-        if self.claimant(cx).is_some() {
+        // A leader that is deposed at once shows that voters still stand too soon.
+        let most_ms = cx.control.silence_ms().max(32 * cx.control.config.tuning.heartbeat_ms);
+        let led_since_ms = self.election.led_since_ms.take().unwrap_or(cx.now_ms);
+        if cx.now_ms >= led_since_ms + most_ms {
             self.election.fruitless_terms = 0;
+        }
+        if self.claimant(cx).is_some() {
+            self.election.led_since_ms = Some(led_since_ms);
             self.election.campaign_at_ms = None;
             // An idle leader sends nothing that would end a pre-vote, and only a follower takes over.
             if self.raft.raft.state == StateRole::PreCandidate {
@@ -227,7 +235,6 @@ impl<M: Machine> Group<M> {
             self.election.campaign_at_ms = None;
         } else if term_is_new {
             // Someone is standing. Votes wait for disks, so give each new term longer than the last.
-            let most_ms = cx.control.silence_ms().max(32 * cx.control.config.tuning.heartbeat_ms);
             let wait_ms = (2 * turn_ms(cx.control)) << self.election.fruitless_terms.min(4);
             let wait_ms = wait_ms.min(most_ms);
             self.election.fruitless_terms += 1;

@@ -430,3 +430,17 @@ fn nodes_that_have_all_moved_look_for_each_other_where_their_settings_say() {
     world.run_until(2_000, |world| world.host(1).peers().iter().all(|it| it.addr.contains("new")));
     assert_eq!(world.host(1).other_address(2), None);
 }
+
+#[test]
+fn elections_end_soon_after_a_power_cut_with_slow_syncs_on_most_disks() {
+    for seed in 0..4 {
+        let mut world = World::serving(seed, 3, 32, 3);
+        world.load = 0.0;
+        world.run(500);
+        (1..=3).for_each(|id| world.kill(id));
+        (1..=2).for_each(|id| world.node(id).drag.disk_ms = 300);
+        (1..=3).for_each(|id| world.start(id));
+        let ms = world.run_until(12_000, |world| is_served_without(world, 4));
+        println!("all shards served after {ms} ms");
+    }
+}
