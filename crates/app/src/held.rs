@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanternpost_client::{ChatCommand, Error, Held};
+use lanternpost_wire::Outage;
 
 use crate::device::ask_chat;
 use crate::{App, Event, HeldLine, Out};
@@ -46,4 +47,9 @@ pub(crate) fn despite_held<T>(synced: Result<T, Error>) -> Result<(), Error> {
         Ok(_) | Err(Error::Held) => Ok(()),
         Err(error) => Err(error),
     }
+}
+
+/// Whether a sync failed since the account is in quarantine. That stands in for `NotCurrent`.
+pub(crate) fn is_quarantine(error: &Error) -> bool {
+    *error == Error::Unavailable(Outage::AccountInQuarantine.to_string())
 }

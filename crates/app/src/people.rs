@@ -240,7 +240,10 @@ impl App {
     }
 }
 
-/// `Unreachable` says that nothing was changed, which is untrue once a command has made its change.
+/// `Unreachable` and `Unavailable` say that nothing was changed, which is untrue once a command has made its change.
 pub(crate) fn after_acting(error: Error) -> Error {
-    if error == Error::Unreachable { Error::Unconfirmed } else { error }
+    match error {
+        Error::Unreachable | Error::Unavailable(_) => Error::Unconfirmed,
+        error => error,
+    }
 }

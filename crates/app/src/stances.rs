@@ -17,6 +17,7 @@ use lanternpost_platform::sleep;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Pulse, ask, ask_chat};
+use crate::held::is_quarantine;
 use crate::index::{Row, Settings, Version};
 use crate::{App, ContactStatus};
 
@@ -239,6 +240,7 @@ impl App {
         match self.device.call(Command::Sync).await {
             // The cluster has been told. That some conversation is out of reach changes nothing.
             Ok(_) | Err(Error::Held | Error::NotCurrent) => Ok(()),
+            Err(error) if is_quarantine(&error) => Ok(()),
             Err(error) => Err(error),
         }
     }

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use self::aside::{Aside, List, set_aside};
 use crate::device::{Pulse, ask, ask_chat};
-use crate::held::ToldHeld;
+use crate::held::{ToldHeld, is_quarantine};
 use crate::index::Index;
 use crate::news::News;
 use crate::note::{MarkKind, Note, Target};
@@ -155,8 +155,11 @@ impl App {
                     offline = true;
                     out.emit(Event::Offline).await?;
                 }
-                // A suspension or a bar may end, as it may after `ready`.
-                Err(error @ (Error::Restricted(_) | Error::Barred { .. })) => {
+                // A suspension, a bar or a quarantine may end, as it may after `ready`.
+                Err(error)
+                    if matches!(error, Error::Restricted(_) | Error::Barred { .. })
+                        || is_quarantine(&error) =>
+                {
                     let message = error.to_string();
                     if told_why.replace(message.clone()).as_ref() != Some(&message) {
                         out.emit(Event::Warning { message }).await?;
@@ -1056,7 +1059,18 @@ mod tests {
     async fn a_watch_that_starts_under_a_suspension_or_a_bar_waits_for_its_end() {
         let barred = Error::Barred { by: DeviceId::default() };
         let suspended = Error::Restricted(lanternpost_wire::Limit::Suspended);
-        let syncs = std::sync::Mutex::new(vec![barred, suspended.clone(), suspended]);
+        watch_waits_out_two_causes(vec![barred, suspended.clone(), suspended]).await;
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_starts_in_quarantine_waits_for_its_end() {
+        let barred = Error::Barred { by: DeviceId::default() };
+        let why = Error::Unavailable(lanternpost_wire::Outage::AccountInQuarantine.to_string());
+        watch_waits_out_two_causes(vec![barred, why.clone(), why]).await;
+    }
+
+    async fn watch_waits_out_two_causes(syncs: Vec<Error>) {
+        let syncs = std::sync::Mutex::new(syncs);
         let app = crate::model::app(Path::new("unused"), move |command| {
             Ok(Reply::Chat(match command {
                 Ask::Sync => return Err(syncs.lock().unwrap().pop().unwrap_or(Error::Held)),
