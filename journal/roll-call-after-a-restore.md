@@ -37,7 +37,9 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 - Retired shares recover, and so read new messages, until a device gives their replacement back. Holding them would lock out an owner who has nothing else.
 - An owner who has only leaked shares can't replace them in the three days.
 - Whoever stays away for three days is not protected.
-- A follower's folder begins no quarantine even if the follower had stopped, or the folder is an old copy.
+- A follower's folder begins no quarantine even if the follower had stopped without being retired there, or the folder is a `before-fork` backup or an old copy by another tool.
+- A device of 0.4.0 vouches by signing in, although its `status` gives no removal back. Not counting such devices would hold all their accounts for three days.
+- `trust-disk` holds every shard, even if none waits. A shard that serves may have been rolled back unnoticed.
 - In the moment of `trust-disk`, a replica that has not heard of it can still answer a sign-in.
 - A backup of version 4 is restored without a roll call, since nodes of 0.4.0 must be able to serve it.
 

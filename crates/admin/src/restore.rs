@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use lanternpost_replica::DiskError;
 use lanternpost_server::files;
 use lanternpost_server::runtime::{disk_to_restore, host_config, store_config};
@@ -16,8 +16,7 @@ const LOADED_FOR: &str = "loaded-for";
 
 /// Loads a founder's share of `backup` into its empty data folder, unless an earlier try has.
 pub fn restore(dir: &Path, settings: &Settings, restore: &Restore, backup: &Path) -> Result<()> {
-    let (from, backup, mut unreadable) = (backup, Backup::open(backup)?, 0);
-    ensure!(backup.id == restore.backup, "this token was made for another backup");
+    let (from, backup, mut unreadable) = (backup, Backup::open_as(backup, &restore.backup)?, 0);
     Pieces::of(from).check_link()?;
     let data = dir.join(&settings.data);
     let note = data.join(LOADED_FOR);

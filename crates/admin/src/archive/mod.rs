@@ -102,11 +102,15 @@ impl Manifest {
                 let Checked { blake3, manifest, .. } =
                     serde_json::from_str(&text).with_context(damaged)?;
                 ensure!((blake3, version) == (digest(&manifest), manifest.needs()), damaged());
-                let id = digest(&(manifest.catalog.folder, &manifest.catalog.cut));
+                let id = manifest.id();
                 Ok((manifest, id))
             }
             version => bail!("the backup is of protocol version {version}; upgrade Lanternpost"),
         }
+    }
+
+    fn id(&self) -> String {
+        digest(&(self.catalog.folder, &self.catalog.cut))
     }
 
     /// The files that are needed for the log, and for the copies of the shards that `shards` accepts.
@@ -202,6 +206,37 @@ impl Backup {
         let is_listed = |point: &Point| manifest.copies.contains_key(&point.copy);
         ensure!(cut.points.iter().all(is_listed), "{} is damaged", dir.join(MANIFEST).display());
         Ok(Self { dir: dir.into(), manifest, cut, id })
+    }
+
+    /// Opens the cut that a token names. Its copies can differ in whether they are followed, and the
+    /// token decides that, so that all nodes begin a quarantine or none does.
+    pub fn open_as(dir: &Path, id: &str) -> Result<Self> {
+        let mut backup = Self::open(dir)?;
+        if backup.id != id {
+            backup.set_followed(!backup.cut.is_followed);
+        }
+        ensure!(backup.id == id, "this token was made for another backup");
+        Ok(backup)
+    }
+
+    /// Notes in the folder that the cluster goes on without it, unless a backup is being written there.
+    pub fn retire(dir: &Path) -> Result<()> {
+        let folder = std::fs::File::open(dir)?;
+        folder.try_lock()?;
+        let mut backup = Self::open(dir)?;
+        if backup.cut.is_followed {
+            backup.set_followed(false);
+            backup.manifest.save(&folder, dir)?;
+        }
+        Ok(folder.unlock()?)
+    }
+
+    fn set_followed(&mut self, is_followed: bool) {
+        if self.cut.is_followed != is_followed {
+            self.cut.is_followed = is_followed;
+            self.manifest.catalog.cut = Some(self.cut.clone());
+            self.id = self.manifest.id();
+        }
     }
 
     pub fn authority(&self) -> &str {

@@ -277,6 +277,29 @@ fn a_copy_moves_on_when_the_files_of_its_cut_are_deleted() {
 }
 
 #[test]
+fn a_copied_or_retired_follower_begins_a_quarantine_and_the_token_decides_for_all_nodes() {
+    let (dir, to) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (dir, to) = (dir.path(), to.path());
+    let mut writer = written(dir);
+    let mut catalog = writer.catalog().clone();
+    catalog.cut.as_mut().unwrap().is_followed = true;
+    writer.save(catalog, true).unwrap();
+    Backup::open(dir).unwrap().copy_to(to).unwrap();
+    assert!(Backup::retire(dir).is_err(), "its follower runs");
+    for (restored, is_followed) in [(dir, true), (to, false)] {
+        let id = Backup::open(restored).unwrap().id;
+        for at_node in [dir, to] {
+            assert_eq!(Backup::open_as(at_node, &id).unwrap().cut.is_followed, is_followed);
+        }
+    }
+    assert!(Backup::open_as(to, "another").is_err());
+    drop(writer);
+    Backup::retire(dir).unwrap();
+    verify_backup(dir).unwrap();
+    assert!(!Backup::open(dir).unwrap().cut.is_followed);
+}
+
+#[test]
 fn a_value_of_any_size_is_backed_up_and_read_back() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = open(dir.path()).unwrap();

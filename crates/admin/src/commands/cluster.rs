@@ -284,6 +284,13 @@ impl ClusterArgs {
                 let evidence = status.evidence();
                 say(json, json!({"evidence": evidence}), evidence.join("\n"))?;
                 operator.ensure_gone_are_off(&status, off)?;
+                if !json {
+                    eprintln!(
+                        "From protocol version 5 this begins a quarantine, even if no shard waits: groups and \
+                         accounts with several devices get no messages until enough of their devices have \
+                         connected, for three days at most."
+                    );
+                }
                 if !yes && !json {
                     super::confirm("Go on from the disks that answer?")?;
                 }

@@ -70,6 +70,8 @@ impl Operator {
                 line.ask(&Order::RetireBackup(follower.folder.clone()))?;
             }
         }
+        // The folder may be lost, or on another machine.
+        crate::archive::Backup::retire(path).ok();
         Ok(())
     }
 }

@@ -265,3 +265,44 @@ fn known_issue_a_stranger_loses_a_name_that_its_owner_has_taken_back() {
     let chat = world.say(stranger, "@bob", "it's me").chat.to_string();
     assert_ne!(world.history(bob, &chat)[0].from, "ada", "the stranger is shown under her name");
 }
+
+#[test]
+#[should_panic = "the thief is let in"]
+fn known_issue_status_of_0_4_0_vouches_and_gives_no_removal_back() {
+    let (mut world, [phone, stolen], _) = ada_with(8);
+    let (bob, remove) = (world.sign_up("bob").0, removal(&mut world, stolen));
+    world.crash(stolen);
+    let backup = world.back_up();
+    assert_eq!(world.change(&[phone], remove), ChangeStatus::Confirmed);
+    world.crash(phone);
+    restore(&mut world, &backup);
+    world.say(bob, "@ada", "secret");
+    connect_once(&mut world, stolen);
+    world.filter(|_, frame| {
+        let Frame::Up(Call { request, .. }) = frame else { return Verdict::Pass };
+        match request {
+            Request::SignIn(it) => it.checks_in = None,
+            Request::CheckIn(_)
+            | Request::Resubmit(_)
+            | Request::GiveBack(_)
+            | Request::GiveBackTogether(_) => return Verdict::Drop,
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    connect_once(&mut world, phone);
+    world.run_for(180_000);
+    world.restart(stolen);
+    assert!(!has_read(&mut world, stolen, "secret"), "the thief is let in");
+}
+
+#[test]
+#[should_panic = "her account waits"]
+fn known_issue_trust_disk_holds_accounts_whose_shards_lost_nothing() {
+    let (mut world, [phone, laptop], _) = ada_with(9);
+    world.sign_up("bob");
+    world.crash(laptop);
+    world.trust_disks(&[]);
+    world.run_for(20_000);
+    assert!(is_saved(&mut world, phone, "@bob", "hello"), "her account waits");
+}
