@@ -562,7 +562,13 @@ impl Shard {
             Query::HeldFacts { account, ids } => {
                 Outcome::HeldFacts(accounts.held_facts(account, ids, kv)?)
             }
-            Query::Wakeups(query) => Outcome::Wakeups(wakeups::answer(query, kv)),
+            Query::Wakeups(query) => {
+                let mut lists = wakeups::answer(query, kv);
+                if let Some(call) = self.roll_call {
+                    lists.iter_mut().for_each(|list| accounts.withhold_wakeups(call, list, kv));
+                }
+                Outcome::Wakeups(lists)
+            }
             Query::Signal { signal, .. } => {
                 Outcome::Listeners(chats.listeners(&signal.account, &signal.chat, kv))
             }

@@ -526,3 +526,20 @@ fn a_mention_that_a_new_leader_is_told_of_can_still_be_judged() {
         );
     }
 }
+
+#[test]
+fn no_message_wakes_an_account_until_its_quarantine_ends() {
+    let (mut world, phone, bob) = friends(4);
+    let laptop = world.link(&[phone]);
+    [laptop, phone].into_iter().for_each(|who| sleep(&mut world, who));
+    let backup = world.back_up();
+    world.restore(&backup);
+    world.run_for(20_000);
+    world.say(bob, "@ada", "secret");
+    assert_eq!(woken(&mut world, phone, 30_000), []);
+    [laptop, phone].into_iter().for_each(|who| world.set_online(who, true));
+    world.run_for(30_000);
+    sleep(&mut world, phone);
+    world.say(bob, "@ada", "after");
+    assert_eq!(woken(&mut world, phone, 3_000).len(), 1);
+}

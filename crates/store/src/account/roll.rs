@@ -13,7 +13,7 @@ use minicbor::{Decode, Encode};
 use super::{Accounts, Terms};
 use crate::keys::Space;
 use crate::roll_call::RollCall;
-use crate::{Caller, Change};
+use crate::{Caller, Change, WakeupList};
 
 #[derive(Encode, Decode)]
 struct Row {
@@ -132,6 +132,17 @@ impl Accounts {
             roll.note(journal, were_lost, by_shares, kv);
         }
         Ok(result)
+    }
+
+    /// A wake-up carries its message, so an account in quarantine is woken only for alerts.
+    pub(crate) fn withhold_wakeups(&mut self, call: RollCall, list: &mut WakeupList, kv: &Kv) {
+        if call.quarantine.is_none() || list.subscribers.is_empty() {
+            return;
+        }
+        let journal = self.journals.open(&list.account, kv);
+        if Roll::load(call, journal, kv).quarantine(journal).is_some() {
+            (list.latest, list.mentions) = (None, Vec::new());
+        }
     }
 
     pub(crate) fn check_in(
