@@ -1,6 +1,6 @@
 # A block in quarantine was called refused, and took effect
 
-**Found by** a model that tested the quarantine. A model that fixed it found the fault in `watch`, by reading.
+**Found by** a model that tested the quarantine.
 
 **How it showed.** While a message was withheld, `block`, `unblock`, `accept` and `contact add` exited 3, although every device then had the change. A `watch` that started then ended instead of waiting.
 

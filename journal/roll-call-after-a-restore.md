@@ -30,7 +30,7 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 
 ## What it leaves open
 
-- A removed device can change the account's settings, such as blocks.
+- A removed device can change the account's settings, such as blocks. It can also leave groups and remove their members, and it sees new groups' titles and members.
 - A second device that missed the removal vouches for the removed one, and so do two removed devices for each other.
 - A group goes on once most members have connected, although only sleepers know of a removal.
 - The backup's only device is trusted, even if a lost recovery had removed it.

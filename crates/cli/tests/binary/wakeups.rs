@@ -139,6 +139,8 @@ fn wakeups_stay_off_after_a_restore_that_lost_their_end() -> Result<()> {
     laptop.run(&["wakeups", "on", &format!("http://{}/503", service.addr)])?.done()?;
     let off = || phone.run(&["wakeups", "off"])?.done().map(drop);
     let _nodes = crate::restore::restore_after(&mut service.stage, off)?;
+    // These end the quarantine, in which no device is woken.
+    laptop.run(&["sync"])?.done()?;
     phone.run(&["sync"])?.done()?;
     bob.send("@alice", "lunch?")?;
     assert_eq!([service.next()?.0, service.next()?.0], ["/503"; 2]);

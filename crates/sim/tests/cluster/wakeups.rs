@@ -223,7 +223,7 @@ fn mutes_end_with_the_device_that_told_of_them_also_after_a_restore() {
     };
     world.remove(&[laptop, thief], old);
     assert!(!is_woken(&mut world), "another device's removal ended the mute");
-    let backup = world.back_up();
+    let backup = world.back_up_as_follower();
     world.set_online(phone, true);
     world.remove(&[laptop, phone], thief);
     sleep(&mut world, phone);
