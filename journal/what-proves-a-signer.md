@@ -53,7 +53,7 @@ Every signature and every order is the same. Undoing the first lets any past adm
 Demanding two devices would not help an account that has one, and a thief can pass the post on by leaving, which must always count.
 
 A lost removal changes nothing. The owner can as well keep the key of a device that she has removed, and use it after a restore. With a store that lies she needs no restore,
-since she can sign a removal on old heads at any time, and only the store can say that it came first. Both stories are `limit_` tests in `admins.rs`. The post can't come back, but [the accomplice can go](bug-0.4-group-given-away.md).
+since she can sign a removal on old heads at any time, and only the store can say that it came first. Both stories are `limit_` tests in `admins.rs`. A rule that let the owner remove the accomplice [was built, and failed](bug-0.4-group-given-away.md).
 
 ## Checks
 

@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 53 | 24 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 109 | 28 | 1 | 0 | 1 | 139 |
-| All faults of the product | 305 | 82 | 1 | 0 | 3 | 391 |
+| Found after 0.4.0 | 109 | 27 | 2 | 0 | 1 | 139 |
+| All faults of the product | 305 | 81 | 2 | 0 | 3 | 391 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -377,7 +377,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md) | fixed |  |
 | [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md) | fixed |  |
 | [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md) | fixed |  |
-| [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | partly fixed | The post does not return: *impossible*. A resignation that a restore lost can't be undone: *not reached*. |
+| [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | tried and failed | The fix let an expelled founder empty a group, so it was undone. |
 | [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | partly fixed | A lost removal and return end with the person out, or with a witness that can't send: *not reached*. |
 | [A send that never left was called unconfirmed after a hand-over](bug-0.4-hand-over-leaves-a-send-unconfirmed.md) | fixed |  |
 | [An interrupted first sync hid all mail since the link](bug-0.4-interrupted-first-sync-hides-news.md) | fixed |  |

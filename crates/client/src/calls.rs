@@ -118,8 +118,6 @@ pub enum Purpose {
     GroupFacts,
     /// To give back so many of a group's facts.
     ReturnFacts(usize),
-    /// For the job with this serial number.
-    UndoTakeover(u64),
     Append(SentCopy),
     CancelAttempts,
     /// To see what a message of this device's says.

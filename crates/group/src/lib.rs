@@ -2,7 +2,7 @@
 //!
 //! A [`Fact`] names the facts that its author held. A [`Group`] is a set of facts, which grows by
 //! union and reduces to one [`State`] in whatever order they came. `docs/groups.md` gives the rules,
-//! G1 to G9.
+//! G1 to G8.
 //!
 //! The rules know accounts and not devices. [`Group::signers`] and [`Group::doubtful`] say what a
 //! device must check against the accounts' journals.
@@ -15,7 +15,6 @@ mod group;
 mod log;
 mod reduce;
 mod state;
-mod takeover;
 mod title;
 mod trust;
 

@@ -474,24 +474,6 @@ pub enum Command {
         #[n(6)]
         cuts: Vec<lanternpost_wire::Entry>,
     },
-    /// Takes a removal or demotion on the heads before a stolen device's resignation (G9).
-    #[n(87)]
-    UndoTakeover {
-        #[n(0)]
-        chat: ChatId,
-        #[n(1)]
-        seq: u64,
-        #[cbor(n(2), with = "cbor::bytes")]
-        fact: Bytes,
-        #[n(3)]
-        caller: Caller,
-        #[n(4)]
-        voucher: u64,
-        #[n(5)]
-        era: u64,
-        #[n(6)]
-        at_ms: u64,
-    },
     /// A change to files.
     #[n(100)]
     File(#[n(0)] crate::FileCommand),
@@ -532,7 +514,6 @@ impl Command {
     /// The version that must be active before it is proposed.
     fn since(&self) -> Version {
         match self {
-            Self::UndoTakeover { .. } => lanternpost_wire::Request::UNDO_TAKEOVER_SINCE,
             Self::Echo { .. } => next::VERSION,
             Self::BeginRollCall { .. } | Self::CheckIn { .. } => ROLL_CALL_VERSION,
             Self::Skip { .. } => 5,
@@ -561,9 +542,7 @@ impl Placed for Command {
             | Self::HoldFacts { caller, .. } => caller.account.shard(shards),
             Self::GiveUpLink(withdrawal) => withdrawal.account.shard(shards),
             Self::EndSenderSessions { shard, .. } | Self::Close { shard, .. } => *shard,
-            Self::Consent { chat, .. }
-            | Self::ReturnFacts { chat, .. }
-            | Self::UndoTakeover { chat, .. } => chat.shard(shards),
+            Self::Consent { chat, .. } | Self::ReturnFacts { chat, .. } => chat.shard(shards),
             Self::Charge { shard, .. }
             | Self::IndexJump { shard, .. }
             | Self::Skip { shard, .. }

@@ -121,8 +121,6 @@ pub(crate) enum Space {
     CheckedIn = 142,
     /// Group: whether its quarantine has ended, and who has tried to write there.
     GroupRoll = 143,
-    /// By group and the `seq` of a resignation: how often its undoing has been asked for.
-    UndoAttempts = 87,
     /// Nothing: the end of the file log, and the next expiry.
     Files = 100,
     /// File: its pieces, and the messages that carry it.

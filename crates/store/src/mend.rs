@@ -56,7 +56,6 @@ impl Mend {
             | Command::Echo { .. }
             | Command::ChangeGroup { .. }
             | Command::ReturnFacts { .. }
-            | Command::UndoTakeover { .. }
             | Command::CancelAttempts { .. }
             | Command::BeginSenderSession { .. }
             | Command::EndSenderSessions { .. }

@@ -284,12 +284,6 @@ impl Shard {
                     Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version };
                 return chats.append(entry, self.roll_call, kv).map(ready);
             }
-            Command::UndoTakeover { chat, seq, fact, caller, voucher, era, at_ms } => {
-                let occasion = Occasion { index, restores, era, at_ms };
-                let marker =
-                    chats.undo_takeover((chat, seq), fact, (caller, voucher), occasion, kv)?;
-                (Answer::Done, marker)
-            }
             Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } => {
                 let lost = chat::LostSigners { credentials, unproven };
                 let occasion = Occasion { index, restores, era, at_ms };

@@ -269,20 +269,6 @@ pub enum Request {
         #[n(2)]
         cuts: Vec<crate::Entry>,
     },
-    /// Removes or demotes those who have gained by a resignation, which a device of the caller's account
-    /// signed before it was removed (G9). Safe to repeat. Answered `Done`.
-    #[n(47)]
-    UndoTakeover {
-        /// The group.
-        #[n(0)]
-        chat: ChatId,
-        /// The entry that brought the resignation.
-        #[n(1)]
-        seq: u64,
-        /// A fact of the caller's, with the resignation's parents.
-        #[cbor(n(2), with = "crate::cbor::bytes")]
-        fact: Bytes,
-    },
     /// Answered `PushKey`.
     #[n(120)]
     PushKey,
@@ -381,9 +367,6 @@ pub enum Request {
 }
 
 impl Request {
-    /// The version that brought [`Request::UndoTakeover`].
-    pub const UNDO_TAKEOVER_SINCE: crate::Version = 5;
-
     /// The entry that it adds to a log.
     pub fn append(&self) -> Option<&Append> {
         match self {

@@ -233,7 +233,6 @@ impl Conversation {
                 }
                 Purpose::Open { .. }
                 | Purpose::Register
-                | Purpose::UndoTakeover(_)
                 | Purpose::Append(_)
                 | Purpose::CancelAttempts => {}
             }
@@ -284,7 +283,6 @@ impl Conversation {
             }
             Purpose::GroupFacts => self.receiver(around).on_group_facts(cx, answer),
             Purpose::ReturnFacts(count) => self.members.on_returned(cx, count, answer),
-            Purpose::UndoTakeover(job) => self.sender(around).on_undone(cx, job, answer),
             Purpose::Register => self.sender(around).on_register(answer),
             Purpose::Append(copy) => {
                 if let Some(SavedJob { job, entry }) =

@@ -165,7 +165,6 @@ impl Gate {
             Request::Register { accounts, .. } if accounts.len() > MAX_GROUP_ACCOUNTS => {
                 Err(Denial::GroupFull)
             }
-            Request::UndoTakeover { .. } => self.supports(Some(Request::UNDO_TAKEOVER_SINCE)),
             Request::ReturnFacts { facts, cuts, .. } => {
                 Denial::check_limit("the number of cuts", cuts.len(), MAX_RETURNED_CHAIN_ENDS)?;
                 let credentials = facts.iter().flat_map(|it| &it.credentials);
@@ -288,7 +287,6 @@ fn is_signed_chain_end(cut: &lanternpost_wire::Entry) -> bool {
 fn group_facts(request: &Request) -> Vec<&Bytes> {
     match request {
         Request::ChangeGroup { facts, .. } => facts.iter().collect(),
-        Request::UndoTakeover { fact, .. } => vec![fact],
         Request::ReturnFacts { facts, .. } => facts.iter().map(|it| &it.bytes).collect(),
         _ => Vec::new(),
     }

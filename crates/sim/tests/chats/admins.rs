@@ -13,7 +13,7 @@ pub(super) fn appoint(chat: ChatId, name: &str) -> ChatCommand {
     ChatCommand::AppointAdmins { chat: chat.into(), people: named(name) }
 }
 
-pub(super) fn demote(chat: ChatId, name: &str) -> ChatCommand {
+fn demote(chat: ChatId, name: &str) -> ChatCommand {
     ChatCommand::DemoteAdmins { chat: chat.into(), people: named(name) }
 }
 
@@ -685,4 +685,26 @@ fn limit_removing_a_stolen_device_takes_back_the_group_that_it_gave_away() {
 #[should_panic(expected = "the group is gone")]
 fn limit_a_lost_removal_takes_back_the_group_that_its_device_gave_away_meanwhile() {
     assert!(takes_the_group_back(true), "the group is gone");
+}
+
+/// She acts as if the device that handed the group over had been stolen.
+#[test]
+fn an_expelled_founder_can_remove_no_one() {
+    let (mut world, [ada, bob], chat) = club(36);
+    let cyd = world.sign_up("cyd").0;
+    for change in [add(chat, "cyd"), appoint(chat, "bob"), demote(chat, "ada")] {
+        world.chat(ada, change);
+    }
+    let spare = world.link(&[ada]);
+    world.sync(spare);
+    world.sync(bob);
+    world.chat(bob, remove(chat, "ada"));
+    remove_in_absence(&mut world, spare, ada);
+    world.sync(spare);
+    for change in [remove(chat, "cyd"), demote(chat, "bob"), remove(chat, "bob")] {
+        let why = refusal(&mut world, spare, change);
+        assert!(why.contains("not in the conversation"), "{why}");
+    }
+    assert_eq!(admins(&mut world, cyd, chat), "bob");
+    assert_eq!(info(&mut world, bob, chat).members.len(), 2);
 }

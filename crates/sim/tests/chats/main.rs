@@ -31,7 +31,6 @@ mod sending;
 mod signals;
 mod starting_over;
 mod succession;
-mod takeovers;
 mod titles;
 mod versions;
 

@@ -22,7 +22,7 @@ mod view;
 
 use std::collections::BTreeSet;
 
-use lanternpost_group::{Change, Event, Fact, FactId, State};
+use lanternpost_group::{Event, Fact, FactId, State};
 use lanternpost_identity::AccountId;
 use lanternpost_identity::sabotage::{Rule, broken};
 use lanternpost_wire::cbor::Tagged;
@@ -194,19 +194,6 @@ impl MemberState {
         }
         let fact = self.last_fact_by(db, seq)?;
         Some(self.held(db)?.0.group.state_at(&[fact])?.members().collect())
-    }
-
-    /// If this account may not sign `change` today: the fact by which one of its out devices gave
-    /// that right up, and its `seq` (G9).
-    pub fn resignation_to_undo(&mut self, cx: &Ctx, change: &Change) -> Option<(Fact, u64)> {
-        let me = cx.me().account;
-        self.roster.facts().filter(|it| !it.is_behind && it.state.check(&me, change).is_err())?;
-        let (journal, (held, view)) = (cx.journal(&me)?, self.held(&cx.db)?);
-        let fact = held.group.facts().rev().find(|fact| {
-            fact.signer().is_some_and(|by| by.account == me && journal.is_out(by.device))
-                && held.group.may_undo(fact, change)
-        })?;
-        Some((fact.clone(), held.seq_of(&fact.id(), &view.listing)?))
     }
 
     pub fn holds_any(&mut self, db: &Db, facts: &[FactId]) -> bool {

@@ -22,7 +22,6 @@ impl Sender<'_> {
         if self.members.holds_any(&cx.db, &self.outbox.jobs[index].heads) {
             return Err(Stop::Needless);
         }
-        self.try_undoing(cx, (index, wish), signer)?;
         let (mut state, root) = self.starting_point(cx, wish)?;
         facts.extend(root);
         for change in wish.changes(signer.account) {

@@ -58,12 +58,6 @@ pub enum Question {
     /// What this device's message at this `seq` says.
     OwnText(u64),
     Register(Vec<AccountId>),
-    /// Whether it takes the `fact` of this job against the resignation at `seq`.
-    Undo {
-        serial: u64,
-        seq: u64,
-        fact: Bytes,
-    },
     /// Whether this out device's change of members leads to its chain end.
     Proof(Author, Tip),
 }
@@ -491,10 +485,6 @@ impl Sender<'_> {
             Question::OwnText(seq) => {
                 let read = Read { after: seq.saturating_sub(1), ..newest(chat, seq) };
                 calls::call(cx, self.log, Purpose::OwnText, Request::Read(read))
-            }
-            Question::Undo { serial, seq, fact } => {
-                let request = Request::UndoTakeover { chat, seq, fact };
-                calls::call(cx, self.log, Purpose::UndoTakeover(serial), request)
             }
             Question::Register(accounts) => {
                 calls::call(cx, self.log, Purpose::Register, Request::Register { chat, accounts })

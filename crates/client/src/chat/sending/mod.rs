@@ -15,7 +15,6 @@ pub mod outbox;
 pub mod own_ids;
 mod pump;
 pub mod settle;
-mod takeover;
 
 use lanternpost_wire::{ChatId, Limit};
 

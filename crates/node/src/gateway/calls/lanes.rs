@@ -126,7 +126,6 @@ impl Cost {
             | Request::WatchSignals(_)
             | Request::CancelAttempts { .. } => (Kind::Open, 1),
             Request::Register { accounts, .. } => (Kind::Register, accounts.len().max(1) as u16),
-            Request::UndoTakeover { .. } => (Kind::Register, 1),
             Request::ReturnFacts { facts, cuts, .. } => {
                 let credentials = facts.iter().map(|it| it.credentials.len()).sum();
                 (Kind::Register, facts.len().max(credentials).max(cuts.len()).max(1) as u16)

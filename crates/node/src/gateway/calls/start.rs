@@ -285,18 +285,6 @@ impl Gateway {
                 let query = Query::GroupFacts { account, asker, chat, after };
                 return Ok(Start::Plan(plan::group::list(query, self.config.receipt_key.clone())));
             }
-            Request::UndoTakeover { chat, seq, fact } => {
-                let era = cx.cluster.era();
-                Step::Do(Command::UndoTakeover {
-                    chat,
-                    seq,
-                    fact,
-                    caller: who,
-                    voucher,
-                    era,
-                    at_ms,
-                })
-            }
             Request::ReturnFacts { chat, facts, cuts } => {
                 let (shard, era) = (chat.shard(shards), cx.cluster.era());
                 let call = plan::group::Return { chat, shard, era, at_ms, cuts };

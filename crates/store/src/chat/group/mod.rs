@@ -8,7 +8,6 @@ mod change;
 mod lost_chain_ends;
 mod marker;
 mod repeated_chain_ends;
-mod takeover;
 mod turns;
 
 use std::collections::BTreeMap;
