@@ -698,6 +698,17 @@ fn two_abandoned_links_do_not_tie_the_vote() {
 }
 
 #[test]
+#[should_panic(expected = "two votes leave the thief in")]
+fn known_issue_two_abandoned_links_of_her_own_do_not_tie_the_vote() {
+    let (mut world, [a, b, stolen], _) = ada_with(52);
+    for _ in 0..2 {
+        let erased = world.link(&[a, b]);
+        world.crash(erased);
+    }
+    outvote(&mut world, stolen, [a, b]);
+}
+
+#[test]
 fn declining_a_removal_also_ends_the_one_that_was_asked_for_afresh() {
     let (mut world, [a, b, c, d], _) = ada_with(53);
     world.change(&[a, b], Command::SetPolicy { grant: None, revoke: Some(2) });

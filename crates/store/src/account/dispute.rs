@@ -168,18 +168,20 @@ impl Dispute {
 
     /// Whether `signers` speak for the account: two voters that are neither out nor barred, or most
     /// of the voters. One that is out counts only once it votes, since it may have been erased. So does
-    /// an unused member that one of the vote's `targets` let in, since its link may have been abandoned.
+    /// an unused member, whose link may have been abandoned: each that the vote's `targets` let in,
+    /// and one more.
     pub fn is_agreed(&self, signers: &[DeviceId], targets: &[DeviceId], scene: Scene<'_>) -> bool {
         let Scene { holders, rules, .. } = scene;
         let is_silent =
             |it: &&DeviceId| rules >= Rules::V5 && !signers.contains(it) && !self.has_voted(**it);
-        let is_padding = |voter: &DeviceId| {
-            let mut unused = self.unused.iter().filter(|(device, _)| device == voter);
-            unused.any(|(_, approvers)| approvers.iter().any(|it| targets.contains(it)))
-        };
-        let may_not_exist = |it: &&DeviceId| !holders.members.contains(it) || is_padding(it);
-        let counted =
-            self.voters.len() - self.voters.iter().filter(is_silent).filter(may_not_exist).count();
+        let silent = || self.voters.iter().filter(is_silent);
+        let out = silent().filter(|it| !holders.members.contains(it)).count();
+        let (by_targets, by_others): (Vec<_>, Vec<_>) = self
+            .unused
+            .iter()
+            .filter(|(it, _)| holders.members.contains(it) && silent().any(|voter| voter == it))
+            .partition(|(_, approvers)| approvers.iter().any(|it| targets.contains(it)));
+        let counted = self.voters.len() - out - by_targets.len() - by_others.len().min(1);
         // Putting the others out never makes one device a majority.
         let fewest = self.voters.len().min(2);
         let voters = || signers.iter().filter(|signer| self.has_voter(**signer));

@@ -55,6 +55,7 @@ pub struct Account {
     pub waiting: Vec<Waiting>,
     /// Those who have let [`NEW`] in. It never sends anything.
     pub approvers: Set,
+    has_checked_in: bool,
     rules: Rules,
     watch: Watch,
     cluster: Times,
@@ -68,6 +69,7 @@ impl Account {
             dispute: Dispute::default(),
             waiting: Vec::new(),
             approvers: 0,
+            has_checked_in: false,
             rules,
             watch: Watch::default(),
             cluster: Times::default(),
@@ -148,13 +150,23 @@ impl Account {
         let restored_ms = self.cluster.restored_ms + (1 << 50);
         self.cluster = Times { now_ms: restored_ms, restored_ms };
         self.dispute.note_restore(restored_ms, &self.holders());
+        self.has_checked_in = false;
         self.look();
+    }
+
+    pub fn awaits_check_in(&self) -> bool {
+        self.rules >= Rules::V5 && self.times().is_soon_after_restore() && !self.has_checked_in
+    }
+
+    /// Enough devices check in after a restore (S10).
+    pub fn check_in(&mut self) {
+        self.has_checked_in = true;
     }
 
     /// The same for accounts that differ only by how long ago they were made.
     pub fn key(&self) -> bytes::Bytes {
         let dispute = self.dispute.clone().timeless(self.times().now_ms);
-        let journal = (self.members, self.policy, self.approvers);
+        let journal = (self.members, self.policy, self.approvers, self.has_checked_in);
         encode(&(journal, &self.waiting, dispute))
     }
 
@@ -188,7 +200,7 @@ impl Account {
             times: self.times(),
             origin: Origin::New,
             rules: self.rules,
-            is_vouched_for: self.rules >= Rules::V5 && self.times().is_soon_after_restore(),
+            is_vouched_for: self.has_checked_in,
         };
         let mut ruling = Ruling::new(self.dispute.clone(), terms, false);
         if let Err(refusal) = ruling.decide(effect, Ok(()), (false, false)) {
@@ -228,6 +240,7 @@ impl Account {
             self.watch = self.watch.advanced(self.cluster, until_ms, self.rules);
         }
         self.dispute.advance(self.times().now_ms);
+        self.has_checked_in &= self.times().is_soon_after_restore();
         self.dispute.unused = vec![(id(NEW), ids(self.approvers))];
     }
 

@@ -7,6 +7,7 @@ mod account;
 mod story;
 
 use std::collections::{HashSet, VecDeque};
+use std::thread;
 
 use lanternpost_crypto::Hash;
 use lanternpost_identity::Policy;
@@ -76,15 +77,33 @@ fn a_thief_gets_round_no_rule_by_completing_an_abandoned_link() {
 }
 
 #[test]
+fn a_thief_gains_nothing_by_an_abandoned_link_that_it_did_not_approve() {
+    for policy in [DEFAULT, STRICT] {
+        let mut account = Account::new(3, policy, Rules::V5);
+        account.ask(1, Wish::Link);
+        account.sign(2, 0);
+        assert_eq!(account.approvers, 0b110);
+        assert_eq!(search(Story::new(account, 1 << NEW, changes(0)), |_| true), None);
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn a_thief_gets_round_no_rule_in_longer_stories() {
-    assert_sound(2, 0, with_faults(2));
-    assert_sound(3, 0, changes(2));
-    assert_sound(3, 1 << NEW, changes(2));
-    assert_sound(4, 0, changes(1));
-    assert_sound(3, 0, with_faults(1));
-    assert_sound(4, 0, with_faults(0));
-    assert_sound(5, 0, changes(0));
+    let cases = [
+        (2, 0, with_faults(2)),
+        (3, 0, changes(2)),
+        (3, 1 << NEW, changes(2)),
+        (4, 0, changes(1)),
+        (3, 0, with_faults(1)),
+        (4, 0, with_faults(0)),
+        (5, 0, changes(0)),
+    ];
+    thread::scope(|scope| {
+        for (devices, lost, budget) in cases {
+            scope.spawn(move || assert_sound(devices, lost, budget));
+        }
+    });
 }
 
 #[test]

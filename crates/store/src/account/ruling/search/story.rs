@@ -25,6 +25,7 @@ pub enum Move {
     Time,
     Outage,
     Restore,
+    CheckIn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +90,7 @@ impl Story {
         let (Self { account, plot }, mut moves) = (self, vec![Move::Time]);
         moves.extend((plot.budget.outages > 0).then_some(Move::Outage));
         moves.extend((plot.budget.restores > 0).then_some(Move::Restore));
+        moves.extend(account.awaits_check_in().then_some(Move::CheckIn));
         let (others, waiting) = (account.members & !(1 << STOLEN), 0..account.waiting.len());
         let usable = if plot.is_stolen { others } else { account.members } & !plot.lost;
         let is_free = |device: &u8| account.standing(*device) == Standing::Free;
@@ -171,6 +173,7 @@ impl Story {
                 plot.steps = plot.steps.map(|_| 0);
                 account.restore();
             }
+            Move::CheckIn => account.check_in(),
         }
         match step {
             Move::Bar(_) | Move::Ask(_, Wish::Remove(_)) if is_thiefs => {
@@ -195,9 +198,8 @@ impl Story {
         if plot.is_stolen {
             plot.hers = (plot.hers | account.members) & !plot.lost & !(1 << STOLEN);
         }
-        // A link that she has abandoned is no device of the thief's, although it let that one in.
-        let padding = if account.approvers & 1 << STOLEN == 0 { 0 } else { 1 << NEW };
-        let others = account.members & !plot.hers & !padding;
+        // A link that she has abandoned is no device of the thief's, whoever let it in.
+        let others = account.members & !plot.hers & !(1 << NEW);
         plot.is_promised &=
             plot.hers.count_ones() > others.count_ones() && plot.steps < Some(STEPS);
         plot.steps = plot.steps.filter(|_| plot.is_promised);
