@@ -40,9 +40,10 @@ fn search(start: Story, is_sought: impl Fn(Flaw) -> bool) -> Option<(Flaw, Vec<M
 
 fn assert_sound(devices: u8, lost: Set, budget: Budget) {
     for policy in [DEFAULT, STRICT] {
-        print!("{devices} devices, {lost:#b} lost, {budget:?}, {policy:?}: ");
+        let case = format!("{devices} devices, {lost:#b} lost, {budget:?}, {policy:?}");
         let start = Story::new(Account::new(devices, policy, Rules::V5), lost, budget);
-        assert_eq!(search(start, |_| true), None);
+        assert_eq!(search(start, |_| true), None, "{case}");
+        println!("sound: {case}");
     }
 }
 
