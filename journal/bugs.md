@@ -317,6 +317,7 @@
 - [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md)
 - [A page that had been closed sent a waiting text to a blocked account](bug-0.4-closed-page-writes-to-a-blocked-account.md)
 - [Short commands ended before they gave lost changes back](bug-0.4-commands-end-before-giving-back.md)
+- [`node join` took a copy of `before-fork-TIME` that had no files](bug-0.4-copied-fork-backup-has-no-files.md)
 - [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md)
 - [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md)
 - [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md)
@@ -326,13 +327,16 @@
 - [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md)
 - [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md)
 - [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md)
+- [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md)
 - [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md)
 - [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md)
 - [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md)
+- [A bucket's outage passed for a loss, and a backup ended without files](bug-0.4-failing-reads-pass-for-loss.md)
 - [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md)
 - [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md)
 - [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md)
 - [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md)
+- [A follower went on skipping the bucket after `skip_backups` was turned off](bug-0.4-follower-skips-bucket-for-good.md)
 - [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md)
 - [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md)
 - [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md)
@@ -341,6 +345,7 @@
 - [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md)
 - [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md)
 - [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md)
+- [On nearly full disks, a stop of all nodes cost a replica](bug-0.4-full-stop-on-tight-disks.md)
 - [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md)
 - [A stolen device gave a group away for good](bug-0.4-group-given-away.md)
 - [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md)
@@ -365,14 +370,17 @@
 - [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md)
 - [A lost file that was sent again did not wait for the backup](bug-0.4-mended-file-skips-the-backup.md)
 - [A message waited, unreported, for one that was already shown](bug-0.4-message-waits-for-one-already-shown.md)
+- [After `trust-disk`, the backup with the most entries was the older one](bug-0.4-most-entries-names-the-older-backup.md)
 - [A name reached the older of two namesakes](bug-0.4-name-reaches-the-older-namesake.md)
 - [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md)
 - [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md)
 - [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md)
 - [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md)
+- [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md)
 - [Replacing the shares dropped a pending policy](bug-0.4-new-shares-drop-a-policy.md)
 - [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md)
 - [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md)
+- [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md)
 - [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md)
 - [Commands assumed what only the operator can know](bug-0.4-operators-word.md)
 - [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md)
@@ -388,6 +396,7 @@
 - [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md)
 - [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md)
 - [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md)
+- [A block in quarantine was called refused, and took effect](bug-0.4-refused-block-takes-effect-in-quarantine.md)
 - [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md)
 - [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md)
 - [A removal did not return after a rollback](bug-0.4-removal-does-not-return-after-a-rollback.md)
@@ -436,5 +445,6 @@
 - [`cluster wait` called a dead cluster whole](bug-0.4-wait-calls-a-dead-cluster-whole.md)
 - [A waiting proposal handed a thief the account](bug-0.4-waiting-proposal.md)
 - [A waiting text went to someone who had been blocked meanwhile](bug-0.4-waiting-text-reaches-a-blocked-account.md)
+- [Wake-ups passed the quarantine](bug-0.4-wakeup-passes-the-quarantine.md)
 - [A warning or a line counted as shown too early](bug-0.4-warning-counts-as-shown.md)
 - [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md)

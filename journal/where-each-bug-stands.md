@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 53 | 24 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 109 | 27 | 2 | 0 | 1 | 139 |
-| All faults of the product | 305 | 81 | 2 | 0 | 3 | 391 |
+| Found after 0.4.0 | 112 | 34 | 2 | 0 | 1 | 149 |
+| All faults of the product | 308 | 88 | 2 | 0 | 3 | 401 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -336,7 +336,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A full quota shut the app](bug-0.4-a-full-browser.md) | fixed | Under `lanternpost ui`, the pieces from a closed tab stay for a day. |
 | [A page made a change twice](bug-0.4-a-page-repeats-a-change.md) | partly fixed | A forward that is tried again after a reload is a new one: *not reached*. |
 | [A browser test's click on Approve did nothing](bug-0.4-a-tests-click-misses-approve.md) | fixed † | The cause is likely, and not shown. |
-| [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | An erased home can still be added: *impossible* while `link --no-wait` exists. |
+| [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | A link that the stolen device did not approve still ties it: *not reached*. An erased home can still be added: *impossible* while `link --no-wait` exists. |
 | [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md) | fixed |  |
 | [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md) | fixed |  |
 | [A background job locked its home](bug-0.4-background-job-locks-its-home.md) | fixed |  |
@@ -352,6 +352,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A closed account got in during `trust-disk`](bug-0.4-closed-account-during-trust-disk.md) | partly fixed | A node that restarts within the command can serve that account until its last step: *not reached*. |
 | [A page that had been closed sent a waiting text to a blocked account](bug-0.4-closed-page-writes-to-a-blocked-account.md) | fixed |  |
 | [Short commands ended before they gave lost changes back](bug-0.4-commands-end-before-giving-back.md) | fixed |  |
+| [`node join` took a copy of `before-fork-TIME` that had no files](bug-0.4-copied-fork-backup-has-no-files.md) | fixed |  |
 | [A growing backup that was copied as the manual said was no backup](bug-0.4-copy-of-a-growing-backup.md) | fixed |  |
 | [A current disk was taken for an old one](bug-0.4-current-disk-called-old.md) | fixed |  |
 | [A device that was cut off said that it was current](bug-0.4-cut-off-device-says-current.md) | fixed | The word can be wrong for some seconds, and a device of 0.4.0 is not told. |
@@ -361,13 +362,16 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md) | fixed |  |
 | [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md) | fixed |  |
 | [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md) | fixed |  |
+| [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md) | partly fixed | The same case still takes 16 s: *not reached*. |
 | [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md) | partly fixed | The pieces of ended uploads are never deleted: *not reached*. |
 | [`cluster remove` hung on a failed disk of files](bug-0.4-failed-files-disk-blocks-remove.md) | fixed |  |
 | [An appointment that had failed was made later](bug-0.4-failed-group-change-is-made-later.md) | fixed |  |
+| [A bucket's outage passed for a loss, and a backup ended without files](bug-0.4-failing-reads-pass-for-loss.md) | partly fixed | An outage of only some objects looks like damage: *not reached*. |
 | [A paused node made a sound device look removed](bug-0.4-failover-calls-a-member-signed-out.md) | fixed |  |
 | [A node that had been given up made the follower stop a sound shard](bug-0.4-false-fork.md) | fixed |  |
 | [A flood stopped a typed removal at its preview](bug-0.4-flood-blocks-a-typed-removal.md) | fixed |  |
 | [A follower could not restart once its first nodes had been replaced](bug-0.4-follower-cannot-restart.md) | fixed |  |
+| [A follower went on skipping the bucket after `skip_backups` was turned off](bug-0.4-follower-skips-bucket-for-good.md) | fixed |  |
 | [A forged leaving passes a group's post on](bug-0.4-forged-leaving.md) | not reached | A check was weighed and not built, since the same three parties can seat a reader without a leaving. |
 | [A former contact escaped the limit on a stranger's groups](bug-0.4-former-contact-escapes-the-limit-on-groups.md) | partly fixed | A contact who was removed before `cluster upgrade` still escapes it: *not reached*. |
 | [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md) | fixed |  |
@@ -376,6 +380,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md) | fixed |  |
 | [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md) | fixed |  |
 | [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md) | fixed |  |
+| [On nearly full disks, a stop of all nodes cost a replica](bug-0.4-full-stop-on-tight-disks.md) | partly fixed | Space that runs short only after the start, or a stopped follower's long hold, still costs the backlog: *not reached*. |
 | [`group add` ended before it had passed a deletion on](bug-0.4-group-add-ends-before-passing-a-deletion-on.md) | fixed |  |
 | [A stolen device gave a group away for good](bug-0.4-group-given-away.md) | tried and failed | The fix let an expelled founder empty a group, so it was undone. |
 | [A restore brought back half of an old group's changes](bug-0.4-half-of-an-old-groups-changes-return.md) | partly fixed | A lost removal and return end with the person out, or with a witness that can't send: *not reached*. |
@@ -400,14 +405,17 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [The manual's bot could lose its recovery shares](bug-0.4-manuals-bot-loses-its-shares.md) | fixed |  |
 | [A lost file that was sent again did not wait for the backup](bug-0.4-mended-file-skips-the-backup.md) | fixed |  |
 | [A message waited, unreported, for one that was already shown](bug-0.4-message-waits-for-one-already-shown.md) | fixed |  |
+| [After `trust-disk`, the backup with the most entries was the older one](bug-0.4-most-entries-names-the-older-backup.md) | partly fixed | A folder can show the new era with an older cut: *not reached*. |
 | [A name reached the older of two namesakes](bug-0.4-name-reaches-the-older-namesake.md) | fixed |  |
-| [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md) | fixed |  |
+| [A display name could say "verified", and an override could reorder a text](bug-0.4-names-that-deceive.md) | partly fixed | A hair space inside "verified" is accepted: *not reached*. |
 | [A namesake could not be closed after a restore](bug-0.4-namesake-after-a-restore.md) | partly fixed | The stranger is shown under that name until it is closed: *not reached*. |
 | [`accept` picked between namesakes, and `watch` told of none](bug-0.4-namesakes-that-no-one-told-of.md) | fixed |  |
 | [A new home was served by the device that had been at its path](bug-0.4-new-home-served-by-the-old-device.md) | fixed |  |
+| [`cluster remove` let the last nodes with a bucket go](bug-0.4-new-nodes-lack-the-bucket.md) | partly fixed | Different buckets, and that of a silent node, are not noticed: *not reached*. |
 | [Replacing the shares dropped a pending policy](bug-0.4-new-shares-drop-a-policy.md) | fixed |  |
 | [A node that couldn't use the bucket kept its senders](bug-0.4-node-without-the-bucket-keeps-its-senders.md) | partly fixed | A node whose path to the bucket hangs keeps them: *not reached*. |
 | [Old disks served although a backup followed](bug-0.4-old-disks-beside-a-follower.md) | partly fixed | Whole machines from before the first follower serve while it is silent: *impossible*, by an argument that has had no second reader. |
+| [An outdated follower's folder was restored with no quarantine](bug-0.4-old-followers-backup-readmits-the-removed.md) | partly fixed | A follower that only stopped, a `before-fork` backup and a copy by another tool begin none: *not reached*. |
 | [One cursor crashed a majority of nodes](bug-0.4-one-cursor-crashes-a-majority.md) | fixed |  |
 | [Commands assumed what only the operator can know](bug-0.4-operators-word.md) | partly fixed | The word can be false, and an old folder can look like the newest: *impossible*. |
 | [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | partly fixed | A name that follows a link without a space mentions no one: *not reached*. |
@@ -423,6 +431,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md) | fixed |  |
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |
+| [A block in quarantine was called refused, and took effect](bug-0.4-refused-block-takes-effect-in-quarantine.md) | fixed |  |
 | [A policy that was answered `done` left a weaker request signed](bug-0.4-regretted-policy.md) | fixed |  |
 | [After a reload, one shard's outage stopped all of a page's sends](bug-0.4-reload-stops-sends.md) | partly fixed | A page that is opened over a minute later, or after a kill, waits for every shard: *not reached*. |
 | [A removal did not return after a rollback](bug-0.4-removal-does-not-return-after-a-rollback.md) | partly fixed | A second lost removal, or that of a device whose link was lost too, can stay pending: *not reached*. |
@@ -433,7 +442,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A repeated `node join --backup` refused the data that it had loaded](bug-0.4-repeated-join-refuses-its-own-backup.md) | fixed |  |
 | [A repeated removal overrode a vote back](bug-0.4-repeated-removal.md) | fixed |  |
 | [`reply`, `edit` and `delete` took twice their timeout](bug-0.4-reply-takes-twice-its-timeout.md) | fixed |  |
-| [On nearly full disks, a short stop cost a replica](bug-0.4-restart-on-tight-disks.md) | partly fixed | A backlog of a few MiB needs a copy, and so does any from before the other nodes' start: *not reached*. |
+| [On nearly full disks, a short stop cost a replica](bug-0.4-restart-on-tight-disks.md) | partly fixed | A backlog of a few MiB needs a copy: *not reached*. |
 | [A restarted follower vouched for a file that it had never synced](bug-0.4-restarted-follower-trusts-unsynced-files.md) | fixed |  |
 | [`restore` approved a backup that lacked its files](bug-0.4-restore-approves-a-backup-without-files.md) | fixed |  |
 | [A restore lets a removed member back into an old group](bug-0.4-restore-readmits-to-an-old-group.md) | partly fixed | Someone whose whole stay was lost can't send there after returning: *not reached*. |
@@ -471,5 +480,6 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [`cluster wait` called a dead cluster whole](bug-0.4-wait-calls-a-dead-cluster-whole.md) | fixed |  |
 | [A waiting proposal handed a thief the account](bug-0.4-waiting-proposal.md) | fixed |  |
 | [A waiting text went to someone who had been blocked meanwhile](bug-0.4-waiting-text-reaches-a-blocked-account.md) | fixed |  |
+| [Wake-ups passed the quarantine](bug-0.4-wakeup-passes-the-quarantine.md) | fixed |  |
 | [A warning or a line counted as shown too early](bug-0.4-warning-counts-as-shown.md) | fixed |  |
 | [A message woke no one, or woke a device for nothing](bug-0.4-wrong-devices-are-woken.md) | partly fixed | Wake-ups can still be lost, repeated or needless, in the ways that [the known issues](../docs/known-issues.md#browsers-the-front-and-wake-ups) list: *not reached*. |
