@@ -157,17 +157,24 @@ test("a removal that fails is not called confirmed, and is told of though its di
   await press(page, "Remove second");
   await page.getByRole("dialog").waitFor();
   const release = await holdBack(page, (command) => command.device?.remove);
+  let fate;
   stage.signalNodes("SIGSTOP", 2);
   try {
     await confirmAndClose(page, "Remove second?", "Remove");
     assert.equal(await line.innerText(), "Remove second: Waiting for the cluster…");
     release();
     const told = await page.locator(".toast", { hasText: "“Remove second”" }).innerText();
-    const fate = told.includes("nothing was changed") ? "failed" : "not confirmed";
+    fate = told.includes("nothing was changed") ? "failed" : "not confirmed";
     assert.match(told, RegExp(`” (was )?${fate}`));
     assert.match(await line.innerText(), RegExp(`^Remove second: ${fate}`, "i"));
   } finally {
     stage.signalNodes("SIGCONT");
+  }
+  if (fate === "failed") {
+    // Whatever the desk had begun is finished by now, and only a member can send.
+    stage.run("ina", ["sync", "--timeout", "60"]);
+    stage.run("second", ["send", "@ina", "still in", "--timeout", "60"]);
+    assert.deepEqual(history("ina"), ["still in"]);
   }
 });
 
