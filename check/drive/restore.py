@@ -7,7 +7,7 @@ from contextlib import suppress
 from check.drive.account import GaveUpError
 from check.drive.bystander import Bystander
 from check.drive.cluster import Cluster
-from check.drive.device import Device
+from check.drive.device import Device, fresh_text
 from check.drive.program import Setting
 from check.drive.world import World
 from check.record import Line, now
@@ -72,6 +72,10 @@ class Circle:
     def come_back(self) -> None:
         ann, bob, cat, dan, _ = self._people
         old = self._groups[0]
+        # As its first command, this must not outrun the removal that the device brings back.
+        hasty = fresh_text(bob.rng)
+        code = bob.live[0].run("send", old, hasty).code
+        bob.expect("the first send after a restore is saved or refused", code in (0, 3), True)
         # No admin has connected, so these bring the lost changes back, and end the quarantine.
         for person in (bob, dan):
             for device in (*person.live, person.live[0]):
@@ -85,8 +89,14 @@ class Circle:
             for device in person.live:
                 person.insist(device, "status")
         self._only_reaches(early, old, [ann, bob, dan])
+        for person in self._people:
+            copies = int(code == 0 and person in (ann, bob, dan))
+            for device in person.live:
+                shown = [line.get("text") for line in person.ask(device, "history", old)]
+                promise = f"only members read that send, and only if saved, on {device.home}"
+                person.expect(promise, shown.count(hasty), copies)
         for person in (ann, dan):
-            self._before[person.name]["unread counts"]["old"] = 1
+            self._before[person.name]["unread counts"]["old"] = 1 + (code == 0)
         del self._before[bob.name]["unread counts"]["old"]
         self._sync_all()
         kept = [bool(self._find(ann, device, bob.at, self._lost)) for device in ann.live]
