@@ -99,6 +99,7 @@ pub(super) struct Backups {
     following: Option<u64>,
     delays_ms: BTreeMap<NodeId, u64>,
     least_log_bytes: Option<u64>,
+    path: Option<String>,
 }
 
 struct Process {
@@ -200,6 +201,11 @@ impl World {
     /// Sets how much longer backups' questions take to reach a node.
     pub fn delay_backups(&mut self, node: NodeId, delay_ms: u64) {
         self.backups.delays_ms.insert(node, delay_ms);
+    }
+
+    /// Puts all later backups at one path, each on a machine of its own.
+    pub fn put_backups_at(&mut self, path: &str) {
+        self.backups.path = Some(path.into());
     }
 
     /// Has later followers take fresh copies once their logs have outgrown the copies and `bytes`.
@@ -321,7 +327,7 @@ impl World {
         folder.newest.retain(|_, (copy, _)| *copy <= folder.catalog.copies);
         let nodes = self.node_ids().into_iter().map(|id| (id, info(id).addr)).collect();
         let mut follower = Follower::new(run, goal, folder.catalog.clone(), nodes)
-            .at_path(folder.catalog.folder.to_string())
+            .at_path(self.backups.path.clone().unwrap_or_else(|| folder.catalog.folder.to_string()))
             .speaking(self.version);
         if let Some(bytes) = self.backups.least_log_bytes {
             follower.limit_log(LogLimit { least_bytes: bytes, part_of_copies: 1 });

@@ -2,7 +2,7 @@
 
 use lanternpost_client::{ChangeStatus, Command, Error};
 use lanternpost_node::backup::STOPPED_MS;
-use lanternpost_replica::MemoryDisk;
+use lanternpost_replica::{BackupFolder, Followers, MemoryDisk};
 use lanternpost_sim::{Setup, Who, World};
 
 struct Story {
@@ -247,4 +247,34 @@ fn assert_old_machines_wait(machines: u16) {
         }
     }
     assert!(!world.run_until(STOPPED_MS, |world| world.leader(0).is_some()), "old machines serve");
+}
+
+#[test]
+fn two_live_followers_at_one_path_both_stay_listed() {
+    let mut world = World::with(9, Setup { shards: 1, ..Setup::default() });
+    world.sign_up("ada");
+    world.put_backups_at("/backup");
+    world.follow();
+    let _first = world.set_follower_aside();
+    world.follow();
+    // The second retires the first once, which then lists itself again.
+    world.run_for(STOPPED_MS);
+    let lists =
+        |world: &World| [1, 2, 3].map(|id| world.node(id).unwrap().host().followers().clone());
+    let settled = lists(&world);
+    for list in &settled {
+        let listed: Vec<_> = list.listed().collect();
+        assert!(matches!(listed[..], [one, other] if one.path == other.path), "{list:?}");
+    }
+    world.run_for(2 * STOPPED_MS);
+    assert_eq!(lists(&world), settled, "they go on retiring each other");
+}
+
+#[test]
+fn a_new_folder_replaces_only_the_others_that_are_listed_at_its_path() {
+    let folder = |number, path: &str| BackupFolder { number, path: path.into() };
+    let (old, new) = (folder(1, "/a"), folder(4, "/a"));
+    let (elsewhere, retired) = (folder(2, "/b"), folder(3, "/a"));
+    let counts = vec![(old.clone(), 1), (elsewhere, 1), (retired, 2), (new.clone(), 1)];
+    assert_eq!(Followers::from_counts(counts).replaced_by(&new), [old]);
 }
