@@ -336,7 +336,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A full quota shut the app](bug-0.4-a-full-browser.md) | fixed | Under `lanternpost ui`, the pieces from a closed tab stay for a day. |
 | [A page made a change twice](bug-0.4-a-page-repeats-a-change.md) | partly fixed | A forward that is tried again after a reload is a new one: *not reached*. |
 | [A browser test's click on Approve did nothing](bug-0.4-a-tests-click-misses-approve.md) | fixed † | The cause is likely, and not shown. |
-| [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | A link that the stolen device did not approve still ties it: *not reached*. An erased home can still be added: *impossible* while `link --no-wait` exists. |
+| [An abandoned link tied the vote](bug-0.4-abandoned-link.md) | partly fixed | Two links that the stolen device did not approve still tie it: *not reached*. An erased home can still be added: *impossible* while `link --no-wait` exists. |
 | [Accepting a group after an unblock hid its messages from `sync`](bug-0.4-accept-after-unblock-hides-a-message.md) | fixed |  |
 | [`accept NAME` took a stranger's group for the person](bug-0.4-accept-takes-a-group-for-a-person.md) | fixed |  |
 | [A background job locked its home](bug-0.4-background-job-locks-its-home.md) | fixed |  |
@@ -396,7 +396,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [A late bar became final within hours](bug-0.4-late-bar.md) | fixed |  |
 | [Signing one removal put out a new device too](bug-0.4-late-signature-voids.md) | fixed |  |
 | [A send on the library overtook an earlier call](bug-0.4-library-send-overtakes.md) | fixed |  |
-| [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none if it is linked before a second device has connected, or if the backup is of version 4: *not reached*. |
+| [A device that was linked soon after a restore had no vote](bug-0.4-link-after-a-restore-has-no-vote.md) | partly fixed | It has none if it is linked before a second device has connected, or if the backup is of version 4: *not reached*. A second restore within three days can give a thief's link a vote: *not reached*. |
 | [A link that 0.3.0 had given up still added a device](bug-0.4-link-given-up-before-the-upgrade.md) | fixed |  |
 | [A bucket with Object Lock took no file](bug-0.4-locked-bucket-takes-no-file.md) | fixed |  |
 | [After 300 epochs, nothing passed a slow line](bug-0.4-long-journal-on-a-slow-line.md) | fixed |  |
