@@ -13,6 +13,19 @@ Models that tested connectors, outside assumptions and upgrades found these. The
 | Removing a device made muted chats wake a phone. | The cluster drops that device's list, and nothing told it again until a sync. | The device that ends a removal tells its own list. | `a_mute_outlasts_the_removal` |
 | The page promised wake-ups that had ended. | It looked at its subscription once for each load. | It looks at each catch-up. | `a subscription that the browser has ended` |
 
+A model that tested those fixes found that some were incomplete, and that some had made new faults.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A rolling restart dropped most owed wake-ups. | A node stopped before the next leader had asked for them. | It waits for that, within the 3 s that a stop had. | `stops_once_it_holds_no_wakeups` |
+| A drain forgot a phone that had fallen asleep while connected. | Connected devices were owed nothing. | Their last five minutes are handed over too. | `keeps_what_went_into_a_dead` |
+| `Retry-After` on a 201 held back an alert. | The status was ignored. | Only a refusal pauses. | `only_a_refusal_asks` |
+| An offline `wakeups off` said that nothing had changed. | The home changes first. | It is unconfirmed. | The finder's script alone |
+| Each sync of a subscriber was billed as storage. | A renewal counted as new bytes. | A device's one subscription counts no bytes. | The finder's script alone |
+| After `recover` and `wakeups on`, muted chats woke the phone. | No one had told the mutes again. | `wakeups on` does. | The finder's script alone |
+
+A hand-over passes on messages, but not which of an account's devices has had each, so it can wake one again. We chose that over a missed wake-up. Handing over each device's state would end it.
+
 None of the costs was timed. A question of whom to wake takes one more read for each reader and group in it. A subscribed device's sync takes one more commit. A message that comes within 5 s of a sync may wake a device that has shown it.
 
 A call on a long connection still counts as proof of a message that was saved less than a round trip before it. Only a device's own word on what it has shown would end that. A hand-over still repeats a wake-up of the last 1.5 s, which `known_issue_a_planned_hand_over_repeats` shows.

@@ -12,6 +12,7 @@ use crate::names::{Circle, Welcome};
 #[cfg(not(target_family = "wasm"))]
 use crate::native::push_keys;
 use crate::note::Flag;
+use crate::people::after_acting;
 use crate::{App, Line, Out, Outcome, Progress, PushKeys, WakeupsCommand, invalid};
 
 const KEPT: &[u8] = b"subscription";
@@ -77,7 +78,7 @@ impl App {
                 // In this order, no other process of the home renews what has ended.
                 self.keep_end(UNTOLD).await?;
                 self.keep_subscription(None).await?;
-                self.tell_subscription(true).await?;
+                self.tell_subscription(true).await.map_err(after_acting)?;
             }
             WakeupsCommand::On { endpoint, keys: Some(keys) } => {
                 let new = keys.subscription(endpoint).ok_or(invalid("its keys are malformed"))?;
@@ -155,7 +156,10 @@ impl App {
         self.device.call(Command::Subscribe(Some(subscription.clone()))).await?;
         self.keep_subscription(Some(Kept { subscription, secret, era })).await?;
         // Another process of the home may just have renewed the earlier one.
-        self.tell_subscription(true).await
+        self.tell_subscription(true).await.map_err(after_acting)?;
+        // The cluster forgets the mutes that a removed device told it.
+        self.read_settings().await.map_err(after_acting)?;
+        self.tell_mutes().await.map_err(after_acting)
     }
 
     async fn keep_end(&self, era: u64) -> Result<(), Error> {

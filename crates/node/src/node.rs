@@ -265,6 +265,13 @@ impl Node {
         self.host.step_aside();
     }
 
+    /// Whether it may owe wake-ups that no next leader has been told of.
+    pub fn holds_wakeups(&mut self) -> bool {
+        let mut holds = false;
+        self.shards(|set, cx| set.each(cx, |it, _| holds |= it.wakeups.holds_any()));
+        holds
+    }
+
     /// For how long the hub has run without some core doing so.
     pub fn stuck_ms(&self) -> u64 {
         self.post.progress().map(|core| (self.sweeps - core.sweeps) * SWEEP_MS).max().unwrap_or(0)

@@ -34,8 +34,23 @@ impl Pauses {
 }
 
 fn wait(answer: &Parts) -> Option<Duration> {
-    let text = answer.headers.get(RETRY_AFTER)?.to_str().ok()?;
+    let text =
+        answer.headers.get(RETRY_AFTER).filter(|_| !answer.status.is_success())?.to_str().ok()?;
     let until_date =
         || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
     text.parse().ok().map(Duration::from_secs).or_else(until_date)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_refusal_asks_for_a_pause() {
+        for (status, seconds) in [(201, None), (429, Some(600))] {
+            let answer = http::Response::builder().status(status).header(RETRY_AFTER, 600);
+            let (head, ()) = answer.body(()).unwrap().into_parts();
+            assert_eq!(wait(&head), seconds.map(Duration::from_secs));
+        }
+    }
 }

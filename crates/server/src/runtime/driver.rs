@@ -268,8 +268,8 @@ impl Driver {
         let Some(stop_at) = &mut self.stop_at else { return false };
         let stats = self.node.stats();
         let host = self.node.host();
-        if host.is_alone() || host.leading() == 0 && stats.open_calls == 0 && stats.connections == 0
-        {
+        let is_idle = host.leading() == 0 && stats.open_calls == 0 && stats.connections == 0;
+        if host.is_alone() || is_idle && !self.node.holds_wakeups() {
             *stop_at = (now + LINGER).min(*stop_at);
         }
         now >= *stop_at

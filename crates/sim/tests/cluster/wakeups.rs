@@ -352,6 +352,44 @@ fn known_issue_a_planned_hand_over_repeats_a_wakeup_that_has_just_been_made() {
 }
 
 #[test]
+fn a_planned_hand_over_keeps_what_went_into_a_dead_connection() {
+    let (mut world, phone, bob) = friends(8);
+    world.run_for(5_000);
+    world.say(bob, "@ada", "pushed, and never answered");
+    assert_eq!(woken(&mut world, phone, 3_000), []);
+    let leader = home(&mut world, phone);
+    world.operate(leader, |node| node.host_mut().step_aside());
+    assert_eq!(woken(&mut world, phone, 1_000), []);
+    world.crash(phone);
+    assert_eq!(woken(&mut world, phone, 3_000).len(), 1);
+}
+
+#[test]
+fn a_node_that_stops_once_it_holds_no_wakeups_loses_none() {
+    for seed in 0..4 {
+        let (mut world, phone, bob) = friends(seed);
+        world.run_for(5_000);
+        sleep(&mut world, phone);
+        for (text, ms) in [("begins a gap", 6_000), ("doubles it", 1_000), ("waits", 3_000)] {
+            world.say(bob, "@ada", text);
+            woken(&mut world, phone, ms);
+        }
+        let (leader, (tell, told)) = (home(&mut world, phone), std::sync::mpsc::channel());
+        world.operate(leader, |node| node.step_aside());
+        let has_let_go = (0..300).any(|_| {
+            let tell = tell.clone();
+            world.operate(leader, move |node| _ = tell.send(node.holds_wakeups()));
+            world.run_for(10);
+            told.try_iter().any(|holds| !holds)
+        });
+        assert!(has_let_go, "seed {seed}");
+        world.run_for(100);
+        world.kill_node(leader);
+        assert_eq!(woken(&mut world, phone, 40_000).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn the_calls_that_end_a_sync_cancel_no_wakeup_for_a_later_message() {
     let (mut world, phone, bob) = friends(16);
     world.run_for(5_000);

@@ -104,6 +104,12 @@ impl Wakeups {
         }
     }
 
+    pub fn holds_any(&self) -> bool {
+        let is_untold =
+            |(shard, (at_ms, _)): (&ShardId, &(u64, _))| !self.relay.has_told(*shard, *at_ms);
+        !self.wakers.is_empty() || self.retired.iter().any(is_untold)
+    }
+
     /// This node leads the shard, which has subscribers.
     pub fn lead(&mut self, cx: &mut Context, shard: ShardId) {
         self.wakers.entry(shard).or_insert_with(|| Waker::new(cx.now_ms)).watch(cx, shard);

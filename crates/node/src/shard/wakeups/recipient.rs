@@ -139,12 +139,15 @@ impl Recipient {
         }
     }
 
-    /// The messages for which a device may yet have to be woken.
+    /// The messages for which a device may yet have to be woken. One that seems connected may be asleep.
     pub fn owed(&self, now_ms: u64, is_connected: impl Fn(&DeviceId) -> bool) -> Vec<Saved> {
+        let has_had = |it: &Sleeper, message: &Message| {
+            is_connected(&it.device) && message.at_ms + DEAD_CONNECTION_MS <= now_ms
+        };
         let is_owed = |message: &&Message| {
             !self.is_known
                 || self.asked.is_some()
-                || self.sleepers.iter().any(|it| it.lacks(message) && !is_connected(&it.device))
+                || self.sleepers.iter().any(|it| it.lacks(message) && !has_had(it, message))
         };
         let saved = |it: &Message| Saved {
             cause: it.cause,

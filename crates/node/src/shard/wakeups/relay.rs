@@ -87,6 +87,10 @@ impl Relay {
         }));
     }
 
+    pub fn has_told(&self, shard: ShardId, since_ms: u64) -> bool {
+        self.routes.get(&shard).is_some_and(|it| it.told.is_some() && it.told_ms >= since_ms)
+    }
+
     pub fn flush(&mut self, cx: &mut Context) {
         if self.routes.is_empty() {
             return;
