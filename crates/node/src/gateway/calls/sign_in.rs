@@ -44,6 +44,7 @@ impl Gateway {
             facts: 0,
             trust: Trust::Asking,
             quarantine: None,
+            owes_check_in: false,
             is_silent: checks_in != Some(true),
             is_overtaken: false,
             has_missed: false,
@@ -123,6 +124,7 @@ impl Gateway {
         user.facts = user.facts.max(session.facts);
         user.epochs.extend(session.epoch);
         user.quarantine = session.attendance.and_then(|it| it.quarantine);
+        user.owes_check_in = session.attendance.is_some_and(|it| it.owes_account);
         let account = user.account;
         self.sessions.announce(&account, cx.links);
         self.learn_quota(cx, &account, *session.quota);
@@ -281,15 +283,18 @@ impl Gateway {
                 let quarantine = session.attendance.and_then(|it| it.quarantine);
                 let quarantine = quarantine.or(user.quarantine.filter(|_| !current));
                 let was = std::mem::replace(&mut user.quarantine, quarantine);
+                let owes = session.attendance.is_some_and(|it| it.owes_account);
+                let is_called = !std::mem::replace(&mut user.owes_check_in, owes) && owes;
                 if session.role == Role::Out {
                     self.put_out(cx, conn);
                 } else if user.role != Some(session.role) {
                     let by = if let Role::Barred { by } = session.role { Some(by) } else { None };
                     self.change_bar(cx, conn, by);
                 } else if was != quarantine
+                    || is_called
                     || session.removing && self.common.follower().has_jumped()
                 {
-                    // Only a sign-in tells a device of that, or of a removal that has been opened again.
+                    // Only a sign-in tells a device of those, or of a removal that has been opened again.
                     self.notify(cx, conn, Notice::Role);
                 } else if !current || session.proposals > 0 {
                     // Their own notices may be among those that were missed, and a replica that
