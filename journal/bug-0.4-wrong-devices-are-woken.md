@@ -17,7 +17,7 @@ A model that tested those fixes found that some were incomplete, and that some h
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A rolling restart dropped most owed wake-ups. | A node stopped before the next leader had asked for them. | It waits for that, within the 3 s that a stop had. | `stops_once_it_holds_no_wakeups` |
+| A rolling restart dropped most owed wake-ups. | A node stopped before the next leader had asked for them. | It waits for that, within the 3 s that a stop had. That was not the whole cause: the finder's script still lost 7 of 16. | `stops_once_it_holds_no_wakeups` |
 | A drain forgot a phone that had fallen asleep while connected. | Connected devices were owed nothing. | Their last five minutes are handed over too. | `keeps_what_went_into_a_dead` |
 | `Retry-After` on a 201 held back an alert. | The status was ignored. | Only a refusal pauses. | `only_a_refusal_asks` |
 | An offline `wakeups off` said that nothing had changed. | The home changes first. | It is unconfirmed. | The finder's script alone |

@@ -326,6 +326,7 @@
 - [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md)
 - [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md)
 - [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md)
+- [A download failed at its end in a shared folder](bug-0.4-download-needs-hard-links.md)
 - [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md)
 - [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md)
 - [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md)
@@ -342,6 +343,7 @@
 - [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md)
 - [`forward` spread a deleted message](bug-0.4-forward-spreads-a-deleted-message.md)
 - [The page took 20 s for a fragmented video of 9 MB](bug-0.4-fragmented-video-is-slow.md)
+- [A front stranded a device, or was gone round](bug-0.4-fronts-strand-devices.md)
 - [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md)
 - [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md)
 - [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md)

@@ -46,3 +46,7 @@ They are in `crates/sim/tests/account/quarantine.rs`, and the modes `aftermath`,
 ## What it costs
 
 After `trust-disk` or a restore from a single backup, someone with two devices of which one stays off gets no new messages for three days, unless they recover with the shares. Each account adds one small entry to each shard, once. Outside a roll call, nothing more is read or written.
+
+## A roll call that begins while a device is connected
+
+The test `shards_go_on_without_nodes_that_are_gone_for_good` hung in 13 of 13 runs. An account's only device stayed connected through `trust-disk`, and was in no quarantine, so nothing made it sign in and hear of the roll call. Once it linked a second device, that one waited for it. A gateway now has a device sign in again as soon as it newly owes a check-in.

@@ -11,7 +11,7 @@ The review also proposed that a device which is out should count only against it
 
 ## The search
 `store/src/account/ruling/search` walks all states breadth first. The rules are the real ones, and the journal is a model: its members, policy and waiting proposals. The thief's moves and the passing of time have no bound. The owner's own changes, outages and restores have a budget.
-Its restores lose nothing, the check-in after one is a move, and the thief proposes no link or policy of its own. The quick tests cover two to five devices, and an ignored one has larger budgets. That one walked 3.7 million states in five minutes, and found nothing.
+Its restores lose nothing, the check-in after one is a move, and the thief proposes no link or policy of its own. The quick tests cover two to five devices, and an ignored one has larger budgets. That one walked 7.3 million states in ten minutes on a busy machine, and found nothing.
 
 ## What went wrong on the way
 - The first search never ended, because it did not charge the owner's changes to their budget.

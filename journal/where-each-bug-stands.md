@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 53 | 24 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 112 | 34 | 2 | 0 | 1 | 149 |
-| All faults of the product | 308 | 88 | 2 | 0 | 3 | 401 |
+| Found after 0.4.0 | 115 | 33 | 2 | 0 | 1 | 151 |
+| All faults of the product | 311 | 87 | 2 | 0 | 3 | 403 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -361,6 +361,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Backlogs on a dead shard held back other senders](bug-0.4-dead-shard-holds-back-others.md) | fixed |  |
 | [A proposal that was declined under 0.3.0 was open again after a restore](bug-0.4-declined-proposal-is-open-after-a-restore.md) | fixed |  |
 | [A cluster whose disks filled one after another took no new node](bug-0.4-disks-that-fill-in-turn.md) | fixed |  |
+| [A download failed at its end in a shared folder](bug-0.4-download-needs-hard-links.md) | fixed |  |
 | [An edit made its author wait for another sender's facts](bug-0.4-edit-waits-for-anothers-key.md) | fixed |  |
 | [On slow disks, elections deposed each other for a minute](bug-0.4-elections-on-slow-disks.md) | partly fixed | The same case still takes 16 s: *not reached*. |
 | [After a restore, an unsent file counted as lost](bug-0.4-ended-upload-is-called-lost.md) | partly fixed | The pieces of ended uploads are never deleted: *not reached*. |
@@ -377,6 +378,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [`forward` was refused while any shard was down](bug-0.4-forward-needs-every-shard.md) | fixed |  |
 | [`forward` spread a deleted message](bug-0.4-forward-spreads-a-deleted-message.md) | fixed |  |
 | [The page took 20 s for a fragmented video of 9 MB](bug-0.4-fragmented-video-is-slow.md) | fixed |  |
+| [A front stranded a device, or was gone round](bug-0.4-fronts-strand-devices.md) | fixed |  |
 | [One frozen node failed file sends while a backup followed](bug-0.4-frozen-node-fails-file-sends.md) | fixed |  |
 | [One failed write in a purge crashed the node later](bug-0.4-full-moment-in-a-purge.md) | fixed |  |
 | [Nodes that files had filled couldn't be replaced](bug-0.4-full-nodes-cannot-be-replaced.md) | fixed |  |
@@ -427,7 +429,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Printed messages stayed unread after an unblock](bug-0.4-printed-mail-stays-unread.md) | fixed |  |
 | [A profile went to the wrong people, or stayed with them](bug-0.4-profile-goes-to-the-wrong-people.md) | fixed |  |
 | [A proxy's 404 made a whole file lost](bug-0.4-proxys-404-is-a-lost-file.md) | fixed |  |
-| [Push services were not treated as their documents ask](bug-0.4-push-services-rules.md) | partly fixed | The fix also heeds `Retry-After` on a wake-up that was accepted, which holds back later ones: *not reached*. |
+| [Push services were not treated as their documents ask](bug-0.4-push-services-rules.md) | fixed |  |
 | [A thief's messages held off its removal](bug-0.4-pushes-hold-off-a-removal.md) | fixed |  |
 | [Replacing one dead node filled every other disk](bug-0.4-rebuild-fills-the-sound-disks.md) | fixed |  |
 | [A receipt reached a blocked account](bug-0.4-receipt-reaches-a-blocked-account.md) | fixed |  |

@@ -833,11 +833,11 @@ function __wbg_get_imports() {
         },
         __wbindgen_generic_0000000000000003: function(arg0, arg1) {
             // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [NamedExternref("MessageEvent")], shim_idx: 2, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
-            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hb0e7dc1a1c2cd13d);
+            const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__hca3ba0bb14346fb2);
             return ret;
         },
         __wbindgen_generic_0000000000000004: function(arg0, arg1) {
-            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 295, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
+            // Cast intrinsic for `Closure(Closure { owned: true, function: Function { arguments: [], shim_idx: 298, ret: Unit, inner_ret: Some(Unit) }, mutable: true }) -> Externref`.
             const ret = makeMutClosure(arg0, arg1, wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412);
             return ret;
         },
@@ -908,8 +908,8 @@ function wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg
     wasm.wasm_bindgen__convert__closures_____invoke__h02ea7c38c4f0f412(arg0, arg1);
 }
 
-function wasm_bindgen__convert__closures_____invoke__hb0e7dc1a1c2cd13d(arg0, arg1, arg2) {
-    wasm.wasm_bindgen__convert__closures_____invoke__hb0e7dc1a1c2cd13d(arg0, arg1, arg2);
+function wasm_bindgen__convert__closures_____invoke__hca3ba0bb14346fb2(arg0, arg1, arg2) {
+    wasm.wasm_bindgen__convert__closures_____invoke__hca3ba0bb14346fb2(arg0, arg1, arg2);
 }
 
 function wasm_bindgen__convert__closures_____invoke__he8986dc890a6e959(arg0, arg1, arg2) {
