@@ -388,6 +388,7 @@
 - [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md)
 - [Messages were out of order after an update](bug-0.4-out-of-order-after-an-update.md)
 - [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md)
+- [A command kept a home's owner from its new lock file](bug-0.4-owner-cannot-retake-its-lock.md)
 - [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md)
 - [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md)
 - [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md)

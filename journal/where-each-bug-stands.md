@@ -23,8 +23,8 @@ Most forms that are impossible have a test named `limit_*`. A few keep a `known_
 | Bugs 1 to 79 | 53 | 24 | 0 | 0 | 1 | 78 |
 | Found since, up to 0.4.0 | 123 | 24 | 0 | 0 | 0 | 147 |
 | Reviews of 0.3.0 and tests of 0.4.0 | 14 | 3 | 0 | 0 | 1 | 18 |
-| Found after 0.4.0 | 115 | 33 | 2 | 0 | 1 | 151 |
-| All faults of the product | 311 | 87 | 2 | 0 | 3 | 403 |
+| Found after 0.4.0 | 116 | 33 | 2 | 0 | 1 | 152 |
+| All faults of the product | 312 | 87 | 2 | 0 | 3 | 404 |
 | Faults of tests and tools, not counted above | 9 | 1 | 0 | 0 | 0 | 10 |
 
 ## Known before the model reviews of 0.2.0
@@ -423,6 +423,7 @@ Some of these were caused by other fixes, and were never released. [The changelo
 | [Mentions, display names and pasted links were misread](bug-0.4-ordinary-input-is-misread.md) | partly fixed | A name that follows a link without a space mentions no one: *not reached*. |
 | [Messages were out of order after an update](bug-0.4-out-of-order-after-an-update.md) | fixed |  |
 | [An outage of one shard used up the three days](bug-0.4-outage-uses-up-the-wait.md) | fixed |  |
+| [A command kept a home's owner from its new lock file](bug-0.4-owner-cannot-retake-its-lock.md) | fixed |  |
 | [A picture or video gives away its place, or arrives changed](bug-0.4-places-in-files.md) | partly fixed | A place stays in subtitles, and in the frames of Motion JPEG: *not reached*. |
 | [After a restore, the removed read new messages](bug-0.4-plain-backup-readmits-the-removed.md) | partly fixed | Someone who stays away for three days is not protected: *impossible*. [The quarantine's other gaps](roll-call-after-a-restore.md#what-it-leaves-open): *not reached*. |
 | [A crash during a move stopped shards whose disks were all current](bug-0.4-power-cut-during-a-move.md) | fixed |  |

@@ -28,6 +28,8 @@ use crate::device::{Answer, Device, Guard, Handle};
 use crate::pulse::Pulse;
 
 const ATTACH_RETRY: Duration = Duration::from_millis(3);
+/// An owner whose lock file was deleted tries for the new one only now and then, and must find it free.
+const CLAIM_RETRY: Duration = Duration::from_millis(200);
 
 /// This process's way to the device, whichever process runs it.
 pub(super) struct Shared {
@@ -214,7 +216,7 @@ async fn attach(
             super::key::settle(home)?;
             match Owner::start(home, key, rendezvous, pulse, shows_messages) {
                 // A killed owner's two locks are not released in one instant.
-                Err(Error::HomeInUse(_)) => {}
+                Err(Error::HomeInUse(_)) => sleep(CLAIM_RETRY).await,
                 started => return started.map(Role::Owner),
             }
         } else if let Some((follower, owners_key)) = join(home, deadline).await? {
