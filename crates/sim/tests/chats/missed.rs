@@ -260,3 +260,32 @@ fn a_deletion_is_passed_on_by_an_admin_who_joined_after_its_reader_had_left() {
     world.run_for(10_000);
     assert_eq!(held(&mut world, bob, chat).last(), Some(&deletion));
 }
+
+#[test]
+fn a_device_that_reads_a_long_historys_end_first_passes_nothing_on_again() {
+    let (mut world, [ada, bob, cyd], chat) = club(36);
+    world.say(bob, "club", "at 5");
+    world.chat(ada, remove(chat, "cyd"));
+    edit(&mut world, bob, chat, "at 6");
+    // A restore skips so many places that the history counts as long.
+    let backup = world.back_up_as_follower();
+    world.restore(&backup);
+    [ada, bob, cyd].into_iter().for_each(|who| world.sync(who));
+    world.chat(ada, add(chat, "cyd"));
+    world.run_for(20_000);
+    let before = log(&mut world, cyd, chat).last().unwrap().seq;
+    world.rebuild(bob);
+    world.run_for(20_000);
+    assert_eq!(log(&mut world, cyd, chat).last().unwrap().seq, before);
+}
+
+#[test]
+fn an_edit_is_history_to_a_device_that_began_after_the_return_whenever_it_is_passed_on() {
+    let (mut world, [bob, cyd], chat, last) = after_a_return();
+    let laptop = world.link(&[cyd]);
+    world.restart(bob);
+    world.run_for(150_000);
+    let inbox = world.chat(laptop, ChatCommand::Inbox { after: 0, limit: 100 });
+    assert!(matches!(&inbox, ChatReply::Messages(all) if all.is_empty()), "{inbox:?}");
+    assert!(held(&mut world, laptop, chat).contains(&last));
+}

@@ -107,6 +107,8 @@ pub enum Table {
     LastMessages = 208,
     /// By chat, generation and `seq`: amendments under a key record that has yet to be verified.
     UnjudgedAmendments = 209,
+    /// By chat, `seq`, entry hash and generation: an amendment was passed on before this device read it.
+    PassedUnread = 243,
     /// By chat, first fact and count: a group's facts.
     GroupFacts = 180,
     /// By chat: what follows from those.

@@ -418,6 +418,11 @@ impl Roster {
         self.stays().map(|stay| stay.0).filter(|&joined| joined <= seq).last()
     }
 
+    /// The `seq` of this account's first joining after `seq`.
+    pub fn joined_after(&self, seq: u64) -> Option<u64> {
+        self.stays().map(|stay| stay.0).find(|&joined| joined > seq)
+    }
+
     /// Whether some entries after this account's first joining are hidden from it.
     pub fn has_ever_left(&self, me: &AccountId) -> bool {
         self.stays().count() > 1 || self.generation > 0 && !self.is_member(me)

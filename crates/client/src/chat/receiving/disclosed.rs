@@ -29,7 +29,7 @@ pub(super) struct Opened {
     envelope: Vec<u8>,
     /// That of the message which carried it.
     generation: u64,
-    /// It is news if that message is.
+    /// It is news if both that message and the account's return are.
     arrival: Arrival,
 }
 
@@ -56,7 +56,9 @@ impl Receiver<'_> {
         if is_missed && (status == AuthorStatus::Unknown || may_be_out()) {
             return Err(Wait::Facts(entry.account));
         }
-        let arrival = if self.log.is_history(carrier) { Arrival::Overtaken } else { Arrival::Late };
+        let is_history = self.log.is_history(carrier)
+            || roster.joined_after(seq).is_some_and(|returned| self.log.is_old(returned));
+        let arrival = if is_history { Arrival::Overtaken } else { Arrival::Late };
         let open = || {
             let root = facts::root_at(cx, entry.account, entry.epoch)?;
             let at = Ratchet { root, device: entry.device, n: entry.n, id: entry.id };

@@ -146,7 +146,7 @@ impl Missed {
         if db.get(&key).is_some_and(is_later) {
             return;
         }
-        let absent = match members.before_joining(db, on) {
+        let mut absent: Vec<_> = match members.before_joining(db, on) {
             Some(all) => {
                 all.into_iter().filter(|it| !members.roster.had_seat(it, generation)).collect()
             }
@@ -154,6 +154,9 @@ impl Missed {
                 absentees(db, &members.roster, Position { chat: self.chat, seq: on }, generation)
             }
         };
+        for (_, passed_in) in db.scan(&self.passed_key(&disclosure), &[], usize::MAX) {
+            absent.retain(|account| !members.roster.had_seat(account, passed_in));
+        }
         if absent.is_empty() {
             return db.delete(key);
         }
@@ -175,8 +178,9 @@ impl Missed {
     ) {
         self.judge_verified(db, members);
         let key = self.key(amendment, &passed.entry.account);
-        let Some(Tagged::<Row>(mut row)) = db.get(&key) else { return };
-        if (row.disclosure.seq, &row.disclosure.entry) == (passed.seq, &passed.entry) {
+        if let Some(Tagged::<Row>(mut row)) = db.get(&key)
+            && (row.disclosure.seq, &row.disclosure.entry) == (passed.seq, &passed.entry)
+        {
             row.absent.retain(|account| !members.roster.had_seat(account, generation));
             if row.absent.is_empty() {
                 db.delete(key)
@@ -184,7 +188,14 @@ impl Missed {
                 db.put(key, &Tagged(row))
             }
             self.compared = 0;
+        } else {
+            // The end of a long history is read first, and each sender's chain goes at its own pace.
+            db.put(self.passed_key(passed).u64(generation), &generation);
         }
+    }
+
+    fn passed_key(&self, Disclosure { seq, entry, .. }: &Disclosure) -> Key {
+        Table::PassedUnread.of(self.chat).u64(*seq).bytes(&entry.hash().0)
     }
 
     /// The envelopes that this device is to send now, if it `has_read_all` that others have sent.
