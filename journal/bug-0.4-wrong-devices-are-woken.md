@@ -24,8 +24,8 @@ A model that tested those fixes found that some were incomplete, and that some h
 | Each sync of a subscriber was billed as storage. | A renewal counted as new bytes. | A device's one subscription counts no bytes. | The finder's script alone |
 | After `recover` and `wakeups on`, muted chats woke the phone. | No one had told the mutes again. | `wakeups on` does. | The finder's script alone |
 
-A hand-over passes on messages, but not which of an account's devices has had each, so it can wake one again. We chose that over a missed wake-up. Handing over each device's state would end it.
+Hand-overs went on losing and repeating wake-ups, until [every replica came to keep what is owed](wake-ups-on-every-replica.md).
 
 None of the costs was timed. A question of whom to wake takes one more read for each reader and group in it. A subscribed device's sync takes one more commit. A message that comes within 5 s of a sync may wake a device that has shown it.
 
-A call on a long connection still counts as proof of a message that was saved less than a round trip before it. Only a device's own word on what it has shown would end that. A hand-over still repeats a wake-up of the last 1.5 s, which `known_issue_a_planned_hand_over_repeats` shows.
+A call on a long connection still counts as proof of a message that was saved less than a round trip before it. Only a device's own word on what it has shown would end that.

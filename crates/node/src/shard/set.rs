@@ -89,7 +89,9 @@ impl ShardSet {
     pub fn hear_wakeup(&mut self, cx: &mut Context, from: NodeId, word: WakeupMessage) {
         let shard = match &word {
             WakeupMessage::Watch(..) | WakeupMessage::Saved(..) => None,
-            WakeupMessage::Connected(shard, _) | WakeupMessage::Lists(shard, ..) => Some(*shard),
+            WakeupMessage::Connected(shard, _)
+            | WakeupMessage::Lists(shard, ..)
+            | WakeupMessage::Copies(shard, ..) => Some(*shard),
             WakeupMessage::Left(who, _) => Some(who.account.shard(cx.shards().max(1))),
             WakeupMessage::Ended(to, _) => Some(to.who.account.shard(cx.shards().max(1))),
         };

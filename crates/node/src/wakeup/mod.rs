@@ -2,7 +2,8 @@
 //!
 //! A conversation's leader tells the leader of each reader's account of new messages. That one knows
 //! from the gateways which devices are connected, asks its own shard about the rest, and hands a
-//! [`WakeupJob`] to the runtime. No send waits for any of this.
+//! [`WakeupJob`] to the runtime. It copies what it knows to its shard's other replicas, one of which will
+//! lead next. No send waits for any of this.
 
 mod endpoint;
 
@@ -79,9 +80,21 @@ pub(crate) enum WakeupMessage {
     /// Within a node: the answer to the shard's question with this number, if it got one.
     #[n(4)]
     Lists(#[n(0)] ShardId, #[n(1)] u64, #[n(2)] Option<Vec<WakeupList>>),
-    /// Within a node.
+    /// Within a node, and from a former leader to the shard's replicas.
     #[n(5)]
     Ended(#[n(0)] Box<Addressee>, #[n(1)] WakeupFate),
+    /// What the sender knows of some accounts of this shard, after the time on its clock.
+    #[n(6)]
+    Copies(#[n(0)] ShardId, #[n(1)] u64, #[n(2)] Vec<RecipientCopy>),
+}
+
+/// An account's latest messages, and which of them each device has had.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct RecipientCopy {
+    #[n(0)]
+    pub account: AccountId,
+    #[cbor(n(1), with = "cbor::bytes")]
+    pub state: Bytes,
 }
 
 /// A message that may wake its readers' devices.
@@ -94,4 +107,7 @@ pub(crate) struct Saved {
     pub age_ms: u64,
     #[cbor(n(2), with = "cbor::bytes")]
     pub entry: Option<Bytes>,
+    /// Its log's hash, by which it is known if it is told again. Nodes of 0.4.0 give none.
+    #[n(3)]
+    pub id: Option<u64>,
 }

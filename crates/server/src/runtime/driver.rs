@@ -269,6 +269,7 @@ impl Driver {
         let stats = self.node.stats();
         let host = self.node.host();
         let is_idle = host.leading() == 0 && stats.open_calls == 0 && stats.connections == 0;
+        let is_idle = is_idle && !self.shared.wakeups.are_under_way();
         if host.is_alone() || is_idle && !self.node.holds_wakeups() {
             *stop_at = (now + LINGER).min(*stop_at);
         }

@@ -28,6 +28,10 @@ impl Wakeups {
         let (thread, pusher) = Default::default();
         Self { cluster_key, thread, pusher, room: Semaphore::new(MAX_UNDER_WAY).into() }
     }
+
+    pub fn are_under_way(&self) -> bool {
+        self.room.available_permits() < MAX_UNDER_WAY
+    }
 }
 
 /// Never waits.
@@ -43,8 +47,8 @@ pub(super) fn post(shared: &Arc<Shared>, job: Box<WakeupJob>) {
         let open =
             || Pusher::new(VapidKey::of_cluster(cluster_key), shared.settings.wakeups.clone());
         let fate = pusher.get_or_init(open).post(&job.to.subscription, &job.wakeup).await;
-        drop(place);
         finish(&shared, *job, fate);
+        drop(place);
     });
 }
 

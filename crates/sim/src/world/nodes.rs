@@ -169,6 +169,11 @@ impl World {
 
     /// Starts a node on its disk, unless it is running.
     pub fn start_node(&mut self, id: NodeId) {
+        self.start_node_at(id, self.now_ms);
+    }
+
+    /// The same, with its steady clock at this time. A real process starts at 0.
+    pub fn start_node_at(&mut self, id: NodeId, steady_ms: u64) {
         if self.node(id).is_some() {
             return;
         }
@@ -183,7 +188,7 @@ impl World {
             self.slot(id).outside = Outside::default();
         }
         let outside = self.slot(id).outside.clone();
-        let host = match Host::open_with(config, self.setup.store, disk, outside, self.now_ms) {
+        let host = match Host::open_with(config, self.setup.store, disk, outside, steady_ms) {
             Ok(host) => host,
             Err(error) => return self.note(format_args!("node {id} can't open its disk: {error}")),
         };
@@ -201,6 +206,7 @@ impl World {
             self.setup.cores,
         );
         let (run, files) = (self.next_number(), self.start_files(id));
+        let steady_skew_ms = steady_ms as i64 - self.now_ms as i64;
         self.slot(id).process = Some(Process {
             cores: Cores::new(&mut node, cores, schedule),
             node,
@@ -212,7 +218,7 @@ impl World {
             wake_ms: u64::MAX,
             unpaid: Vec::new(),
             skipped_ms: self.skipped_ms,
-            steady_skew_ms: 0,
+            steady_skew_ms,
         });
         self.give_files_the_map(id);
         self.wake_node(id, self.now_ms);

@@ -334,14 +334,12 @@ fn a_planned_hand_over_keeps_the_wakeups_that_are_owed() {
         }
         world.answer_wakeups(WakeupFate::Taken);
         hand_over(&mut world, phone);
-        // A drain may move the lead twice, which the next test is about.
-        assert!(matches!(woken(&mut world, phone, 40_000).len(), 1 | 2), "seed {seed}");
+        assert_eq!(woken(&mut world, phone, 40_000).len(), 1, "seed {seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "it was woken again")]
-fn known_issue_a_planned_hand_over_repeats_a_wakeup_that_has_just_been_made() {
+fn a_planned_hand_over_repeats_no_wakeup_that_has_just_been_made() {
     let (mut world, phone, bob) = friends(0);
     world.run_for(5_000);
     sleep(&mut world, phone);
@@ -374,18 +372,71 @@ fn a_node_that_stops_once_it_holds_no_wakeups_loses_none() {
             world.say(bob, "@ada", text);
             woken(&mut world, phone, ms);
         }
-        let (leader, (tell, told)) = (home(&mut world, phone), std::sync::mpsc::channel());
-        world.operate(leader, |node| node.step_aside());
-        let has_let_go = (0..300).any(|_| {
-            let tell = tell.clone();
-            world.operate(leader, move |node| _ = tell.send(node.holds_wakeups()));
-            world.run_for(10);
-            told.try_iter().any(|holds| !holds)
-        });
-        assert!(has_let_go, "seed {seed}");
-        world.run_for(100);
-        world.kill_node(leader);
+        let leader = home(&mut world, phone);
+        stop(&mut world, leader);
         assert_eq!(woken(&mut world, phone, 40_000).len(), 1, "seed {seed}");
+    }
+}
+
+/// Stops a node as SIGTERM does.
+fn stop(world: &mut World, node: NodeId) {
+    let (tell, told) = std::sync::mpsc::channel();
+    world.operate(node, |node| node.step_aside());
+    let has_let_go = (0..300).any(|_| {
+        let tell = tell.clone();
+        world.operate(node, move |node| _ = tell.send(node.holds_wakeups()));
+        world.run_for(10);
+        told.try_iter().any(|holds| !holds)
+    });
+    assert!(has_let_go);
+    world.run_for(100);
+    world.kill_node(node);
+}
+
+/// Ada's phone sleeps, and is owed a wake-up in about 40 s. Her tablet has read that message, and
+/// sleeps too. Her laptop has read it, and is still connected.
+fn owed(seed: u64) -> (World, [Who; 3]) {
+    let (mut world, phone, bob) = friends(seed);
+    let tablet = world.link(&[phone]);
+    let laptop = world.link(&[phone, tablet]);
+    [tablet, laptop].into_iter().for_each(|who| world.subscribe(who));
+    sleep(&mut world, phone);
+    for gap_ms in [6_000, 11_000, 21_000, 41_000, 1_000, 1_000] {
+        world.say(bob, "@ada", "more");
+        world.run_for(gap_ms);
+    }
+    sleep(&mut world, tablet);
+    let all = [phone, tablet, laptop];
+    assert_eq!(all.map(|who| woken(&mut world, who, 11_000).len()), [5, 0, 0]);
+    (world, all)
+}
+
+#[test]
+fn a_rolling_restart_neither_loses_a_wakeup_nor_repeats_one() {
+    for seed in 0..4 {
+        let (mut world, all) = owed(seed);
+        for node in world.node_ids() {
+            stop(&mut world, node);
+            world.start_node_at(node, 0);
+            world.run_for(1_000 + 1_000 * seed);
+        }
+        assert_eq!(all.map(|who| woken(&mut world, who, 50_000).len()), [1, 0, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leaders_death_neither_loses_a_wakeup_nor_repeats_one() {
+    for seed in 0..6 {
+        let (mut world, all) = owed(seed);
+        let leader = home(&mut world, all[0]);
+        if seed % 2 == 0 {
+            world.kill_node(leader)
+        } else {
+            world.partition(&[leader])
+        }
+        assert_eq!(woken(&mut world, all[0], 30_000), [], "seed {seed}: the gap was forgotten");
+        world.heal();
+        assert_eq!(all.map(|who| woken(&mut world, who, 30_000).len()), [1, 0, 0], "seed {seed}");
     }
 }
 

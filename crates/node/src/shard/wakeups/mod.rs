@@ -1,11 +1,12 @@
 //! Decides which devices to wake: the shards' side of [`crate::wakeup`].
 //!
-//! All of it is in memory, so a leader that dies loses the wake-ups for messages that it was holding.
-//! One that only loses the lead hands them over.
+//! Every replica of a shard keeps in memory what its devices are owed, and whichever leads acts on that.
+//! So a change of leader, planned or not, takes no step of its own.
 //! Alerts are in the shard until a push service has them. A shard with no subscriber costs nothing.
 
 mod recipient;
 mod relay;
+mod replicas;
 mod waker;
 
 use std::collections::BTreeMap;
@@ -23,16 +24,16 @@ use crate::{
     wakeup::{Addressee, WakeupFate, WakeupMessage},
 };
 
-/// Longer than a request to a push service can take.
-const RETIRED_MS: u64 = 15_000;
+/// The steady clock starts at 0, but a node hears of messages from before its start.
+fn now_ms(cx: &Context) -> u64 {
+    cx.now_ms + 24 * 60 * 60_000
+}
 
 #[derive(Default)]
 pub(crate) struct Wakeups {
     relay: Relay,
-    /// For each shard that is led here and has subscribers.
+    /// For each shard that is kept here and has subscribers.
     wakers: BTreeMap<ShardId, Waker>,
-    /// Those whose lead ended at that time, and whose last requests may yet fail.
-    retired: BTreeMap<ShardId, (u64, Waker)>,
     pub errands: Vec<Errand>,
 }
 
@@ -44,11 +45,11 @@ impl Wakeups {
             }
             Change::Subscribers(account) if cx.leads(shard) => {
                 self.lead(cx, shard);
-                self.wakers.entry(shard).and_modify(|it| it.look_again(*account, cx.now_ms));
+                self.wakers.entry(shard).and_modify(|it| it.look_again(*account, now_ms(cx)));
             }
             Change::Account(AccountChange { account, .. }) | Change::Subscribers(account) => {
                 if let Some(waker) = self.wakers.get_mut(&shard) {
-                    waker.look_again(*account, cx.now_ms);
+                    waker.look_again(*account, now_ms(cx));
                 }
             }
             _ => {}
@@ -65,13 +66,13 @@ impl Wakeups {
             }
             WakeupMessage::Left(who, silent_ms) => {
                 if let Some(waker) = self.waker_of(cx, &who.account) {
-                    waker.left(from, *who, *silent_ms, cx.now_ms);
+                    waker.left(from, *who, *silent_ms, now_ms(cx));
                 }
             }
             WakeupMessage::Saved(saved, readers) => {
                 for reader in readers {
                     if let Some(waker) = self.waker_of(cx, reader) {
-                        waker.note(*reader, saved, cx.now_ms);
+                        waker.note(*reader, saved, now_ms(cx));
                     }
                 }
             }
@@ -80,7 +81,11 @@ impl Wakeups {
                     waker.answered(cx, *number, lists.as_deref());
                 }
             }
-            WakeupMessage::Ended(to, fate) => self.ended(cx, to, *fate),
+            WakeupMessage::Ended(to, fate) => self.ended(cx, from, to, *fate),
+            WakeupMessage::Copies(shard, sent_ms, copies) => {
+                let waker = self.wakers.entry(*shard).or_default();
+                copies.iter().for_each(|it| waker.take_copy(it, *sent_ms, now_ms(cx)));
+            }
         }
     }
 
@@ -90,45 +95,37 @@ impl Wakeups {
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
-        let now_ms = cx.now_ms;
-        self.retired.retain(|_, (at_ms, _)| now_ms < *at_ms + RETIRED_MS);
-        for (shard, mut waker) in Vec::from_iter(self.wakers.extract_if(.., |it, _| !cx.leads(*it)))
-        {
-            cx.links.broadcast(PeerMessage::Wakeup(WakeupMessage::Watch(shard, false)));
-            self.relay.hand_over(waker.take_owed(None, now_ms), now_ms);
-            self.retired.insert(shard, (now_ms, waker));
-        }
         self.relay.flush(cx);
         for (&shard, waker) in &mut self.wakers {
             self.errands.extend(waker.sweep(cx, shard));
         }
+        self.wakers.retain(|_, it| it.is_worth_keeping(now_ms(cx)));
     }
 
     pub fn holds_any(&self) -> bool {
-        let is_untold =
-            |(shard, (at_ms, _)): (&ShardId, &(u64, _))| !self.relay.has_told(*shard, *at_ms);
-        !self.wakers.is_empty() || self.retired.iter().any(is_untold)
+        self.relay.holds_any() || self.wakers.values().any(Waker::holds_any)
     }
 
     /// This node leads the shard, which has subscribers.
     pub fn lead(&mut self, cx: &mut Context, shard: ShardId) {
-        self.wakers.entry(shard).or_insert_with(|| Waker::new(cx.now_ms)).watch(cx, shard);
+        self.wakers.entry(shard).or_default().lead(cx, shard);
     }
 
-    fn ended(&mut self, cx: &Context, to: &Addressee, fate: WakeupFate) {
-        let account = to.who.account;
-        if (fate, to.alert) == (WakeupFate::Failed, None)
-            && let Some((_, waker)) = self.retired.get_mut(&account.shard(cx.shards()))
-        {
-            waker.failed(to.who, cx.now_ms);
-            self.relay.hand_over(waker.take_owed(Some(account), cx.now_ms), cx.now_ms);
-        }
-        let Some(waker) = self.waker_of(cx, &account) else { return };
+    fn ended(&mut self, cx: &mut Context, from: NodeId, to: &Addressee, fate: WakeupFate) {
+        let Some(waker) = self.waker_of(cx, &to.who.account) else { return };
         let change = match (fate, to.alert) {
             (WakeupFate::Gone, _) => WakeupChange::Gone(to.subscription.clone()),
             (WakeupFate::Taken, Some(index)) => WakeupChange::Alerted(index),
             (WakeupFate::Failed, None) => {
-                return waker.failed(to.who, cx.now_ms);
+                waker.failed(to.who, now_ms(cx));
+                // The next leader may have judged since, and would then take no copy from this node.
+                if from == cx.links.me && !waker.leads() {
+                    let word =
+                        || PeerMessage::Wakeup(WakeupMessage::Ended(to.clone().into(), fate));
+                    let all = replicas::of(cx, to.who.account.shard(cx.shards())).into_iter();
+                    all.filter(|it| *it != from).for_each(|it| cx.links.send(it, word()));
+                }
+                return;
             }
             _ => return,
         };

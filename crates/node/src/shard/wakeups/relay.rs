@@ -22,8 +22,7 @@ const REPEATED_MS: u64 = 1_500;
 
 struct Message {
     at_ms: u64,
-    /// How old it was then.
-    age_ms: u64,
+    id: Option<u64>,
     cause: Cause,
     entry: Option<Arc<Entry>>,
     readers: Arc<[AccountId]>,
@@ -76,19 +75,14 @@ impl Relay {
             _ => false,
         };
         let (entry, readers) = (is_short.then(|| saved.entry.clone()), readers.clone());
-        self.messages.push_back(Message { at_ms: cx.now_ms, age_ms: 0, cause, entry, readers });
+        let id = Some(u64::from_le_bytes(saved.hash.0));
+        self.messages.push_back(Message { at_ms: cx.now_ms, id, cause, entry, readers });
     }
 
-    /// Passes wake-ups that this node can no longer make to their shard's next leader.
-    pub fn hand_over(&mut self, owed: Vec<(AccountId, Saved)>, at_ms: u64) {
-        self.messages.extend(owed.into_iter().map(|(reader, Saved { cause, age_ms, entry })| {
-            let entry = entry.and_then(|it| minicbor::decode(&it).ok()).map(Arc::new);
-            Message { at_ms, age_ms, cause, entry, readers: [reader].into() }
-        }));
-    }
-
-    pub fn has_told(&self, shard: ShardId, since_ms: u64) -> bool {
-        self.routes.get(&shard).is_some_and(|it| it.told.is_some() && it.told_ms >= since_ms)
+    /// Whether some shard's leader has yet to be told of the last message.
+    pub fn holds_any(&self) -> bool {
+        let Some(last) = self.messages.back() else { return false };
+        self.swept < self.messages.len() || self.routes.values().any(|it| it.told_ms < last.at_ms)
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
@@ -121,8 +115,8 @@ impl Relay {
             let entry = if is_mention { message.entry.clone() } else { message.entry.take() };
             let entry = entry.filter(|_| !by_node.is_empty()).map(|it| cbor::to_vec(&*it));
             let entry = entry.filter(|it| it.len() <= MAX_CARRIED_BYTES).map(Into::into);
-            let age_ms = message.age_ms + now_ms.saturating_sub(message.at_ms);
-            let saved = Saved { cause: message.cause, age_ms, entry };
+            let age_ms = now_ms.saturating_sub(message.at_ms);
+            let saved = Saved { cause: message.cause, age_ms, entry, id: message.id };
             for (node, readers) in by_node {
                 cx.links
                     .send(node, PeerMessage::Wakeup(WakeupMessage::Saved(saved.clone(), readers)));

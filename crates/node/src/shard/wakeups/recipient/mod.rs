@@ -6,10 +6,13 @@
 //! A mention in a muted group is mostly of someone else, so it can't stand for another message. Each
 //! has a wake-up of its own, at a pace that leaves the gap alone.
 
+mod copy;
+
 use bytes::Bytes;
 use lanternpost_identity::DeviceId;
 use lanternpost_store::{Caller, Cause, Subscriber, WakeupList};
-use lanternpost_wire::Wakeup;
+use lanternpost_wire::{Wakeup, cbor};
+use minicbor::{Decode, Encode};
 
 use crate::wakeup::{Addressee, Saved, WakeupJob};
 
@@ -28,20 +31,31 @@ const MOST: usize = 256;
 const MENTIONS: usize = 8;
 const MENTION_GAP_MS: u64 = 2 * 60_000;
 
+#[derive(Clone, Encode, Decode)]
 struct Message {
+    #[n(0)]
+    id: u64,
+    #[n(1)]
     number: u64,
+    #[n(2)]
     saved_ms: u64,
     /// No earlier than that of any message before it, for which it may come to stand.
+    #[n(3)]
     at_ms: u64,
+    #[n(4)]
     cause: Cause,
+    #[cbor(n(5), with = "cbor::bytes")]
     entry: Option<Bytes>,
     /// Known once it has been judged.
+    #[n(6)]
     is_muted: Option<bool>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Encode, Decode)]
 struct Backoff {
+    #[n(0)]
     next_ms: u64,
+    #[n(1)]
     gap_ms: u64,
 }
 
@@ -56,21 +70,31 @@ impl Backoff {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Encode, Decode)]
 struct Sleeper {
+    #[n(0)]
     device: DeviceId,
     /// The number of the last message that it has been woken for.
+    #[n(1)]
     covered: u64,
     /// The same among mentions in muted groups.
+    #[n(2)]
     covered_mention: u64,
     /// When it may be woken for a whole row of those again.
+    #[n(3)]
     rested_ms: u64,
     /// It has left, and has until then to connect again.
+    #[n(4)]
     return_ms: u64,
     /// It has had the messages up to this time on a connection.
+    #[cbor(skip)]
     alive_ms: u64,
+    #[n(5)]
     backoff: Backoff,
+    #[n(6)]
+    was_connected: bool,
     /// The alert that it is owed, which is repeated until the shard says that it has been taken.
+    #[cbor(skip)]
     alert: Option<(u64, Backoff)>,
 }
 
@@ -94,18 +118,34 @@ impl Sleeper {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Encode, Decode)]
 pub(super) struct Recipient {
+    /// The round in which it was last judged, and how often it has changed since.
+    #[n(0)]
+    revision: (u64, u64),
+    /// The ids of the last messages, which may be told again.
+    #[n(1)]
+    heard: Vec<u64>,
     /// Oldest first.
+    #[n(2)]
     messages: Vec<Message>,
+    #[n(3)]
     last_number: u64,
     /// Its subscribers, as of the last answer.
+    #[n(4)]
     sleepers: Vec<Sleeper>,
     /// Whether they are unchanged since the last question.
+    #[n(5)]
     is_known: bool,
+    /// Changes to them may have been missed, under another leader.
+    #[cbor(skip)]
+    is_copy: bool,
     /// How many of the messages are in the question that is open.
+    #[cbor(skip)]
     asked: Option<usize>,
+    #[cbor(skip)]
     due_ms: Option<u64>,
+    #[n(6)]
     used_ms: u64,
 }
 
@@ -114,14 +154,36 @@ impl Recipient {
         self.sleepers.iter().map(|it| it.device)
     }
 
-    pub fn note(&mut self, Saved { cause, age_ms, entry }: &Saved, now_ms: u64) {
-        if self.is_known && self.asked.is_none() && self.sleepers.is_empty() {
+    pub fn revision(&self) -> (u64, u64) {
+        self.revision
+    }
+
+    /// Those of its devices that were connected when a leader last looked.
+    pub fn were_connected(&self) -> impl Iterator<Item = DeviceId> {
+        self.sleepers.iter().filter(|it| it.was_connected).map(|it| it.device)
+    }
+
+    fn is_settled(&self) -> bool {
+        self.is_known && self.asked.is_none()
+    }
+
+    pub fn has_no_subscriber(&self) -> bool {
+        self.is_settled() && self.sleepers.is_empty()
+    }
+
+    pub fn note(&mut self, Saved { cause, age_ms, entry, id }: &Saved, now_ms: u64) {
+        let id = id.unwrap_or(now_ms.wrapping_shl(16) ^ self.last_number);
+        let is_same = |it: &Message| it.id == id || cause.mention.is_some() && it.cause == *cause;
+        if self.heard.contains(&id) || self.messages.iter().any(is_same) {
             return;
         }
-        // The last messages may be told again.
-        if cause.mention.is_some() && self.messages.iter().any(|it| it.cause == *cause) {
+        self.is_known &= !std::mem::take(&mut self.is_copy);
+        if self.has_no_subscriber() {
             return;
         }
+        self.heard.drain(..self.heard.len().saturating_sub(MANY - 1));
+        self.heard.push(id);
+        self.revision.1 += 1;
         let saved_ms = now_ms.saturating_sub(*age_ms);
         let at_ms = self.messages.last().map_or(0, |it| it.at_ms).max(saved_ms);
         let unasked = self.asked.unwrap_or(0)..;
@@ -129,6 +191,7 @@ impl Recipient {
         if self.messages.len() < MOST {
             self.last_number += 1;
             self.messages.push(Message {
+                id,
                 number: self.last_number,
                 saved_ms,
                 at_ms,
@@ -139,25 +202,6 @@ impl Recipient {
         }
     }
 
-    /// The messages for which a device may yet have to be woken. One that seems connected may be asleep.
-    pub fn owed(&self, now_ms: u64, is_connected: impl Fn(&DeviceId) -> bool) -> Vec<Saved> {
-        let has_had = |it: &Sleeper, message: &Message| {
-            is_connected(&it.device) && message.at_ms + DEAD_CONNECTION_MS <= now_ms
-        };
-        let is_owed = |message: &&Message| {
-            !self.is_known
-                || self.asked.is_some()
-                || self.sleepers.iter().any(|it| it.lacks(message) && !has_had(it, message))
-        };
-        let saved = |it: &Message| Saved {
-            cause: it.cause,
-            age_ms: now_ms.saturating_sub(it.at_ms),
-            // An entry that has waited must not look fresh.
-            entry: it.entry.clone().filter(|_| it.at_ms < it.saved_ms + FRESH_MS),
-        };
-        self.messages.iter().filter(is_owed).map(saved).collect()
-    }
-
     pub fn look_again(&mut self) {
         self.is_known = false;
     }
@@ -166,7 +210,7 @@ impl Recipient {
     /// from before its last call count as received.
     pub fn left(&mut self, device: &DeviceId, silent_ms: u64, now_ms: u64) {
         let alive_ms = now_ms.saturating_sub(silent_ms.min(DEAD_CONNECTION_MS));
-        if (!self.is_known || self.asked.is_some())
+        if !self.is_settled()
             && self.devices().all(|it| it != *device)
             && self.sleepers.len() < MANY
         {
@@ -176,12 +220,15 @@ impl Recipient {
             sleeper.alive_ms = sleeper.alive_ms.max(alive_ms);
             sleeper.backoff = Backoff { next_ms: now_ms + RETURN_MS, gap_ms: 0 };
             (sleeper.return_ms, sleeper.rested_ms) = (now_ms + RETURN_MS, 0);
+            sleeper.was_connected = false;
+            self.revision.1 += 1;
         }
     }
 
     pub fn failed(&mut self, device: &DeviceId) {
         for sleeper in self.sleepers.iter_mut().filter(|it| it.device == *device) {
             (sleeper.covered, sleeper.covered_mention) = (0, 0);
+            self.revision.1 += 1;
         }
     }
 
@@ -194,16 +241,23 @@ impl Recipient {
         (self.asked, self.is_known) = (None, false);
     }
 
+    pub fn stand_by(&mut self) {
+        self.is_known = self.is_settled();
+        (self.asked, self.due_ms, self.is_copy) = (None, None, true);
+    }
+
     /// Takes the shard's answer.
     pub fn wake(
         &mut self,
         list: &WakeupList,
         connected: &[DeviceId],
+        round: u64,
         now_ms: u64,
     ) -> Vec<WakeupJob> {
-        let asked = ..self.asked.take().unwrap_or(0);
+        let Some(asked) = self.asked.take() else { return Vec::new() };
+        self.revision = (round, 0);
         let (mut latest, mut mentions) = (None, Vec::new());
-        for (at, message) in self.messages.drain(asked).enumerate() {
+        for (at, message) in self.messages.drain(..asked).enumerate() {
             if list.latest == Some(at) {
                 latest = Some(Message { is_muted: Some(false), ..message });
             } else if list.mentions.contains(&at) {
@@ -262,9 +316,10 @@ impl Recipient {
         now_ms: u64,
         is_connected: impl Fn(&DeviceId) -> bool,
     ) -> (Option<u64>, Option<u64>) {
+        self.sleepers.iter_mut().for_each(|it| it.was_connected = is_connected(&it.device));
         let owed = self.sleepers.iter().filter_map(|it| {
             let lacked = self.messages.iter().filter(|message| it.lacks(message));
-            lacked.map(|message| it.due_ms(message)).min().filter(|_| !is_connected(&it.device))
+            lacked.map(|message| it.due_ms(message)).min().filter(|_| !it.was_connected)
         });
         let alerts = self.sleepers.iter().filter_map(|it| Some(it.alert?.1.next_ms));
         let due_ms = match () {
@@ -279,8 +334,11 @@ impl Recipient {
             let plain = self.messages.iter_mut().filter(|it| it.cause.mention.is_none());
             plain.for_each(|it| it.entry = None);
         }
-        self.used_ms = now_ms;
         (std::mem::replace(&mut self.due_ms, due_ms), due_ms)
+    }
+
+    pub fn touch(&mut self, now_ms: u64) {
+        self.used_ms = now_ms;
     }
 
     pub fn is_worth_keeping(&self, now_ms: u64) -> bool {
