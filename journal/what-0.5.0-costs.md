@@ -9,7 +9,15 @@ No run had a refusal or a violation, and no generator lagged.
 | p50, in ms | 8.7, 8.6, 8.5 | 8.7, 9.1, 8.5 |
 | p99, in ms | 20.3, 18.9, 17.9 | 19.0, 19.4, 17.9 |
 
-The nodes took 1%, 9% and 2% more CPU in the three pairs. These costs were not measured by themselves:
+A second set compared it with `d7792115`, which has the quarantine after a restore.
+
+| | 0.4.0 (`a1311591`) | `d7792115` |
+|---|---|---|
+| The nodes' cores | 3.93, 3.87, 4.08 | 3.89, 4.18, 3.85 |
+| p50, in ms | 8.7, 8.5, 8.8 | 8.4, 8.9, 8.5 |
+| p99, in ms | 18.8, 17.8, 18.4 | 17.7, 18.4, 17.5 |
+
+In the first set, the nodes took 1%, 9% and 2% more CPU in the three pairs. These costs were not measured by themselves:
 
 - A long journal takes eight times the round trips, a new connection begins with three reads, and nodes and fronts pace their sockets.
 - `chats` walks every unread message, and a send by a group's name reads ahead of other groups' backlogs.

@@ -178,8 +178,9 @@ fn no_cut_or_damaged_byte_makes_cleaning_panic_or_fail_without_a_reason() {
 }
 
 /// A video with one track, whose samples are `media` and of the kind `format`.
-fn video_with_track(format: &[u8; 4], media: &[u8]) -> Vec<u8> {
-    let table = boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &boxed(format, &[0; 8])[..]].concat());
+fn video_with_track(format: &[u8; 4], description: &[u8], media: &[u8]) -> Vec<u8> {
+    let table =
+        boxed(b"stsd", &[&[0, 0, 0, 0, 0, 0, 0, 1], &boxed(format, description)[..]].concat());
     let parents = [b"stbl", b"minf", b"mdia", b"trak"];
     video(media, &parents.iter().fold(table, |inside, kind| boxed(kind, &inside)))
 }
@@ -190,14 +191,23 @@ fn assert_is_cleaned_or_refused(mut file: Vec<u8>) {
 }
 
 #[test]
-#[should_panic(expected = "the place is sent")]
-fn known_issue_no_place_is_sent_in_a_videos_subtitles() {
+fn no_place_is_sent_in_a_videos_subtitles() {
     let sample = b"\0\x27[latitude: 48.8584] [longitude: 2.2945]";
-    assert_is_cleaned_or_refused(video_with_track(b"tx3g", sample));
+    assert_is_cleaned_or_refused(video_with_track(b"tx3g", &[0; 8], sample));
 }
 
 #[test]
-#[should_panic(expected = "the place is sent")]
-fn known_issue_no_place_is_sent_in_the_frames_of_motion_jpeg() {
-    assert_is_cleaned_or_refused(video_with_track(b"jpeg", &image("jpg").repeat(2)));
+fn no_place_is_sent_in_the_frames_of_motion_jpeg() {
+    assert_is_cleaned_or_refused(video_with_track(b"jpeg", &[0; 8], &image("jpg").repeat(2)));
+    assert_is_cleaned_or_refused(mpeg_4_video(0x6c, &image("jpg").repeat(2)));
+}
+
+fn mpeg_4_video(codec: u8, media: &[u8]) -> Vec<u8> {
+    let stream = [&b"\0\0\0\0\x03\x80\x80\x80\x09\0\x01\0\x04\x80\x80\x80\x01"[..], &[codec]];
+    video_with_track(b"mp4v", &[vec![0; 78], boxed(b"esds", &stream.concat())].concat(), media)
+}
+
+#[test]
+fn a_video_in_mpeg_4s_own_codec_is_sent() {
+    remove_location(&mut mpeg_4_video(0x20, b"frames")).unwrap();
 }

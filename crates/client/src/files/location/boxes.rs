@@ -5,13 +5,11 @@ use std::ops::Range;
 use memchr::memmem;
 use serde::Serialize;
 
-use super::{cannot_clean, deeper, jpeg, number, signs};
+use super::{deeper, jpeg, number, signs, tracks};
 use crate::Error;
 
 /// The box that holds the coded pictures and sound.
 const MEDIA: &[u8; 4] = b"mdat";
-/// The kinds of track in which action cameras, drones and spherical cameras record their way.
-const TRACKS_OF_POSITIONS: [&[u8; 4]; 3] = [b"gpmd", b"djmd", b"camm"];
 /// The start of the name of the box in which Canon's cameras keep Exif.
 const CANON: &[u8] = b"\x85\xc0\xb6\x87\x82\x0f\x11\xe0";
 
@@ -95,12 +93,11 @@ fn clean_box(
     (parent, kind): (&[u8; 4], &[u8; 4]),
     depth: u8,
 ) -> Result<bool, Error> {
-    let has_track = || cannot_clean("it has a track that can record the camera's way");
     match (parent, kind) {
         (_, b"\xa9xyz" | b"loci" | b"CMT4") => return Ok(true),
-        (b"moov", b"gps ") => return Err(has_track()),
-        (_, b"stsd") if children(body, 8).any(|it| records_positions(&it.kind, &body[it.body])) => {
-            return Err(has_track());
+        (b"moov", b"gps ") => return Err(tracks::has_positions()),
+        (_, b"stsd") => {
+            children(body, 8).try_for_each(|it| tracks::check(&it.kind, &body[it.body]))?;
         }
         (_, b"moov" | b"trak" | b"mdia" | b"minf" | b"stbl" | b"udta" | b"ilst" | b"mpvd") => {
             clean_inside(body, kind, depth)?;
@@ -121,11 +118,6 @@ fn clean_box(
         _ => {}
     }
     Ok(false)
-}
-
-/// Judges a track by its description. Apple's tracks of metadata list their keys there.
-fn records_positions(kind: &[u8; 4], description: &[u8]) -> bool {
-    TRACKS_OF_POSITIONS.contains(&kind) || kind == b"mebx" && signs::has_place(description)
 }
 
 /// Empties the items of a `meta` box whose keys are about a place. An item's kind is its key's number.

@@ -10,6 +10,7 @@ mod jpeg;
 mod png;
 mod signs;
 mod tiff;
+mod tracks;
 mod webp;
 
 pub use boxes::{VideoSpan, remove_video_location};

@@ -1,0 +1,47 @@
+//! Judges a video's track by its description. Samples are never read or changed, so a video is
+//! refused if those of a track can hold a place.
+
+use super::boxes::children;
+use super::{cannot_clean, signs};
+use crate::Error;
+
+/// The length of the fixed fields in the description of a track of pictures.
+const VISUAL_FIELDS: usize = 78;
+/// MPEG-4's numbers for frames that are JPEG and PNG files.
+const PHOTO_OBJECT_TYPES: [u8; 2] = [0x6c, 0x6d];
+
+pub(super) fn check(format: &[u8; 4], description: &[u8]) -> Result<(), Error> {
+    let has_photos = || cannot_clean("each of its frames can hold a photo's records");
+    match format {
+        // Action cameras, drones, spherical cameras and Sony's cameras.
+        b"gpmd" | b"djmd" | b"camm" | b"rtmd" => Err(has_positions()),
+        // Apple's tracks of metadata list their keys.
+        b"mebx" if signs::has_place(description) => Err(has_positions()),
+        b"tx3g" | b"text" | b"wvtt" | b"stpp" | b"sbtt" | b"stxt" => Err(cannot_clean(
+            "it has subtitles or chapters, in which drones and dashcams write their way",
+        )),
+        b"jpeg" | b"mjpa" | b"mjpb" | b"png " => Err(has_photos()),
+        b"mp4v" if object_type(description).is_some_and(|it| PHOTO_OBJECT_TYPES.contains(&it)) => {
+            Err(has_photos())
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn has_positions() -> Error {
+    cannot_clean("it has a track that can record the camera's way")
+}
+
+/// The codec that an `esds` box names. Its version, the stream's descriptor with an id and flags,
+/// and the head of the decoder's descriptor come first.
+fn object_type(description: &[u8]) -> Option<u8> {
+    let esds = children(description, VISUAL_FIELDS).find(|it| &it.kind == b"esds")?;
+    let stream = descriptor_body(description[esds.body].get(4..)?)?;
+    descriptor_body(stream.get(3..)?)?.first().copied()
+}
+
+/// Skips a tag, and a length whose last byte has its high bit clear.
+fn descriptor_body(descriptor: &[u8]) -> Option<&[u8]> {
+    let last = descriptor.iter().skip(1).position(|it| it & 0x80 == 0)?;
+    descriptor.get(last + 2..)
+}
