@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
-"""Upgrades a loaded 0.3.0 cluster, its homes and its backup, with kills on the way.
+"""Upgrades a loaded cluster, its homes and its backup, with kills on the way.
 
 It exits 0 only if every message that was confirmed is still shown, once and in order, and is in
-a restore from the backup: scripts/check_upgrade.py OLD_PROGRAM NEW_PROGRAM
+a restore from the backup.
 """
 
+import argparse
 import json
 import random
-import shutil
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -87,10 +86,9 @@ class Upgrade:
             self.rig.settle()
             self.rig.follow()
 
-    def upgrade(self, program: Path) -> None:
+    def start_with_kills(self) -> None:
         """Each first start of the new program is killed at a random moment."""
         rig = self.rig
-        rig.program = program
         for attempt in range(1, KILLS + 1):
             rig.start(*NODES)
             syncing = [rig.home(name).spawn("sync") for name in TALKERS]
@@ -103,7 +101,31 @@ class Upgrade:
         rig.settle()
         rig.follow()
 
+    def replace(self, node: str, program: Path) -> None:
+        self.rig.stop(node)
+        self.await_more()
+        self.rig.programs[node] = program
+        self.rig.start(node)
+        self.rig.settle()
+        self.await_more()
+
+    def roll(self, old: Path, new: Path) -> None:
+        """Follows the manual while the cluster serves, with kills at each mix and one step back."""
+        rig = self.rig
+        for node in NODES:
+            self.replace(node, new)
+            self.kill_each_in_turn()
+        for program in [new, old, new]:
+            rig.stop("backup")
+            rig.programs["backup"] = program
+            rig.follow()
+            self.replace("n1", program)
+        rig.programs["operator"] = new
+        rig.activate()
+        self.kill_each_in_turn()
+
     def check_refusals(self, old: Path) -> None:
+        self.rig.follow()
         self.rig.kill("n1")
         node = ["node", "run", "--dir", str(self.rig.cluster / "n1")]
         for args in [node, ["cluster", "verify", str(self.rig.backup)]]:
@@ -112,19 +134,6 @@ class Upgrade:
             assert ran.returncode == 1 and "upgrade" in ran.stderr, ran
         self.rig.start("n1")
         self.rig.settle()
-
-    def restore(self) -> None:
-        rig = self.rig
-        rig.follow()
-        nodes = json.loads(rig.operate("status", "--json").stdout)["nodes"]
-        rig.kill(*rig.processes)
-        sites = [f"{node['name']}={node['addr']}" for node in nodes]
-        rig.operate("restore", str(rig.backup), *sites).check_returncode()
-        for node in NODES:
-            shutil.rmtree(rig.cluster / node)
-            rig.set_up(node, "--backup", str(rig.backup))
-        rig.start(*NODES)
-        rig.settle()
 
     def check_history(self, home: Home) -> None:
         home.run("sync", "--timeout", "100")
@@ -135,16 +144,21 @@ class Upgrade:
             assert not (lost := set(saved) - set(shown)), f"{home.folder.name} lacks {name} {lost}"
 
 
-def check(old: Path, new: Path, root: Path) -> None:
+def check(old: Path, new: Path, root: Path, is_live: bool) -> None:
     with closing(Rig(old, root, shards=8)) as rig:
         for node in NODES:
             rig.tune(node, flush_every_ms=1_000)
         run = Upgrade(rig)
         with run.load():
             run.kill_each_in_turn()
-            rig.kill(*rig.processes)
+            if is_live:
+                run.roll(old, new)
+            else:
+                rig.kill(*rig.processes)
         before = sum(map(len, run.saved.values()))
-        run.upgrade(new)
+        rig.program = new
+        if not is_live:
+            run.start_with_kills()
         with run.load():
             run.kill_each_in_turn()
             run.check_refusals(old)
@@ -152,7 +166,8 @@ def check(old: Path, new: Path, root: Path) -> None:
         for name in [*TALKERS, SLEEPER]:
             run.check_history(rig.home(name))
         assert not any("text" in line for line in rig.home(REMOVED).run("sync"))
-        run.restore()
+        rig.follow()
+        rig.restore()
         rig.join("recovered", "recover", stdin="\n".join(run.shares["bob"]))
         run.check_history(rig.home("recovered"))
         after = sum(map(len, run.saved.values())) - before
@@ -160,5 +175,10 @@ def check(old: Path, new: Path, root: Path) -> None:
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old", type=Path, help="a released program")
+    parser.add_argument("new", type=Path)
+    parser.add_argument("--live", action="store_true", help="upgrade while the cluster serves")
+    args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        check(Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve(), Path(folder))
+        check(args.old.resolve(), args.new.resolve(), Path(folder), args.live)

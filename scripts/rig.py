@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import time
@@ -71,6 +72,8 @@ class Rig:
 
     def __init__(self, program: Path, root: Path, shards: int) -> None:
         self.program = program
+        # What a node, the "backup" or the "operator" runs instead.
+        self.programs: dict[str, Path] = {}
         self.root = root
         self.cluster = root / "cluster"
         self.backup = self.cluster / "backup-0"
@@ -107,7 +110,8 @@ class Rig:
         return self.home(label).run(*args, *joining, "--timeout", "60", stdin=stdin)[-1]
 
     def operate(self, *args: str) -> subprocess.CompletedProcess[str]:
-        argv = [str(self.program), "cluster", "--operator", str(self.cluster / "operator"), *args]
+        program = self.programs.get("operator", self.program)
+        argv = [str(program), "cluster", "--operator", str(self.cluster / "operator"), *args]
         return subprocess.run(argv, capture_output=True, text=True, check=False)
 
     def tune(self, node: str, **tuning: int) -> None:
@@ -144,6 +148,27 @@ class Rig:
 
         wait_until("the backup keeps up", is_fresh)
 
+    def restore(self) -> None:
+        """Loses the cluster, and founds it again from the backup."""
+        nodes = json.loads(self.operate("status", "--json").stdout)["nodes"]
+        self.kill(*self.processes)
+        sites = [f"{node['name']}={node['addr']}" for node in nodes]
+        self.operate("restore", str(self.backup), *sites).check_returncode()
+        for node in NODES:
+            shutil.rmtree(self.cluster / node)
+            self.set_up(node, "--backup", str(self.backup))
+        self.start(*NODES)
+        self.settle()
+
+    def activate(self) -> None:
+        wait_until("the new version is active", lambda: self.operate("upgrade").returncode == 0)
+
+    def stop(self, *names: str) -> None:
+        for name in names:
+            self.processes[name].terminate()
+        for name in names:
+            self.processes.pop(name).wait()
+
     def kill(self, *names: str) -> None:
         for name in names:
             self.processes[name].kill()
@@ -151,5 +176,6 @@ class Rig:
             self.processes.pop(name).wait()
 
     def _spawn(self, name: str, *args: str) -> None:
+        program = self.programs.get(name, self.program)
         with (self.root / f"{name}.out").open("ab") as log:
-            self.processes[name] = subprocess.Popen([self.program, *args], stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen([program, *args], stdout=log, stderr=log)
