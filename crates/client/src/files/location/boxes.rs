@@ -1,15 +1,12 @@
 //! MP4, QuickTime and HEIF: nested boxes, each with a length and a kind.
 
-use std::ops::Range;
-
 use memchr::memmem;
 use serde::Serialize;
 
-use super::{deeper, jpeg, number, signs, tracks};
+use super::box_headers::{Child, MEDIA, children, header};
+use super::{deeper, jpeg, signs, tracks};
 use crate::Error;
 
-/// The box that holds the coded pictures and sound.
-const MEDIA: &[u8; 4] = b"mdat";
 /// The start of the name of the box in which Canon's cameras keep Exif.
 const CANON: &[u8] = b"\x85\xc0\xb6\x87\x82\x0f\x11\xe0";
 
@@ -39,35 +36,6 @@ impl VideoSpan {
 /// Removes the location from a video, or from a [`VideoSpan`] of it.
 pub fn remove_video_location(bytes: &mut [u8]) -> Result<(), Error> {
     clean_inside(bytes, b"file", 0)
-}
-
-pub(super) struct Child {
-    pub kind: [u8; 4],
-    pub body: Range<usize>,
-    start: usize,
-    /// Whether it takes all that is left, and may go on beyond that.
-    is_open: bool,
-}
-
-/// The box at `at` in something that ends at `limit`.
-fn header(bytes: &[u8], at: usize, limit: usize) -> Option<Child> {
-    let kind = *bytes.get(at + 4..)?.first_chunk()?;
-    let (head, end) = match number(bytes, at, 4)? {
-        0 if kind != [0; 4] => (8, None),
-        1 => (16, Some(at.saturating_add(number(bytes, at + 8, 8)?))),
-        length => (8, Some(at.saturating_add(length))),
-    };
-    // A video that is cut short still plays.
-    let end = end.filter(|it| *it <= limit || &kind != MEDIA);
-    let body = at + head..end.unwrap_or(limit);
-    let fits = body.start <= body.end && body.end <= limit;
-    fits.then_some(Child { kind, body, start: at, is_open: end.is_none() })
-}
-
-/// The boxes from `at` on, as far as they are sound.
-pub(super) fn children(bytes: &[u8], at: usize) -> impl Iterator<Item = Child> {
-    let read = |at| header(bytes, at, bytes.len());
-    std::iter::successors(read(at), move |it| read(it.body.end))
 }
 
 fn clean_inside(body: &mut [u8], kind: &[u8; 4], depth: u8) -> Result<(), Error> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::boxes::children;
+use super::box_headers::children;
 use super::{jpeg, number, signs};
 
 /// Cleans an image's Exif and XMP. `None` if its tables can't be read.

@@ -3,6 +3,7 @@
 //! Each format's structure is walked, so pixels and sound are never taken for records. Records are
 //! blanked in place, which keeps every offset in the file true.
 
+mod box_headers;
 mod boxes;
 mod gif;
 mod heif;

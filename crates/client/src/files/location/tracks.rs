@@ -1,7 +1,7 @@
 //! Judges a video's track by its description. Samples are never read or changed, so a video is
 //! refused if those of a track can hold a place.
 
-use super::boxes::children;
+use super::box_headers::children;
 use super::{cannot_clean, signs};
 use crate::Error;
 
