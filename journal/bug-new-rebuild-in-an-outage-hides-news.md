@@ -95,9 +95,11 @@ A clock that is known to be wrong now goes on to the least delayed readings with
 Keeping the reading from before the stall was the other option. It would have covered only short stalls. By reading, a clock that is out by less than one reading's delay still passes for right, since a delay looks the same.
 
 ## What is left
+Since 0.5.0 [the line needs no date](bug-0.4-wrong-clocks-hide-news.md), and both tests below pass. This section now holds only across a restart of all nodes, and before `cluster upgrade`.
+
 Both edges need a clock that no vote corrects, so half or more of the nodes' clocks must be wrong or out of reach. A slow one can repeat the messages that the silent shard took before the cache was lost, going back as far as that clock is slow. A message that is taken for history is in `history`, but no `watch` or `sync` prints it.
-- `known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
-- `known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`
+- `a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back`
+- `a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart`
 
 The simulator found both kinds again, in two seeds of `cluster` at `cda6ebc`, and we traced each to its end. In both, the device lost its cache and then its connection, so its search was late.
 

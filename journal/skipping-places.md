@@ -41,4 +41,4 @@ An append reads no further key. We did not time it.
 ## What is left
 
 A conversation may lose more than is skipped, as when the lost time had several power cuts within an hour or two (`known_issue_a_message_has_one_seq_after_a_rollback_that_loses_several_power_cuts`). Machines that are put back with their memory skip nothing. Devices then do what they did before, which the simulator's `roll_back` still tests.
-A shown send is still called refused if the nodes boot with clocks that are over a minute behind its leaving. By their code, devices of 0.4.0 still add 2^40, and after a rollback can hold a message whose hint names a skipped place until its sender writes there again. One try did not show that hold: the released 0.4.0 program read and wrote across a power cut and a rollback.
+Nodes that boot with slow clocks [no longer make a shown send refused](bug-0.4-wrong-clocks-hide-news.md). By their code, devices of 0.4.0 still add 2^40, and after a rollback can hold a message whose hint names a skipped place until its sender writes there again. One try did not show that hold: the released 0.4.0 program read and wrote across a power cut and a rollback.

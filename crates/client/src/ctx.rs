@@ -84,7 +84,7 @@ pub(crate) struct SessionState {
     pub(crate) era: u64,
     pub(crate) cluster_era: u64,
     /// The cluster's time at the latest sign-in.
-    pub(crate) signed_in_ms: u64,
+    pub(crate) signed_in: crate::cluster_time::ClusterTime,
     /// This device's steady time then.
     pub(crate) signed_in_steady_ms: u64,
     /// Whether a replica with no majority answered the last round.
@@ -179,7 +179,10 @@ impl Ctx {
     /// The cluster's time, or less.
     pub(crate) fn cluster_ms(&self) -> u64 {
         let state = &self.session_state;
-        state.signed_in_ms.saturating_add(self.now_ms.saturating_sub(state.signed_in_steady_ms))
+        state
+            .signed_in
+            .date_ms
+            .saturating_add(self.now_ms.saturating_sub(state.signed_in_steady_ms))
     }
 
     /// Makes a call for a conversation. Like every output, it leaves only after the commit.

@@ -10,6 +10,7 @@ mod api;
 mod app_table;
 mod calls;
 mod chat;
+mod cluster_time;
 mod config;
 mod confirm;
 mod contacts;

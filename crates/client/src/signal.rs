@@ -23,7 +23,7 @@ pub(crate) enum Boundary {
     Heads(Vec<NotedHead>),
     /// Where the conversations stood when a recovery began. If it has been interrupted since, only
     /// the store's times can tell where that was.
-    Recovery { began_ms: u64, was_interrupted: bool },
+    Recovery { began: crate::cluster_time::ClusterTime, was_interrupted: bool },
 }
 
 /// A word from one part of the device to another, delivered once the speaker has returned.

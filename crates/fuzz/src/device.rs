@@ -110,6 +110,7 @@ pub(crate) fn welcome() -> Answer {
         removing: false,
         run: Default::default(),
         now_ms: 0,
+        uptime: None,
     })
 }
 

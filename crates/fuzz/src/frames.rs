@@ -55,6 +55,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         entry: append.entry.clone(),
         hints: Vec::new(),
         seal: append.seals.first().map(|(_, seal)| seal.clone()),
+        uptime: None,
     });
     let page = Facts {
         facts: vec![first.fact.clone()],

@@ -339,6 +339,8 @@ pub(crate) struct Reading {
     /// The time as most nodes have it.
     #[n(3)]
     pub voted_ms: Option<u64>,
+    #[n(4)]
+    pub uptime: Option<lanternpost_wire::Uptime>,
 }
 
 impl Reading {

@@ -113,6 +113,11 @@ impl<'a> ClusterView<'a> {
         self.moment.is_sure.then_some(self.moment.unix_ms).ok_or(unavailable(Outage::NoMajority))
     }
 
+    /// It is as sure as [`Self::date`].
+    pub fn uptime(self) -> Option<lanternpost_wire::Uptime> {
+        self.moment.uptime
+    }
+
     /// The running time, if it is current.
     pub fn times(self) -> Result<Times, Failure> {
         self.moment.times.ok_or(unavailable(Outage::NoMajority))

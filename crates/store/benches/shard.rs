@@ -164,7 +164,7 @@ impl Bench {
             },
             1 << 41 | self.now_ms,
         );
-        self.propose(Command::Append { append, hash: tip.hash, voucher: 1, at_ms })
+        self.propose(Command::Append { append, hash: tip.hash, voucher: 1, at_ms, uptime: None })
     }
 
     fn found(&mut self, accounts: [AccountId; 2]) -> Result<Chat> {

@@ -49,6 +49,8 @@ pub enum Command {
         voucher: u64,
         #[n(3)]
         at_ms: u64,
+        #[n(4)]
+        uptime: Option<lanternpost_wire::Uptime>,
     },
     /// Raises a device's attempt number. Answered `Chat`, even if the conversation has no entry.
     #[n(1)]

@@ -349,6 +349,9 @@ pub struct SavedEntry {
     /// Its readers' devices that must not be given it.
     #[n(7)]
     pub bars: Vec<Bar>,
+    /// See [`Stored::uptime`].
+    #[n(8)]
+    pub uptime: Option<lanternpost_wire::Uptime>,
 }
 
 impl SavedEntry {
@@ -363,6 +366,7 @@ impl SavedEntry {
             entry: self.entry.clone(),
             hints: hints_for(&self.hints, &self.entry.account, reader),
             seal: seal.map(|(_, seal)| seal.clone()),
+            uptime: self.uptime,
         }
     }
 }

@@ -270,18 +270,39 @@ impl Shard {
             {
                 return Ok((Work::Ready(Ok(Outcome::InDoubt)), None));
             }
-            Command::Append { append, hash, voucher, at_ms } => {
+            Command::Append { append, hash, voucher, at_ms, uptime } => {
                 let new = NewFacts::default();
-                let entry =
-                    Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version };
+                let entry = Proposed {
+                    bytes,
+                    append,
+                    new,
+                    hash,
+                    voucher,
+                    at_ms,
+                    uptime,
+                    index,
+                    restores,
+                    version,
+                };
                 return chats.append(entry, self.roll_call, kv).map(ready);
             }
             Command::File(command) => {
                 return Ok((Work::Ready(self.files.execute(command, account_index, kv)), None));
             }
             Command::ChangeGroup { append, hash, voucher, at_ms, new } => {
-                let entry =
-                    Proposed { bytes, append, new, hash, voucher, at_ms, index, restores, version };
+                let uptime = None;
+                let entry = Proposed {
+                    bytes,
+                    append,
+                    new,
+                    hash,
+                    voucher,
+                    at_ms,
+                    uptime,
+                    index,
+                    restores,
+                    version,
+                };
                 return chats.append(entry, self.roll_call, kv).map(ready);
             }
             Command::ReturnFacts { chat, facts, era, at_ms, unproven, credentials, cuts } => {

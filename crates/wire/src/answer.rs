@@ -271,6 +271,10 @@ pub struct Welcome {
     #[n(15)]
     #[serde(skip)]
     pub attendance: Option<crate::Attendance>,
+    /// The cluster's, if this node knows it.
+    #[n(16)]
+    #[serde(skip)]
+    pub uptime: Option<crate::Uptime>,
 }
 
 /// A sender session of an account's facts.
@@ -563,6 +567,10 @@ pub struct Head {
     /// When the store took that entry.
     #[n(3)]
     pub at_ms: u64,
+    /// When it took the latest message, if that is known and the account is a member.
+    #[n(4)]
+    #[serde(skip)]
+    pub uptime: Option<crate::Uptime>,
 }
 
 impl Head {

@@ -454,13 +454,17 @@ pub struct Stored {
     /// The entry.
     #[cbor(n(4), with = "cbor::arc")]
     pub entry: Arc<Entry>,
-    /// The hints meant for the reader. They come last, since a last field that is `None` is left out,
+    /// The hints meant for the reader. They follow the seal, since a last field that is `None` is left out,
     /// and nodes count on the frames of all readers beginning alike.
     #[n(6)]
     pub hints: Vec<Target>,
     /// The seal meant for the reader's account, beside a key record or a repair.
     #[n(5)]
     pub seal: Option<Seal>,
+    /// When the store took it, if it is a message and version 5 was active.
+    #[n(7)]
+    #[serde(skip)]
+    pub uptime: Option<crate::Uptime>,
 }
 
 impl Entry {

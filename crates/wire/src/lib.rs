@@ -33,6 +33,7 @@ mod shards;
 mod signal;
 #[cfg(test)]
 mod tests;
+mod uptime;
 mod version;
 mod wakeup;
 
@@ -61,5 +62,6 @@ pub use request::*;
 pub use roll_call::{Attendance, CheckIn, Quarantine};
 pub use shards::*;
 pub use signal::*;
+pub use uptime::Uptime;
 pub use version::*;
 pub use wakeup::*;

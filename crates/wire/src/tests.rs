@@ -140,8 +140,16 @@ fn a_signature_covers_unknown_fields_and_whether_a_kind_may_be_skipped() {
 #[test]
 fn a_pushed_entry_is_known_by_the_start_of_its_frame() {
     let (entry, hash) = (entry(1, message()).into(), Default::default());
-    let stored =
-        crate::Stored { seq: 1, prev_seq: 0, at_ms: 0, hash, entry, hints: Vec::new(), seal: None };
+    let stored = crate::Stored {
+        seq: 1,
+        prev_seq: 0,
+        at_ms: 0,
+        hash,
+        entry,
+        hints: Vec::new(),
+        seal: None,
+        uptime: None,
+    };
     let frame = crate::encode(&crate::FromNode::Notice(crate::Notice::Entry(stored)));
     assert_eq!(crate::Bulk::of(&frame), Some(crate::Bulk::Push));
 }

@@ -163,7 +163,7 @@ fn renew(env: &mut Env<'_>, pending: Pending, then: Then<Pending>) -> Flow {
 fn draft(env: &Env<'_>) -> Result<Ballot, Error> {
     let (mut ballot, journal) = (own(env.cx), env.journal()?);
     // The time puts it above a ballot that both the cluster and this home have lost.
-    ballot.number = ballot.number.saturating_add(1).max(env.cx.session_state.signed_in_ms);
+    ballot.number = ballot.number.saturating_add(1).max(env.cx.session_state.signed_in.date_ms);
     ballot.forget(|device| journal.is_out(*device));
     Ok(ballot)
 }

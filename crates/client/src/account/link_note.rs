@@ -167,7 +167,8 @@ mod tests {
     /// The notes of a link and its parts, with the longest numbers and all the history checkpoints there can be.
     fn notes(chats: u128) -> BTreeMap<FactId, Vec<u8>> {
         let (seq, hash) = (u64::MAX, LogHash([1; _]));
-        let head = |at: u128| Head { chat: ChatId(at.to_le_bytes()), seq, hash, at_ms: 0 };
+        let head =
+            |at: u128| Head { chat: ChatId(at.to_le_bytes()), seq, hash, at_ms: 0, uptime: None };
         let second = Vec::from_iter((0..chats).map(head));
         let first = second.iter().map(|head| (head.chat, *head)).collect();
         let (mut note, mut ends) = list("phone".into(), &first, &second);

@@ -26,6 +26,7 @@ use super::profile::{Profile, Stage};
 use super::{describe, losses, takeover, unanswered, v3_votes};
 use crate::CommandId;
 use crate::calls::AccountTag;
+use crate::cluster_time::ClusterTime;
 use crate::ctx::Kept;
 use crate::ctx::{self, Me, backoff_ms};
 use crate::signal::{Boundary, Signal};
@@ -488,7 +489,9 @@ impl Own {
     }
 
     fn on_welcome(&mut self, cx: &mut Ctx, account: AccountId, welcome: Welcome) {
-        (self.role, cx.session_state.signed_in_ms) = (Some(welcome.role), welcome.now_ms);
+        self.role = Some(welcome.role);
+        cx.session_state.signed_in =
+            ClusterTime { date_ms: welcome.now_ms, uptime: welcome.uptime };
         cx.session_state.signed_in_steady_ms = cx.now_ms;
         (self.forgotten, self.due.rejoin, self.rejoins) = (false, false, 0);
         // A replica that may be behind can't say that nothing is open, so the device asks.
@@ -705,8 +708,8 @@ impl Own {
                     let link = grant.added_in;
                     super::noted_heads::read(&mut cx.db, &keyring, link).map(Boundary::Heads)
                 }
-                None => takeover::began_ms(cx, account).map(|began_ms| Boundary::Recovery {
-                    began_ms,
+                None => takeover::began(cx, account).map(|began| Boundary::Recovery {
+                    began,
                     was_interrupted: !self.is_taking_over,
                 }),
             };

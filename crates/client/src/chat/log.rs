@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternpost_crypto::Hash;
-use lanternpost_wire::{ChatId, Stored, Tip};
+use lanternpost_wire::{ChatId, Stored, Tip, Uptime};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{Lane, Reach};
 use crate::chat::checkpoints::Checkpoints;
 use crate::chat::common::tables::Table;
 use crate::chat::common::tracked::Tracked;
+use crate::cluster_time::ClusterTime;
 use crate::storage::Db;
 
 /// History longer than this is split, so that its end is usable before the rest has loaded.
@@ -61,6 +62,8 @@ pub struct Log {
     pub muted_head: u64,
     /// The last place that was seen of what rollbacks have lost, if the store has skipped it.
     pub skipped_to: u64,
+    /// With `news_ms`.
+    pub news_uptime: Option<Uptime>,
     /// How many of the last entries of history may follow news elsewhere. Stored apart.
     #[serde(skip)]
     overlap: u64,
@@ -120,6 +123,7 @@ impl Log {
             overlap,
             boundary_ms: self.boundary_ms,
             news_ms: self.news_ms,
+            news_uptime: self.news_uptime,
             boundary_restores: self.boundary_restores,
             is_boundary_old: self.is_boundary_old,
             has_lost_own: self.has_lost_own,
@@ -194,7 +198,8 @@ impl Log {
     /// been rewound, the entry's time has to agree.
     pub fn is_history(&self, stored: &Stored) -> bool {
         let is_later = self.rewinds > 0 && (1..stored.at_ms).contains(&self.boundary_ms);
-        let is_news = self.news_ms.is_some_and(|news_ms| stored.at_ms >= news_ms)
+        let news = self.news_ms.map(|date_ms| ClusterTime { date_ms, uptime: self.news_uptime });
+        let is_news = news.is_some_and(|news| ClusterTime::from(stored).has_reached(news))
             || self.is_boundary_old && stored.entry.version > 1;
         self.boundary >= Some(stored.seq) && !is_later && !is_news
     }

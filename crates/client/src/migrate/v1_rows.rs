@@ -9,19 +9,20 @@ use serde::de::DeserializeOwned;
 /// How many bytes each added field takes in a row of `table`.
 fn added_fields(table: u8) -> &'static [usize] {
     match table {
-        0 => &[1, 3],                              // Profile, from `zones`
-        32 => &[1, 1],                             // Sync, from `latest_ms`
-        33 => &[20, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1], // Logs, from `checkpoints`
-        34 => &[1, 1, 2, 1, 2, 1],                 // Rosters, from `leaves_by`
-        36 => &[1, 1],                             // Chains, from `generation`
-        37 => &[1],                                // Parked: `hinted`
-        42 => &[8],                                // LastSent: `entry`
-        43 => &[1, 1],                             // Messages, from `former_seqs`
-        45 | 46 => &[1],                           // Inbox and Recorded: `trail`
-        48 => &[1, 1, 1, 1, 2, 1],                 // Unsettled, from `text`
-        50 => &[1],                                // MissingKeys: `asks`
-        58 => &[1, 1, 1],                          // Overtaken, from `began_ms`
-        59 => &[1],                                // Beginnings: `at_ms`
+        0 => &[1, 3],                                 // Profile, from `zones`
+        32 => &[1, 1, 1],                             // Sync, from `latest_ms`
+        33 => &[20, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1], // Logs, from `checkpoints`
+        34 => &[1, 1, 2, 1, 2, 1],                    // Rosters, from `leaves_by`
+        36 => &[1, 1],                                // Chains, from `generation`
+        37 => &[1, 1],                                // Parked, from `hinted`
+        42 => &[8],                                   // LastSent: `entry`
+        43 => &[1, 1],                                // Messages, from `former_seqs`
+        45 | 46 => &[1],                              // Inbox and Recorded: `trail`
+        48 => &[1, 1, 1, 1, 2, 1, 1],                 // Unsettled, from `text`
+        50 => &[1],                                   // MissingKeys: `asks`
+        58 => &[1, 1, 1],                             // Overtaken, from `began_ms`
+        59 => &[1],                                   // Beginnings: `at_ms`
+        211 => &[1],                                  // Deferred: `uptime`
         _ => &[],
     }
 }

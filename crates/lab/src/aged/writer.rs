@@ -181,7 +181,7 @@ impl Conversation {
             hints: Vec::new(),
             key_record: Default::default(),
         };
-        let command = Command::Append { append, hash, voucher, at_ms };
+        let command = Command::Append { append, hash, voucher, at_ms, uptime: None };
         match replica.apply(&command.encode()).work.finish()? {
             Ok(Outcome::Answer(Answer::Saved(saved))) => self.pens[nth].tip = saved.tip,
             other => bail!("an entry was answered {other:?}"),

@@ -205,8 +205,10 @@ impl Visit<'_> {
         self.inbox.raise(chat, seq, self.inbox.gap_us);
         if tip == sent_tip {
             let (prev_seq, hints, seal) = Default::default();
-            self.inbox
-                .take(&mut self.device, Stored { seq, prev_seq, at_ms, hash, entry, hints, seal });
+            self.inbox.take(
+                &mut self.device,
+                Stored { seq, prev_seq, at_ms, hash, entry, hints, seal, uptime: None },
+            );
         }
     }
 

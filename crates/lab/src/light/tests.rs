@@ -75,7 +75,16 @@ fn read(readings: &[Flaws], in_setup: Option<usize>) -> Record {
             let seal = matches!(entry.body, Body::Key(_)).then(|| first.seals[0].1.clone());
             let (prev_seq, at_ms, hints) = Default::default();
             let entry = entry.into();
-            Stored { seq: end.seq, hash: end.hash, entry, prev_seq, at_ms, hints, seal }
+            Stored {
+                seq: end.seq,
+                hash: end.hash,
+                entry,
+                prev_seq,
+                at_ms,
+                hints,
+                seal,
+                uptime: None,
+            }
         };
         let mut entries: Vec<_> = entries.into_iter().map(store).collect();
         damage(&mut entries);

@@ -188,6 +188,7 @@ async fn copy_store(crowd: &Crowd, nodes: &Local) -> Result<(Vec<FullFact>, Vec<
                     entry: stored.entry,
                     hints: Vec::new(),
                     seals: Vec::new(),
+                    uptime: None,
                 });
                 saved.seals.extend(stored.seal.map(|seal| (secrets.account, seal)));
             }

@@ -41,8 +41,11 @@ struct Pushes {
 
 impl Pushes {
     fn frame(&mut self, stored: Stored) -> Bytes {
-        let pair = cbor::to_vec(&(&stored.seal, &stored.hints));
-        let own = &pair[1..];
+        let last_fields = match stored.uptime {
+            Some(uptime) => cbor::to_vec(&(&stored.seal, &stored.hints, uptime)),
+            None => cbor::to_vec(&(&stored.seal, &stored.hints)),
+        };
+        let own = &last_fields[1..];
         let whole = || encode(&FromNode::Notice(Notice::Entry(stored.clone())));
         let frame = match self.last.take() {
             Some(last) if last[self.shared_bytes..] == *own => last,

@@ -147,6 +147,7 @@ impl Clocks {
             stamp_ms: now.steady_ms,
             echo_ms: stamp.map(|(stamp_ms, came_ms)| (*stamp_ms, now.steady_ms - came_ms)),
             voted_ms: self.vote_ms.and(self.date(now).ok()),
+            uptime: None,
         }
     }
 
@@ -280,7 +281,7 @@ mod tests {
 
     /// A reading that answers the stamp `asked_ms` at once.
     fn answer(unix_ms: u64, asked_ms: u64) -> Reading {
-        Reading { unix_ms, stamp_ms: 0, echo_ms: Some((asked_ms, 0)), voted_ms: None }
+        Reading { unix_ms, stamp_ms: 0, echo_ms: Some((asked_ms, 0)), voted_ms: None, uptime: None }
     }
 
     fn label_s(own_s: u64, peers_s: &[u64], age_ms: u64) -> u64 {

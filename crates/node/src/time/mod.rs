@@ -1,15 +1,17 @@
-//! The two times that nodes agree on: the date that labels entries, and the running time that
-//! measures waits.
+//! The times that nodes agree on: the date that labels entries, the running time that measures
+//! waits, and the uptime that tells news from history.
 
 mod clocks;
 mod moment;
 mod running;
+mod uptime;
 
 use lanternpost_wire::NodeId;
 
 use self::clocks::Clocks;
 pub(crate) use self::moment::Moment;
 pub(crate) use self::running::RunningTime;
+use self::uptime::UptimeClock;
 use crate::{
     Host, Time,
     links::Links,
@@ -21,6 +23,7 @@ pub(crate) struct Timekeeper {
     pub now: Time,
     pub clocks: Clocks,
     pub running: RunningTime,
+    uptime: UptimeClock,
     /// How many nodes the cluster has.
     nodes: usize,
 }
@@ -29,7 +32,13 @@ impl Timekeeper {
     pub fn open(host: &Host) -> Self {
         let running = RunningTime::from_saved(host.saved_running_time());
         let nodes = node_count(host);
-        Self { now: Time::default(), clocks: Clocks::new(nodes), running, nodes }
+        Self {
+            now: Time::default(),
+            clocks: Clocks::new(nodes),
+            running,
+            uptime: UptimeClock::default(),
+            nodes,
+        }
     }
 
     /// To be called at the start of each turn.
@@ -45,6 +54,7 @@ impl Timekeeper {
             unix_ms: self.clocks.unix_ms(self.now),
             is_sure: self.clocks.date(self.now).is_ok(),
             times: self.running.times(host.map()).ok(),
+            uptime: self.uptime.read(self.now),
             holds_calls: self.clocks.are_in_doubt(),
         }
     }
@@ -60,11 +70,15 @@ impl Timekeeper {
     }
 
     fn clock_for(&self, peer: NodeId) -> PeerMessage {
-        PeerMessage::Clock(self.clocks.reading_for(peer, self.now))
+        let uptime = self.uptime.read(self.now);
+        PeerMessage::Clock(Reading { uptime, ..self.clocks.reading_for(peer, self.now) })
     }
 
     pub fn hear_clock(&mut self, from: NodeId, reading: Reading, links: &mut Links) {
         self.clocks.hear(from, reading, self.now);
+        if let Some(heard) = reading.uptime {
+            self.uptime.hear(heard, self.now);
+        }
         if reading.is_first() {
             links.send(from, self.clock_for(from));
         }
@@ -75,6 +89,9 @@ impl Timekeeper {
         let leaders = (0..shards).filter_map(|shard| host.leader(shard));
         if let Some(is_this_node) = leaders.map(|leader| leader == links.me).max() {
             self.running.note_leader(is_this_node);
+        }
+        if host.leader(0) == Some(links.me) {
+            self.uptime.begin(links.me, self.now);
         }
         if self.running.sweep() {
             links.send_to_peers(&PeerMessage::RunningTime(self.running.count));

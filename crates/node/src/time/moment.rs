@@ -1,6 +1,7 @@
 //! The agreed times at one instant, which a core runs on by its own clocks.
 
 use lanternpost_store::Times;
+use lanternpost_wire::Uptime;
 
 use super::clocks::{ROUNDING_MS, TOLERANCE_MS};
 use crate::Time;
@@ -17,6 +18,7 @@ pub(crate) struct Moment {
     pub is_sure: bool,
     /// The running time, if it is current.
     pub times: Option<Times>,
+    pub uptime: Option<Uptime>,
     /// A call is dated when it is taken, so calls wait while the time is in doubt.
     pub holds_calls: bool,
 }
@@ -34,6 +36,7 @@ impl Moment {
             unix_ms: self.unix_ms.saturating_add(passed_ms),
             is_sure: self.is_sure && is_smooth,
             times: self.times.map(run_on).filter(|_| is_smooth),
+            uptime: self.uptime.map(|it| it.plus(passed_ms)),
             holds_calls: self.holds_calls || !is_smooth || passed_ms > QUIET_MS,
         }
     }

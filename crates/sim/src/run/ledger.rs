@@ -123,6 +123,7 @@ impl Run {
                             entry,
                             hints,
                             seals,
+                            uptime: None,
                         });
                     }
                     _ => {}

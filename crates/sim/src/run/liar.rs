@@ -214,6 +214,7 @@ impl Run {
                 entry: entry.into(),
                 hints: Vec::new(),
                 seal: None,
+                uptime: None,
             };
             for &(who, of) in members {
                 // A device that has seen the chain end has had to fetch the removal.

@@ -410,6 +410,7 @@ fn assert_copy_opens_nothing_later(
                     seals,
                     bars,
                     hash,
+                    uptime: None,
                 });
             }
             _ => {}

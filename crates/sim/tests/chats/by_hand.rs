@@ -131,7 +131,7 @@ impl Tale {
         let heads: Vec<FactId> = vec![fact.id()];
         let entry = pen.entry(self.chat, tip, Body::Group { heads }).into();
         let (at_ms, hash, hints, seal) = Default::default();
-        self.log.push(Stored { seq, prev_seq, at_ms, hash, entry, hints, seal });
+        self.log.push(Stored { seq, prev_seq, at_ms, hash, entry, hints, seal, uptime: None });
         self.facts.push(HeldFact {
             bytes: fact.bytes().clone(),
             receipt: Default::default(),

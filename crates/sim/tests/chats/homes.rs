@@ -567,14 +567,12 @@ fn a_rebuild_in_an_outage_tells_news_from_history_just_after_a_clock_has_slipped
 }
 
 #[test]
-#[should_panic(expected = "news was taken for history")]
-fn known_issue_a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back() {
+fn a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back() {
     assert_news_is_shown_after_a_rebuild_in_an_outage(3_000, 60_000);
 }
 
 #[test]
-#[should_panic(expected = "a message was shown again")]
-fn known_issue_a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart() {
+fn a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart() {
     let (mut world, [ada, bob], club) = club(34);
     let set_clocks = |world: &mut World, skew_ms| {
         world.node_ids().into_iter().for_each(|node| world.skew_clock(node, skew_ms));

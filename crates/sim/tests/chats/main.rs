@@ -142,6 +142,7 @@ fn forge(world: &mut World, who: Who, log: &[Stored], body: impl FnOnce(&Entry) 
         entry: entry.into(),
         hints: Vec::new(),
         seal: None,
+        uptime: None,
     }
 }
 

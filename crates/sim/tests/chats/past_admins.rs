@@ -190,6 +190,7 @@ fn record(world: &mut World) -> Rc<RefCell<(Vec<FullFact>, Vec<SavedEntry>)>> {
                     entry,
                     hints,
                     seals,
+                    uptime: None,
                 });
             }
             _ => {}

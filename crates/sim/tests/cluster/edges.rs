@@ -196,7 +196,7 @@ fn a_key_that_0_2_0_left_in_doubt_keeps_its_id_after_a_restore() {
 }
 
 /// How a send that was shown ends after a rollback, which may lose its sender's message before it too.
-fn end_after_a_rollback(loses_more: bool) -> Vec<SendStatus> {
+fn end_after_a_rollback(loses_more: bool, behind_ms: i64) -> Vec<SendStatus> {
     let (mut world, [ada, bob, _], _) = club(16);
     let earlier = world.copy_disks();
     world.say(ada, "club", "before");
@@ -211,6 +211,7 @@ fn end_after_a_rollback(loses_more: bool) -> Vec<SendStatus> {
     assert_eq!(world.shown(bob), ["before", "in doubt"]);
     world.crash(ada);
     world.release();
+    world.node_ids().into_iter().for_each(|node| world.skew_clock(node, -behind_ms));
     if loses_more {
         world.roll_back(earlier)
     } else {
@@ -223,13 +224,18 @@ fn end_after_a_rollback(loses_more: bool) -> Vec<SendStatus> {
 
 #[test]
 fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_the_one_before_it() {
-    assert_eq!(end_after_a_rollback(true), [SendStatus::Unconfirmed]);
+    assert_eq!(end_after_a_rollback(true, 0), [SendStatus::Unconfirmed]);
 }
 
 #[test]
 fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_lost_nothing_else() {
-    let ends = end_after_a_rollback(false);
+    let ends = end_after_a_rollback(false, 0);
     assert_eq!(ends, [SendStatus::Unconfirmed], "a message that was shown is called refused");
+}
+
+#[test]
+fn a_send_that_was_shown_is_not_refused_after_a_rollback_that_set_the_clocks_back() {
+    assert_eq!(end_after_a_rollback(false, 3_600_000), [SendStatus::Unconfirmed]);
 }
 
 /// The sender and every disk end as in the story above. Only a later send can be refused.

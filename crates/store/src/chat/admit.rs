@@ -145,6 +145,7 @@ pub(crate) struct Proposed {
     pub hash: Hash,
     pub voucher: u64,
     pub at_ms: u64,
+    pub uptime: Option<lanternpost_wire::Uptime>,
     pub index: u64,
     /// How many eras have followed the first.
     pub restores: u64,

@@ -152,6 +152,11 @@ impl Chats {
         let mut is_screened = circle.is_some_and(Circle::is_screened);
 
         let mut after = grown(before, &proposed, &self.skips);
+        let is_message = matches!(proposed.append.entry.body, Body::Message { .. });
+        let uptime = proposed.uptime.filter(|_| is_message && proposed.version >= 5);
+        if is_message {
+            after.uptime = uptime;
+        }
         if outdates_key {
             after.key = KeyState::Stale;
         }
@@ -175,8 +180,17 @@ impl Chats {
         };
         let (seq, tip) = (after.seq, Tip { n: entry.n, hash });
         let (prev_seq, hash) = (writer.seq, after.hash);
-        let mut saved =
-            SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars: Vec::new() };
+        let mut saved = SavedEntry {
+            seq,
+            prev_seq,
+            at_ms,
+            hash,
+            entry,
+            hints,
+            seals,
+            bars: Vec::new(),
+            uptime,
+        };
         record::write(kv, &self.authors, after.shelf, writer, &saved);
         writer.advance(print, tip, seq);
         file.into_iter().for_each(|file| file.send(seq, kv));

@@ -138,8 +138,16 @@ impl Chats {
         {
             // It has no place in this log.
             let (prev_seq, at_ms, hash, hints, seal) = Default::default();
-            let cut =
-                Stored { seq: u64::MAX, prev_seq, at_ms, hash, entry: cut.into(), hints, seal };
+            let cut = Stored {
+                seq: u64::MAX,
+                prev_seq,
+                at_ms,
+                hash,
+                entry: cut.into(),
+                hints,
+                seal,
+                uptime: None,
+            };
             let proof = Box::new(Proof { cut: Some(cut), ..Proof::default() });
             return Ok(ReadJob::new(move || Ok(answer(Answer::Proof(proof)))));
         }

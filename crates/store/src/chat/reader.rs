@@ -15,7 +15,7 @@ use lanternpost_wire::{
 };
 
 use super::authors::Authors;
-use super::record::{Authorship, Control, Message, Record, seal_position};
+use super::record::{Added, Authorship, Control, Message, Record, seal_position};
 use super::shelf::{Author, Shelf};
 use super::succession::Succession;
 use crate::keys::decode;
@@ -84,7 +84,7 @@ impl Reader {
     pub fn hash(&self, seq: u64) -> Result<Option<LogHash>, HistoryError> {
         Ok(match self.record(self.shelf.entries(), seq)?.map(|record| decode(&record)) {
             None => None,
-            Some(Record::Message(message)) => Some(message.hash),
+            Some(Record::Message(message)) => Some(message.added.hash),
             Some(Record::Control { .. }) => {
                 let control = self.record(self.shelf.controls(), seq)?.ok_or(HistoryError)?;
                 Some(decode::<Control>(&control).hash)
@@ -223,6 +223,7 @@ impl Reader {
                     entry,
                     hints: Vec::new(),
                     seal: None,
+                    uptime: None,
                 });
             }
             picked_bytes += to_bytes(&line.entries[picked..]).len();
@@ -301,8 +302,8 @@ impl Reader {
     }
 
     fn message(&mut self, seq: u64, message: Message) -> Result<Stored, HistoryError> {
-        let Message { back, at_ms, n, prev, id, version, generation, signature, hash, .. } =
-            message;
+        let Message { back, at_ms, n, prev, id, version, generation, signature, .. } = message;
+        let Added { hash, uptime } = message.added;
         let Author { account, device, epoch } = match message.author {
             Authorship::Named(author) => *self.authors.entry(seq).or_insert(author),
             Authorship::As(distance) => self.author(seq - distance)?,
@@ -326,6 +327,7 @@ impl Reader {
             entry: Arc::new(entry),
             hints,
             seal: None,
+            uptime,
         })
     }
 
@@ -360,6 +362,7 @@ impl Reader {
             entry,
             hints,
             seal: seal.map(|seal| decode(&seal)),
+            uptime: None,
         })
     }
 

@@ -8,7 +8,7 @@ use lanternpost_identity::AccountId;
 use lanternpost_replica::Kv;
 use lanternpost_wire::limits::MAX_GROUP_ACCOUNTS;
 use lanternpost_wire::migrate::v1_entries;
-use lanternpost_wire::{Body, Entry, Hint, LogHash, MessageId};
+use lanternpost_wire::{Body, Entry, Hint, LogHash, MessageId, Uptime};
 use serde::{Deserialize, Serialize};
 
 use super::authors::Authors;
@@ -76,7 +76,15 @@ pub(super) struct Message {
     /// As its author encoded it. Of an entry of version 1, only the ciphertext.
     pub payload: Bytes,
     #[serde(skip_serializing_if = "is_default")]
+    pub added: Added,
+}
+
+/// The fields of a message that 0.2.0 lacked.
+#[derive(Default, PartialEq, Serialize)]
+pub(super) struct Added {
     pub hash: LogHash,
+    #[serde(skip_serializing_if = "is_default")]
+    pub uptime: Option<Uptime>,
 }
 
 impl Row for Message {
@@ -93,7 +101,7 @@ impl Row for Message {
             signature: fields.take()?,
             hints: fields.take()?,
             payload: fields.take()?,
-            hash: fields.added()?,
+            added: Added { hash: fields.added()?, uptime: fields.added()? },
         })
     }
 }
@@ -170,7 +178,7 @@ pub(super) fn write(
             signature,
             hints,
             payload,
-            hash,
+            added: Added { hash, uptime: saved.uptime },
         })
     } else {
         for (account, seal) in &saved.seals {

@@ -40,15 +40,20 @@ pub(super) struct Log {
     pub by_admin: (u64, u64),
     /// The `seq` of the last entry whose kind an earlier version may not skip, or zero.
     pub must_read: u64,
+    /// That of the last message.
+    pub uptime: Option<lanternpost_wire::Uptime>,
 }
 
 /// A row ends with the last of its added fields that is set.
 impl Serialize for Log {
     fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         let &Self { shelf, seq, at_ms, index, generation, generation_seq, key, .. } = self;
-        let &Self { hash, record, by_admin, must_read, .. } = self;
+        let &Self { hash, record, by_admin, must_read, uptime, .. } = self;
         let first = (shelf, seq, at_ms, index, generation, generation_seq, key);
         match () {
+            () if uptime.is_some() => {
+                (first, hash, record, by_admin, must_read, uptime).serialize(out)
+            }
             () if must_read > 0 => (first, hash, record, by_admin, must_read).serialize(out),
             () if !is_default(&by_admin) => (first, hash, record, by_admin).serialize(out),
             () if !is_default(&record) => (first, hash, record).serialize(out),
@@ -72,6 +77,7 @@ impl Row for Log {
             record: fields.added()?,
             by_admin: fields.added()?,
             must_read: fields.added()?,
+            uptime: fields.added()?,
         })
     }
 }
@@ -383,9 +389,18 @@ impl Access {
         match self.past.last().filter(|_| !self.is_member()) {
             Some(stay) => (
                 stay.left_index,
-                Head { chat, seq: stay.left, hash: self.later.left_hash, at_ms: stay.left_at_ms },
+                Head {
+                    chat,
+                    seq: stay.left,
+                    hash: self.later.left_hash,
+                    at_ms: stay.left_at_ms,
+                    uptime: None,
+                },
             ),
-            None => (log.index, Head { chat, seq: log.seq, hash: log.hash, at_ms: log.at_ms }),
+            None => (
+                log.index,
+                Head { chat, seq: log.seq, hash: log.hash, at_ms: log.at_ms, uptime: log.uptime },
+            ),
         }
     }
 

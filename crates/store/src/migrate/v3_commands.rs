@@ -34,7 +34,7 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
                 read_to: None,
                 file: None,
             };
-            Command::Append { append, hash, voucher, at_ms }
+            Command::Append { append, hash, voucher, at_ms, uptime: None }
         }
         (2, 0) => {
             let ((attempt, entry, seals, hints, key_record), hash, voucher, at_ms) =
@@ -50,12 +50,12 @@ pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Command, Error> {
                 read_to: None,
                 file: None,
             };
-            Command::Append { append, hash, voucher, at_ms }
+            Command::Append { append, hash, voucher, at_ms, uptime: None }
         }
         (1, 9) => {
             read!(SetDeviceSets: shard, device_sets; bars: Vec::new(), sender_sessions: Vec::new())
         }
-        (_, 0) => read!(Append: append, hash, voucher, at_ms),
+        (_, 0) => read!(Append: append, hash, voucher, at_ms; uptime: None),
         (_, 1) => read!(CancelAttempts: chat, caller, voucher, attempt),
         (_, 2) => read!(Claim: claim, account),
         (_, 3) => read!(Create: account, fact, secrets),

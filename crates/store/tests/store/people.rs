@@ -176,7 +176,13 @@ impl Pen {
         let (append, hash) = (append.clone(), append.entry.hash());
         let generation =
             if let Body::Key(record) = &append.entry.body { record.generation } else { 0 };
-        let command = Command::Append { append, hash, voucher: self.voucher, at_ms: world.now_ms };
+        let command = Command::Append {
+            append,
+            hash,
+            voucher: self.voucher,
+            at_ms: world.now_ms,
+            uptime: None,
+        };
         let answer = world.run(command)?;
         (self.tip, self.generation) = match &answer {
             Answer::Saved(saved) if saved.tip.n < self.tip.n => (self.tip, self.generation),

@@ -247,7 +247,7 @@ fn answer(outcome: Outcome) -> Answer {
 
 fn as_of_0_2_0(command: &Command) -> bytes::Bytes {
     let bytes = match command {
-        Command::Append { append: it, hash, voucher, at_ms } => {
+        Command::Append { append: it, hash, voucher, at_ms, .. } => {
             let append = (it.attempt, &it.entry, &it.seals, &it.hints);
             to_bytes(&(1u8, 0u8, append, hash, voucher, at_ms))
         }

@@ -33,23 +33,27 @@ struct Parked {
     hash: Hash,
     /// One for each hint, unless version 0.2.0 stored it.
     hinted: Vec<(LogHash, u64)>,
+    uptime: Option<lanternpost_wire::Uptime>,
 }
 
 impl From<Signed> for Parked {
     fn from(Signed { stored, hash }: Signed) -> Self {
-        let Stored { seq, prev_seq, at_ms, entry, hints, seal, .. } = stored;
+        let Stored { seq, prev_seq, at_ms, entry, hints, seal, uptime, .. } = stored;
         let split = |Target { chat, seq, entry, rank }| (Position { chat, seq }, (entry, rank));
         let (hints, hinted) = hints.into_iter().map(split).unzip();
-        Self { seq, prev_seq, at_ms, entry, hints, seal, hash, hinted }
+        Self { seq, prev_seq, at_ms, entry, hints, seal, hash, hinted, uptime }
     }
 }
 
 impl From<Parked> for Signed {
-    fn from(Parked { seq, prev_seq, at_ms, entry, hints, seal, hash, hinted }: Parked) -> Self {
+    fn from(
+        Parked { seq, prev_seq, at_ms, entry, hints, seal, hash, hinted, uptime }: Parked,
+    ) -> Self {
         let hinted = hinted.into_iter().chain(std::iter::repeat(Default::default()));
         let join = |(Position { chat, seq }, (entry, rank))| Target { chat, seq, entry, rank };
         let hints = hints.into_iter().zip(hinted).map(join).collect();
-        let stored = Stored { seq, prev_seq, at_ms, hash: LogHash::default(), entry, hints, seal };
+        let stored =
+            Stored { seq, prev_seq, at_ms, hash: LogHash::default(), entry, hints, seal, uptime };
         Self { stored, hash }
     }
 }
@@ -167,6 +171,7 @@ mod tests {
                 entry: entry.into(),
                 hints: vec![],
                 seal: None,
+                uptime: None,
             }
         };
         (1..=length).map(next).collect()

@@ -129,8 +129,16 @@ impl Sender<'_> {
             }
         }
         // The `seq` of the entry before it is not known, and no later than its own.
-        let stored =
-            Stored { seq, prev_seq: seq, at_ms, hash, entry, hints: Vec::new(), seal: None };
+        let stored = Stored {
+            seq,
+            prev_seq: seq,
+            at_ms,
+            hash,
+            entry,
+            hints: Vec::new(),
+            seal: None,
+            uptime: None,
+        };
         Some(SavedJob { job, entry: Some(Signed { stored, hash: tip.hash }) })
     }
 

@@ -8,6 +8,7 @@
 //! its caller has named it, since readers may have shown it under the `seq` that it had.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use lanternpost_crypto::Hash;
 use lanternpost_wire::{Answer, ChatId, ChatState, MessageId, Request, Saved};
@@ -50,6 +51,8 @@ struct Note {
     losses: (u64, u64),
     /// The cluster's time then.
     left_ms: u64,
+    /// The origin of its uptime then.
+    origin: Option<NonZeroU32>,
 }
 
 /// What became of an unconfirmed send.
@@ -82,8 +85,19 @@ impl Note {
             copies: Vec::new(),
             losses: (cx.restores(), log.losses()),
             left_ms: cx.cluster_ms(),
+            origin: origin(cx),
         }
     }
+
+    /// Whether a copy may have left before the boot that the store dates `booted_ms`. Nodes that have
+    /// all been down since may have booted with any date.
+    fn may_precede(&self, cx: &Ctx, booted_ms: u64) -> bool {
+        self.origin != origin(cx) || booted_ms.saturating_add(CLOCK_SLACK_MS) >= self.left_ms
+    }
+}
+
+fn origin(cx: &Ctx) -> Option<NonZeroU32> {
+    cx.session_state.signed_in.uptime.map(|it| it.origin)
 }
 
 /// One conversation's unconfirmed sends.
@@ -188,7 +202,7 @@ pub fn note(cx: &mut Ctx, log: &Log, job: &Job) {
     let mut note = Note::new(cx, log, job.id, &job.task, log.tip.n);
     if let Some(earlier) = job.noted.and_then(|_| cx.db.get::<Note>(&key(log.chat, job.id))) {
         (note.after_n, note.losses) = (earlier.after_n.min(log.tip.n), earlier.losses);
-        note.left_ms = earlier.left_ms;
+        (note.left_ms, note.origin) = (earlier.left_ms, earlier.origin);
     }
     if note.text.is_some() {
         note.copies = job.drafts.iter().map(|draft| draft.tip.hash).collect();
@@ -355,8 +369,7 @@ impl Sender<'_> {
             };
             let has_one_id = note.former.is_none_or(is_ruled_out);
             let found = recent.iter().find(|(other, _)| *other == id);
-            let may_be_rolled_back = skipped_at_ms
-                .is_some_and(|at_ms| at_ms.saturating_add(CLOCK_SLACK_MS) >= note.left_ms);
+            let may_be_rolled_back = skipped_at_ms.is_some_and(|at_ms| note.may_precede(cx, at_ms));
             if may_be_rolled_back && found.is_none() && !note.is_change {
                 cx.db.put(Table::Unknowable.of(self.chat).bytes(&id.0), &());
             }

@@ -18,6 +18,7 @@ use crate::chat::calls;
 use crate::chat::common::watchers::Topic;
 use crate::chat::history_checkpoints;
 use crate::chat::schedule::Scheduler;
+use crate::cluster_time::ClusterTime;
 use crate::signal::NotedHead;
 
 /// How long the first heads wait for a shard that is out of reach. After that, the others go ahead,
@@ -80,7 +81,7 @@ impl FirstHeads {
             });
             let is_unread = listed[0].seq == 0 || scheduler.get(&cx.db, chat).log.split > 0;
             if let Some(hash) = hash.filter(|_| lacks_history_checkpoints && is_unread) {
-                self.unread.push(Head { chat, seq, hash, at_ms: by_ms });
+                self.unread.push(Head { chat, seq, hash, at_ms: by_ms, uptime: None });
             }
         }
     }
@@ -103,18 +104,22 @@ impl FirstHeads {
         }
     }
 
-    /// For a head that is found late. Whatever the store has taken since `began_ms` is news, and so
+    /// For a head that is found late. Whatever the store has taken since `began` is news, and so
     /// all that lies below the head is overlap.
     pub fn spare_news(
         &mut self,
         cx: &mut Ctx,
         scheduler: &mut Scheduler,
         head: &Head,
-        began_ms: u64,
+        began: ClusterTime,
     ) {
-        if head.at_ms >= began_ms && scheduler.get(&cx.db, head.chat).log.boundary.is_none() {
+        if ClusterTime::from(head).has_reached(began)
+            && scheduler.get(&cx.db, head.chat).log.boundary.is_none()
+        {
             self.heads.remove(&head.chat);
-            scheduler.update(cx, head.chat, |_, it, _| it.log.news_ms = Some(began_ms));
+            scheduler.update(cx, head.chat, |_, it, _| {
+                (it.log.news_ms, it.log.news_uptime) = (Some(began.date_ms), began.uptime)
+            });
         }
     }
 

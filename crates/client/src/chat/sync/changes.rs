@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternpost_wire::{Answer, ChangesSince, ChatId, Denial, Limit, Request, WantedBacklog};
+use lanternpost_wire::{
+    Answer, ChangesSince, ChatId, Denial, Limit, Request, Uptime, WantedBacklog,
+};
 use serde::{Deserialize, Serialize};
 
 use super::boundary::FirstHeads;
@@ -18,6 +20,7 @@ use crate::chat::log::Log;
 
 use crate::calls::{Lane, Tag};
 use crate::chat::schedule::Scheduler;
+use crate::cluster_time::ClusterTime;
 use crate::ctx::Kept;
 use crate::signal::Boundary;
 use crate::storage::Db;
@@ -38,6 +41,7 @@ pub struct Heads {
     latest_ms: u64,
     /// A time that is after all that the store had when the device first looked for the end of history.
     began_ms: Option<u64>,
+    began_uptime: Option<Uptime>,
     /// Whether that search has met a shard that is out of reach, or has been interrupted.
     #[serde(skip)]
     is_late: bool,
@@ -120,9 +124,9 @@ impl Heads {
                 self.first_heads.take_both(cx, scheduler, heads);
                 self.close_history(cx, scheduler);
             }
-            Boundary::Recovery { began_ms, was_interrupted } => {
-                (self.began_ms, self.is_late) = (Some(began_ms), was_interrupted);
-                self.save(&mut cx.db);
+            Boundary::Recovery { began, was_interrupted } => {
+                self.is_late = was_interrupted;
+                self.set_began(&mut cx.db, began);
             }
         }
     }
@@ -169,8 +173,7 @@ impl Heads {
     pub fn ask(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler, alarm: &mut Alarm) {
         if self.round == SyncPass::Due && alarm.is_due(cx, self.retry.due_ms) {
             if !self.knows_boundary && self.began_ms.is_none() {
-                self.began_ms = Some(cx.session_state.signed_in_ms);
-                self.save(&mut cx.db);
+                self.set_began(&mut cx.db, cx.session_state.signed_in);
             }
             // Bare heads are given to a suspended account too, so they vouch for no pushes.
             self.round = if self.knows_boundary { SyncPass::Asked } else { SyncPass::Outdated };
@@ -234,16 +237,15 @@ impl Heads {
             self.retry.back_off(cx, 1, MAX_RETRY_MS);
         }
         let is_bounding = !self.first_heads.is_taking && !self.knows_boundary;
-        if let Some(began_ms) = self.began_ms.filter(|_| is_bounding && self.is_late) {
+        if let Some(began) = self.began().filter(|_| is_bounding && self.is_late) {
             for head in heads.iter().chain(&muted) {
-                self.first_heads.spare_news(cx, scheduler, head, began_ms);
+                self.first_heads.spare_news(cx, scheduler, head, began);
             }
         }
         // What is listed on time is history, although the clock of the sign-in may have been slow.
-        if !self.knows_boundary && !self.is_late {
-            let after_ms = heads.iter().chain(&muted).map(|head| head.at_ms.saturating_add(1));
-            self.began_ms = self.began_ms.max(after_ms.max());
-            self.save(&mut cx.db);
+        if let Some(began) = self.began().filter(|_| !self.knows_boundary && !self.is_late) {
+            let listed = heads.iter().chain(&muted).map(ClusterTime::from);
+            self.set_began(&mut cx.db, listed.fold(began, ClusterTime::after));
         }
         self.is_late |= !complete;
         for head in &heads {
@@ -302,6 +304,15 @@ impl Heads {
             self.cursor = cursor;
             self.save(&mut cx.db);
         }
+    }
+
+    fn began(&self) -> Option<ClusterTime> {
+        self.began_ms.map(|date_ms| ClusterTime { date_ms, uptime: self.began_uptime })
+    }
+
+    fn set_began(&mut self, db: &mut Db, began: ClusterTime) {
+        (self.began_ms, self.began_uptime) = (Some(began.date_ms), began.uptime);
+        self.save(db);
     }
 
     fn close_history(&mut self, cx: &mut Ctx, scheduler: &mut Scheduler) {

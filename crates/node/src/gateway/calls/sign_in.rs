@@ -152,6 +152,7 @@ impl Gateway {
             removing: session.removing,
             run: session.run,
             now_ms: cx.cluster.date()?,
+            uptime: cx.cluster.uptime(),
         })
     }
 

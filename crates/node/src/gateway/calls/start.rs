@@ -240,7 +240,8 @@ impl Gateway {
                 if (append.entry.account, append.entry.device) == (account, who.device) =>
             {
                 let entry = append.entry.clone();
-                let step = Step::Do(Command::Append { append, hash, voucher, at_ms });
+                let uptime = cx.cluster.uptime();
+                let step = Step::Do(Command::Append { append, hash, voucher, at_ms, uptime });
                 match &entry.body {
                     Body::Key(record) if !record.added.is_empty() => {
                         let adder = Adder { account, chat: entry.chat, at_ms };

@@ -169,7 +169,17 @@ fn an_answer_stands_in_for_the_push_of_its_own_entry_only() {
             gateway.answer(cx, Caller::of(1, &call(Request::Ping, 0)), Ok(answer));
             cx.outputs.clear();
             let entry = entry().into();
-            let saved = SavedEntry { seq, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
+            let saved = SavedEntry {
+                seq,
+                prev_seq: 0,
+                at_ms,
+                hash,
+                entry,
+                hints,
+                seals,
+                bars,
+                uptime: None,
+            };
             gateway.deliver(
                 cx,
                 (0, 0),
@@ -193,7 +203,17 @@ fn other_answers_may_come_between_an_answer_and_its_delivery_but_not_two_sweeps(
         }
         let pushes_then_sweep = |seq| {
             let (entry, (seals, hints, bars)) = (entry().into(), Default::default());
-            let saved = SavedEntry { seq, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
+            let saved = SavedEntry {
+                seq,
+                prev_seq: 0,
+                at_ms,
+                hash,
+                entry,
+                hints,
+                seals,
+                bars,
+                uptime: None,
+            };
             let delivery = &Delivery::Entry { saved, readers: vec![ACCOUNT], answered: true };
             gateway.deliver(cx, (0, 0), delivery);
             gateway.sweep_shards(cx);
@@ -243,7 +263,17 @@ fn a_removed_device_is_pushed_nothing_while_its_node_cannot_ask_for_its_role() {
         cx.outputs.clear();
         let (at_ms, hash, seals, hints, bars) = Default::default();
         let entry = entry().into();
-        let saved = SavedEntry { seq: 1, prev_seq: 0, at_ms, hash, entry, hints, seals, bars };
+        let saved = SavedEntry {
+            seq: 1,
+            prev_seq: 0,
+            at_ms,
+            hash,
+            entry,
+            hints,
+            seals,
+            bars,
+            uptime: None,
+        };
         gateway.deliver(
             cx,
             (0, 0),

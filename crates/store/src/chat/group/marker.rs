@@ -162,7 +162,8 @@ impl Chats {
         let audience = self.screen((&entry, 0), (index, at_ms), audience, kv);
         let bars = self.bars.among(&audience, index);
         let (prev_seq, hints, seals) = Default::default();
-        let saved = SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars };
+        let saved =
+            SavedEntry { seq, prev_seq, at_ms, hash, entry, hints, seals, bars, uptime: None };
         record::write(kv, &self.authors, shelf, &mut Writer::default(), &saved);
         (Commit { index, hash }, Change::Entry { saved, audience, cause: None })
     }

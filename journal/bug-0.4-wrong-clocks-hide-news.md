@@ -1,0 +1,27 @@
+# Wrong clocks hid news, and made a shown send refused
+
+**Found by** the simulator, and shown on real processes by a model that checked clients' records.
+
+**How it showed.** A device was rebuilt while a shard was down, and the nodes' clocks were then set back. A later message was never announced. With clocks that strayed the other way, an old one was shown again.
+And after a rollback whose nodes booted over a minute slow, a send that others had seen was called refused.
+
+**Cause.** Both decisions compared dates, and [a date must be able to go back](bug-new-rebuild-in-an-outage-hides-news.md#what-is-left).
+
+**Fix.** The cluster has an *uptime*. The leader of shard 0 begins it under a random origin, unless it has heard of one. Each node runs it on by its steady clock, sends it with its clock readings, and takes any higher count.
+A sign-in, a head and each message carry it, and two of them with one origin are compared without their dates.
+A new origin means that all nodes have been down. A send that was in doubt across that ends as unknown if its shard has ever skipped places, whatever the date of the skip.
+
+| Option | Verdict |
+|---|---|
+| The running time that measures waits | It is good only to 1 s, stops in an outage, and loses up to a minute when all nodes restart. |
+| A date that never goes back, stored beside the true one | One wrong leap would stay in it, and a restart that forgot the leap would turn all history into news. An origin says when counts can't be compared, so nothing need be saved. |
+| The device's clock as a witness of the step | A phone whose clock is corrected would show old messages again. |
+| Ask the shard for the last place before a time | Gateways stamp entries a little out of order, so a search could pass over news, and a scan has no bound. |
+
+None of those was built.
+
+**Tests.** `a_rebuild_in_an_outage_shows_what_is_sent_after_the_clocks_were_set_back` and `a_rebuild_in_an_outage_shows_nothing_again_although_two_clocks_stray_apart` were expected failures. `a_send_that_was_shown_is_not_refused_after_a_rollback_that_set_the_clocks_back` is new.
+
+**Cost.** By their encodings, a message takes about 11 more bytes on disk and on the wire, and so does a head. We did not time it. On a cluster that has ever had a power cut, a send that is in doubt while all nodes restart is never called refused.
+
+**What is left.** Dates still draw the line before `cluster upgrade`, across a restart of all nodes, and in a group that the account has left. A rollback that skips no places still refuses such a send.
