@@ -24,6 +24,11 @@ In a vote against a device, the members that it let in, and that have never begu
 That search then found one more way. The thief completed a link, removed a device, and signed a waiting `--revoke 2`, which the owner's last member could not meet. So while a voter is out, a change that makes removals take more signatures
 waits if it was proposed before that removal, or if its last signer let in a member that is unused and has not signed it.
 
-An erased home can still be added, since nothing tells it from one that is switched off after `link --no-wait`. Two abandoned links that the stolen device did not approve still tie a vote of two against one, which leaves the owner her shares (`known_issue_two_abandoned_links_of_her_own_do_not_tie_the_vote`).
+## Links that never connected
+Two abandoned links that the stolen device had not approved still tied the vote. A sender session can't tell those from devices that only read, so the store now notes each new member until it first signs in.
+Any number of such members count only once they vote. The node does the noting, so it works for devices of 0.4.0, but only for links after `cluster upgrade`. `two_abandoned_links_of_her_own_do_not_tie_the_vote` failed before.
+Its homes are now erased before they join. A home that joined and was erased later is a lost device like any other, of which one is left out.
 
-**Cost.** Two barred devices can outvote one that let in all the others but one, if those have never sent anything and do not vote.
+An erased home can still be added, and no rule can refuse it. It sends just what a home sends that is switched off after `link --no-wait`, which the manual promises to add. It no longer has any weight in a vote.
+
+**Cost.** Two barred devices can outvote one that let in all the others but one, if those have never sent anything and do not vote. Each link takes one more command.

@@ -14,3 +14,5 @@ The check compares the name's skeleton, as Unicode's UTS #39 defines it. The pag
 The tests are `no_name_spells_verified_with_letters_that_look_alike`, and "no direction override reorders a message" in the page's.
 
 **Cost.** The tables of `unicode-security`. No list of look-alikes is complete, and a plain v resembles a tick, so a display name is still shown only beside its `@name`.
+
+A model that checked this fix got a hair space inside the word accepted. Whole words that join up to "verified" are now refused too, whatever stands between them.

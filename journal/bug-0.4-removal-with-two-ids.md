@@ -15,3 +15,9 @@ A decline ends every waiting proposal that would do the same. A removal that has
 `declining_a_removal_also_ends_the_one_that_was_asked_for_afresh` and `a_removal_that_has_both_votes_and_signatures_has_one_id` failed before.
 
 **Cost.** Two calls for each further proposal that is declined. A removal that is asked for afresh still gets a new id, since it needs new signatures.
+
+## Two faults of that fix
+A model that checked it showed both on real processes. Once the last vote was declined, the votes' id named nothing, so a device could not take back the signature for which it had been given that id. That id now stands for the removal for as long as any signature waits.
+And a member that had only voted was listed as a signer, so the page offered it no Sign. Where the policy takes several signatures, only those are listed now.
+
+The two tests that end in `although_the_vote_has_gone` failed before, and so did the one of the single id, which now names the signers.

@@ -58,7 +58,14 @@ fn looks_like_verified(name: &str) -> bool {
     let is_seen = |it: &char| !has::<GraphemeExtend>(*it) && !has::<DefaultIgnorableCodePoint>(*it);
     let shapes = unicode_security::skeleton(name).filter(is_seen).flat_map(char::to_lowercase);
     let fits = |word: &[char]| word.iter().zip(LETTERS).all(|(it, forms)| forms.contains(*it));
-    Vec::from_iter(shapes).windows(LETTERS.len()).any(fits)
+    let shapes = Vec::from_iter(shapes);
+    let words = Vec::from_iter(shapes.split(|it| !it.is_alphanumeric()));
+    let joins_up = |parts: &[&[char]]| {
+        Some(parts.concat()).is_some_and(|it| it.len() == LETTERS.len() && fits(&it))
+    };
+    let words = Vec::from_iter(words.into_iter().filter(|it| !it.is_empty()));
+    shapes.windows(LETTERS.len()).any(fits)
+        || (2..=LETTERS.len()).any(|count| words.windows(count).any(joins_up))
 }
 
 /// A word with only those invisible characters that shape its letters.
@@ -124,12 +131,15 @@ mod tests {
             "Bo \u{3bd}erified",
             "VERlF1ED",
             "vérified",
+            "veri\u{200a}fied",
+            "Bo v e r i\u{2009}f i e d",
             "ᴠᴇʀɪꜰɪᴇᴅ",
             "ꓦꓰꓣꓲꓝꓲꓰꓓ",
         ] {
             assert!(tidy(name).expect_err(name).to_string().contains("verified"));
         }
         tidy("Oliver L. Fiedler").unwrap();
+        tidy("Oliver L Fiedler").unwrap();
     }
 
     proptest! {

@@ -438,6 +438,9 @@ pub enum Command {
         #[n(3)]
         is_silent: bool,
     },
+    /// Notes that a new member has signed in.
+    #[n(160)]
+    Connected(#[n(0)] Caller),
     /// Changes how a device is woken.
     #[n(120)]
     Wakeups(#[n(0)] Caller, #[n(1)] crate::WakeupChange),
@@ -518,7 +521,7 @@ impl Command {
         match self {
             Self::Echo { .. } => next::VERSION,
             Self::BeginRollCall { .. } | Self::CheckIn { .. } => ROLL_CALL_VERSION,
-            Self::Skip { .. } => 5,
+            Self::Skip { .. } | Self::Connected(_) => 5,
             _ => 4,
         }
     }
@@ -567,6 +570,7 @@ impl Placed for Command {
             | Self::Submit { account, .. }
             | Self::Admit { account, .. }
             | Self::Vote { caller: Caller { account, .. }, .. }
+            | Self::Connected(Caller { account, .. })
             | Self::Propose { account, .. }
             | Self::Withdraw { account, .. }
             | Self::Decline { account, .. }

@@ -71,6 +71,8 @@ pub(crate) enum Space {
     GivenUp = 35,
     /// Nothing: how much of the running time the shard did not serve while a dispute was open.
     Unserved = 36,
+    /// Account, device: true. The device is a member, and has never signed in.
+    Unconnected = 38,
     /// Account: what it has used, and its own limits.
     Quota = 40,
     /// Account, another account: its stance on that one, and that one's open group requests.

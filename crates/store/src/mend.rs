@@ -68,6 +68,7 @@ impl Mend {
             | Command::BeginRollCall { .. }
             | Command::CheckIn { .. }
             | Command::GiveUpLink(_)
+            | Command::Connected(_)
             | Command::Withdraw { .. }
             | Command::Decline { .. }
             | Command::PutOffer { .. }

@@ -206,6 +206,9 @@ pub struct Session {
     /// Set while a roll call lasts.
     #[n(11)]
     pub attendance: Option<lanternpost_wire::Attendance>,
+    /// Set if the shard waits for [`Command::Connected`](crate::Command::Connected).
+    #[n(12)]
+    pub is_first: Option<bool>,
 }
 
 /// How far an account's own shard has taken its removals.

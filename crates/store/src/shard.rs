@@ -404,6 +404,10 @@ impl Shard {
                 self.has_subscribers |= matches!(change, crate::WakeupChange::Subscribe(Some(_)));
                 (Answer::Done, accounts.change_wakeups(caller, change, account_index, kv)?)
             }
+            Command::Connected(caller) => {
+                account::unconnected::remove(&caller, kv);
+                (Answer::Done, None)
+            }
             Command::GiveUpLink(withdrawal) => accounts.give_up_link(withdrawal, kv)?,
             Command::Tick { times, .. } => {
                 self.note_time(times, 0, rules, kv);

@@ -146,7 +146,8 @@ fn amend_policy(amend: impl FnOnce(Policy) -> Policy + Send + 'static) -> Flow {
 
 pub(super) fn sign(id: ProposalId) -> Flow {
     all_waiting(move |env, proposals, pending| {
-        if let Some(devices) = pending::targets(env, &pending, id) {
+        let voted = pending::targets(env, &pending, id);
+        if let Some(devices) = voted.or_else(|| pending::only_signed(&proposals, id)) {
             // A target may be newer than this device's facts, and must not pass for one that is out.
             return synced_facts(move |env| remove_known(env, devices));
         }
@@ -269,9 +270,16 @@ fn describe_waiting(
     let journal = env.journal()?;
     let mut all = pending::describe(journal.account(), pending);
     let voted = all.len();
+    // Where the policy takes several signatures, a member's vote does not stand in for one.
+    let is_short = |it: &&Proposal| journal.signatures_missing(it, None).is_ok_and(|it| it > 0);
+    for info in &mut all {
+        if proposals.iter().filter(is_short).any(|it| pending::votes_id(it) == info.proposal) {
+            info.signed_by.retain(|it| !journal.is_member(*it) || info.must_connect.contains(it));
+        }
+    }
     for proposal in proposals.iter().filter(|it| !is_spent(env, it)) {
         let Some(info) = describe::proposal(env.cx, journal, proposal) else { continue };
-        let id = pending::id_of(journal.account(), proposal.change.removed());
+        let id = pending::votes_id(proposal);
         if let Some(same) = all[..voted].iter_mut().find(|it| it.proposal == id) {
             same.signed_by.extend(info.signed_by);
             same.signed_by.sort();
@@ -410,7 +418,7 @@ fn post(env: &mut Env<'_>, mut proposal: Proposal, too_few: usize) -> Flow {
     proposal.attest(env.cx.keyring().keys());
     cast_approval(proposal.clone(), move |env, cast| match cast {
         Ok(pending) => {
-            let voted = pending::id_of(proposal.account, proposal.change.removed());
+            let voted = pending::votes_id(&proposal);
             let shown = pending::targets(env, &pending, voted).map_or(proposal.id(), |_| voted);
             complete_if_signed(proposal, shown, too_few)
         }

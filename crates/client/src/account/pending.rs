@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use lanternpost_crypto::Hash;
-use lanternpost_identity::{AccountId, Change, DeviceId, MAX_MEMBERS, ProposalId};
+use lanternpost_identity::{AccountId, Change, DeviceId, MAX_MEMBERS, Proposal, ProposalId};
 use lanternpost_wire::{Ballot, Denial, Pending, PendingRemoval};
 
 use super::backup::report_pending;
@@ -19,6 +19,17 @@ use crate::{ChangeInfo, ChangeStatus, Error, ProposalInfo};
 pub(super) fn id_of(account: AccountId, devices: &[DeviceId]) -> ProposalId {
     let devices: Vec<u8> = devices.iter().flat_map(|device| device.0).collect();
     ProposalId(Hash::of("lanternpost 1 pending removal", &[&account.0, &devices]).0)
+}
+
+/// The id under which a signed removal is listed while it also has votes.
+pub(super) fn votes_id(removal: &Proposal) -> ProposalId {
+    id_of(removal.account, removal.change.removed())
+}
+
+/// The devices that `id` stands for once its votes have gone, and only signatures are left.
+pub(super) fn only_signed(proposals: &[Proposal], id: ProposalId) -> Option<Vec<DeviceId>> {
+    let mut removals = proposals.iter().filter(|it| !it.change.removed().is_empty());
+    Some(removals.find(|it| votes_id(it) == id)?.change.removed().to_vec())
 }
 
 pub(super) fn describe(account: AccountId, pending: &Pending) -> Vec<ProposalInfo> {

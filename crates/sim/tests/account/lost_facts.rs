@@ -356,19 +356,40 @@ fn the_other_devices_can_outvote_one_that_brings_a_kept_removal_where_removals_t
 
 #[test]
 fn a_removal_that_has_both_votes_and_signatures_has_one_id() {
-    let (mut world, [_, old, tablet, laptop]) = bring_back_where_removals_take_two();
+    let (mut world, [sleeper, old, tablet, laptop]) = bring_back_where_removals_take_two();
     let listed = |world: &mut World| {
         let all = world.call(laptop, Command::Proposals);
         let Ok(lanternpost_client::Reply::Proposals(all)) = all else { panic!("no list") };
-        Vec::from_iter(all.iter().map(|it| (it.proposal, it.signed_by.len())))
+        Vec::from_iter(all.iter().map(|it| (it.proposal, it.signed_by.clone())))
     };
     let one = listed(&mut world)[0].0;
     assert_eq!(world.change(&[tablet], Command::Sign(one)), ChangeStatus::Pending(one));
-    assert_eq!(listed(&mut world), [(one, 2)]);
+    assert_eq!(listed(&mut world), [(one, vec![id(&mut world, tablet)])]);
     assert_eq!(world.change(&[tablet], Command::Decline(one)), ChangeStatus::Done);
-    assert_eq!(listed(&mut world), [(one, 1)]);
+    assert_eq!(listed(&mut world), [(one, vec![id(&mut world, sleeper)])]);
     assert!(world.change(&[tablet, laptop], Command::Sign(one)).is_confirmed());
     assert!(world.status(old).removed);
+}
+
+#[test]
+fn a_signature_is_taken_back_by_its_id_although_the_vote_has_gone() {
+    let (mut world, [sleeper, old, tablet, laptop]) = bring_back_where_removals_take_two();
+    let removal = Command::Remove(vec![id(&mut world, old)]);
+    let ChangeStatus::Pending(one) = world.change(&[tablet], removal) else { panic!("no wait") };
+    for who in [sleeper, tablet] {
+        assert_eq!(world.change(&[who], Command::Decline(one)), ChangeStatus::Done);
+    }
+    let removal = Command::Remove(vec![id(&mut world, old)]);
+    assert!(matches!(world.change(&[laptop], removal), ChangeStatus::Pending(_)));
+}
+
+#[test]
+fn a_removal_is_signed_by_its_id_although_the_vote_has_gone() {
+    let (mut world, [sleeper, old, tablet, laptop]) = bring_back_where_removals_take_two();
+    let removal = Command::Remove(vec![id(&mut world, old)]);
+    let ChangeStatus::Pending(one) = world.change(&[tablet], removal) else { panic!("no wait") };
+    world.change(&[sleeper], Command::Decline(one));
+    assert!(world.change(&[laptop], Command::Sign(one)).is_confirmed());
 }
 
 /// The sleeper's word bars the old device at once, and does not put it out.

@@ -698,12 +698,12 @@ fn two_abandoned_links_do_not_tie_the_vote() {
 }
 
 #[test]
-#[should_panic(expected = "two votes leave the thief in")]
-fn known_issue_two_abandoned_links_of_her_own_do_not_tie_the_vote() {
+fn two_abandoned_links_of_her_own_do_not_tie_the_vote() {
     let (mut world, [a, b, stolen], _) = ada_with(52);
     for _ in 0..2 {
-        let erased = world.link(&[a, b]);
+        let (erased, code) = world.offer("ada");
         world.crash(erased);
+        assert_eq!(world.change(&[a, b], Command::Approve { code }), ChangeStatus::Done);
     }
     outvote(&mut world, stolen, [a, b]);
 }

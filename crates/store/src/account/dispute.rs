@@ -74,6 +74,9 @@ pub(super) struct Dispute {
     /// the devices that let it in.
     #[serde(skip)]
     pub unused: Vec<(DeviceId, Vec<DeviceId>)>,
+    /// Those of them that have never even signed in.
+    #[serde(skip)]
+    unconnected: Vec<DeviceId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,7 +172,7 @@ impl Dispute {
     /// Whether `signers` speak for the account: two voters that are neither out nor barred, or most
     /// of the voters. One that is out counts only once it votes, since it may have been erased. So does
     /// an unused member, whose link may have been abandoned: each that the vote's `targets` let in,
-    /// and one more.
+    /// and of the others all that have never signed in, or else one.
     pub fn is_agreed(&self, signers: &[DeviceId], targets: &[DeviceId], scene: Scene<'_>) -> bool {
         let Scene { holders, rules, .. } = scene;
         let is_silent =
@@ -181,7 +184,9 @@ impl Dispute {
             .iter()
             .filter(|(it, _)| holders.members.contains(it) && silent().any(|voter| voter == it))
             .partition(|(_, approvers)| approvers.iter().any(|it| targets.contains(it)));
-        let counted = self.voters.len() - out - by_targets.len() - by_others.len().min(1);
+        let unconnected = by_others.iter().filter(|(it, _)| self.unconnected.contains(it)).count();
+        let abandoned = by_targets.len() + by_others.len().min(unconnected.max(1));
+        let counted = self.voters.len() - out - abandoned;
         // Putting the others out never makes one device a majority.
         let fewest = self.voters.len().min(2);
         let voters = || signers.iter().filter(|signer| self.has_voter(**signer));

@@ -12,6 +12,7 @@ mod reconcile;
 mod recovering;
 mod roll;
 mod ruling;
+pub(crate) mod unconnected;
 mod v3_votes;
 pub(crate) mod wakeups;
 
@@ -244,6 +245,13 @@ impl Accounts {
             recovering::release(id, kv);
         }
         let out = holders.iter().filter(|key| !journal.is_holder(**key));
+        if let Some(terms) = terms.filter(|it| it.rules >= Rules::V5) {
+            let who = |device| Caller { account: *id, device };
+            out.clone().for_each(|it| unconnected::remove(&who(*it), kv));
+            let is_new = |it: &_| terms.origin == Origin::New && !holders.contains(it);
+            let joined = journal.members().into_iter().filter(is_new);
+            joined.for_each(|it| unconnected::insert(&who(it), kv));
+        }
         let out: Vec<_> = out.map(DeviceId::key).collect();
         account.index = index;
         if !out.is_empty() {

@@ -10,7 +10,7 @@ use lanternpost_wire::{Answer, Denial, EncodedFacts, Role};
 use super::journals::Reading;
 use super::proposals::Proposals;
 use super::roll::Roll;
-use super::{Account, Accounts, Dispute, dispute, require_holder};
+use super::{Account, Accounts, Dispute, dispute, require_holder, unconnected};
 use crate::keys::{Space, encode};
 use crate::roll_call::RollCall;
 use crate::{Caller, IndexJump, Progress, Quota, Session, Times, sender_sessions};
@@ -45,6 +45,8 @@ impl Accounts {
         Ok(Session {
             attendance: roll_call
                 .map(|it| Roll::load(it, journal, kv).attendance(device, journal, kv)),
+            is_first: unconnected::contains(&Caller { account: journal.account(), device }, kv)
+                .then_some(true),
             ballots,
             quota,
             role,

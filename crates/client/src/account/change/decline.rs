@@ -27,7 +27,8 @@ pub(in crate::account) fn decline(id: ProposalId) -> Flow {
         let (facts, end) = (env.journal()?.len(), |_: &mut Env<'_>| changed(ChangeStatus::Done));
         let listed = proposals.iter().find(|it| it.id() == id);
         let voted = pending::targets(env, &pending, id);
-        let change = listed.map(|it| it.change.clone()).or(voted.clone().map(Change::remove));
+        let targets = voted.clone().or_else(|| pending::only_signed(&proposals, id));
+        let change = listed.map(|it| it.change.clone()).or(targets.map(Change::remove));
         let (journal, me) = (env.journal()?, env.cx.me().device);
         // A change that was asked for afresh has several ids. This one goes last, so that a decline
         // that is cut short can be repeated.

@@ -126,6 +126,10 @@ impl Gateway {
         user.quarantine = session.attendance.and_then(|it| it.quarantine);
         user.owes_check_in = session.attendance.is_some_and(|it| it.owes_account);
         let account = user.account;
+        if session.is_first == Some(true) {
+            let who = store::Caller { account, device: DeviceId(user.key.0) };
+            self.run_plan(cx, Owner::Nobody, Step::Do(store::Command::Connected(who)).last());
+        }
         self.sessions.announce(&account, cx.links);
         self.learn_quota(cx, &account, *session.quota);
 

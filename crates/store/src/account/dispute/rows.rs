@@ -6,7 +6,7 @@ use lanternpost_wire::cbor::Tagged;
 use lanternpost_wire::{Ballots, Pending, PendingRemoval};
 
 use super::{Bar, Dispute};
-use crate::account::{Bars, Terms, given_up};
+use crate::account::{Bars, Terms, given_up, unconnected};
 use crate::keys::Space;
 use crate::served::Served;
 use crate::{Caller, IndexJump, Times, sender_sessions};
@@ -43,12 +43,15 @@ impl Dispute {
             |&device: &_| sender_sessions::latest(&Caller { account, device }, kv).number == 0;
         let unused = journal.members().into_iter().filter(is_unused);
         dispute.unused = unused.filter_map(|it| Some((it, journal.approvers(it)?))).collect();
+        let is_unconnected = |&device: &_| unconnected::contains(&Caller { account, device }, kv);
+        dispute.unconnected = dispute.unused.iter().map(|it| it.0).filter(is_unconnected).collect();
         dispute
     }
 
     /// Returns how the bars differ from those that were stored.
     pub fn save(&self, account: &AccountId, kv: &mut Kv) -> Bars {
-        let old = Self { unused: self.unused.clone(), ..Self::load(account, kv) };
+        let (unused, unconnected) = (self.unused.clone(), self.unconnected.clone());
+        let old = Self { unused, unconnected, ..Self::load(account, kv) };
         if *self != old {
             Space::Dispute.of(account).put(kv, self);
         }
