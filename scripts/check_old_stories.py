@@ -45,6 +45,7 @@ def upgrade(story: Story, new: Path) -> None:
     story.told.append("upgrade")
     story.rig.stop(*NODES)
     story.rig.program = new
+    story.passes_changes_on = True
     story.rig.start(*NODES)
     story.rig.settle()
 
@@ -94,6 +95,7 @@ def compare(story: Story) -> None:
 
 
 def play(story: Story, new: Path, is_live: bool, is_restored: bool) -> None:
+    story.passes_changes_on = is_live
     story.play(STEPS_BEFORE)
     if is_restored:
         lose_some(story)

@@ -34,6 +34,8 @@ class Story:
         self.told: list[str] = []
         self.devices = {name: [name] for name in PEOPLE}
         self.removed: list[str] = []
+        # Releases before 0.4.0 gave a returning member none of the edits that it had missed.
+        self.passes_changes_on = False
         self.is_restored = False
         # After a restore, a removal only bars its target for the first days.
         self.waiting: set[str] = set()
@@ -99,8 +101,8 @@ class Story:
         if not live:
             return
         message = self.random.choice(live)
-        for reader in message.readers - present(message):
-            message.stale.setdefault(reader, message.text)
+        absent = message.readers - present(message)
+        message.stale = {reader: message.stale.get(reader, message.text) for reader in absent}
         message.text = self.random.choice([f"{message.text}+", None])
         verb, texts = ("edit", [message.text]) if message.text else ("delete", [])
         self.run(self.awake(message.author), verb, message.chat, message.id, *texts)
@@ -118,7 +120,7 @@ class Story:
             self.run(self.awake(admin), "group", "add", chat, f"@{added}")
             members.add(added)
             for message in self.messages:
-                if message.chat == chat:
+                if message.chat == chat and self.passes_changes_on:
                     message.stale.pop(added, None)
         elif someone == admin or self.random.random() < 0.4:
             self.run(device, "group", "leave", chat)

@@ -476,11 +476,14 @@ impl Conversation {
         self.keys.rewind(&mut cx.db);
         self.chains.rewind(&mut cx.db);
         self.holds.rewind(&mut cx.db, self.chat);
+        let checkpoints = std::mem::take(&mut self.log.checkpoints);
         self.log.rewind(&mut cx.db, reuses_places);
         // A restore can hide a rollback. A device that first heard of the log after the restore
         // keeps its split all the same, since nearly every restore hides none.
         let has_time = self.log.boundary_ms > 0 && self.log.boundary_restores < cx.restores();
         if lost.is_none() {
+            // Only they can show a fork that the store has yet to tell of.
+            self.log.checkpoints = checkpoints;
             self.log.checkpoints.doubt();
         } else if ends_at_history_checkpoint || reuses_places && is_line_lost {
             self.log.reset_boundary(&mut cx.db, Some(common));

@@ -159,6 +159,20 @@ fn an_edit_that_is_passed_on_while_its_devices_removal_is_unfinished_counts_once
     assert!(matches!(inbox, ChatReply::Messages(all) if all.len() == 3 && all[2].is_repair));
 }
 
+/// That version had neither the rows of missed amendments nor the mark that they are whole.
+pub(super) fn make_cache_0_3_0s(world: &mut World, who: Who) {
+    for table in [200, 203] {
+        let range = (Bound::Included(&[table][..]), Bound::Excluded(&[table + 1][..]));
+        let rows = world
+            .storage(who)
+            .scan(Space::Cache, range, Direction::Forward, 9)
+            .expect("it is read");
+        assert_eq!(rows.len(), 1);
+        let batch = rows.into_iter().map(|(key, _)| (key, None)).collect();
+        world.storage(who).commit(Space::Cache, batch).expect("it is written");
+    }
+}
+
 #[test]
 fn an_edit_that_every_member_read_under_0_3_0_is_passed_on() {
     let (mut world, [ada, bob, cyd], chat) = club(3);
@@ -168,14 +182,7 @@ fn an_edit_that_every_member_read_under_0_3_0_is_passed_on() {
     let last = edit(&mut world, bob, chat, "at 7");
     world.sync(ada);
     [ada, bob].into_iter().for_each(|who| world.stop(who));
-    // That version had neither the rows of missed amendments nor the mark that they are whole.
-    for table in [200, 203] {
-        let range = (Bound::Included(&[table][..]), Bound::Excluded(&[table + 1][..]));
-        let rows = world.storage(ada).scan(Space::Cache, range, Direction::Forward, 9).unwrap();
-        assert_eq!(rows.len(), 1);
-        let batch = rows.into_iter().map(|(key, _)| (key, None)).collect();
-        world.storage(ada).commit(Space::Cache, batch).unwrap();
-    }
+    make_cache_0_3_0s(&mut world, ada);
     world.restart(ada);
     world.chat(ada, add(chat, "cyd"));
     world.run_for(20_000);

@@ -7,6 +7,7 @@ use lanternpost_wire::{Members, Origin};
 
 use super::admins::appoint;
 use super::by_hand::OldGroup;
+use super::missed::{edit, make_cache_0_3_0s};
 use super::restores::{members, reads, restore, wake};
 use super::*;
 
@@ -129,4 +130,21 @@ fn a_second_restore_repeats_no_addition_that_has_been_ended_since_the_first() {
     restore(&mut world, &older, &[]);
     world.run_for(10_000);
     assert_eq!(members(&mut world, ada, chat), "ada bob dee");
+}
+
+#[test]
+fn a_second_reading_that_an_update_begins_hides_no_lost_removal() {
+    let (mut world, [ada, bob, cyd, dee], old @ OldGroup(chat)) = OldGroup::club(9);
+    world.say(bob, &chat.to_string(), "at 5");
+    old.remove(&mut world, ada, dee);
+    edit(&mut world, bob, chat, "at 7");
+    world.sync(ada);
+    let backup = world.back_up_as_follower();
+    old.remove(&mut world, ada, cyd);
+    world.sync(ada);
+    restore(&mut world, &backup, &[ada, bob, cyd]);
+    make_cache_0_3_0s(&mut world, ada);
+    wake(&mut world, ada);
+    world.run_for(10_000);
+    assert_eq!(members(&mut world, ada, chat), "ada bob");
 }
