@@ -9,4 +9,4 @@ Models that tested connectors, outside assumptions and ordinary input found thes
 | A browser kept the content policy that named a front's old address. | A host's 304, or its late headers, left the old header in the app's cache. | The service worker holds its version's policy, and sets it itself. | The finder's script alone |
 | A proxy that passed no WebSockets looked like a silent cluster. | The refusal was a plain I/O error. | The error gives the HTTP status, unless waiting can cure it. | `a_refused_websocket_is_named` |
 | A key or certificate with a byte order mark was refused. | It was parsed as data. | It is dropped. | `saved_with_a_byte_order_mark` |
-| A front on 127.0.0.2 ignored forwarded addresses. | Its proxy called from 127.0.0.1. | All of loopback counts. | The finder's script alone |
+| A front on 127.0.0.2 ignored forwarded addresses. | Its proxy called from 127.0.0.1. | All of loopback counts. | `only_a_front_on_loopback_believes` |

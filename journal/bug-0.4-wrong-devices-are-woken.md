@@ -20,12 +20,12 @@ A model that tested those fixes found that some were incomplete, and that some h
 | A rolling restart dropped most owed wake-ups. | A node stopped before the next leader had asked for them. | It waits for that, within the 3 s that a stop had. That was not the whole cause: the finder's script still lost 7 of 16. | `stops_once_it_holds_no_wakeups` |
 | A drain forgot a phone that had fallen asleep while connected. | Connected devices were owed nothing. | Their last five minutes are handed over too. | `keeps_what_went_into_a_dead` |
 | `Retry-After` on a 201 held back an alert. | The status was ignored. | Only a refusal pauses. | `only_a_refusal_asks` |
-| An offline `wakeups off` said that nothing had changed. | The home changes first. | It is unconfirmed. | The finder's script alone |
-| Each sync of a subscriber was billed as storage. | A renewal counted as new bytes. | A device's one subscription counts no bytes. | The finder's script alone |
-| After `recover` and `wakeups on`, muted chats woke the phone. | No one had told the mutes again. | `wakeups on` does. | The finder's script alone |
+| An offline `wakeups off` said that nothing had changed. | The home changes first. | It is unconfirmed. | `out_of_reach_is_unconfirmed` |
+| Each sync of a subscriber was billed as storage. | A renewal counted as new bytes. | A device's one subscription counts no bytes. | `renewing_a_subscription_is_not_billed` |
+| After `recover` and `wakeups on`, muted chats woke the phone. | No one had told the mutes again. | `wakeups on` does. | `tells_the_mutes_again` |
 
 Hand-overs went on losing and repeating wake-ups, until [every replica came to keep what is owed](wake-ups-on-every-replica.md).
 
 None of the costs was timed. A question of whom to wake takes one more read for each reader and group in it. A subscribed device's sync takes one more commit. A message that comes within 5 s of a sync may wake a device that has shown it.
 
-A call on a long connection still counts as proof of a message that was saved less than a round trip before it. Only a device's own word on what it has shown would end that.
+[Another entry](bug-0.4-the-last-wrong-wakeups.md) has the faults that were left after these.

@@ -28,6 +28,11 @@ pub(crate) trait Handle: Send + Sync {
         Box::pin(async { None })
     }
 
+    /// Says that this process shows new messages, until the result is dropped.
+    fn view(&self) -> Guard {
+        Box::new(())
+    }
+
     /// Hands the device to another process, if there is one, and waits until the home is free.
     fn close(&self) -> BoxFuture<'_, ()>;
 }
@@ -113,6 +118,11 @@ impl Device {
     #[cfg(not(target_family = "wasm"))]
     pub(crate) async fn pause(&self) -> Option<Guard> {
         self.handle.pause().await
+    }
+
+    /// See [`Handle::view`].
+    pub(crate) fn view(&self) -> Guard {
+        self.handle.view()
     }
 
     /// See [`Handle::close`].

@@ -296,6 +296,7 @@ impl App {
     }
 
     pub(crate) async fn follow(&self, out: &Out) -> Result<Outcome, Error> {
+        let _view = self.device.view();
         loop {
             match self.telling_stances(self.emit_changes(out)).await {
                 // A commit that fails takes every open command with it, but what is stored can still be read.

@@ -56,7 +56,7 @@ pub(crate) fn run(options: &Options, mut command: Command) -> Result<Outcome> {
 
 pub(crate) fn serve_page(options: &Options, ui: Ui) -> Result<Outcome> {
     let cluster = ui.cluster.as_deref().map(lanternpost_app::read_cluster_file).transpose()?;
-    with_app(options, true, |runtime, app| {
+    with_app(options, false, |runtime, app| {
         let link = ui.cluster.as_deref().and_then(as_link).map(String::from);
         let (cluster_json, command) =
             (link.or(cluster.map(|file| file.to_json())), command_again(options, &ui)?);

@@ -114,7 +114,7 @@ fn vectors(version: u8) -> Value {
         "ratchet_key": hex(at.key(&key).as_bytes()),
         "ciphertext": hex(ciphertext),
         "message_entry": signed(&second),
-        "append_frame": hex(encode(&Call { id: 7, request: Request::Append(append) })),
+        "append_frame": hex(encode(&Call::new(7, Request::Append(append)))),
     })
 }
 

@@ -110,9 +110,28 @@ impl Drop for Place {
     }
 }
 
+/// Only a proxy on this machine can bring callers from elsewhere to a front on loopback, and it may
+/// call from any loopback address.
+pub(crate) fn local_balancers(listen: IpAddr) -> impl Iterator<Item = IpNet> {
+    let v4 = IpNet::new_assert([127, 0, 0, 0].into(), 8);
+    let v6 = IpNet::new_assert(std::net::Ipv6Addr::LOCALHOST.into(), 128);
+    [v4, v6].into_iter().filter(move |_| listen.is_loopback())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_front_on_loopback_believes_a_proxy_at_any_loopback_address() {
+        let [proxy, caller] = [[127, 0, 0, 1], [192, 0, 2, 7]].map(IpAddr::from);
+        let mut headers = HeaderMap::new();
+        headers.insert("x-forwarded-for", "192.0.2.7".parse().unwrap());
+        for (listen, seen) in [([127, 0, 0, 2], caller), ([0; 4], proxy)] {
+            let callers = Callers::new(8, local_balancers(listen.into()).collect());
+            assert_eq!(callers.behind(proxy, &headers), seen);
+        }
+    }
 
     fn ip(text: &str) -> IpAddr {
         text.parse().unwrap()

@@ -82,9 +82,8 @@ impl Front {
     /// Reads its files and listens. Needs a runtime.
     pub fn bind(options: Options) -> Result<Self> {
         let Options { cluster, key, listen, tls, mut balancers, site } = options;
-        if tls.is_none() && listen.ip().is_loopback() {
-            // Only a proxy on this machine can bring it callers from elsewhere, from any loopback address.
-            balancers.extend(["127.0.0.0/8".parse::<IpNet>()?, "::1/128".parse()?]);
+        if tls.is_none() {
+            balancers.extend(callers::local_balancers(listen.ip()));
         }
         ensure!(
             tls.is_some() || !balancers.is_empty(),

@@ -110,7 +110,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         }),
     ]);
     let frames =
-        up.map(|request| encode(&Call { id: 1, request })).chain(down.map(|frame| encode(&frame)));
+        up.map(|request| encode(&Call::new(1, request))).chain(down.map(|frame| encode(&frame)));
     let file = br#"{"version":1,"ca":"","nodes":[{"id":1,"addr":"127.0.0.1:1"}]}"#;
     frames.map(Vec::from).chain([file.to_vec()]).collect()
 }

@@ -21,7 +21,7 @@ use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use lanternpost_node::{PushServices, WakeupFate};
 use lanternpost_wire::{Subscription, Wakeup};
-use tokio::sync::Semaphore;
+use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 
 use crate::pauses::Pauses;
 use crate::resolver::PublicResolver;
@@ -31,10 +31,16 @@ pub use crate::vapid::VapidKey;
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// A service that stalls can hold up only its own requests.
 const REQUESTS_PER_SERVICE: usize = 128;
-/// Further wake-ups for one service fail at once, which leaves the caller room for the other services.
-pub const WAITING_PER_SERVICE: usize = 2048;
+/// Further wake-ups for one service fail at once.
+const WAITING_PER_SERVICE: usize = 2048;
+/// The same for all busy services together, which leaves the caller room for the others.
+pub const WAITING: usize = 4 * WAITING_PER_SERVICE;
+/// A service is busy once this many wake-ups wait for it.
+const BUSY: usize = 256;
 /// Each can take a socket.
 const REQUESTS: usize = 512;
+/// A service can make this many more, however many others have stalled.
+const OWN_REQUESTS: usize = 16;
 const IDLE_CONNECTION: Duration = Duration::from_secs(30);
 const MAX_ANSWER_BYTES: usize = 8 << 10;
 /// How long a service keeps a wake-up: as long as a device has to answer a removal.
@@ -49,6 +55,7 @@ struct Service {
     /// When the token is used. A clock that is put back needs a new one too.
     used_s: std::ops::Range<u64>,
     turns: Semaphore,
+    own_turns: Semaphore,
 }
 
 /// A node's client for push services.
@@ -59,6 +66,9 @@ pub struct Pusher {
     /// By origin.
     services: Mutex<HashMap<String, Arc<Service>>>,
     turns: Semaphore,
+    room: Semaphore,
+    /// Bounds the services' own turns together.
+    spare_turns: Semaphore,
     pauses: Pauses,
     warned_at: AtomicU64,
 }
@@ -77,7 +87,8 @@ impl Pusher {
             .http2_keep_alive_interval(TIMEOUT)
             .build(tls.https_or_http().enable_all_versions().wrap_connector(tcp));
         let (services, pauses, warned_at) = Default::default();
-        Self { key, allowed, client, services, turns: Semaphore::new(REQUESTS), pauses, warned_at }
+        let [turns, spare_turns, room] = [REQUESTS, REQUESTS, WAITING].map(Semaphore::new);
+        Self { key, allowed, client, services, turns, room, spare_turns, pauses, warned_at }
     }
 
     /// Makes one attempt.
@@ -120,10 +131,16 @@ impl Pusher {
     ) -> Result<Parts, Box<dyn std::error::Error + Send + Sync>> {
         let service = self.service(&uri, now_s());
         // The table and this request each hold it too.
-        if Arc::strong_count(&service) >= WAITING_PER_SERVICE + 2 {
+        let (waiting, place) =
+            (Arc::strong_count(&service).saturating_sub(2), self.room.try_acquire());
+        if waiting >= if place.is_ok() { WAITING_PER_SERVICE } else { BUSY } {
             return Err("too many wake-ups are waiting for it".into());
         }
-        let _turns = (service.turns.acquire().await?, self.turns.acquire().await?);
+        let _turns = tokio::select! {
+            biased;
+            turns = both(&service.turns, &self.turns) => turns?,
+            turns = both(&service.own_turns, &self.spare_turns) => turns?,
+        };
         let mut request = Request::post(uri)
             .header("authorization", &service.authorization)
             .header("content-encoding", "aes128gcm")
@@ -153,8 +170,8 @@ impl Pusher {
         let (contact, used_s) =
             (self.allowed.contact.clone().unwrap_or_else(own), now_s..now_s + TOKEN_S);
         let authorization = self.key.header(&origin, &contact, used_s.end + TOKEN_S);
-        let turns = Semaphore::new(REQUESTS_PER_SERVICE);
-        let service = Arc::new(Service { authorization, used_s, turns });
+        let [turns, own_turns] = [REQUESTS_PER_SERVICE, OWN_REQUESTS].map(Semaphore::new);
+        let service = Arc::new(Service { authorization, used_s, turns, own_turns });
         services.insert(origin, service.clone());
         service
     }
@@ -167,6 +184,13 @@ impl Pusher {
         }
         WakeupFate::Failed
     }
+}
+
+async fn both<'a>(
+    first: &'a Semaphore,
+    second: &'a Semaphore,
+) -> Result<[SemaphorePermit<'a>; 2], AcquireError> {
+    Ok([first.acquire().await?, second.acquire().await?])
 }
 
 /// A service keeps only the latest wake-up of each topic, so that one has to stand for them all.
@@ -223,5 +247,21 @@ mod tests {
             }
         }
         assert_eq!(waiting.len(), WAITING_PER_SERVICE);
+    }
+
+    #[tokio::test]
+    async fn a_service_is_reached_while_stalled_ones_hold_all_that_is_shared() {
+        let sound = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stub = sound.local_addr().unwrap();
+        let key = VapidKey::of_cluster(&Secret::from_bytes([1; 32]));
+        let endpoint = format!("http://{stub}/");
+        let to = Subscription { endpoint, p256dh: key.public(), auth: [0; 16] };
+        let pusher = Pusher::new(key, PushServices { stub: Some(stub), ..PushServices::default() });
+        pusher.turns.forget_permits(REQUESTS);
+        pusher.room.forget_permits(WAITING);
+        tokio::select! {
+            fate = pusher.post(&to, &Wakeup::Alert) => panic!("{fate:?}, and it was never sent"),
+            accepted = sound.accept() => assert!(accepted.is_ok()),
+        }
     }
 }

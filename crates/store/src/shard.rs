@@ -98,11 +98,17 @@ impl Machine for Shard {
         self.trail.push(self.moment());
         let result = Command::decode(command).and_then(|(version, decoded)| {
             let (bytes, command) = (command.len() as u64, decoded);
+            let author = match &command {
+                Command::Admit { account, facts, .. } if version >= 5 && self.has_subscribers => {
+                    wakeups::undisputed_author(account, facts, kv)
+                }
+                _ => None,
+            };
             let (work, change) = self.execute(version, command, bytes, kv)?;
             if let Some(Change::Account(change)) = change.as_ref().filter(|_| version > 1) {
                 quota::follow(change, bytes, self.account_index(), kv);
                 if self.has_subscribers {
-                    wakeups::follow(change, self.account_index(), kv);
+                    wakeups::follow(change, author, self.account_index(), kv);
                 }
             }
             Ok((work, change))

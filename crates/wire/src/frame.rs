@@ -21,6 +21,11 @@ pub fn decode<T: for<'b> Decode<'b, ()>>(bytes: &[u8]) -> Result<T, Denial> {
 }
 
 impl Call {
+    /// A call that confirms no push.
+    pub fn new(id: u64, request: crate::Request) -> Self {
+        Self { id, request, last_push: None }
+    }
+
     /// Its frame, from a device whose newest version is `version`.
     pub fn frame(&self, version: Version) -> Bytes {
         if version == next::VERSION { next::frame(self) } else { encode_as(version, self) }

@@ -39,8 +39,10 @@ pub fn answer(request: &Unknown) -> Option<Answer> {
 /// The frame of `call`, with the new field.
 pub(crate) fn frame(call: &Call) -> Bytes {
     match &call.request {
-        Request::Unknown(request) => crate::encode_as(VERSION, &(call.id, request, FIELD)),
-        request => crate::encode_as(VERSION, &(call.id, request, FIELD)),
+        Request::Unknown(request) => {
+            crate::encode_as(VERSION, &(call.id, request, call.last_push, FIELD))
+        }
+        request => crate::encode_as(VERSION, &(call.id, request, call.last_push, FIELD)),
     }
 }
 

@@ -29,6 +29,9 @@ pub struct Call {
     /// The question.
     #[cbor(n(1), with = "cbor::open")]
     pub request: Request,
+    /// The `hash` of the last entry that the device had been pushed. It is woken for later ones.
+    #[n(2)]
+    pub last_push: Option<crate::LogHash>,
 }
 
 /// A question. Those up to `GetOffer` are open to guests; the rest need a sign-in.

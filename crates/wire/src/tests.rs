@@ -38,13 +38,13 @@ fn answered(result: impl Encode<()>) -> Result<Answer, Failure> {
 
 #[test]
 fn an_unknown_field_is_skipped_within_the_limits() {
-    let call = Call { id: 1, request: Request::FindName("ada".into()) };
+    let call = Call::new(1, Request::FindName("ada".into()));
     assert_ne!(call.frame(next::VERSION)[1..], call.frame(VERSION)[1..]);
     assert_eq!(decode(&call.frame(next::VERSION)), Ok(call));
     let ping = encode(&(1, (0, (0,))));
     let with = |field: &[u8]| decode::<Call>(&[&ping[..ping.len() - 1], field].concat());
     let nested = |depth| with(&[vec![0x81; depth - 3], vec![0]].concat());
-    assert_eq!(nested(cbor::MAX_NESTING), Ok(Call { id: 1, request: Request::Ping }));
+    assert_eq!(nested(cbor::MAX_NESTING), Ok(Call::new(1, Request::Ping)));
     let refusals = [
         (nested(cbor::MAX_NESTING + 1), "nesting is past the limit of 32"),
         (nested(1 << 20), "nesting is past the limit of 32"),
@@ -71,7 +71,7 @@ fn a_call_with_an_unknown_variant_anywhere_keeps_its_id() {
     let tag = Unknown::read(&mut minicbor::Decoder::new(&known)).unwrap().tag();
     let new_filter = Unknown::new(tag, ((read.chat, 0, 1, End::Oldest, (99, NOTHING), 1),));
     for request in [Unknown::new(999, ("x",)), Unknown::new(65535, (1,)), new_filter] {
-        let call = Call { id: 7, request: Request::Unknown(request) };
+        let call = Call::new(7, Request::Unknown(request));
         assert_eq!(decode(&encode(&call)), Ok(call));
     }
 }
@@ -103,7 +103,7 @@ fn an_unknown_variant_in_an_option_is_not_taken_for_none() {
 
 #[test]
 fn a_malformed_or_missing_field_is_an_error() {
-    let frame = encode(&Call { id: 1, request: Request::Acquaintances { after: None } });
+    let frame = encode(&Call::new(1, Request::Acquaintances { after: None }));
     let before_null = &frame[..frame.len() - 1];
     let huge = [0x5b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
     let broken =

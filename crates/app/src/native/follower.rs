@@ -33,7 +33,7 @@ impl Follower {
     }
 
     /// Forwards calls until the owner is gone, and leaves the unanswered ones to the next.
-    pub(super) async fn run(self, link: &mut Link, shows_messages: bool) {
+    pub(super) async fn run(self, link: &mut Link) {
         let Self { mut reader, mut writer } = self;
         // Writing has its own task, so that neither end can block the other by not reading.
         let (requests, mut queue) = mpsc::unbounded_channel::<Request>();
@@ -47,31 +47,32 @@ impl Follower {
         // The last request that the owner has read, if it has left in good order.
         let farewell = loop {
             tokio::select! {
-                           call = link.next() => {
-                               let Some(call) = call else { break None };
-                               id += 1;
-                               let deadline = call.deadline.into_std().into();
-                               let command = call.command.clone();
-            requests.send(Request { id, deadline, command, shows_messages }).ok();
-                               waiting.insert(id, call);
-                           }
-                           response = reader.read() => match response {
-                               Some(Response::Reply(id, reply)) => {
-                                   if let Some(call) = waiting.remove(&id) {
-                                       call.caller.answer(*reply);
-                                   }
-                               }
-                               Some(Response::Pulse(pulse)) => drop(link.pulse.send_replace(pulse)),
-                               Some(Response::Untouched(id)) => drop(untouched.insert(id)),
-                               Some(Response::Bye(last)) => break Some(last),
-                               None => break None,
-                           },
-                           _ = check.tick(), if !waiting.is_empty() => {
-                               let now = Instant::now();
-                               let overdue = waiting.extract_if(.., |_, call| call.is_overdue(now));
-                               link.give_up(overdue.map(|(_, call)| call.left()).collect());
-                           }
-                       }
+                call = link.next() => {
+                    let Some(call) = call else { break None };
+                    id += 1;
+                    let deadline = call.deadline.into_std().into();
+                    let command = call.command.clone();
+                    let shows_messages = link.views.any();
+                    requests.send(Request { id, deadline, command, shows_messages }).ok();
+                    waiting.insert(id, call);
+                }
+                response = reader.read() => match response {
+                    Some(Response::Reply(id, reply)) => {
+                        if let Some(call) = waiting.remove(&id) {
+                            call.caller.answer(*reply);
+                        }
+                    }
+                    Some(Response::Pulse(pulse)) => drop(link.pulse.send_replace(pulse)),
+                    Some(Response::Untouched(id)) => drop(untouched.insert(id)),
+                    Some(Response::Bye(last)) => break Some(last),
+                    None => break None,
+                },
+                _ = check.tick(), if !waiting.is_empty() => {
+                    let now = Instant::now();
+                    let overdue = waiting.extract_if(.., |_, call| call.is_overdue(now));
+                    link.give_up(overdue.map(|(_, call)| call.left()).collect());
+                }
+            }
         };
         writing.abort();
         for (id, call) in waiting.into_iter().rev().filter(|(_, call)| !call.caller.has_gone()) {

@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::call::{Call, OVERDUE_CHECK, give_up};
 use super::overdue::Overdue;
+use super::viewers::Views;
 use crate::pulse::Pulse;
 
 /// A request to leave the device to other processes. It lasts until what is sent back is dropped.
@@ -22,6 +23,7 @@ pub(super) struct Link {
     pub pulse: watch::Sender<Pulse>,
     pub closing: CancellationToken,
     pub overdue: Overdue,
+    pub views: Views,
 }
 
 pub(super) fn overdue_check() -> Interval {

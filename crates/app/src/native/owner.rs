@@ -81,7 +81,7 @@ impl Owner {
         let mut options = Options::home(home, key.clone());
         options.config.background = !shows_messages;
         let client = start_client(options, pulse.clone())?;
-        let viewers = Viewers::new(client.clone(), shows_messages);
+        let viewers = Viewers::new(client.clone());
         Ok(Self { home: home.to_owned(), client, viewers, key: key.clone(), listener, rendezvous })
     }
 
@@ -93,7 +93,9 @@ impl Owner {
         anchor: &Anchor,
     ) -> End {
         let (mut own, mut replies, mut id) = (BTreeMap::new(), FuturesUnordered::new(), 0);
-        let exit = Exit::default();
+        let (exit, mut viewer) = (Exit::default(), None);
+        self.viewers.client.set_background(!link.views.any());
+        self.viewers.count(&mut viewer, link.views.any());
         let mut followers = JoinSet::new();
         // Most commands end before the first look, and so never pay for a watch.
         let mut folders = FolderWatch::new();
@@ -103,6 +105,7 @@ impl Owner {
             tokio::select! {
                 call = link.next() => {
                     let Some(call) = call else { break End::Closed };
+                    self.viewers.count(&mut viewer, link.views.any());
                     id += 1;
                     let deadline = call.deadline.into_std().into();
                     let command = call.command.clone();
@@ -243,23 +246,21 @@ async fn serve(
     while !(leaving.is_cancelled() && replies.is_empty()) {
         let open = !leaving.is_cancelled();
         let response = tokio::select! {
-                    request = reader.read::<Request>(), if open && replies.len() < MAX_IN_FLIGHT => {
-                        let Some(request) = request else { return Ok(()) };
-                        last = request.id;
-                        if request.shows_messages {
-        viewer.get_or_insert_with(|| viewers.join());
-        }
-        replies.push(answer(&viewers.client, request, exit.clone()));
-                        None
-                    }
-                    Some(response) = replies.next() => response,
-                    Ok(()) = pulse.changed() => {
-                        let mut now = pulse.borrow_and_update().clone();
-                        now.warnings.retain(|warning| !old_warnings.contains(warning));
-                        Some(Response::Pulse(now))
-                    }
-                    () = leaving.cancelled(), if open => None,
-                };
+            request = reader.read::<Request>(), if open && replies.len() < MAX_IN_FLIGHT => {
+                let Some(request) = request else { return Ok(()) };
+                last = request.id;
+                viewers.count(&mut viewer, request.shows_messages);
+                replies.push(answer(&viewers.client, request, exit.clone()));
+                None
+            }
+            Some(response) = replies.next() => response,
+            Ok(()) = pulse.changed() => {
+                let mut now = pulse.borrow_and_update().clone();
+                now.warnings.retain(|warning| !old_warnings.contains(warning));
+                Some(Response::Pulse(now))
+            }
+            () = leaving.cancelled(), if open => None,
+        };
         if let Some(response) = response {
             writer.write(response).await?;
         }
@@ -358,8 +359,9 @@ mod tests {
         let ((_calls, calls), (_pauses, mut pauses)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (pulse, orphans) = (watch::channel(Pulse::fresh()).0, Default::default());
-        let mut link = Link { calls, orphans, pulse, closing: closing.clone(), overdue };
-        let viewers = Viewers::new(client.clone(), true);
+        let views = crate::native::viewers::Views::new(true);
+        let mut link = Link { calls, orphans, pulse, closing: closing.clone(), overdue, views };
+        let viewers = Viewers::new(client.clone());
         let owner = Owner { home: home.to_owned(), client, viewers, key, listener, rendezvous };
         let joining = async {
             let (mut reader, _writer) = protocol::split(rendezvous::connect(home).await.unwrap());

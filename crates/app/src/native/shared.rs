@@ -24,6 +24,7 @@ use super::link::{Link, Pause, overdue_check};
 use super::overdue::Overdue;
 use super::owner::{End, FAREWELL, Owner};
 use super::rendezvous::{self, Rendezvous};
+use super::viewers::Views;
 use crate::device::{Answer, Device, Guard, Handle};
 use crate::pulse::Pulse;
 
@@ -37,6 +38,7 @@ pub(super) struct Shared {
     pauses: mpsc::UnboundedSender<Pause>,
     closing: CancellationToken,
     overdue: Overdue,
+    views: Views,
 }
 
 enum Role {
@@ -63,7 +65,9 @@ impl Shared {
         };
         let (calls, queue) = mpsc::unbounded_channel();
         let (closing, overdue) = (CancellationToken::new(), Overdue::new(home, &key));
+        let views = Views::new(shows_messages);
         let link = Link {
+            views: views.clone(),
             calls: queue,
             orphans: VecDeque::new(),
             pulse: beat,
@@ -71,8 +75,8 @@ impl Shared {
             overdue: overdue.clone(),
         };
         let (pauses, asked) = mpsc::unbounded_channel();
-        tokio::spawn(link.run(role, asked, (Anchor::at(home)?, key), timeout, shows_messages));
-        Ok(Device::new(Self { calls, pauses, closing, overdue }, pulse, timeout))
+        tokio::spawn(link.run(role, asked, (Anchor::at(home)?, key), timeout));
+        Ok(Device::new(Self { calls, pauses, closing, overdue, views }, pulse, timeout))
     }
 }
 
@@ -92,6 +96,15 @@ impl Handle for Shared {
         let (pause, granted) = oneshot::channel();
         self.pauses.send(pause).ok();
         Box::pin(async { Some(Box::new(granted.await.ok()?) as Guard) })
+    }
+
+    fn view(&self) -> Guard {
+        let (calls, runtime) = (self.calls.clone(), tokio::runtime::Handle::current());
+        Box::new(self.views.open(move || {
+            let (call, reply) = Call::new(Command::LocalStatus, None, Instant::now() + FAREWELL);
+            calls.send(call).ok();
+            runtime.spawn(reply);
+        }))
     }
 
     fn close(&self) -> BoxFuture<'_, ()> {
@@ -120,7 +133,6 @@ impl Link {
         mut pauses: mpsc::UnboundedReceiver<Pause>,
         (anchor, key): (Anchor, Secret),
         timeout: Duration,
-        shows_messages: bool,
     ) {
         loop {
             match role {
@@ -130,7 +142,7 @@ impl Link {
                     End::Closed => return,
                 },
                 Role::Follower(follower) => {
-                    let mut following = pin!(follower.run(&mut self, shows_messages));
+                    let mut following = pin!(follower.run(&mut self));
                     loop {
                         tokio::select! {
                             () = &mut following => break,
@@ -141,7 +153,7 @@ impl Link {
             }
             self.pulse.send_modify(Pulse::renew);
             role = loop {
-                let pulse = self.pulse.clone();
+                let (pulse, shows_messages) = (self.pulse.clone(), self.views.any());
                 let attaching = async {
                     anchor.check()?;
                     attach(anchor.home(), &key, &pulse, timeout, shows_messages).await

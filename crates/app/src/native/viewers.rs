@@ -1,5 +1,6 @@
 //! Keeps a device in the foreground for as long as any process on its home shows messages.
 
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use lanternpost_client::Client;
@@ -14,13 +15,18 @@ pub(super) struct Viewers {
 pub(super) struct Viewer(Viewers);
 
 impl Viewers {
-    pub(super) fn new(client: Client, includes_owner: bool) -> Self {
-        Self { client, count: Arc::new(Mutex::new(includes_owner.into())) }
+    pub(super) fn new(client: Client) -> Self {
+        Self { client, count: Arc::default() }
     }
 
-    pub(super) fn join(&self) -> Viewer {
-        self.add(1);
-        Viewer(self.clone())
+    /// Keeps one process's `viewer` for as long as it `shows_messages`.
+    pub(super) fn count(&self, viewer: &mut Option<Viewer>, shows_messages: bool) {
+        if viewer.is_some() != shows_messages {
+            *viewer = shows_messages.then(|| {
+                self.add(1);
+                Viewer(self.clone())
+            });
+        }
     }
 
     fn add(&self, change: isize) {
@@ -33,5 +39,35 @@ impl Viewers {
 impl Drop for Viewer {
     fn drop(&mut self) {
         self.0.add(-1);
+    }
+}
+
+/// How many things in this process show messages. Each of its calls tells the owner whether any does.
+#[derive(Clone)]
+pub(super) struct Views(Arc<AtomicUsize>);
+
+/// One of those. When it is dropped, its function makes such a call.
+pub(super) struct View<F: Fn()>(Views, F);
+
+impl Views {
+    pub(super) fn new(always_shows: bool) -> Self {
+        Self(Arc::new(usize::from(always_shows).into()))
+    }
+
+    pub(super) fn any(&self) -> bool {
+        self.0.load(SeqCst) > 0
+    }
+
+    pub(super) fn open<F: Fn()>(&self, call: F) -> View<F> {
+        self.0.fetch_add(1, SeqCst);
+        call();
+        View(self.clone(), call)
+    }
+}
+
+impl<F: Fn()> Drop for View<F> {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, SeqCst);
+        self.1();
     }
 }

@@ -59,8 +59,12 @@ impl Service {
     }
 
     fn notification(&self, home: &Home) -> Result<Value> {
+        self.open(home, &self.next()?.1)
+    }
+
+    fn open(&self, home: &Home, body: &[u8]) -> Result<Value> {
         let file = self.stage.home("body").dir;
-        std::fs::write(&file, self.next()?.1)?;
+        std::fs::write(&file, body)?;
         Ok(home.run(&["wakeups", "open", &file.to_string_lossy()])?.done()?.last()?.clone())
     }
 }
@@ -218,5 +222,55 @@ fn a_mention_gets_through_a_mute_and_out_of_the_archive_until_it_is_read() -> Re
     phone.send("hikers", "I have it")?;
     bob.send("hikers", "good")?;
     assert_eq!(hikers()?, (false, Value::Null));
+    Ok(())
+}
+
+#[test]
+fn turning_wakeups_off_out_of_reach_is_unconfirmed() -> Result<()> {
+    let mut service = Service::start()?;
+    let (phone, ..) = service.friends(201)?;
+    service.stage.cluster.kill_together(&[0, 1, 2])?;
+    let ran = phone.run(&["wakeups", "off", "--timeout", "2"])?;
+    assert!(ran.code == 4 && !ran.stderr.contains("nothing was changed"), "{ran:?}");
+    Ok(())
+}
+
+#[test]
+fn turning_wakeups_on_after_a_recovery_tells_the_mutes_again() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, shares, bob) = service.friends(201)?;
+    phone.run(&["group", "create", "hikers", "@bob"])?.done()?;
+    bob.run(&["accept", "hikers"])?.done()?;
+    phone.run(&["mute", "hikers"])?.done()?;
+    let (heir, _) = service.stage.join("heir", &["recover"], &shares.join("\n"))?;
+    heir.run(&["wakeups", "on", &format!("http://{}/503", service.addr)])?.done()?;
+    for chat in ["hikers", "@alice", "hikers"] {
+        bob.send(chat, "lunch?")?;
+    }
+    // The phone is alerted to its removal.
+    let mut post = service.next()?;
+    while post.0 != "/503" {
+        post = service.next()?;
+    }
+    assert_eq!(service.open(&heir, &post.1)?["title"], "@bob");
+    Ok(())
+}
+
+#[test]
+fn a_ui_whose_last_tab_has_closed_is_woken() -> Result<()> {
+    let service = Service::start()?;
+    let (phone, _, bob) = service.friends(201)?;
+    let ui = phone.spawn(&["ui"])?;
+    let ready = ui.until(|line| line["event"] == "ready")?.remove(0);
+    let link = ready["url"].as_str().and_then(|url| url.strip_prefix("http://")?.split_once("/#"));
+    let (host, token) = link.context("a link")?;
+    let mut tab = TcpStream::connect(host)?;
+    let head = format!("host: {host}\r\nauthorization: Bearer {token}\r\ncontent-length: 8");
+    write!(tab, "POST /api/run HTTP/1.1\r\n{head}\r\n\r\n\"follow\"")?;
+    let is_current = |line: String| line.contains(r#""caught_up":true"#);
+    tab.set_read_timeout(Some(Duration::from_secs(120)))?;
+    assert!(BufReader::new(tab).lines().map_while(Result::ok).any(is_current));
+    bob.send("@alice", "lunch?")?;
+    assert_eq!(service.notification(&phone)?["title"], "@bob");
     Ok(())
 }

@@ -55,7 +55,7 @@ impl Probe {
     pub async fn call(&mut self, request: Request) -> Result<Answer, Failure> {
         self.calls += 1;
         self.outbound
-            .send(encode(&Call { id: self.calls, request }))
+            .send(encode(&Call::new(self.calls, request)))
             .map_err(|_| Failure::Unknown)?;
         loop {
             match *self.inbound.recv().await.ok_or(Failure::Unknown)? {

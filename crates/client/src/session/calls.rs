@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use lanternpost_wire::limits::{CALL_ID_WINDOW, MAX_CALLS_IN_FLIGHT};
-use lanternpost_wire::{Call, Failure, Request};
+use lanternpost_wire::{Call, Failure, LogHash, Request};
 
 /// Left free in the node's windows, for the session's own pings.
 const HEADROOM: usize = 64;
@@ -46,6 +46,8 @@ pub(super) struct Calls<T> {
     in_line: BTreeMap<u64, (T, u64)>,
     /// About how long the last few answers took.
     pub(super) lag_ms: u64,
+    /// As [`Call::last_push`].
+    pub(super) last_push: Option<LogHash>,
     /// Waiting for room in the node's windows.
     queued: VecDeque<(T, Request)>,
 }
@@ -57,6 +59,7 @@ impl<T> Calls<T> {
             sent: BTreeMap::new(),
             in_line: BTreeMap::new(),
             lag_ms: 0,
+            last_push: None,
             queued: VecDeque::new(),
         }
     }
@@ -79,7 +82,7 @@ impl<T> Calls<T> {
         }
         let at = self.queued.iter().position(|(_, request)| may_leave(request))?;
         let (tag, request) = self.queued.remove(at)?;
-        let call = self.untracked(request);
+        let call = Call { last_push: self.last_push, ..self.untracked(request) };
         self.sent.insert(call.id, (tag, now_ms));
         Some(call)
     }
@@ -87,7 +90,7 @@ impl<T> Calls<T> {
     /// A call whose answer no one waits for.
     pub(super) fn untracked(&mut self, request: Request) -> Call {
         self.last_id += 1;
-        Call { id: self.last_id, request }
+        Call::new(self.last_id, request)
     }
 
     /// `None` for a repeated answer.

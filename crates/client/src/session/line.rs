@@ -45,7 +45,7 @@ impl Line {
     /// Limits each backlog that `calls` ask for to its share of the window.
     pub(super) fn fit(&mut self, now_ms: u64, calls: &mut [Call]) {
         let mut limits = Vec::new();
-        for Call { id, request } in calls {
+        for Call { id, request, .. } in calls {
             limits.push(match request {
                 Request::ChangesSince { backlog: Some(backlog), .. } => &mut backlog.bytes,
                 Request::Read(read) if catches_up(read) => read.bytes.get_or_insert(u32::MAX),
@@ -112,7 +112,7 @@ mod tests {
     fn short_reads_share_the_window_too_and_take_turns_on_a_slow_line() {
         let (chat, from, filter) = (Default::default(), End::Oldest, Filter::All);
         let read = Read { chat, after: 0, until: 4, from, filter, limit: 4, bytes: None };
-        let mut calls = Vec::from_iter((0..16).map(|id| Call { id, request: Request::Read(read) }));
+        let mut calls = Vec::from_iter((0..16).map(|id| Call::new(id, Request::Read(read))));
         Line::new().fit(0, &mut calls);
         let fitted = Request::Read(Read { bytes: Some(8 << 10), ..read });
         assert!(calls.iter().all(|call| call.request == fitted));

@@ -338,6 +338,9 @@ impl<T> Session<T> {
                 self.calls.put_in_line(call, now_ms)
             }
             Input::Frame(_, FromNode::Notice(notice)) => {
+                if let Notice::Entry(stored) = &notice {
+                    self.calls.last_push = Some(stored.hash);
+                }
                 self.sent_away |= notice == Notice::GoAway;
                 self.happenings.push_back(Happening::Notice(notice))
             }

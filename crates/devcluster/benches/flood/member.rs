@@ -180,7 +180,7 @@ impl Member {
 
     async fn call(&mut self, request: Request) -> u64 {
         self.calls += 1;
-        self.socket.send(Message::Binary(encode(&Call { id: self.calls, request }))).await.unwrap();
+        self.socket.send(Message::Binary(encode(&Call::new(self.calls, request)))).await.unwrap();
         self.calls
     }
 

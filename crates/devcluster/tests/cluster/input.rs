@@ -23,7 +23,7 @@ fn bad_frames_are_named_and_harm_no_one_else() {
     let cluster = Cluster::new(1);
     let mut people = People::sign_up(&cluster.cluster_file(), 3);
     people.start_chatting();
-    let ping = encode(&Call { id: 1, request: Request::Ping });
+    let ping = encode(&Call::new(1, Request::Ping));
     let frame = |payload: &[u8]| [&frame_header(payload.len())[..], payload].concat();
     for (bytes, cause) in [
         (frame(b""), "end of input"),

@@ -126,7 +126,7 @@ impl Guest {
 
     pub fn call(&mut self, request: Request) -> Result<Answer, Failure> {
         self.calls += 1;
-        self.socket.send(Message::Binary(encode(&Call { id: self.calls, request }))).unwrap();
+        self.socket.send(Message::Binary(encode(&Call::new(self.calls, request)))).unwrap();
         match self.receive() {
             FromNode::Answer { id, result } if id == self.calls => result,
             other => panic!("not the answer: {other:?}"),

@@ -99,7 +99,7 @@ fn a_device_with_no_tls_exporter_signs_a_challenge_that_fits_no_other_connection
     // A stranger's key is looked up only if its signature is good.
     for (id, binding, denial) in [(1, other, Denial::BadSignature), (2, own, Denial::NotAMember)] {
         let request = Request::SignIn(SignIn::new(account, &key, &binding));
-        socket.send(Message::Binary(encode(&Call { id, request }))).unwrap();
+        socket.send(Message::Binary(encode(&Call::new(id, request)))).unwrap();
         let answer = decode(&socket.read().unwrap().into_data()).unwrap();
         assert!(
             matches!(&answer, FromNode::Answer { result: Err(Failure::Denied(why)), .. } if *why == denial),

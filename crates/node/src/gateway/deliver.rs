@@ -100,6 +100,7 @@ impl Gateway {
         let told = answered.then(|| self.told.take(&place)).flatten();
         saved.bars.iter().for_each(|bar| self.heed(cx, bar));
         let (mut pushes, mut doubted) = (Pushes::default(), Vec::new());
+        let mut to_confirm = Vec::new();
         for reader in readers {
             let wanted = |(conn, user): &(ConnId, &User)| {
                 user.takes_pushes() && !user.is_in_line && told != Some(*conn)
@@ -112,6 +113,7 @@ impl Gateway {
             let mut pushed = 0;
             for (conn, user) in conns {
                 pushed += 1;
+                to_confirm.push((conn, *reader == saved.entry.account));
                 if user.quarantine.is_some_and(|it| it.covers(saved.seq, &saved.entry)) {
                     self.resyncs.insert(conn);
                 } else if user.trust == Trust::Watched {
@@ -124,6 +126,12 @@ impl Gateway {
             if pushed > 1 {
                 self.count_copies(cx, reader, pushed - 1, saved);
             }
+        }
+        for (conn, is_own) in to_confirm {
+            self.sessions
+                .by_conn
+                .entry(conn)
+                .and_modify(|it| it.received.note_push(saved.hash, is_own, cx.now_ms));
         }
         doubted.into_iter().for_each(|(conn, frame)| self.push_if_allowed(cx, conn, at, frame));
     }

@@ -43,6 +43,7 @@ pub struct Checked {
     pub(crate) hash: Hash,
     /// The size of its frame.
     pub(crate) bytes: u64,
+    pub(crate) last_push: Option<lanternpost_wire::LogHash>,
 }
 
 impl Gate {
@@ -70,7 +71,7 @@ impl Gate {
     /// `None` for a repeated call, which is dropped. After an error, the runtime sends
     /// `Notice::Closing` and closes the connection.
     pub fn parse(&mut self, frame: &[u8]) -> Result<Option<Parsed>, Denial> {
-        let Call { id, request } = decode(frame)?;
+        let Call { id, request, last_push } = decode(frame)?;
         if !self.ids.admit(id) {
             return Ok(None);
         }
@@ -78,7 +79,13 @@ impl Gate {
         let append = request.as_ref().ok().and_then(Request::append);
         let author = append.map(|append| self.author_of(&append.entry));
         Ok(Some(Parsed {
-            call: Checked { id, request, hash: Hash::default(), bytes: frame.len() as u64 },
+            call: Checked {
+                id,
+                request,
+                hash: Hash::default(),
+                bytes: frame.len() as u64,
+                last_push,
+            },
             author,
         }))
     }

@@ -20,6 +20,7 @@ mod plan;
 mod rate;
 mod read_index_batches;
 mod receipt;
+mod received;
 mod relay;
 mod router;
 mod sessions;

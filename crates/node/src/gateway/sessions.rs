@@ -26,8 +26,7 @@ pub(crate) struct Session {
     pub guest_rate: Bucket,
     pub guest_changes: Bucket,
     pub last_call_ms: u64,
-    /// When it last asked what has changed.
-    pub last_sync_ms: u64,
+    pub received: super::received::Received,
     /// The node that this standby connection watches.
     pub watches: Option<NodeId>,
     /// Which list of nodes to avoid it was last sent, or 0.

@@ -11,8 +11,6 @@ use lanternpost_wire::NodeId;
 use super::{Context, Gateway};
 use crate::{ConnId, message::PeerMessage, wakeup::WakeupMessage};
 
-/// The calls that end a sync may have left before a later message could come.
-const SYNC_END_MS: u64 = 5_000;
 /// A new leader is told of the last messages again, so it must hear who has had them and left.
 const LEFT_KEPT_MS: u64 = 10_000;
 
@@ -54,8 +52,7 @@ impl Gateway {
         };
         user.is_foreground = is_on;
         let (who, key) = (Caller { account: user.account, device: DeviceId(user.key.0) }, user.key);
-        let has_stayed = session.last_call_ms >= session.last_sync_ms + SYNC_END_MS;
-        let alive_ms = if has_stayed { session.last_call_ms } else { session.last_sync_ms };
+        let alive_ms = session.received.until_ms();
         let silent_ms = cx.now_ms.saturating_sub(alive_ms);
         if is_on {
             self.watchers.tell(cx, who, |shard| WakeupMessage::Connected(shard, vec![who.device]));

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use lanternpost_crypto::Secret;
 use lanternpost_node::{WakeupFate, WakeupJob};
-use lanternpost_push::{Pusher, VapidKey, WAITING_PER_SERVICE};
+use lanternpost_push::{Pusher, VapidKey, WAITING};
 use lanternpost_wire::Wakeup;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
@@ -14,7 +14,7 @@ use super::input::Input;
 use super::{Shared, process};
 
 /// Further ones fail at once, and the node tries them again later.
-const MAX_UNDER_WAY: usize = 4 * WAITING_PER_SERVICE;
+const MAX_UNDER_WAY: usize = 2 * WAITING;
 
 pub(super) struct Wakeups {
     cluster_key: Secret,

@@ -189,7 +189,7 @@ impl World {
         let count = requests.len();
         for (id, request) in (1..).zip(requests) {
             self.in_order(conn, UP, move |world| {
-                world.reach_node(conn, &encode(&Call { id, request }))
+                world.reach_node(conn, &encode(&Call::new(id, request)))
             });
         }
         self.run_until(limit_ms, |world| world.connection(conn).answers.len() == count);

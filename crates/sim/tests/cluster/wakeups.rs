@@ -6,9 +6,9 @@ use lanternpost_client::{
 };
 use lanternpost_node::WakeupFate;
 use lanternpost_replica::Admin;
-use lanternpost_sim::{Setup, Who, World};
-use lanternpost_store::Placed;
-use lanternpost_wire::{NodeId, to_bytes};
+use lanternpost_sim::{Frame, Setup, Verdict, Who, World};
+use lanternpost_store::{Outcome, Placed, Query};
+use lanternpost_wire::{FromNode, NodeId, Notice, to_bytes};
 
 /// Ada and bob have written to each other, and her phone has subscribed.
 fn friends(seed: u64) -> (World, Who, Who) {
@@ -631,4 +631,70 @@ fn no_message_wakes_an_account_until_its_quarantine_ends() {
     sleep(&mut world, phone);
     world.say(bob, "@ada", "after");
     assert_eq!(woken(&mut world, phone, 3_000).len(), 1);
+}
+
+#[test]
+fn a_long_connections_last_call_cancels_the_wakeup_only_for_what_had_come() {
+    for (push, count) in [(Verdict::Pass, 0), (Verdict::Drop, 1)] {
+        let (mut world, phone, bob) = friends(18);
+        world.run_for(20_000);
+        world.filter(move |who, frame| match frame {
+            Frame::Down(FromNode::Notice(Notice::Entry(_)), _) if who == phone => push,
+            _ => Verdict::Pass,
+        });
+        world.say(bob, "@ada", "on its way");
+        world.run_for(300);
+        world.call(phone, Command::PushKey).unwrap();
+        world.crash(phone);
+        assert_eq!(woken(&mut world, phone, 5_000).len(), count);
+    }
+}
+
+#[test]
+fn mutes_outlast_a_device_that_removes_itself() {
+    let (mut world, phone, bob) = friends(19);
+    let (old, chats) = (world.link(&[phone]), vec![direct(&mut world, phone, bob)]);
+    world.call(old, Command::SetMuted { chats, turn: u64::MAX }).unwrap();
+    sleep(&mut world, phone);
+    let device = world.keys(old).1.id();
+    world.call(old, Command::Remove(vec![device])).unwrap();
+    world.say(bob, "@ada", "chatter");
+    assert_eq!(woken(&mut world, phone, 20_000), [Wakeup::Alert]);
+}
+
+#[test]
+fn a_former_contact_wakes_only_someone_who_has_written_to_it() {
+    let (mut world, phone, bob) = friends(20);
+    let (stranger, laptop) = (world.sign_up("cy").0, world.link(&[phone]));
+    world.say(stranger, "@ada", "a request");
+    sleep(&mut world, phone);
+    let (known, former) = ((Stance::Known, 1), (Stance::Stranger, 0));
+    for (stance, count) in [known, former, known, (Stance::Blocked, 0), former] {
+        for (who, count) in [(stranger, count), (bob, usize::from(stance != Stance::Blocked))] {
+            let account = world.keys(who).0;
+            world.call(laptop, Command::SetStance { account, stance, turn: u64::MAX }).unwrap();
+            world.set_online(phone, true);
+            sleep(&mut world, phone);
+            world.say(who, "@ada", "again");
+            assert_eq!(woken(&mut world, phone, 3_000).len(), count, "{stance:?}");
+        }
+    }
+}
+
+#[test]
+fn renewing_a_subscription_is_not_billed_as_storage() {
+    let (mut world, phone, _) = friends(21);
+    let account = world.keys(phone).0;
+    let stored_bytes = |world: &mut World| {
+        for node in world.node_ids() {
+            world.operate(node, |it| _ = it.report_usage());
+        }
+        world.run_for(5_000);
+        let query = Query::Quotas { shard: account.shard(Setup::default().shards), after: None };
+        let Some(Ok(Outcome::Quotas(all))) = world.query(&query) else { panic!() };
+        all.iter().find(|it| it.0 == account).unwrap().1.stored_bytes
+    };
+    let before = stored_bytes(&mut world);
+    (0..5).for_each(|_| world.subscribe(phone));
+    assert_eq!(stored_bytes(&mut world), before);
 }

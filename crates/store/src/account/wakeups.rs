@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternpost_identity::{AccountId, DeviceId, MAX_MEMBERS};
+use lanternpost_identity::{AccountId, DeviceId, Fact, FactSecrets, MAX_MEMBERS};
 use lanternpost_replica::{Kv, ShardId};
 use lanternpost_wire::{ChatId, Denial, Stance};
 use minicbor::{Decode, Encode};
@@ -47,7 +47,7 @@ impl WakeupQuery {
 struct Mutes {
     turn: u64,
     chats: Vec<ChatId>,
-    /// That device may be a thief's, so the list counts only while it is neither out nor barred.
+    /// That device may be a thief's, so the list ends if another removes it, and rests while it is barred.
     by: Option<DeviceId>,
 }
 
@@ -120,13 +120,28 @@ impl Accounts {
     }
 }
 
+/// The device that wrote all of `facts`, unless another has barred it.
+pub(crate) fn undisputed_author(
+    account: &AccountId,
+    facts: &[(Fact, FactSecrets)],
+    kv: &Kv,
+) -> Option<DeviceId> {
+    let author = facts.first()?.0.author();
+    let is_sole = facts.iter().all(|it| it.0.author() == author);
+    (is_sole && Dispute::load(account, kv).barred_by(author).is_none()).then_some(author)
+}
+
 /// In the step that removes or bars a device, alerts them all. If a thief has removed it, its owner has
 /// three days to answer, and may have no other device.
-pub(crate) fn follow(change: &AccountChange, index: u64, kv: &mut Kv) {
+///
+/// It also drops the mutes that the device told of, unless that is the removal's `author`. No other
+/// device would then be there to tell of them again.
+pub(crate) fn follow(change: &AccountChange, author: Option<DeviceId>, index: u64, kv: &mut Kv) {
     let key = Space::Muted.of(change.account);
     if !change.out.is_empty()
         && let Some(Mutes { turn, by: Some(by), .. }) = key.get(kv)
         && change.out.contains(&by.key())
+        && author != Some(by)
     {
         key.put(kv, &Mutes { turn, ..Mutes::default() });
     }

@@ -209,6 +209,14 @@ impl Chats {
             self.growth.push(Commit { index, hash: log.hash }, *chat);
         }
         key.put(kv, &access);
+        if let Consent::Stance(Taken { other, .. }) = consent
+            && (version >= 5 && is_direct && before.is_accepted)
+            && !self.is_answered(chat, account, kv)
+            && let Some(circle) = self.circles.load(chat, kv)
+        {
+            // Only the acceptance had answered it, so it is a request again.
+            circle.edit().screen.unanswered.get_or_insert((other, Debt::default()));
+        }
         is_unmuted.then_some(Change::Registered(*account))
     }
 }

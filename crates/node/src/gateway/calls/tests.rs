@@ -104,7 +104,7 @@ fn connect(
 }
 
 fn call(request: Request, bytes: u64) -> Checked {
-    Checked { id: 1, request: Ok(request), hash: Hash::default(), bytes }
+    Checked { id: 1, request: Ok(request), hash: Hash::default(), bytes, last_push: None }
 }
 
 fn entry() -> Entry {
