@@ -230,7 +230,7 @@ impl<M: Machine> Restore<M> {
                     bytes = 0;
                 }
             }
-            let kv = Kv::new(disk.state.clone(), slot);
+            let kv = Kv::new(&disk, slot);
             let machine = M::open(machines, shard, commands, &kv);
             replicas.insert(shard, Replica { machine, kv, commands });
         }

@@ -22,7 +22,8 @@ pub(crate) use self::pinned::Pinned;
 use self::rows::Rows;
 use self::tail::Tail;
 use crate::disk::{Keys, Miss, Records, Slot, StateStore};
-use crate::{DiskError, MemoryDisk};
+use crate::read_watch::ReadWatch;
+use crate::{Disk, DiskError, MemoryDisk};
 
 thread_local! {
     /// How many reads of history have failed on this thread.
@@ -72,6 +73,7 @@ pub struct HistoryError;
 struct Shared {
     slot: Slot,
     store: Arc<dyn StateStore>,
+    watch: ReadWatch,
     tail: Mutex<Tail>,
     lost: AtomicBool,
     /// Why it was lost, unless that was for damage.
@@ -91,7 +93,7 @@ pub(crate) struct Damage {
 impl Kv {
     /// An empty store that is never flushed, for testing a machine alone.
     pub fn in_memory() -> Self {
-        let mut kv = Self::new(MemoryDisk::new().disk().state, 0);
+        let mut kv = Self::new(&MemoryDisk::new().disk(), 0);
         kv.keep_rows(1 << 20);
         kv
     }
@@ -221,9 +223,10 @@ impl Kv {
         self.history.clone()
     }
 
-    pub(crate) fn new(store: Arc<dyn StateStore>, slot: Slot) -> Self {
+    pub(crate) fn new(disk: &Disk, slot: Slot) -> Self {
+        let (store, watch) = (disk.state.clone(), disk.reads.clone());
         let (tail, lost, failure, damage) = Default::default();
-        let shared = Shared { slot, store, tail, lost, failure, damage };
+        let shared = Shared { slot, store, watch, tail, lost, failure, damage };
         Self {
             rows: RefCell::new(Rows::new()),
             fresh: Keys::new(),
@@ -274,7 +277,8 @@ impl Kv {
     /// The work of adding `reads` to `loaded`.
     pub(crate) fn load(&self, reads: Vec<Read>, mut loaded: Loaded) -> Load {
         loaded.align(&self.version);
-        Load { store: self.history.0.store.clone(), slot: self.slot(), reads, loaded, watch: None }
+        let Shared { store, slot, watch, .. } = &*self.history.0;
+        Load { store: store.clone(), slot: *slot, reads, loaded, watch: watch.clone() }
     }
 
     /// Takes note of the reads that could not be loaded, and returns them.
@@ -458,12 +462,12 @@ impl History {
         let flushed = positions.start..recent.first().map_or(positions.end, |(pos, _)| *pos);
         let mut page = Page::new(max_bytes);
         if !flushed.is_empty() {
-            let Shared { store, slot, .. } = &*self.0;
+            let Shared { store, slot, watch, .. } = &*self.0;
             if attempt::is_on() {
                 attempt::records(&**store, (*slot, log), flushed, &mut page)
                     .map_err(|Miss| HistoryError)?;
             } else if let Err(error) =
-                store.records(*slot, log, flushed, &mut |pos, record| page.push(pos, record))
+                watch.time(|| store.records(*slot, log, flushed, &mut |pos, it| page.push(pos, it)))
             {
                 self.0.note_failure(&error);
                 FAILED_READS.set(FAILED_READS.get() + 1);
@@ -545,19 +549,18 @@ impl Page {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Disk;
     use crate::disk::StateWrite;
 
     #[test]
     fn damaged_records_cost_the_replica_only_if_a_command_needed_them() {
         let dir = tempfile::tempdir().unwrap();
-        let store = Disk::open(dir.path()).unwrap().state;
+        let disk = Disk::open(dir.path()).unwrap();
         let records = Arc::new(Records::from([((7, 3), "record".into())]));
         let write = StateWrite { slot: 1, checkpoint: None, keys: Arc::default(), records };
-        store.write(&[write]).unwrap();
+        disk.state.write(&[write]).unwrap();
         std::fs::write(dir.path().join("state/history/1/1.0"), "other bytes!").unwrap();
 
-        let mut kv = Kv::new(store, 1);
+        let mut kv = Kv::new(&disk, 1);
         assert_eq!(kv.history().records(7, 0..9, 0), Err(HistoryError));
         assert_eq!((kv.is_lost(), kv.damage()), (false, Some(Damage { log: 7, positions: 0..4 })));
         kv.change(|kv| kv.history().records(7, 0..9, 0).unwrap_or_default());

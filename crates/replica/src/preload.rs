@@ -42,7 +42,7 @@ impl<M: Machine> Preload<M> {
             let unflushed = || DiskError::Failed(format!("shard {shard} was never flushed"));
             let checkpoint = disk.state.checkpoint(slot)?.ok_or_else(unflushed)?;
             let checkpoint: Checkpoint = stored::decode(&checkpoint)?;
-            let kv = Kv::new(disk.state.clone(), slot);
+            let kv = Kv::new(&disk, slot);
             let machine = M::open(machines, shard, checkpoint.commands, &kv);
             replicas.push(Preloading { shard, machine, kv, checkpoint, flushes: Vec::new() });
         }

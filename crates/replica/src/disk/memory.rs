@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Barrier, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use raft::eraftpb::Entry;
@@ -27,6 +27,7 @@ struct Inner {
     last_synced: Option<Contents>,
     fault: Option<DiskError>,
     is_hung: bool,
+    history_barrier: Option<Arc<Barrier>>,
     compacts_for_ever: bool,
     free_bytes: Option<u64>,
     capacity_bytes: Option<u64>,
@@ -158,6 +159,11 @@ impl MemoryDisk {
     /// See [`MemoryDisk::set_hung`].
     pub fn is_hung(&self) -> bool {
         self.lock().is_hung
+    }
+
+    /// Hangs the next read of history. It waits at the barrier as it begins, and again to go on.
+    pub fn hang_history(&self) -> Arc<Barrier> {
+        self.lock().history_barrier.insert(Arc::new(Barrier::new(2))).clone()
     }
 
     /// Makes each read miss the cache with this chance. Until then none does.
@@ -407,6 +413,8 @@ impl StateStore for MemoryDisk {
         positions: Range<u64>,
         visit: &mut dyn FnMut(u64, Bytes) -> bool,
     ) -> Result<(), DiskError> {
+        let barrier = self.lock().history_barrier.take();
+        barrier.inspect(|it| _ = (it.wait(), it.wait()));
         self.state(slot, |state| {
             let keys = (log, positions.start)..(log, positions.end);
             state.records.range(keys).all(|(&(_, pos), record)| visit(pos, record.clone()));

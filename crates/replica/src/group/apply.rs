@@ -275,7 +275,7 @@ impl<M: Machine> Group<M> {
         cx.shared.reads.misses += reads.len() as u64;
         for reads in reads.chunks(JOB_READS) {
             let load = self.kv.load(reads.into(), Loaded::default());
-            let work = Work::Load(self.shard(), load.watched_by(&cx.shared.disk.reads));
+            let work = Work::Load(self.shard(), load);
             cx.shared.events.push_back(Event::Job(Job { disk: cx.shared.disk.clone(), work }));
         }
     }

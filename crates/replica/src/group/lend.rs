@@ -84,7 +84,7 @@ impl<M: Machine> Group<M> {
     /// Keeps a replica whose machine has met damage as it opened, so that it can borrow those keys.
     pub(super) fn put_off_opening(&mut self, cx: &Context<M>) {
         if self.kv.is_lost() && self.machine.is_some() {
-            self.kv = Kv::new(cx.shared.disk.state.clone(), self.kv.slot());
+            self.kv = Kv::new(&cx.shared.disk, self.kv.slot());
             self.backlog.loans.must_reopen = true;
         }
     }
@@ -160,7 +160,7 @@ impl<M: Machine> Group<M> {
         }
         let (disk, slot) = (&cx.shared.disk, self.kv.slot());
         let lent = match at.index < self.flushed.index {
-            true => Kv::new(disk.state.clone(), slot).lend(read).filter(|lent| {
+            true => Kv::new(disk, slot).lend(read).filter(|lent| {
                 rewrites::is_unchanged(&*disk.log, slot, at..self.flushed, read, lent)
             })?,
             false => {
@@ -181,7 +181,7 @@ impl<M: Machine> Group<M> {
         let (disk, slot) = (&cx.shared.disk, self.kv.slot());
         let mut replay =
             self.replay.take().filter(|it| it.index <= at.index).unwrap_or_else(|| {
-                let (kv, commands) = (Kv::new(disk.state.clone(), slot), self.flushed_commands);
+                let (kv, commands) = (Kv::new(disk, slot), self.flushed_commands);
                 let machine = M::open(&cx.shared.machines, self.shard(), commands, &kv);
                 Box::new(Replay { kv, machine, index: self.flushed.index, commands })
             });

@@ -67,7 +67,7 @@ pub struct Load {
     pub(super) slot: Slot,
     pub(super) reads: Vec<Read>,
     pub(super) loaded: Loaded,
-    pub(super) watch: Option<ReadWatch>,
+    pub(super) watch: ReadWatch,
 }
 
 /// Runs `attempt`, and returns the reads that it missed. Its result is good only if there are none.
@@ -279,14 +279,9 @@ impl Load {
         self.reads.len()
     }
 
-    pub(crate) fn watched_by(self, watch: &ReadWatch) -> Self {
-        Self { watch: Some(watch.clone()), ..self }
-    }
-
     /// Waits for the disk.
     pub fn run(self) -> Loaded {
         let Self { store, slot, reads, mut loaded, watch } = self;
-        let watch = watch.unwrap_or_default();
         for read in reads {
             match watch.time(|| read_twice(|| read.run(&*store, slot))) {
                 Ok(found) => loaded.insert(read, found),

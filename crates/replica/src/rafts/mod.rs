@@ -137,7 +137,7 @@ impl<M: Machine> RaftHost<M> {
             cx.shared.reads.misses += load.reads() as u64;
             cx.shared.reads.waits += 1;
         }
-        Some(seen.map_err(|load| load.watched_by(&cx.shared.disk.reads)))
+        Some(seen)
     }
 
     pub fn applied(&self, shard: ShardId) -> Option<u64> {

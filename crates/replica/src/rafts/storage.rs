@@ -27,6 +27,8 @@ use crate::{DiskError, Done, Event, Machine, NodeId, ShardId};
 const SURVEY_MS: u64 = 250;
 /// As [`STALL_MS`], for other work, some of which takes seconds on a sound disk.
 const STATE_STALL_MS: u64 = 60_000;
+/// The same for a step of compaction, a copy or the scrub, which no device waits for.
+const BULK_STALL_MS: u64 = 5 * STATE_STALL_MS;
 /// The longest that commands pile up behind a write, before they go to the followers without it.
 const BATCH_MS: u64 = 3;
 /// So many waiting chores get their turn between two flushes, each of which leaves up to two.
@@ -150,6 +152,7 @@ impl Storage {
         let has_lasted = |since_ms: Option<u64>, ms| since_ms.is_some_and(|it| now_ms >= it + ms);
         has_lasted(self.reads_fail_since_ms, STALL_MS)
             || has_lasted(self.state_since_ms, STATE_STALL_MS)
+            || has_lasted(self.bulk_since_ms, BULK_STALL_MS)
             || has_lasted(self.scrub_fails_since_ms, STATE_STALL_MS)
     }
 

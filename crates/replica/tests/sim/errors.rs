@@ -139,3 +139,29 @@ fn a_leader_hands_over_for_as_long_as_a_querys_read_would_fail() {
     fail_reads(&mut world, leader, 0.0);
     world.run_until(1_000, |world| !world.host(leader).status().disk_hung);
 }
+
+#[test]
+fn a_leader_hands_over_for_as_long_as_a_read_of_history_hangs() {
+    let mut world = World::serving(4, 3, 2, 3);
+    world.load = 0.0;
+    world.run(2_000);
+    let leader = world.host(1).leader(0).unwrap();
+    let history = world.host(leader).read(0, |_, kv| kv.history()).unwrap();
+    let barrier = world.node(leader).disk.hang_history();
+    let reader = std::thread::spawn(move || history.records(u64::MAX, 0..9, 0));
+    barrier.wait();
+    run_keeping_replicas(&mut world, 7_000);
+    assert!(world.host(leader).status().disk_hung && world.host(leader).leading() == 0);
+    barrier.wait();
+    reader.join().unwrap().unwrap();
+    world.run_until(1_000, |world| !world.host(leader).status().disk_hung);
+}
+
+#[test]
+fn a_disk_counts_as_hung_once_its_compaction_has_hung_for_minutes() {
+    let mut world = World::serving(4, 3, 1, 3);
+    world.node(1).holds_compaction = true;
+    world.run(2_000);
+    world.load = 0.0;
+    assert!(world.run_until(310_000, |world| world.host(1).is_disk_hung()) > 290_000);
+}
