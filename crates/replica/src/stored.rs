@@ -6,7 +6,7 @@ use lanternpost_cbor::Tagged;
 use minicbor::{Decode, Encode};
 use raft::eraftpb::ConfState;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use crate::ids::MAP_GROUP;
 use crate::ids::Slot;
@@ -176,6 +176,23 @@ pub(crate) struct Members {
     pub voters: Vec<ReplicaId>,
     #[n(2)]
     pub learners: Vec<ReplicaId>,
+    /// A stored list ends before this unless there is one, so the list must end its record.
+    #[n(3)]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_ended")]
+    pub swap: Option<Swap>,
+}
+
+/// Two voters, of which one is taking the other's place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub(crate) struct Swap {
+    #[n(0)]
+    pub leaver: ReplicaId,
+    #[n(1)]
+    pub joiner: ReplicaId,
+}
+
+fn unless_ended<'a, D: Deserializer<'a>>(rest: D) -> Result<Option<Swap>, D::Error> {
+    Ok(Deserialize::deserialize(rest).unwrap_or_default())
 }
 
 impl Members {
@@ -192,8 +209,26 @@ impl Members {
         self.voters.len() / 2 + 1
     }
 
+    /// Whether the voters that pass `test` can elect a leader and commit.
+    pub(crate) fn is_quorum(&self, test: impl Fn(ReplicaId) -> bool) -> bool {
+        let is_majority_without = |out: Option<ReplicaId>| {
+            let voters = self.voters.iter().filter(|id| Some(**id) != out);
+            voters.clone().filter(|id| test(**id)).count() > voters.count() / 2
+        };
+        is_majority_without(self.swap.map(|it| it.leaver))
+            && self.swap.is_none_or(|it| is_majority_without(Some(it.joiner)))
+    }
+
     pub(crate) fn conf_state(&self) -> ConfState {
-        (self.voters.clone(), self.learners.clone()).into()
+        let plain = (self.voters.clone(), self.learners.clone()).into();
+        let Some(swap) = self.swap else { return plain };
+        let without = |out| self.voters.iter().copied().filter(|id| *id != out).collect();
+        ConfState {
+            voters: without(swap.leaver),
+            voters_outgoing: without(swap.joiner),
+            learners_next: vec![swap.leaver],
+            ..plain
+        }
     }
 }
 
@@ -212,7 +247,10 @@ impl Checkpoint {
     /// Whether a group could start from it: it has a voter, names no one twice, and can count on.
     pub(crate) fn is_sound(&self) -> bool {
         let (ids, numbers) = (self.members.all(), [self.at.term, self.at.index, self.commands]);
+        let votes = |id| self.members.voters.contains(&id);
+        let is_pair = |it: Swap| it.leaver != it.joiner && votes(it.leaver) && votes(it.joiner);
         !self.members.voters.is_empty()
+            && self.members.swap.is_none_or(is_pair)
             && BTreeSet::from_iter(ids.filter(|id| *id != 0)).len() == self.members.all().count()
             && numbers.iter().all(|number| *number < u64::MAX - u64::from(u32::MAX))
     }
@@ -246,6 +284,41 @@ impl ReplicaRecord {
             recovering: true,
             trimmed: base.at,
             base,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_with_no_swap_is_stored_as_0_4_0_stored_it() {
+        let mut members = Members { date: 9, voters: vec![1, 2, 3, 4], ..Members::default() };
+        assert_eq!(encode(&members), [FORMAT, 9, 4, 1, 2, 3, 4, 0]);
+        for swap in [None, Some(Swap { leaver: 1, joiner: 4 })] {
+            members.swap = swap;
+            let base = Checkpoint { at: ORIGIN, commands: 0, members: members.clone() };
+            let read: ReplicaRecord = decode(&encode(&ReplicaRecord::new(0, 1, base))).unwrap();
+            assert_eq!(read.base.members, members);
+        }
+    }
+
+    #[test]
+    fn a_swaps_quorums_meet_those_of_every_list_that_can_come_before_or_after_it() {
+        for count in [4, 6] {
+            let without = |out| Members {
+                voters: (1..=count).filter(|id| *id != out).collect(),
+                ..Members::default()
+            };
+            let joint = Members { swap: Some(Swap { leaver: 1, joiner: 2 }), ..without(0) };
+            for set in 0..1 << count {
+                let has = |id| set >> (id - 1) & 1 == 1;
+                assert!(joint.is_quorum(has) || !without(0).is_quorum(has));
+                for other in [without(0), without(1), without(2), joint.clone()] {
+                    assert!(!(joint.is_quorum(has) && other.is_quorum(|id| !has(id))));
+                }
+            }
         }
     }
 }

@@ -143,6 +143,14 @@ impl<M: Machine> Group<M> {
             .count()
     }
 
+    /// Whether a quorum answers and passes `test`. This replica is in it if it `counts`.
+    fn hears_quorum(&self, cx: &Context<M>, counts: bool, test: impl Fn(&Peer) -> bool) -> bool {
+        self.applied.members.is_quorum(|id| match id == self.record.id {
+            true => counts,
+            false => self.peer_replica(cx.control, id).is_some_and(&test),
+        })
+    }
+
     /// Whether a leader has had its time to hand over, and a majority can do without it.
     fn is_deposed(&self, cx: &Context<M>, leader: NodeId) -> bool {
         let is_quick = |id: &&ReplicaId| {
@@ -172,25 +180,23 @@ impl<M: Machine> Group<M> {
 
     /// Brings its claim up to date, and stands for election if that is due.
     pub(crate) fn review(&mut self, cx: &mut Context<M>) {
-        let majority = self.applied.members.majority();
-        let heard = self.voters_heard(cx, |_| true);
         let (has_majority, term, awaits_peer_replica) =
-            (heard >= majority, self.term(), self.awaits_peer_replica());
+            (self.hears_quorum(cx, true, |_| true), self.term(), self.awaits_peer_replica());
         if std::mem::replace(&mut self.election.awaited_peer_replica, awaits_peer_replica)
             != awaits_peer_replica
         {
             cx.shared.report(self.shard(), Event::Reset { shard: self.shard() });
         }
         let claim = (self.is_leader() && has_majority).then(|| {
-            let disks_full = self.voters_heard(cx, |peer| !peer.heartbeat.disk_full)
-                < majority + usize::from(cx.control.disk_full);
+            let disks_full =
+                !self.hears_quorum(cx, !cx.control.disk_full, |peer| !peer.heartbeat.disk_full);
             // Full disks may never take its first entry. It takes no commands then anyway.
             let is_current = self.is_in_charge() || disks_full && self.has_applied_its_past(cx);
             Claim {
                 shard: self.shard(),
                 term,
                 serving: is_current && !awaits_peer_replica,
-                whole: heard >= cx.control.homes(self.shard()).len(),
+                whole: self.voters_heard(cx, |_| true) >= cx.control.homes(self.shard()).len(),
                 disks_full,
             }
         });

@@ -10,7 +10,7 @@ use super::Group;
 use crate::context::Context;
 use crate::control::NodeControl;
 use crate::links::Peer;
-use crate::stored::{Members, ORIGIN, Position, ReplicaId, node_of, replica_id};
+use crate::stored::{Members, ORIGIN, Position, ReplicaId, Swap, node_of, replica_id};
 use crate::{Machine, NodeId};
 
 impl<M: Machine> Group<M> {
@@ -137,6 +137,7 @@ impl<M: Machine> Group<M> {
         let after = |entry: &Entry| {
             let change = ConfChange::parse_from_bytes(&entry.data).ok()?;
             members.date = members.next_date(Position { term: entry.term, index: entry.index });
+            members.swap = Swap::begun_by(&change);
             members.voters.retain(|id| *id != change.node_id);
             members.learners.retain(|id| *id != change.node_id);
             match change.change_type {
@@ -241,15 +242,18 @@ impl<M: Machine> Group<M> {
         }
         // Commands that have been taken go ahead of the change.
         self.submit_batch(cx);
-        if let Some((change_type, node_id)) = self.next_change(cx) {
+        let change = self.next_change(cx).and_then(|wanted| match self.applied.members.swap {
+            Some(swap) => self.end_of_swap(cx, swap, wanted),
+            None => Some(wanted),
+        });
+        if let Some(change) = change {
             tracing::debug!(
                 shard = self.shard(),
-                node = node_of(node_id),
-                ?change_type,
+                node = node_of(change.node_id),
+                ?change.change_type,
                 "changing members"
             );
-            let change = ConfChange { change_type, node_id, ..ConfChange::default() };
-            self.raft.propose_conf_change(Vec::new(), change).ok();
+            self.propose_change(change);
         }
     }
 
@@ -267,59 +271,71 @@ impl<M: Machine> Group<M> {
     fn has_stand_ins(&self, cx: &Context<M>) -> bool {
         let members = &self.applied.members;
         let committed = self.raft.raft.raft_log.committed;
-        let stands_in = |id: &&ReplicaId| {
+        let stands_in = |id| {
             let can_store =
                 |peer: &Peer| !peer.heartbeat.reserve_spent && !peer.heartbeat.disk_hung;
-            **id == self.record.id
-                || self.peer_replica(cx.control, **id).is_some_and(can_store)
-                    && self.raft.raft.prs().get(**id).is_some_and(|it| it.matched >= committed)
+            id == self.record.id
+                || self.peer_replica(cx.control, id).is_some_and(can_store)
+                    && self.raft.raft.prs().get(id).is_some_and(|it| it.matched >= committed)
         };
-        members.voters.iter().filter(stands_in).count() >= members.majority()
+        members.is_quorum(stands_in)
     }
 
-    fn next_change(&self, cx: &Context<M>) -> Option<(ConfChangeType, ReplicaId)> {
+    pub(super) fn is_home(&self, cx: &Context<M>, id: ReplicaId) -> bool {
+        cx.control.homes(self.shard()).contains(&node_of(id))
+    }
+
+    /// Whether a member is at most a little behind, and has the log up to `least`.
+    pub(super) fn keeps_up(&self, cx: &Context<M>, id: ReplicaId, least: u64) -> bool {
+        let progress = self.raft.raft.prs().get(id);
+        id == self.record.id
+            || self.peer_replica(cx.control, id).and(progress).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate
+                    && progress.matched + 64 >= self.applied.at.index
+                    && progress.matched >= least
+            })
+    }
+
+    pub(super) fn is_down(&self, cx: &Context<M>, id: ReplicaId) -> bool {
+        let is_stuck = |Peer { heartbeat, .. }: &Peer| {
+            heartbeat.disk_hung || heartbeat.disk_full && !self.keeps_up(cx, id, self.changed_at)
+        };
+        id != self.record.id && self.peer_replica(cx.control, id).is_none_or(is_stuck)
+    }
+
+    /// A leader that must go hands over first. A working voter stays while another is down.
+    pub(super) fn may_leave(&self, cx: &Context<M>, id: ReplicaId) -> bool {
+        let voters = &self.applied.members.voters;
+        let mut rest = voters.iter().filter(|it| **it != id);
+        voters.len() > cx.control.homes(self.shard()).len()
+            && !self.is_home(cx, id)
+            && id != self.record.id
+            && (self.is_down(cx, id) || rest.all(|it| self.keeps_up(cx, *it, self.changed_at)))
+    }
+
+    fn next_change(&self, cx: &Context<M>) -> Option<ConfChange> {
+        let change =
+            |change_type, node_id| ConfChange { change_type, node_id, ..ConfChange::default() };
         let (homes, members) = (cx.control.homes(self.shard()), &self.applied.members);
-        let is_home = |id: &ReplicaId| homes.contains(&node_of(*id));
+        let is_home = |id: &ReplicaId| self.is_home(cx, *id);
         // A voter that has lost its replica has lost its votes. It comes back under a new id.
         let is_lost = |id: &&ReplicaId| self.missing.contains(id) && self.can_do_without(cx, **id);
         let lost = members.voters.iter().find(is_lost).or(self.struck_out.first());
         if let Some(id) = lost.or(members.learners.iter().find(|id| !is_home(id))) {
-            return Some((self.salvaging_change(*id), *id));
+            return Some(change(self.salvaging_change(*id), *id));
         }
-        let keeps_up = |id: &ReplicaId| {
-            let progress = self
-                .raft
-                .raft
-                .prs()
-                .get(*id)
-                .filter(|_| self.peer_replica(cx.control, *id).is_some());
-            *id == self.record.id
-                || progress.is_some_and(|progress| {
-                    progress.state == ProgressState::Replicate
-                        && progress.matched + 64 >= self.applied.at.index
-                        && progress.matched >= self.changed_at
-                })
-        };
-        if let Some(id) = members.learners.iter().find(|id| keeps_up(id)) {
-            return Some((ConfChangeType::AddNode, *id));
+        if let Some(id) =
+            members.learners.iter().find(|id| self.keeps_up(cx, **id, self.changed_at))
+        {
+            let leaver = self.leaver_for(cx, *id).unwrap_or_default();
+            return Some(ConfChange { id: leaver, ..change(ConfChangeType::AddNode, *id) });
         }
-        if members.voters.len() > homes.len() {
-            // A leader that must go hands over first. A working voter stays while another is down.
-            let rest_keep_up = |id| members.voters.iter().all(|it| *it == id || keeps_up(it));
-            let mut extra =
-                members.voters.iter().filter(|id| !is_home(id) && **id != self.record.id);
-            let is_down = |id| {
-                let is_stuck = |peer: &Peer| peer.heartbeat.disk_full && !keeps_up(&id);
-                self.peer_replica(cx.control, id)
-                    .is_none_or(|peer| peer.heartbeat.disk_hung || is_stuck(peer))
-            };
-            if let Some(id) = extra.find(|id| rest_keep_up(**id) || is_down(**id)) {
-                return Some((ConfChangeType::RemoveNode, *id));
-            }
+        if let Some(id) = members.voters.iter().find(|id| self.may_leave(cx, **id)) {
+            return Some(change(ConfChangeType::RemoveNode, *id));
         }
         let mut new = homes.iter().filter(|node| !members.all().any(|id| node_of(id) == **node));
         let date = members.next_date(Position { term: self.term(), index: self.last().index + 1 });
-        let add = |node: &NodeId| (ConfChangeType::AddLearnerNode, replica_id(*node, date));
+        let add = |node: &NodeId| change(ConfChangeType::AddLearnerNode, replica_id(*node, date));
         if let Some(node) = new.clone().find(|node| cx.control.takes_copies(**node)) {
             return Some(add(node));
         }
@@ -332,17 +348,20 @@ impl<M: Machine> Group<M> {
             return None;
         }
         match members.learners.first() {
-            Some(id) => {
-                (!cx.control.takes_copies(node_of(*id))).then_some((ConfChangeType::AddNode, *id))
-            }
+            Some(id) => (!cx.control.takes_copies(node_of(*id)))
+                .then(|| change(ConfChangeType::AddNode, *id)),
             None => new.next().map(add),
         }
     }
 
     pub(super) fn change_members(&mut self, entry: &Entry) {
-        let Ok(change) = ConfChange::parse_from_bytes(&entry.data) else {
+        let Ok(mut change) = ConfChange::parse_from_bytes(&entry.data) else {
             return self.kv.mark_lost();
         };
+        if self.has_struck_out() {
+            // It has given up the majority that a swap would need, and perhaps the leaver.
+            change.clear_id();
+        }
         self.struck_out.retain(|id| *id != change.node_id);
         self.changed_at = entry.index;
         let at = Position { term: entry.term, index: entry.index };
@@ -361,8 +380,13 @@ impl<M: Machine> Group<M> {
     }
 
     pub(super) fn apply_change(&mut self, change: &ConfChange, date: u64) {
-        let Ok(state) = self.raft.apply_conf_change(change) else { return };
-        self.applied.members = Members { date, voters: state.voters, learners: state.learners };
+        let Ok(state) = self.reconfigure(change) else { return };
+        self.applied.members = Members {
+            date,
+            voters: [state.voters, state.learners_next].concat(),
+            learners: state.learners,
+            swap: Swap::begun_by(change),
+        };
         self.applied.members.voters.sort_unstable();
         self.applied.members.learners.sort_unstable();
         self.missing.remove(&change.node_id);

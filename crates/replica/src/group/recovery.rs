@@ -269,10 +269,8 @@ impl<M: Machine> Group<M> {
     }
 
     fn is_vouched_for(&self, members: &Members) -> bool {
-        // This many share a voter with every majority that the replica can have been part of.
-        let enough = members.voters.len() + 1 - members.majority();
-        self.answers_of_peer_replicas(members).iter().flatten().filter(|it| it.trusted).count()
-            >= enough
+        // Those that vouch share a voter with every quorum that the replica can have been part of.
+        !members.is_quorum(|id| !self.answer_of(id).is_some_and(|it| it.trusted))
     }
 
     /// As after a power cut, too few can vouch for themselves. If all are there, any one of them

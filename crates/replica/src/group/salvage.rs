@@ -73,7 +73,7 @@ impl<M: Machine> Group<M> {
         let members = &self.applied.members;
         let is_lost = |id: &ReplicaId| self.missing.contains(id) || is_gone(node_of(*id));
         let lost: Vec<_> = members.voters.iter().copied().filter(is_lost).collect();
-        if members.voters.len() - lost.len() < members.majority() { lost } else { Vec::new() }
+        if members.is_quorum(|id| !lost.contains(&id)) { Vec::new() } else { lost }
     }
 
     /// Strikes out the lost voters without a majority's consent, if nothing can be lost by that or

@@ -187,7 +187,7 @@ impl<M: Machine> RaftHost<M> {
         }
         let mut voters: Vec<_> = homes.iter().map(|node| replica_id(*node, ORIGIN.index)).collect();
         voters.sort_unstable();
-        let members = Members { date: ORIGIN.index, voters, learners: Vec::new() };
+        let members = Members { date: ORIGIN.index, voters, ..Members::default() };
         let (slot, commands) = if cx.control.restored.is_some() && shard != MAP_GROUP {
             let checkpoint = match cx.shared.disk.state.checkpoint(restored_slot(shard)) {
                 Err(error @ crate::DiskError::Failed(_)) => return cx.shared.fail(error),

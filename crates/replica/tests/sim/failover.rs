@@ -34,7 +34,7 @@ fn failover_is_quick() {
 
 #[test]
 fn slow_disks_and_shared_stalls_cause_no_election() {
-    let mut world = World::serving(1, 3, 8, 3);
+    let mut world = World::new(1, 3, 8, 3).serving_in(4);
     let before = elections(&mut world);
     world.disk_ms = 400;
     world.run(5_000);

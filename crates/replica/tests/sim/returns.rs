@@ -24,7 +24,7 @@ fn busy_leaders_hand_back_to_a_node_that_is_no_busier() {
 #[test]
 fn a_node_that_returns_takes_its_shards_back_a_few_at_a_time() {
     for is_killed in [true, false] {
-        let mut world = World::serving(2, 3, 72, 3);
+        let mut world = World::new(2, 3, 72, 3).serving_in(4);
         if is_killed {
             world.kill(1)
         } else {

@@ -103,7 +103,7 @@ impl World {
             now_ms: 0,
             nodes: BTreeMap::new(),
             config: Config {
-                version: 4,
+                version: 5,
                 me: info(0),
                 founders: (1..=nodes).map(info).collect(),
                 shards,
@@ -132,11 +132,16 @@ impl World {
 
     /// A cluster on memory disks that has been serving for a while.
     pub fn serving(seed: u64, nodes: NodeId, shards: ShardId, replicas: u8) -> Self {
-        let mut world = Self::new(seed, nodes, shards, replicas);
-        (1..=nodes).for_each(|id| world.start(id));
-        world.settle();
-        world.run(1_500);
-        world
+        Self::new(seed, nodes, shards, replicas).serving_in(5)
+    }
+
+    /// Founds the cluster in a version of the protocol, and has it serve for a while.
+    pub fn serving_in(mut self, version: u16) -> Self {
+        self.config.version = version;
+        (1..=self.config.founders.len() as NodeId).for_each(|id| self.start(id));
+        self.settle();
+        self.run(1_500);
+        self
     }
 
     /// Deals the founders out to zones, of which the first `far` are `one_way_ms` from all others.
@@ -171,7 +176,7 @@ impl World {
     pub fn try_start_on(&mut self, id: NodeId, disk: Disk) -> Result<(), OpenError> {
         let founder = self.config.founders.iter().find(|it| it.id == id % TWIN);
         let me = founder.cloned().unwrap_or_else(|| info(id % TWIN));
-        let config = Config { version: 4, me, seed: self.rng.random(), ..self.config.clone() };
+        let config = Config { me, seed: self.rng.random(), ..self.config.clone() };
         let outside = self.node(id).outside.clone();
         let seed = config.seed;
         let mut host = Host::open_with(config, (), disk, outside, self.now_ms)?;
