@@ -27,6 +27,8 @@ struct Open {
     patience_ms: u64,
     /// When it is to be made. `None` while it awaits an answer.
     due_ms: Option<u64>,
+    /// When it was last made.
+    asked_ms: u64,
     failures: u32,
     /// When the cluster first could not serve it.
     failed_ms: Option<u64>,
@@ -68,6 +70,7 @@ impl FileLink {
             deadline_ms,
             patience_ms,
             due_ms,
+            asked_ms: began_ms,
             failures,
             failed_ms,
             obstacle,
@@ -139,7 +142,7 @@ impl FileLink {
         let room = if self.is_signed_in { MAX_PIECES_IN_FLIGHT - flying } else { 0 };
         let due = self.open.iter_mut().filter(|(_, it)| it.due_ms.is_some_and(|ms| ms <= now_ms));
         for (id, open) in due.take(room) {
-            open.due_ms = None;
+            (open.due_ms, open.asked_ms) = (None, now_ms);
             self.session.call(now_ms, Some(*id), open.call.clone().into());
         }
         self.wake_by(self.open.values().filter_map(|it| it.due_ms).filter(|ms| *ms > now_ms).min());
@@ -165,7 +168,9 @@ impl FileLink {
                 match answer {
                     Ok(_) => (self.moved_ms, self.no_bucket_ms) = (cx.now_ms, None),
                     Err(Lost::Failed(Failure::Unavailable { why: Outage::Bucket, .. })) => {
-                        let since_ms = *self.no_bucket_ms.get_or_insert(cx.now_ms);
+                        let asked_ms = self.open.get(&id).map_or(cx.now_ms, |it| it.asked_ms);
+                        let since_ms =
+                            *self.no_bucket_ms.get_or_insert(asked_ms.max(self.moved_ms));
                         if cx.now_ms >= since_ms + NO_BUCKET_MS {
                             self.session.reject_node(cx.now_ms);
                         }

@@ -7,10 +7,11 @@
 //! |---|---|
 //! | `piece`, `call`, `runtime` | Names, what nodes ask each other, and what the service runs on |
 //! | `service` | What a node knows, and its answers to peers |
-//! | `holding` | What a node can vouch for |
+//! | `holding`, `bucket_path` | What a node can vouch for, and whether it reaches the bucket |
 //! | `transfer` | Storing, finding and fetching pieces for devices |
 //! | `repair`, `hand_over` | Getting what a home lacks, and giving up what a former home has |
 
+mod bucket_path;
 mod call;
 mod hand_over;
 mod holding;

@@ -78,6 +78,10 @@ pub(crate) struct State {
     pub deleting: Option<ShardId>,
     /// Whether the disk refused the last piece, to keep its reserve.
     pub is_full: bool,
+    /// Whether a request to the bucket has been late since the path there was last tested.
+    pub doubts_bucket_path: bool,
+    /// What that test found.
+    pub bucket_path_hangs: bool,
     /// The peers that have yet to answer their last call.
     pub laggards: BTreeSet<NodeId>,
 }
@@ -129,6 +133,7 @@ impl FileService {
         service.runtime.spawn(Box::pin(service.clone().scrub()));
         service.runtime.spawn(Box::pin(service.clone().renew_upkeep()));
         service.runtime.spawn(Box::pin(service.clone().hand_over()));
+        service.runtime.spawn(Box::pin(service.clone().test_bucket_path()));
         service
     }
 

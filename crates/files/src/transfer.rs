@@ -77,7 +77,7 @@ impl FileService {
                 Err(Denial::Malformed("the piece does not have its hash".into()).into())
             }
             (Task::Put(name, bytes), Some(bucket)) => {
-                self.in_time(bucket.put(name, bytes)).await.map_err(bucket_failed)?;
+                self.with_bucket(bucket.put(name, bytes)).await.map_err(bucket_failed)?;
                 Ok(Answer::Done)
             }
             (Task::Put(name, bytes), None) => self.put(name, bytes).await,
@@ -111,7 +111,7 @@ impl FileService {
     ) -> io::Result<Vec<bool>> {
         let Some(bucket) = &self.config.bucket else { return Ok(found) };
         let ask = |(at, name): (usize, PieceName)| async move {
-            (at, name, self.in_time(is_in_bucket(&**bucket, name, proof)).await)
+            (at, name, self.with_bucket(is_in_bucket(&**bucket, name, proof)).await)
         };
         let mut open = VecDeque::from_iter(names.into_iter().enumerate().filter(|it| !found[it.0]));
         let (mut asked, mut failures_in_a_row) = (FuturesUnordered::new(), 0);

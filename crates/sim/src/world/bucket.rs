@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use futures_util::future::{BoxFuture, FutureExt, ready};
+use futures_util::future::{BoxFuture, FutureExt, pending, ready};
 use lanternpost_files::{Bucket, PieceName};
 use lanternpost_wire::NodeId;
 
@@ -20,6 +20,8 @@ pub struct BucketState {
     pub objects: BTreeMap<PieceName, Bytes>,
     /// The nodes that can't use it.
     pub refused: BTreeSet<NodeId>,
+    /// The nodes whose requests are never answered.
+    pub hung: BTreeSet<NodeId>,
     /// Whether it refuses every second request.
     pub is_throttled: bool,
     /// The objects that it lists, but fails to read.
@@ -48,6 +50,9 @@ impl Path {
         request: impl FnOnce(&mut BTreeMap<PieceName, Bytes>) -> T,
     ) -> BoxFuture<'_, io::Result<T>> {
         let mut state = self.0.state();
+        if state.hung.contains(&self.1) {
+            return pending().boxed();
+        }
         state.requests += 1;
         let refuses =
             state.refused.contains(&self.1) || state.is_throttled && state.requests % 2 == 1;

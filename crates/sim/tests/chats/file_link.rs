@@ -47,6 +47,15 @@ fn the_connection_closes_once_it_is_idle() {
 
 #[test]
 fn a_transfer_leaves_a_node_that_cannot_use_the_bucket() {
+    sends_while_each_node(|bucket, node| bucket.state().refused = [node].into());
+}
+
+#[test]
+fn a_transfer_leaves_a_node_whose_path_to_the_bucket_hangs() {
+    sends_while_each_node(|bucket, node| bucket.state().hung = [node].into());
+}
+
+fn sends_while_each_node(suffers: fn(&lanternpost_sim::SharedBucket, lanternpost_wire::NodeId)) {
     let bucket = lanternpost_sim::SharedBucket::default();
     let setup = lanternpost_sim::Setup { bucket: Some(bucket.clone()), ..Default::default() };
     let mut world = World::with(4, setup);
@@ -56,7 +65,7 @@ fn a_transfer_leaves_a_node_that_cannot_use_the_bucket() {
     assert!(world.call(ada, store(chat)).is_ok());
     let file = lanternpost_wire::FileId::of(&chat, &world.keys(ada).0, &[Piece::of(b"piece")]);
     for node in 1..=3 {
-        bucket.state().refused = [node].into();
+        suffers(&bucket, node);
         let call = FileCall::Put { chat, file, index: 0, ciphertext: "piece".into() };
         assert_eq!(world.call(ada, Command::File { call, patience_ms: 5_000 }).err(), None);
     }
