@@ -286,7 +286,7 @@ pub(crate) enum ChunkBody {
     Offer,
     /// What the last summary lacked of the state at this checkpoint.
     #[n(1)]
-    Part(#[n(0)] Part, #[n(1)] Checkpoint),
+    Part(#[n(0)] Part, #[n(1)] Box<Checkpoint>),
     /// The last summary had records that the sender has not.
     #[n(2)]
     Diverged,

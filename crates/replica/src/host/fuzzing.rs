@@ -66,9 +66,11 @@ pub fn peers_seeds() -> Vec<Vec<u8>> {
         |body| Item::Chunk(Box::new(Chunk { shard: 0, to: replica_id(2, 9), copy: 1, body }));
     let damage = Damage { log: 1, positions: 0..2 };
     let heartbeat = Heartbeat { lacking: vec![0], ..hosts[0].control.heartbeat.clone() };
-    let offers = [ChunkBody::Offer, ChunkBody::Offer, ChunkBody::Part(part, checkpoint.clone())];
+    let offers =
+        [ChunkBody::Offer, ChunkBody::Offer, ChunkBody::Part(part, checkpoint.clone().into())];
     let empty = Checkpoint { members: Default::default(), ..checkpoint };
-    let unsound = ChunkBody::Part(Part::whole(&state, Cursor::START).expect("as above"), empty);
+    let unsound =
+        ChunkBody::Part(Part::whole(&state, Cursor::START).expect("as above"), empty.into());
     let runs = [
         // These two once stopped a node.
         Vec::from([ChunkBody::Offer, ChunkBody::Offer, unsound].map(chunk)),

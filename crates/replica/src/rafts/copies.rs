@@ -241,7 +241,7 @@ impl<M: Machine> RaftHost<M> {
         let body = part.map_or(ChunkBody::Diverged, |mut part| {
             self.copies.sent_bytes += part.pieces.len().min(FRAME_BYTES) as u64;
             if part.pieces.len() <= FRAME_BYTES {
-                return ChunkBody::Part(part, checkpoint.clone());
+                return ChunkBody::Part(part, checkpoint.clone().into());
             }
             let front = part.pieces.split_to(FRAME_BYTES);
             *unsent = Some(part);

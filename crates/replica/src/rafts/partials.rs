@@ -186,6 +186,7 @@ impl<M: Machine> RaftHost<M> {
                 cx.send(from, &Item::ChunkAnswer(copy, Box::new(ChunkAnswer::More)));
             }
             ChunkBody::Part(mut part, checkpoint) => {
+                let checkpoint = *checkpoint;
                 if !current.front.is_empty() {
                     current.front.extend_from_slice(&part.pieces);
                     part.pieces = std::mem::take(&mut current.front).into();
